@@ -25,7 +25,7 @@ CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 
 .PHONY: test test-rust test-python test-fakegpu test-mesh test-random test-torchtitan \
 	test-torchtitan-full test-deploy test-outside test-seeds test-model fuzz build extension wheel \
-	check lint licenses advisories format golden
+	test-fakegpu-full check lint licenses advisories format golden
 
 test: build extension $(TORCHTITAN)/.ready
 	$(CARGO_TEST) --no-fail-fast
@@ -44,6 +44,10 @@ test-python: extension
 
 test-fakegpu: extension
 	$(FAKEGPU_TESTS)
+
+# The exchange over NCCL in every layout, with one hardware queue and with eight.
+test-fakegpu-full: extension
+	FULL_FAULTS=1 testing/fakegpu/run pytest --numprocesses=2 python/tests/test_gpu_faults.py
 
 # Every fault in every parallel layout, with three groups of four processes.
 test-mesh: extension

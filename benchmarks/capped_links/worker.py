@@ -184,7 +184,7 @@ def under_spareline(model: Model) -> None:
 
 def time_spareline() -> None:
     """Splits the time inside `run.step` into phases."""
-    from spareline.gradients.packing import Gradients
+    from spareline.gradients.averaging import Gradients
     from spareline.training.trainer import Trainer
     from spareline.training.update import Update
 

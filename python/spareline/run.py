@@ -369,7 +369,7 @@ class Run:
         self._finish_task(Done.Raised() if is_void else done)
         task = self._serve(self._connection, until_applied=True)
         if isinstance(task, Task.Compute):
-            trainer.gradients.copy_kept(task.step)
+            trainer.gradients.set_aside(task.step)
         if not (isinstance(task, Task.Apply) and task.is_participant):
             return None
         trainer.checks.after_commit(partial(self._reporting, "user_code"))

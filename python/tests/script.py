@@ -19,6 +19,7 @@ parser.add_argument("--steps", type=int)
 parser.add_argument("--fsdp", action="store_true")
 parser.add_argument("--catch", action="store_true", help="use run.train, not a for loop")
 parser.add_argument("--device", default="cpu")
+parser.add_argument("--own-gpu", action="store_true", help="so that the groups use NCCL")
 parser.add_argument("--workers", type=int, default=0)
 parser.add_argument("--noisy", action="store_true", help="like a nondeterministic kernel")
 parser.add_argument("--edited", action="store_true", help="with another forward pass")
@@ -32,6 +33,8 @@ name = os.environ.get("SPARELINE_NAME", "far")
 # So that even this model's gradient is cut into several buckets.
 layout._BUCKETS_WANTED, layout._BUCKET_FLOATS_MIN = 8, 64
 
+if args.own_gpu:
+    torch.cuda.set_device(int(os.environ["LOCAL_RANK"]))
 model = workload.build_model(args.fsdp).to(args.device)
 if name == args.odd_host:
     model.unused.data[0] = 2

@@ -1,8 +1,8 @@
 """The exchange between groups, with a thread for each host and the test for their leader."""
 
+import gc
 import subprocess
 import sys
-import threading
 import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
@@ -16,9 +16,9 @@ from torch import nn
 
 from conftest import NEEDS_GPU
 from spareline._native import Bytes, Done, Peer, Plan, Sum
-from spareline.gradients import layout
-from spareline.gradients.all_reduce import AllReduce
-from spareline.gradients.packing import Gradients
+from spareline.gradients import layout, probe
+from spareline.gradients.averaging import Gradients
+from spareline.gradients.reduction import Reduction
 from spareline.parallel.communicator import Backends
 from spareline.parallel.store import StoreServer
 from spareline.state.state import State
@@ -39,7 +39,6 @@ class Host:
         #: What the loop left for each group's batch: its gradients, and one of its buffers.
         self.left: dict[int, tuple[list, torch.Tensor]] = {}
         self.sends: list[tuple[int, bool]] = []
-        self.has_sent = threading.Condition()
 
     def next_plan(self) -> Plan | None:
         return self.plans.get()
@@ -53,18 +52,19 @@ class Host:
     def count_collective(self) -> None:
         pass
 
+    def set_waiting_for_lane(self, is_waiting: bool) -> None:
+        pass
+
     def backward(self, layers: int = 5) -> None:
         inputs = torch.randn(3, 50, device=self.last.device)
         self.model[:layers](inputs).mul(inputs).sum().backward()
 
     def wait_for_guesses(self) -> None:
-        """Until every bucket that was offered has been packed, so that an edit comes too late."""
-        offered = self.gradients._watcher.gradient.early
-        with self.has_sent:
-            assert self.has_sent.wait_for(lambda: len(self.sends) >= len(offered), PATIENCE_S)
+        """Until every bucket that has left is packed, so that an edit comes too late."""
+        self.gradients._rounds._worker.join()
 
     def compute(self, step: int, group: int, body=backward) -> bool:
-        self.gradients.copy_kept(step)
+        self.gradients.set_aside(step)
         self.gradients.begin((step, group))
         body(self)
         left = [p.grad if p.grad is None else p.grad.cpu().clone() for p in self.model.parameters()]
@@ -145,21 +145,19 @@ def peer():
 @pytest.fixture
 def lane_of(peer, device, monkeypatch):
     monkeypatch.setattr(layout, "_BUCKET_FLOATS_MIN", 1000)
-    hosts, send = [], AllReduce.send
+    hosts, send = [], Reduction.send
 
-    def noting(all_reduce, index, offers, *, is_guess):
-        send(all_reduce, index, offers, is_guess=is_guess)
-        host = next(each for each in hosts if each.gradients.layout is all_reduce._layout)
-        with host.has_sent:
-            host.sends.append((index, is_guess))
-            host.has_sent.notify_all()
+    def noting(reduction, index, offers, *, is_guess):
+        send(reduction, index, offers, is_guess=is_guess)
+        host = next(each for each in hosts if each.gradients.layout is reduction._layout)
+        host.sends.append((index, is_guess))
 
     def make(size: int, **options) -> Lane:
         lane = Lane(peer, size, device, **options)
         hosts.extend(lane.hosts)
         return lane
 
-    monkeypatch.setattr(AllReduce, "send", noting)
+    monkeypatch.setattr(Reduction, "send", noting)
     yield make
     for host in hosts:
         host.plans.put(None)
@@ -248,16 +246,16 @@ def test_the_communicator_for_a_groups_return_is_connected_in_advance(lane_of, p
         host.plans.put(Plan((0, 0, 1), participants, ([peer] * 3, rank), [0, 1], []))
     deadline, in_advance = time.monotonic() + PATIENCE_S, []
     for host in lane.hosts:
-        opened = host.gradients._exchange._lanes._open
+        opened = host.gradients._rounds._lanes._open
         while not (found := [each for key, each in list(opened.items()) if key[1] == 1]):
             assert time.monotonic() < deadline
             time.sleep(0.01)
-        with found[0].use() as group:
-            assert group.size() == 3
+        found[0].wait_until_connected()
+        assert found[0].size == 3
         in_advance += found
     lane.step, lane.generation = 2, 1
     lane.run_step()
-    assert [host.gradients._exchange._attempt.lane for host in lane.hosts] == in_advance
+    assert [host.gradients._rounds._announced.lane for host in lane.hosts] == in_advance
 
 
 def test_a_replay_survives_a_loop_that_reuses_the_memory_of_its_gradients(lane_of):
@@ -273,7 +271,9 @@ def test_a_replay_survives_a_loop_that_reuses_the_memory_of_its_gradients(lane_o
 
 @pytest.mark.parametrize("value", [float("nan"), float("-inf")])
 def test_a_gradient_that_is_not_finite_is_reported(lane_of, value):
-    host = lane_of(1).hosts[0]
+    lane = lane_of(1)
+    lane.announce()
+    host = lane.hosts[0]
     assert host.compute(1, 0)
     assert not host.compute(1, 0, lambda host: (host.backward(), host.last.grad[7, 7].fill_(value)))
 
@@ -305,6 +305,23 @@ def test_survivors_of_a_host_that_stands_still_send_the_same_gradients_again(lan
     lane.check(lane.exchange(plans, body=None))
 
 
+def test_a_generation_that_has_ended_leaves_nothing_for_the_garbage_collector(lane_of):
+    """A forked loader that collected a communicator would abort, as it lacks that one's threads."""
+    lane = lane_of(2)
+    lane.run_step()
+    former = weakref.ref(lane.hosts[0].gradients._rounds._announced.lane)
+    gc.disable()
+    try:
+        lane.generation += 1
+        lane.run_step()
+        deadline = time.monotonic() + PATIENCE_S
+        while former() is not None:
+            assert time.monotonic() < deadline
+            time.sleep(0.01)
+    finally:
+        gc.enable()
+
+
 def test_the_generation_may_go_back_after_an_accepted_loss_of_log_entries(lane_of):
     lane = lane_of(2)
     for lane.generation in (5, 3):
@@ -327,16 +344,14 @@ def test_the_next_round_does_not_keep_the_last_gradient_alive(lane_of):
     lane = lane_of(1)
     (done,) = lane.exchange(lane.announce())
     gradients = lane.hosts[0].gradients
-    last, changed = weakref.ref(gradients._watcher.gradient), gradients._watcher.changed
-    # The next round is announced with the commit, so it waits for buckets before the update.
+    last = [weakref.ref(each) for each in gradients._gradient.tensors()]
+    # The next round is announced with the commit, and so before the update.
     lane.step += 1
-    lane.announce()
-    deadline = time.monotonic() + PATIENCE_S
-    while not changed._waiters:
-        assert time.monotonic() < deadline
-        time.sleep(0.001)
+    (plan,) = lane.announce()
+    gradients._rounds.wait_for(lambda latest: latest is plan)
+    lane.hosts[0].wait_for_guesses()
     with gradients.averaged(Sum([done.total], 1)):
-        assert last() is None
+        assert last and all(each() is None for each in last)
 
 
 @NEEDS_GPU
@@ -347,6 +362,17 @@ def test_a_bucket_waits_for_a_device_that_lags(lane_of):
     for _ in range(3):
         lane.run_step()
     assert len(lane.hosts[0].sends) == len(lane.hosts[0].gradients.layout.buckets)
+
+
+@pytest.mark.parametrize("size", [2, 3, 4, 7, 48])
+def test_a_probe_pairs_every_two_hosts_once(size):
+    rounds = [
+        [probe.partner(i, nth, size) for i in range(size)] for nth in range(probe.rounds_for(size))
+    ]
+    assert all(each[each[rank]] == rank for each in rounds for rank in range(size))
+    for rank in range(size):
+        met = [each[rank] for each in rounds if each[rank] != rank]
+        assert sorted([rank, *met]) == list(range(size))
 
 
 def test_no_communicator_is_connecting_while_the_interpreter_shuts_down(peer, monkeypatch):

@@ -4,6 +4,7 @@ A worker that outlived a killed trainer could keep the trainer's sockets open, a
 """
 
 import ctypes
+import gc
 import os
 import signal
 import sys
@@ -34,6 +35,8 @@ def workers_die_with_parent() -> Iterator[None]:
 
 
 def _after_fork() -> None:
+    # The parent's garbage may hold a communicator, whose destructor joins the parent's threads.
+    gc.freeze()
     if getattr(_thread, "is_loading", False):
         die_with_parent()
     if sys.platform == "linux":

@@ -1,11 +1,20 @@
 """How gradients leave a host during the backward pass, are averaged between groups, and come back.
 
-- `layout` gives each gradient its place in a flat buffer, and cuts that into buckets.
-- `backward` watches the backward pass, and offers each bucket when it seems to be final.
-- `exchange` runs beside the training loop. It follows the leader's rounds, and sends the offers.
-- `all_reduce` is the arithmetic and the collectives of one round, over a `lane`'s communicator.
-- `sum_buffer` holds the result until the step is committed, and `packing` then makes it `grad`.
+Start with `averaging`, which follows one gradient from the backward pass to the update. It uses:
 
-An early bucket is only a guess. No host completes a sum before every host has compared what it
+- `layout`, which gives each gradient its place in a flat buffer, and cuts that into buckets.
+- `schedule`, which learns when each bucket is ready, so that a lane can agree on when it leaves.
+- `rounds`, which follows the leader, and aborts whatever waits for a round that has ended.
+- `reduction`, the arithmetic and the collectives of one round, which ends with a `report`.
+- `lane`, the communicator, and `probe`, which finds the broken path when that does not work.
+- `stream`, on which all of this runs, and `sum_buffer`, which holds the result until its commit.
+
+Two rules hold throughout.
+
+**An early bucket is only a guess.** No host completes a sum before every host has compared what it
 sent with what its loop left in `grad`, by `fingerprint`, and has sent again what differs.
+
+**All hosts of a lane launch their NCCL collectives in one order**, those inside their groups
+included. The order follows from what they have agreed on, and never from what one of them finds
+ready or connected. Otherwise two collectives could each wait behind the other in a hardware queue.
 """

@@ -1,144 +1,208 @@
 """The communicators between the hosts that have the same rank in different groups.
 
-Each generation has its own communicator, so an evicted host has no way into a later sum. It
-connects in the background as soon as the leader announces the generation, while the loop computes.
-While a group is absent, the communicator that its return will need is connected in advance.
+Each generation has its own communicator, so an evicted host has no way into a later sum. It starts
+in the background as soon as the leader announces the generation, while the loop computes. While a
+group is absent, the communicator that its return will need is started in advance. Starting one
+launches nothing on a GPU, so it needs no place in the order of launches.
 """
 
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, nullcontext, suppress
+from collections.abc import Callable, Hashable, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
+from typing import Any
 
 import torch
 import torch.distributed as dist
+from torch import Tensor
 
 from spareline._native import Peer, Plan
 from spareline.background import in_background
-from spareline.gradients.all_reduce import to_device
-from spareline.gradients.sum_buffer import SideStream
-from spareline.parallel.communicator import Backends, Communicator
+from spareline.gradients.schedule import Schedule
+from spareline.parallel.backends import Backends
+from spareline.parallel.communicator import Communicator, PeerLostError
 from spareline.parallel.connections import identify
 from spareline.parallel.store import store_of
 
-# A name can be used only once, so a communicator that was connected in advance is kept until its
+# A name can be used only once, so a communicator that was started in advance is kept until its
 # generation has passed, even if the lane changes meanwhile.
 _OPEN_MAX = 3
 
+#: The restore, the generation and the hosts.
 _Key = tuple[int, int, str]
 
 
 class Lane:
-    """One communicator, and the order in which its hosts have agreed to send their buckets."""
+    """Collectives among some hosts of a lane. Any of them may raise `PeerLostError`.
+
+    NCCL queues a collective on the current stream. Gloo starts it at once, and gives a work to
+    `wait` for. A host that is alone has no communicator, and must call no collective.
+
+    Args:
+        name: The same on all hosts, and never used before.
+        store_user: Lanes that may start at the same time need different values.
+    """
 
     def __init__(
-        self, communicator: Communicator | None, device: torch.device, ready_at: list[float]
+        self,
+        name: str,
+        peers: Sequence[Peer],
+        rank: int,
+        backends: Backends,
+        device: torch.device,
+        store_user: Hashable = None,
     ) -> None:
-        self._communicator = communicator
-        self.order = bucket_order(ready_at)
-        self._agreed = None
-        if communicator is not None:
-            self._agreed = in_background(
-                f"{communicator.name} order", lambda: self._agree(communicator, device, ready_at)
+        self.name, self.peers, self.rank, self.size = name, peers, rank, max(len(peers), 1)
+        #: What the hosts agreed on in their latest exchange, or `None` before the first.
+        self.schedule: Schedule | None = None
+        #: Whether `abort` has been called.
+        self.is_aborted = False
+        self._is_on_gpu = device.type == "cuda"
+        self._may_use_nccl = self._is_on_gpu and backends.uses_nccl
+        self._unfinished: list[dist.Work] = []
+        self._communicator = None
+        if self.size > 1:
+            backends = replace(backends, own_ip=peers[rank].ip)
+            gpu = device if self._is_on_gpu else None
+            self._communicator = Communicator(
+                name, peers[0], rank, self.size, backends, gpu, store_user=store_user
             )
 
-    @contextmanager
-    def use(self) -> Iterator[dist.ProcessGroup | None]:
-        """As `Communicator.use`. It gives `None` to a host that is alone."""
-        if self._agreed is not None:
-            self._agreed.result()
-        with nullcontext() if self._communicator is None else self._communicator.use() as group:
-            yield group
-
-    def wait(self, work: dist.Work) -> None:
-        assert self._communicator is not None
-        self._communicator.wait(work)
+    @classmethod
+    def alone(cls, device: torch.device) -> "Lane":
+        return cls("alone", [], 0, Backends({}), device)
 
     @property
-    def has_abandoned_work(self) -> bool:
-        return self._communicator is not None and self._communicator.has_abandoned_work
+    def has_met(self) -> bool:
+        """Whether all hosts have reached the store, from where on only the backend is at work."""
+        return self._communicator is None or self._communicator.has_met
+
+    @property
+    def is_connected(self) -> bool:
+        communicator = self._communicator
+        return communicator is None or not (communicator.is_connecting or communicator.failure)
+
+    @property
+    def is_on_stream(self) -> bool:
+        """Whether collectives are kernels of a GPU, for which no thread waits. It never waits."""
+        return self._is_on_gpu and (self._communicator is None or self._communicator.uses_nccl)
+
+    @property
+    def has_nccl_peers(self) -> bool:
+        """Whether it uses NCCL, or may turn out to once it has connected."""
+        return self.size > 1 and (
+            self.is_on_stream or (self._may_use_nccl and not self.is_connected)
+        )
+
+    def wait_until_connected(self) -> None:
+        if self._communicator is not None:
+            with self._communicator.use():
+                pass
+
+    def all_to_all(
+        self, into: Tensor, of: Tensor, expected: Sequence[int] = (), sent: Sequence[int] = ()
+    ) -> dist.Work | None:
+        arguments = into, of, list(expected), list(sent)
+        return self._launch(lambda group: group.alltoall_base, arguments, dist.AllToAllOptions())
+
+    def all_reduce(self, tensor: Tensor) -> dist.Work | None:
+        return self._launch(lambda group: group.allreduce, ([tensor],), dist.AllreduceOptions())
+
+    def broadcast(self, tensor: Tensor, root: int) -> dist.Work | None:
+        options = dist.BroadcastOptions()
+        options.rootRank = root
+        return self._launch(lambda group: group.broadcast, ([tensor],), options)
+
+    def wait(self, work: dist.Work | None) -> None:
+        if work is not None and self._communicator is not None:
+            with self._communicator.use():
+                self._communicator.wait(work)
+            self._unfinished.remove(work)
+
+    def drain(self) -> bool:
+        """After an abort, waits for Gloo's works. Returns whether none can still write."""
+        if self._communicator is None or not self._unfinished:
+            return True
+        while self._unfinished:
+            with suppress(RuntimeError):
+                self._communicator.wait(self._unfinished.pop())
+        return not self._communicator.has_abandoned_work
 
     def check(self) -> None:
+        """An aborted NCCL kernel raises nothing, so call this after waiting for the device."""
         if self._communicator is not None:
             self._communicator.check()
+        if self.is_aborted:
+            raise PeerLostError("the round was called off")
+
+    def abort_on_error(self) -> None:
+        """NCCL may only note an error of the network, while its kernel spins on."""
+        if self._communicator is not None:
+            self._communicator.poll()
 
     def abort(self, reason: str) -> None:
         """It does not wait for the backend, because aborting NCCL can take a second."""
+        self.is_aborted = True
         if self._communicator is not None:
             self._communicator.abort(reason, wait=False)
 
-    def _agree(
-        self, communicator: Communicator, device: torch.device, ready_at: list[float]
-    ) -> None:
-        """This first collective also makes NCCL open its connections, which it does lazily."""
-        stream = SideStream(device)
-        with communicator.use() as group, stream.as_current():
-            ours = to_device(ready_at, device).repeat(group.size())
-            theirs = torch.empty_like(ours)
-            communicator.wait(group.alltoall_base(theirs, ours, [], [], dist.AllToAllOptions()))
-            latest = theirs.view(group.size(), -1).amax(0).to("cpu", non_blocking=True)
-            stream.synchronize()
-        self.order = bucket_order(latest.tolist())
+    def _launch(
+        self, method: Callable[[Any], Any], arguments: tuple[object, ...], options: Any
+    ) -> dist.Work | None:
+        assert self._communicator is not None
+        with self._communicator.use() as group:
+            # Otherwise NCCL would run it on a stream from PyTorch's pool, at normal priority.
+            options.asyncOp = not self.is_on_stream
+            work: dist.Work = method(group)(*arguments, options)
+        if self.is_on_stream:
+            return None
+        self._unfinished.append(work)
+        return work
 
 
 class Lanes:
-    """Opens the communicators that a plan calls for, and aborts those that it makes useless."""
+    """Starts the communicators that a plan calls for, and aborts those that it makes useless."""
 
-    def __init__(
-        self, backends: Backends, device: torch.device, ready_at: Callable[[], list[float]]
-    ) -> None:
-        self._backends, self._device, self._ready_at = backends, device, ready_at
+    def __init__(self, backends: Backends, device: torch.device) -> None:
+        self._backends, self._device = backends, device
         self._open: dict[_Key, Lane] = {}
+        #: The clients of the stores that the present generation's communicator uses.
+        self._store_user = ("lane", id(self))
 
     def follow(self, plan: Plan) -> Lane | None:
         """Returns the lane of this plan's round, if the host takes part in that. It never waits."""
         restore, generation, _ = plan.round
-        current = None if plan.participants is None else _key(plan, 0, plan.participants[0])
+        current = plan.participants and (restore, generation, identify(plan.participants[0]))
         for key in list(self._open):
             if key != current and key[:2] != (restore, generation + 1):
                 self._open.pop(key).abort("its generation has ended")
-        size = 0
-        if plan.participants is not None:
-            size = len(plan.participants[0])
-            self._connect(_key(plan, 0, plan.participants[0]), *plan.participants, store_user=self)
-        if plan.lane is not None and len(plan.lane[0]) > size and len(self._open) < _OPEN_MAX:
-            # It may wait for long in the store, so it has a client of its own.
-            self._connect(_key(plan, 1, plan.lane[0]), *plan.lane, store_user=object())
-        return None if current is None else self._open[current]
+        if current and plan.participants and current not in self._open:
+            self._start(current, *plan.participants, self._store_user)
+        size = len(plan.participants[0]) if plan.participants else 0
+        if plan.lane and len(plan.lane[0]) > size and len(self._open) < _OPEN_MAX:
+            following = restore, generation + 1, identify(plan.lane[0])
+            if following not in self._open:
+                # It may wait for long in the store, so it has a client of its own.
+                self._start(following, *plan.lane, (self._store_user, following))
+        return self._open[current] if current else None
 
     def close(self) -> None:
         while self._open:
             self._open.popitem()[1].abort("the host has left the run")
 
-    def _connect(self, key: _Key, peers: list[Peer], rank: int, store_user: object) -> None:
-        if key in self._open:
+    def _start(self, key: _Key, peers: list[Peer], rank: int, store_user: Hashable) -> None:
+        name = "lane/{}/{}/{}".format(*key)
+        lane = self._open[key] = Lane(name, peers, rank, self._backends, self._device, store_user)
+        if lane.size == 1:
             return
-        communicator = None
-        if len(peers) > 1:
-            communicator = Communicator(
-                "lane/{}/{}/{}".format(*key),
-                peers[0],
-                rank,
-                len(peers),
-                replace(self._backends, own_ip=peers[rank].ip),
-                self._device if self._device.type == "cuda" else None,
-                store_user=store_user,
-            )
-            for peer in peers[1:2] if store_user is self else peers[:2]:
-                in_background("store client", partial(self._open_store, peer, communicator))
-        self._open[key] = Lane(communicator, self._device, self._ready_at())
+        # After a fault the hosts meet at the first survivor, and a new client can be slow to open.
+        first, second = peers[:2]
+        for peer in [second] if store_user == self._store_user else [first, second]:
+            in_background("store client", partial(self._open_client, peer, lane))
 
-    def _open_store(self, peer: Peer, communicator: Communicator) -> None:
-        """After a fault the hosts meet at the first survivor. A new client can be slow to open."""
-        with suppress(dist.DistError), store_of(peer, lambda: communicator.failure is None, self):
+    def _open_client(self, peer: Peer, lane: Lane) -> None:
+        with (
+            suppress(dist.DistError),
+            store_of(peer, lambda: not lane.is_aborted, self._store_user),
+        ):
             pass
-
-
-def bucket_order(ready_at: Sequence[float]) -> list[int]:
-    """The order only decides how much of the exchange overlaps the pass, never the result."""
-    return sorted(range(len(ready_at)), key=lambda index: (ready_at[index], -index))
-
-
-def _key(plan: Plan, generations_ahead: int, peers: Sequence[Peer]) -> _Key:
-    restore, generation, _ = plan.round
-    return restore, generation + generations_ahead, identify(peers)

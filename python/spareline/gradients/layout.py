@@ -47,6 +47,7 @@ class Layout:
     ) -> None:
         self.parameters = list(parameters)
         self.shapes = [local(parameter).shape for parameter in self.parameters]
+        self._strides = [torch.empty(shape, device="meta").stride() for shape in self.shapes]
         #: The range of each parameter's gradient in floats, with its padding.
         self.spans = [(0, 0)] * len(self.shapes)
         # Biases and norm weights go into the bucket that leaves last. Under sequence parallelism
@@ -61,6 +62,8 @@ class Layout:
         self.bucket_floats = min(
             max(end // _BUCKETS_WANTED, _BUCKET_FLOATS_MIN), _BUCKET_FLOATS_MAX
         )
+        #: The most that one collective carries.
+        self.slice_floats = min(2 * self.bucket_floats, max(end, 1))
         self.buckets = list(self._cut(order))
         self.metrics_offset = 4 * (end + len(self.parameters) + modes + 1)
         self.metrics_floats = metrics_floats
@@ -78,8 +81,8 @@ class Layout:
 
     def views(self, floats: Tensor, members: Iterable[int], first: int = 0) -> list[Tensor]:
         """The gradients of these parameters in `floats`, which begins at the float `first`."""
-        pieces = ((self.spans[index][0] - first, self.shapes[index]) for index in members)
-        return [floats[start : start + shape.numel()].view(shape) for start, shape in pieces]
+        shapes, strides, shift = self.shapes, self._strides, int(floats.storage_offset()) - first
+        return [floats.as_strided(shapes[i], strides[i], shift + self.spans[i][0]) for i in members]
 
     def _cut(self, order: list[int]) -> Iterator[Bucket]:
         """The first buckets are smaller, because a backward pass usually ends with them."""

@@ -4,89 +4,79 @@ The host keeps each committed sum in host memory for the groups that are catchin
 is the staging memory itself. On a GPU it is a pinned copy, which a third stream fills bucket by
 bucket. A participant applies the sum from the GPU, and never reads that copy's gradients.
 
-    the loop's stream   backward ──event──┐                         ┌─► update
-    the side stream                       └─► pack, reduce ─┬─ ... ─┘ (after a synchronize)
-    the copy stream                                         └─► host memory
+    the loop's stream    backward ──event──┐                         ┌─► update
+    Spareline's stream                     └─► pack, reduce ─┬─ ... ─┘ (after the host has waited)
+    the copy stream                                          └─► host memory
 """
 
+import threading
 import weakref
 from collections import deque
-from collections.abc import Callable
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 import numpy as np
 import torch
 from torch import Tensor
 
 from spareline import _native
+from spareline.gradients.layout import Layout
+from spareline.gradients.stream import Event, Stream
 
-
-class SideStream:
-    """A CUDA stream beside the training loop's. On a CPU its methods do nothing."""
-
-    def __init__(self, device: torch.device) -> None:
-        # With the default priority its small kernels would queue behind the backward pass.
-        self._stream = torch.cuda.Stream(device, priority=-1) if device.type == "cuda" else None
-
-    def as_current(self) -> AbstractContextManager[object]:
-        if self._stream is None:
-            return nullcontext()
-        torch.cuda.set_device(self._stream.device)  # A new thread starts on the first GPU.
-        return torch.cuda.stream(self._stream)
-
-    def wait_for(self, event: "torch.cuda.Event | None") -> None:
-        if self._stream is not None and event is not None:
-            self._stream.wait_event(event)
-
-    def synchronize(self) -> None:
-        if self._stream is not None:
-            self._stream.synchronize()
-
-
-def record_event(device: torch.device) -> "torch.cuda.Event | None":
-    """An event behind all that the calling thread's current stream has queued."""
-    return torch.cuda.current_stream(device).record_event() if device.type == "cuda" else None
+# Cutting a slice into one block for each group rounds its length up by less than this.
+_GROUPS_MAX = 4096
 
 
 class SumBuffer:
-    """One thread at a time may use it: either for an all-reduce, or for an update."""
+    """One thread at a time may use it: either for a round, or for an update."""
 
-    def __init__(self, size_bytes: int, device: torch.device) -> None:
+    def __init__(self, layout: Layout, device: torch.device) -> None:
         self.device = device
-        self.stream, self._copy_stream = SideStream(device), SideStream(device)
+        self.stream, self._copy_stream = Stream(device), Stream(device)
         self._free: list[Tensor] = []
         #: The host memory of the sum in progress.
         self._block: Tensor | None = None
         self._on_gpu: Tensor | None = None
         #: The bytes that `_on_gpu` still equals.
         self._mirrored: _native.Bytes | None = None
-        self._on_progress: Callable[[int, np.ndarray], object] | None = None
-        #: The ranges that `_on_progress` has not seen, each with the event that ends its copy.
-        self._unshown: deque[tuple[int, int, torch.cuda.Event | None]] = deque()
-        self.resize(size_bytes)
+        #: The ranges that `show_final` has not shown, each with the event that ends its copy.
+        self._unshown: deque[tuple[int, np.ndarray, Event]] = deque()
+        self._unshown_lock = threading.Lock()
+        self._scratch_floats = layout.slice_floats + _GROUPS_MAX
+        # The warm-up has no peers and so needs none of this, but must run with it taken.
+        self._scratch = [self._new_scratch()]
+        self.resize(layout)
 
-    def resize(self, size_bytes: int) -> None:
-        self._size_bytes, self._free = size_bytes, []
+    def resize(self, layout: Layout) -> None:
+        self._size_bytes, self._free = layout.size_bytes, []
         self._block = self._on_gpu = self._mirrored = None
         if self.device.type == "cuda":
-            self._on_gpu = torch.zeros(size_bytes, dtype=torch.uint8, device=self.device)
+            self._on_gpu = torch.zeros(self._size_bytes, dtype=torch.uint8, device=self.device)
 
     def reserve(self) -> None:
         """Pinning memory is slow, so the blocks for two consecutive sums are taken in advance."""
         self._free += [self._take(), self._take()]
 
-    def show_progress(self, on_progress: Callable[[int, np.ndarray], object]) -> None:
-        """Calls this with each range of the next sum that reaches host memory, and its offset.
+    @contextmanager
+    def scratch(self, count: int) -> Iterator[list[Tensor]]:
+        """Lends `count` float32 tensors, each with room for what arrives of one slice.
 
-        The host then stores most of the sum during the backward pass. It may miss the last ranges.
+        They are reused. With fresh memory for each slice, small allocations split up what was
+        freed, and glibc's heap grows by a whole gradient.
         """
-        self._on_progress = on_progress
-        self._unshown.clear()
+        free = self._scratch
+        lent = [free.pop() if free else self._new_scratch() for _ in range(count)]
+        try:
+            yield lent
+        finally:
+            # Only a replay needs more than one at a time.
+            free.append(lent[0])
 
     def begin(self) -> Tensor:
         """The bytes to build a sum in, on the device. Their padding is zero."""
         was_aborted, self._mirrored = self._block is not None, None
         self._block = self._take() if self._block is None else self._block
+        self._forget_unshown()
         flat = self._staging(self._block)
         # An aborted collective may have left anything in the padding.
         return flat.zero_() if was_aborted else flat
@@ -94,27 +84,33 @@ class SumBuffer:
     def abandon(self) -> None:
         """Gives up the memory of the sum in progress, which a stuck collective may yet write to."""
         if self._on_gpu is None:
-            self._block = None
+            self._block, self._scratch = None, []
 
-    def mark_final(self, start: int, stop: int) -> None:
-        """These bytes are complete once the current stream has done its queued work."""
-        copied = None
-        if self._on_gpu is not None and self._block is not None:
-            self._copy_stream.wait_for(record_event(self.device))
+    def mark_final(self, start: int, stop: int) -> Event:
+        """Spareline's stream has queued all work on these bytes. The event ends their copy."""
+        assert self._block is not None
+        if self._on_gpu is not None:
+            self._copy_stream.wait_for(self.stream.record())
             with self._copy_stream.as_current():
                 self._block[start:stop].copy_(self._on_gpu[start:stop], non_blocking=True)
-                copied = record_event(self.device)
-        if self._on_progress is not None and self._block is not None:
-            self._unshown.append((start, stop, copied))
+        is_copied = self._copy_stream.record()
+        self._unshown.append((start, self._block[start:stop].numpy(), is_copied))
+        return is_copied
+
+    def show_final(self, show: Callable[[int, np.ndarray], object]) -> None:
+        """Calls `show` with each new range that has reached host memory, and with its offset.
+
+        The host then stores most of the sum during the backward pass. Any thread may call this.
+        """
+        with self._unshown_lock:
             while self._unshown and ((event := self._unshown[0][2]) is None or event.query()):
-                start, stop, _ = self._unshown.popleft()
-                self._on_progress(start, self._block[start:stop].numpy())
+                show(*self._unshown.popleft()[:2])
 
     def hand_over(self) -> _native.Bytes:
         """Lends the finished sum to the host, which may keep it for steps. Then it comes back."""
-        self._copy_stream.synchronize()
         block, self._block = self._block, None
         assert block is not None
+        self._forget_unshown()
         view = block.numpy()
         weakref.finalize(view, self._free.append, block)
         total = _native.Bytes(view)
@@ -124,21 +120,33 @@ class SumBuffer:
     def load(self, total: _native.Sum) -> Tensor:
         """The bytes of `total` on the device, for an update to read and to overwrite.
 
-        They are valid until the next call of `begin` or `load`.
+        They are valid until the next call of `begin` or `load`. No round may be running.
         """
         mirrored, self._mirrored = self._mirrored, None
         if self._on_gpu is not None and mirrored is not None and total.is_view_of(mirrored):
             return self._on_gpu
         del mirrored
-        self._copy_stream.synchronize()
+        # An aborted round may still be writing to both memories. Its abort ends this wait.
+        self._copy_stream.wait_for(self.stream.record())
+        if (is_idle := self._copy_stream.record()) is not None:
+            is_idle.synchronize()
+        self._forget_unshown()
         block = self._take() if self._block is None else self._block
         total.copy_into(block.numpy(), 0)
         self._block = None
         self._free.append(block)
         return self._staging(block).copy_(block)
 
+    def _forget_unshown(self) -> None:
+        with self._unshown_lock:
+            self._unshown.clear()
+
     def _staging(self, block: Tensor) -> Tensor:
         return block if self._on_gpu is None else self._on_gpu
+
+    def _new_scratch(self) -> Tensor:
+        with self.stream.as_current():
+            return torch.empty(self._scratch_floats, dtype=torch.float32, device=self.device)
 
     def _take(self) -> Tensor:
         """Blocks are reused, because faulting in fresh pages costs more than filling them."""

@@ -15,7 +15,7 @@ from spareline.background import exiting, in_background
 from spareline.errors import GroupBroken
 from spareline.parallel.communicator import Communicator, PeerLostError
 from spareline.parallel.connections import Connections, identify
-from spareline.parallel.process_group import Call, GuardedWork, Subgroup
+from spareline.parallel.process_group import Call, Flow, GuardedWork, Subgroup
 
 # The leader's word reaches a group's ranks at different moments. A group that still gets through
 # its collectives is left to finish, so that a loop which cannot catch an abort is not restarted.
@@ -40,6 +40,9 @@ class Router:
         self.calls = 0
         #: If set, it sees each call before it is made.
         self.observer: Callable[[Call], object] | None = None
+        #: Called before each launch on NCCL that involves other ranks. A batch is one launch.
+        self.before_launch: Callable[[], object] = lambda: None
+        self._is_in_batch = False
         #: One item for each wait in progress. A list, because several threads may change it.
         self._waits: list[None] = []
         self._moved_at = time.monotonic()
@@ -73,6 +76,7 @@ class Router:
     def connect(self, peers: Sequence[Peer], version: int | None) -> None:
         """Replaces the connections. The new ones are made in the background."""
         self.abort("the group has met again")
+        self._is_in_batch = False
         self.connections = Connections(peers, version)
         self._open_all()
 
@@ -93,6 +97,8 @@ class Router:
             self.observer(call)
         communicator = self._communicator(call)
         with self._using(communicator) as group:
+            if communicator.uses_nccl:
+                self._announce_launch(call)
             work = call.on(group)
         # NCCL gives no work for a collective that it queued on the current stream.
         if work is None:
@@ -128,6 +134,12 @@ class Router:
             f"a collective failed after the loop had ended: {reason}\n\n"
             "hint: get the final weights with `spareline checkpoint export`"
         )
+
+    def _announce_launch(self, call: Call) -> None:
+        if len(call.subgroup.ranks) > 1 and not self._is_in_batch:
+            self.before_launch()
+        if call.flow is Flow.BATCH:
+            self._is_in_batch = call.method == "_start_coalescing"
 
     def _open_all(self) -> None:
         for subgroup in self.subgroups():

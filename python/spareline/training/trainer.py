@@ -15,7 +15,7 @@ from spareline._native import Done, Host, Origin, Task
 from spareline.data import resume_points
 from spareline.data.batch import BatchId
 from spareline.errors import GroupBroken, RestartRequired, refusal
-from spareline.gradients.packing import Gradients
+from spareline.gradients.averaging import Gradients
 from spareline.parallel.communicator import Backends
 from spareline.state.attributes import Value, differences
 from spareline.state.digest import Pending
@@ -74,6 +74,8 @@ class Trainer:
         setup.model.zero_grad()
         self._metrics = MetricsFormat(Metrics(), self.state.device)
         self.gradients = Gradients(self.state, setup.wire_dtype)
+        if setup.group is not None:
+            setup.group.router.before_launch = self.gradients.before_collective
         #: How many floats after the metrics carry a stream's resume points.
         self.stream_floats = 0
         gather = (lambda ours: [ours]) if setup.group is None else setup.group.gather

@@ -14,7 +14,7 @@ from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimize
 from spareline import _native
 from spareline.data.batch import derive_seed, seed_everything
 from spareline.errors import refusal
-from spareline.gradients.packing import Gradients
+from spareline.gradients.averaging import Gradients
 from spareline.heuristics import Check
 from spareline.state.digest import Pending
 from spareline.state.optimizers import unsaved_tensors, with_wrapped

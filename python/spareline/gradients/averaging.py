@@ -1,0 +1,338 @@
+"""One gradient's way from the backward pass to the update. The methods of `Gradients` follow it.
+
+    the loop    begin ─► backward ──────────► end_backward ─► collect ─► exchange ─► averaged
+                          │ each ready bucket      │ the others             │ the report    ▲
+    the stream            └─► pack, reduce         └─► pack, reduce         └─► ─► the sum ─┘
+
+Every launch is made from here, by the thread that runs the pass. The first round of a generation
+on a GPU, and so every round that is redone, launches nothing before `exchange`.
+"""
+
+import math
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
+from dataclasses import replace
+from functools import partial
+from typing import Any, NamedTuple
+
+import torch
+from torch import Tensor
+
+from spareline._native import Done, Plan, Sum
+from spareline.gradients.fingerprint import inspect
+from spareline.gradients.gradient import Gradient, Offer, Summary
+from spareline.gradients.lane import Lane
+from spareline.gradients.layout import Layout
+from spareline.gradients.reduction import OrderedExchange, Settings
+from spareline.gradients.rounds import Host, Round, Rounds
+from spareline.gradients.schedule import Forecast
+from spareline.gradients.stream import record_event, to_device
+from spareline.gradients.sum_buffer import SumBuffer
+from spareline.parallel.backends import Backends
+from spareline.parallel.communicator import PeerLostError
+from spareline.state.state import State
+from spareline.tensors import all_finite, is_sharded, local, memory
+
+Loss = Tensor | float | None
+
+
+class Collected(NamedTuple):
+    #: The leader compares machines by these two. A NaN in a gradient or a note shows in them.
+    norm_squared: float
+    sum: float
+    loss: float
+
+    @property
+    def is_finite(self) -> bool:
+        return math.isfinite(self.norm_squared)
+
+
+class Average(NamedTuple):
+    """What a sum holds besides the gradients."""
+
+    loss: float
+    #: The buffers' values, for `Buffers.commit`.
+    carried: Tensor
+
+
+class Gradients:
+    """For each pass, call `begin`, `end_backward` and `collect`, in that order."""
+
+    def __init__(self, state: State, wire_dtype: torch.dtype = torch.float32) -> None:
+        self.parameters = [p for name, p in state.parameters.items() if name not in state.frozen]
+        self._buffers, self._device = state.buffers, state.device
+        self._attributes = state.attributes
+        self.layout = self._lay_out(0)
+        self._buffer = SumBuffer(self.layout, self._device)
+        self._settings = Settings(self.layout, self._buffer, wire_dtype)
+        self._buckets = [[self.parameters[i] for i in each.members] for each in self.layout.buckets]
+        self._forecast = Forecast(len(self._buckets))
+        #: The gradient of the latest pass, and whether that pass is still running.
+        self._gradient, self._is_in_pass = Gradient(None), False
+        #: The finished gradients of the current step. They outlive a round that is aborted.
+        self._kept: dict[tuple[int, int], Gradient] = {}
+        self._step: int | None = None
+        self._rounds: Rounds | None = None
+        self._hooks = [
+            parameter.register_post_accumulate_grad_hook(partial(self._on_accumulated, index))
+            for index, bucket in enumerate(self._buckets if len(self._buckets) > 1 else [])
+            for parameter in bucket
+        ]
+
+    def make_room(self, metrics_floats: int) -> None:
+        """Fits the layout to the metrics and the buffers that the warm-up pass has shown."""
+        self.layout = self._lay_out(metrics_floats)
+        self._settings = replace(self._settings, layout=self.layout)
+        self._buffer.resize(self.layout)
+
+    def connect(self, backends: Backends, host: Host, measured: Collection[Tensor] = ()) -> None:
+        """Follows the rounds. Each reports the squared norm of the `measured` parameters."""
+        wanted = set(map(id, measured))
+        indices = {index for index, p in enumerate(self.parameters) if id(p) in wanted}
+        self._buffer.reserve()
+        self._rounds = Rounds(replace(self._settings, measured=indices), backends, host)
+
+    # During the pass, each bucket leaves as a guess.
+
+    def begin(self, batch: tuple[int, int] | None = None, *, is_check: bool = False) -> None:
+        """Backward passes follow, for this step and this group's batch, or else to warm up.
+
+        The gradient of a check is neither sent nor kept, and replaces none that is.
+        """
+        self.clear()
+        step = self._step = None if batch is None else batch[0]
+        batch = None if is_check else batch
+        self._kept = {key: it for key, it in self._kept.items() if key[0] == step and key != batch}
+        if batch is not None and self._rounds is not None:
+            # Otherwise the first launch would depend on how soon another thread has seen the plan.
+            self._rounds.wait_for(lambda plan: plan.round[2] == step)
+        self._gradient, self._is_in_pass = Gradient(batch), True
+        for index in self._forecast.begin() if self._hooks else []:
+            self._note_ready(index)
+
+    def _on_accumulated(self, index: int, _: Tensor) -> None:
+        if self._is_in_pass and self._forecast.count_accumulation(index):
+            self._note_ready(index)
+            self._send_due(is_last_chance=False)
+
+    def before_collective(self) -> None:
+        """The group is about to launch a collective of its own on NCCL."""
+        if self._is_in_pass:
+            self._send_due(is_last_chance=True)
+            self._forecast.count_collective()
+
+    def _note_ready(self, index: int) -> None:
+        if all(map(_can_leave_early, self._buckets[index])):
+            self._gradient.early[index] = self._offer(index)
+
+    def _send_due(self, *, is_last_chance: bool) -> None:
+        """Sends the buckets that the lane has placed before the group's next collective."""
+        round = self._overlapping_round()
+        while round and (index := round.next_due(self._forecast.collectives)) is not None:
+            offer = self._gradient.early.get(index)
+            if offer is None and not (is_last_chance and round.keeps_places):
+                return
+            round.send(index, [offer or self._offer(index)], is_guess=True)
+
+    def _offer(self, index: int) -> Offer:
+        tensors = [
+            local(p.grad) if p.grad is not None and _can_leave_early(p) else None
+            for p in self._buckets[index]
+        ]
+        # FSDP2 calls the hook on the stream of its reduce-scatter, so this event follows that.
+        return Offer(tensors, record_event(self._device))
+
+    def _overlapping_round(self) -> Round | None:
+        batch = self._gradient.batch
+        return None if self._rounds is None or batch is None else self._rounds.overlapping(batch)
+
+    # After the pass, the gradient is checked and kept.
+
+    def end_backward(self) -> None:
+        """The gradients must not change any more, so the remaining buckets can leave."""
+        gradient, self._is_in_pass = self._gradient, False
+        final = [
+            [None if p.grad is None else local(p.grad).to_dense() for p in bucket]
+            for bucket in self._buckets
+        ]
+        # Making a sparse gradient dense queues work, so the event must come after that.
+        event = record_event(self._device)
+        gradient.final = [Offer(tensors, event) for tensors in final]
+        if round := self._overlapping_round():
+            for index in round.unsent():
+                round.send(index, [gradient.final[index]], is_guess=False)
+        self._forecast.end(gradient.early)
+
+    def collect(self, loss: Loss, metrics: Tensor | None = None) -> Collected:
+        """Checks the gradients, and keeps them with the buffers. This waits for the device."""
+        gradient, layout, device = self._gradient, self.layout, self._device
+        flags = [float(parameter.grad is not None) for parameter in self.parameters]
+        flags += map(float, self._attributes.modes())
+        plain_loss = 0.0 if loss is None or isinstance(loss, Tensor) else float(loss)
+        notes = to_device([*flags, plain_loss], device)
+        if isinstance(loss, Tensor):
+            notes[-1] = local(loss).mean()
+        extra = notes.new_zeros(layout.metrics_floats)
+        notes = torch.cat([notes, extra if metrics is None else extra.copy_(metrics)])
+        carried = notes.new_empty(layout.size_bytes - layout.summed_bytes, dtype=torch.uint8)
+        self._buffers.pack(carried)
+        reached = [[each for each in offer.tensors if each is not None] for offer in gradient.final]
+        fingerprints, moments = inspect(reached, device, self._step or 0)
+        moments = moments.where(all_finite(notes), math.nan)
+        collected = Collected(*torch.cat([moments, notes[len(flags), None].double()]).tolist())
+        gradient.summary = Summary(fingerprints, notes, carried)
+        if gradient.batch is not None:
+            self._kept[gradient.batch] = gradient
+        self._detach()
+        return collected
+
+    def set_aside(self, step: int) -> None:
+        """Before the loop runs again for the same step, as for a check or in a replay.
+
+        The loop may reuse the memory of its last gradient, and a GPU has no room for two. So that
+        gradient moves to host memory.
+        """
+        gradient = self._gradient
+        if gradient.batch in self._kept and gradient.batch[0] == step:
+            copies = [
+                [None if each is None else each.to("cpu", copy=True) for each in offer.tensors]
+                for offer in gradient.final
+            ]
+            self.clear()
+            gradient.early, gradient.final = {}, [Offer(each, None) for each in copies]
+
+    # The host confirms the gradients, and the lane corrects its guesses.
+
+    def exchange(self, plan: Plan) -> Done:
+        """Answers `Task.Exchange`. Only now can any host of the lane complete the sum."""
+        assert self._rounds is not None
+        gradients = [self._kept[plan.round[2], group] for group in plan.own_groups]
+        if (round := self._rounds.confirm(plan)) is None:
+            return Done.Failed()
+        wrong_guesses: set[int] = set()
+        try:
+            to_send = round.unsent()
+            while True:
+                for index in to_send:
+                    round.send(index, [each.final[index] for each in gradients], is_guess=False)
+                report = round.report(gradients, self._forecast.wish)
+                wrong_guesses.update(report.own_stale)
+                if not (to_send := report.stale):
+                    break
+        except PeerLostError:
+            return self._rounds.explain_failure(round)
+        # A guess that was not ready, or is from an earlier pass, says nothing about the loop.
+        for index, offer in self._gradient.early.items():
+            if offer.serial in round.guesses:
+                self._forecast.note_guess(index, was_right=index not in wrong_guesses)
+        if report.has_overflowed:
+            return Done.Overflowed()
+        return Done.Exchanged(self._buffer.hand_over(), report.norm_squared)
+
+    def sum_alone(self) -> Sum:
+        """The collected gradient as the sum of a step that has no other group."""
+        reduction = OrderedExchange(self._settings, Lane.alone(self._device), [0])
+        with self._buffer.stream.as_current():
+            for index, offer in enumerate(self._gradient.final):
+                reduction.send(index, [offer], is_guess=False)
+            reduction.start_report([self._gradient], self._forecast.wish)()
+        return Sum([self._buffer.hand_over()], 1)
+
+    # Once the step is committed, its sum becomes `grad`.
+
+    @contextmanager
+    def averaged(self, total: Sum) -> Iterator[Average]:
+        """Sets every `grad` to the groups' average. It writes to no part of the state."""
+        self.clear()
+        self._kept.clear()
+        if self._rounds is not None:
+            self._rounds.release_buffer()
+        layout, divisor = self.layout, self.divisor(total)
+        flat = self._buffer.load(total)
+        *shares, loss = self._mean_notes(total)
+        flags = shares[: len(self.parameters)]
+        floats = layout.gradients(flat)
+        if divisor != 1:
+            floats.div_(divisor)
+        views = layout.views(floats, range(len(self.parameters)))
+        for parameter, view, flag in zip(self.parameters, views, flags, strict=True):
+            parameter.grad = _as_gradient(parameter, view) if flag else None
+        yield Average(loss / divisor, layout.carried(flat))
+        self._detach()
+
+    def mode_shares(self, total: Sum) -> list[float]:
+        """For `Attributes.commit_modes`."""
+        return self._mean_notes(total)[len(self.parameters) : -1]
+
+    def summed_metrics(self, total: Sum, floats: int | None = None) -> Tensor:
+        """The sum of the groups' metrics, or of their first `floats`, on the CPU."""
+        floats = self.layout.metrics_floats if floats is None else floats
+        return _read(total, self.layout.metrics_offset, floats)
+
+    def divisor(self, total: Sum) -> float:
+        """The mean of the groups' `divide_by`. A step without any tokens is not divided."""
+        if not self.layout.metrics_floats:
+            return 1
+        return float(self.summed_metrics(total, 1)) / total.count or 1
+
+    def clear(self) -> None:
+        """Drops the gradient of a pass that has not been collected."""
+        self._buffer.stream.keep_until_read(self._gradient.tensors())
+        self._gradient, self._is_in_pass = Gradient(None), False
+        self._detach()
+
+    def close(self) -> None:
+        if self._rounds is not None:
+            self._rounds.close()
+        for hook in self._hooks:
+            hook.remove()
+        self._kept.clear()
+        self.clear()
+
+    def _mean_notes(self, total: Sum) -> list[float]:
+        """The flags, the modes and the loss."""
+        start = 4 * self.layout.gradient_floats
+        notes = _read(total, start, (self.layout.metrics_offset - start) // 4)
+        return (notes / total.count).tolist()
+
+    def _lay_out(self, metrics_floats: int) -> Layout:
+        modes = len(self._attributes.mode_names)
+        return Layout(self.parameters, self._buffers.size_bytes, metrics_floats, modes)
+
+    def _detach(self) -> None:
+        for parameter in self.parameters:
+            parameter.grad = None
+
+
+def _can_leave_early(parameter: Tensor) -> bool:
+    """A sparse gradient cannot be read while it grows, and a partial one is yet to be reduced."""
+    gradient = parameter.grad
+    return gradient is None or (
+        gradient.layout == torch.strided
+        and getattr(gradient, "placements", None) == getattr(parameter, "placements", None)
+    )
+
+
+def _read(total: Sum, offset_bytes: int, floats: int) -> Tensor:
+    """These come from the host's copy, so that nothing waits for a GPU."""
+    values = torch.empty(floats, dtype=torch.float32, device="cpu")
+    if floats:
+        total.copy_into(memory(values), offset_bytes)
+    return values
+
+
+def _as_gradient(parameter: Tensor, average: Tensor) -> Tensor:
+    """`average` with the parameter's type, strides and sharding; a view where it has them."""
+    if parameter.dtype == average.dtype and local(parameter).is_contiguous():
+        return _sharded_like(parameter, average) if is_sharded(parameter) else average
+    gradient = torch.empty_like(parameter)
+    local(gradient).copy_(average)
+    return gradient
+
+
+def _sharded_like(parameter: Any, piece: Tensor) -> Tensor:
+    mesh, placements = parameter.device_mesh, parameter.placements
+    sharded: Tensor = parameter.from_local(
+        piece, mesh, placements, run_check=False, shape=parameter.shape, stride=parameter.stride()
+    )
+    return sharded

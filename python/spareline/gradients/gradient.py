@@ -1,0 +1,53 @@
+"""The gradient of one batch, as its pass leaves it."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from itertools import count
+
+from torch import Tensor
+
+from spareline.gradients.stream import Event
+
+
+@dataclass(frozen=True, eq=False)
+class Offer:
+    """The gradients of one bucket. They are the loop's own tensors, and are only ever read."""
+
+    #: `None` for a parameter that the pass has not reached.
+    tensors: list[Tensor | None]
+    #: On a GPU, the tensors may be read after this event.
+    event: Event
+    #: Names the offer to those who must not keep its memory alive.
+    serial: int = field(default_factory=count().__next__)
+
+    @property
+    def reached(self) -> list[bool]:
+        return [each is not None for each in self.tensors]
+
+
+@dataclass(frozen=True)
+class Summary:
+    """What is known of a gradient only after its pass. The device has finished computing it."""
+
+    #: One for each bucket.
+    fingerprints: Tensor
+    #: The notes and the carried bytes of `Layout`.
+    notes: Tensor
+    carried: Tensor
+
+
+@dataclass(eq=False)
+class Gradient:
+    """Its fields are filled in this order as the pass goes on."""
+
+    #: The step, and the group that the batch belongs to. `None` in a warm-up pass or a check.
+    batch: tuple[int, int] | None
+    #: The buckets that seemed to be final during the pass, by index.
+    early: dict[int, Offer] = field(default_factory=dict)
+    #: Every bucket as the loop has left it, or nothing while the loop's body runs.
+    final: list[Offer] = field(default_factory=list)
+    summary: Summary | None = None
+
+    def tensors(self) -> Iterator[Tensor]:
+        offers = (*self.early.values(), *self.final)
+        return (each for offer in offers for each in offer.tensors if each is not None)

@@ -1,0 +1,295 @@
+"""The arithmetic and the collectives of one round. All of it runs on Spareline's stream.
+
+`OrderedExchange` gives a sum that depends neither on the network nor on who computed what. For each
+slice of a bucket:
+
+1. An all-to-all gives every host one block of every group's gradient.
+2. The host adds its blocks in float32, in ascending order of group, and divides by their number.
+3. A second all-to-all gives every host all the averaged blocks.
+
+That moves as many bytes as a ring all-reduce, whose order of addition depends on the ring. A last
+small collective, the report, carries the notes and names the buckets that must be sent again.
+"""
+
+from abc import ABC, abstractmethod
+from collections import deque
+from collections.abc import Callable, Collection, Iterator, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import torch
+import torch.distributed as dist
+from torch import Tensor
+
+from spareline.gradients.fingerprint import fingerprint
+from spareline.gradients.gradient import Gradient, Offer
+from spareline.gradients.lane import Lane
+from spareline.gradients.layout import Layout
+from spareline.gradients.report import SEAL, Header, Report
+from spareline.gradients.schedule import Schedule
+from spareline.gradients.stream import Progress, to_device, wait_for_device
+from spareline.gradients.sum_buffer import SumBuffer
+from spareline.tensors import all_finite
+
+#: Launches collectives, and yields their works each time that it needs their results.
+_Steps = Iterator[list[dist.Work | None]]
+
+
+@dataclass(frozen=True)
+class Settings:
+    layout: Layout
+    buffer: SumBuffer
+    #: The type in which gradients travel.
+    wire_dtype: torch.dtype = torch.float32
+    #: The parameters whose averaged gradients count towards `Report.norm_squared`, by index.
+    measured: Collection[int] = ()
+
+
+class _Sent(NamedTuple):
+    #: The `Offer.serial` for each of this host's gradients.
+    serials: list[int]
+    #: Only for a guess: which parameters it had, and the fingerprint of the packed copy. That is
+    #: right even if the loop raced the copy.
+    guess: tuple[list[bool], Tensor] | None
+
+
+class Reduction(ABC):
+    """All hosts must call the same methods for the same buckets, in the same order.
+
+    Args:
+        workers: For each gradient, in the order of addition, the rank that computes it. In a
+            replay a rank may have several gradients, or none.
+        on_slice: Called when a slice has been launched on a GPU, or has moved on over Gloo.
+    """
+
+    def __init__(
+        self,
+        settings: Settings,
+        lane: Lane,
+        workers: Sequence[int],
+        on_slice: Callable[[], object] = lambda: None,
+    ) -> None:
+        self.progress = Progress()
+        self._settings, self._layout, self._buffer = settings, settings.layout, settings.buffer
+        self._lane, self._workers, self._on_slice = lane, list(workers), on_slice
+        self._counts = [self._workers.count(rank) for rank in range(lane.size)]
+        #: For each gradient, in the order of addition: its rank, and which of that rank's it is.
+        self._parts = [(rank, self._workers[:nth].count(rank)) for nth, rank in enumerate(workers)]
+        self._flat: Tensor | None = None
+        self._sent: dict[int, _Sent] = {}
+        #: By slice: whether the part of the average that this host checks is finite.
+        self._is_finite: dict[int, Tensor] = {}
+        #: By slice: the squared norm of the average.
+        self._squares: dict[int, Tensor] = {}
+        #: The slices that are on their way, oldest first, each with the works that it waits for.
+        self._in_flight: deque[tuple[_Steps, list[dist.Work | None]]] = deque()
+
+    def send(self, index: int, offers: Sequence[Offer], *, is_guess: bool) -> None:
+        """Starts to reduce one bucket. `offers` has it for each of this host's gradients."""
+        layout, bucket = self._layout, self._layout.buckets[index]
+        for offer in offers:
+            self._buffer.stream.wait_for(offer.event)
+        # The loop's gradients stay as they are, so that a round can be redone without a new pass.
+        target = layout.gradients(self._staging())[bucket.start : bucket.stop]
+        sources = [torch.zeros_like(target) if nth else target for nth in range(len(offers))]
+        guess = None
+        for source, offer in zip(sources, offers, strict=True):
+            copies = _pack(layout.views(source, bucket.members, bucket.start), offer.tensors)
+            guess = (offer.reached, fingerprint(copies, target.device)) if is_guess else None
+        self._sent[index] = _Sent([offer.serial for offer in offers], guess)
+        # A very large parameter goes in slices, which bounds the memory for incoming blocks.
+        for start in range(0, len(target), layout.slice_floats):
+            piece = slice(start, start + layout.slice_floats)
+            parts = [source[piece] for source in sources]
+            self._start(self._reduce(index, bucket.start + start, parts, target[piece]))
+            self._on_slice()
+
+    def start_report(self, gradients: Sequence[Gradient], wish: Schedule) -> Callable[[], Report]:
+        """Launches the last collectives. Returns a function that waits for the device."""
+        layout, flat, buckets = self._layout, self._staging(), len(self._layout.buckets)
+        self._finish_all()
+        summaries = [each.summary for each in gradients if each.summary is not None]
+        notes, carried = layout.notes(flat), layout.carried(flat)
+        is_finite = torch.stack([notes.new_ones((), dtype=torch.bool), *self._is_finite.values()])
+        header = Header(
+            is_stale=self._stale(gradients),
+            places=self._integers(wish.places),
+            turns=self._integers(wish.turns),
+            is_finite=is_finite.all(),
+            seal=self._integers([SEAL]),
+        ).encode()
+        all_notes = [each.notes for each in summaries]
+        all_notes += [torch.zeros_like(notes)] * (max(self._counts) - len(summaries))
+        row = torch.cat([header, *(each.view(torch.int32) for each in all_notes)])
+        if len(carried) and self._lane.rank == self._workers[0]:
+            carried.copy_(summaries[0].carried)
+        rows = row.new_zeros(self._lane.size, len(row))
+        self._start(self._share(row, rows, carried))
+        self._finish_all()
+
+        by_rank = rows.view(torch.float32)[:, len(header) :].unflatten(1, (-1, len(notes)))
+        notes.copy_(_add_up([by_rank[rank, turn] for rank, turn in self._parts]))
+        squares = [notes.new_zeros((), dtype=torch.float64)]
+        squares += [self._squares[start] for start in sorted(self._squares)]
+        results = rows[:, : len(header)], all_finite(notes), torch.stack(squares).sum()
+        headers, has_finite_notes, norm_squared = (x.to("cpu", non_blocking=True) for x in results)
+        # The copies to host memory follow this stream, so their last event ends all of the round.
+        is_done = self._buffer.mark_final(4 * layout.gradient_floats, layout.size_bytes)
+
+        def wait() -> Report:
+            wait_for_device(is_done, self._lane.check)
+            self._lane.check()
+            decoded = Header.decode(headers, buckets)
+            return Report.of(decoded, self._lane.rank, bool(has_finite_notes), float(norm_squared))
+
+        return wait
+
+    def drain(self) -> None:
+        """After an abort, waits for Gloo's collectives, which may still write to the buffer."""
+        if not self._lane.drain():
+            self._buffer.abandon()
+        self._in_flight.clear()
+        self._flat = None
+
+    @abstractmethod
+    def _average(self, start: int, sources: list[Tensor], target: Tensor) -> _Steps:
+        """Fills `target` with the lane's average. It may be the first of the `sources`."""
+
+    @abstractmethod
+    def _gather(self, row: Tensor, rows: Tensor) -> dist.Work | None:
+        """Gives every host each host's `row`. At first `rows` is zero."""
+
+    def _reduce(self, index: int, start: int, sources: list[Tensor], target: Tensor) -> _Steps:
+        wire = self._settings.wire_dtype
+        if self._lane.size > 1:
+            yield from self._average(start, sources, target)
+        elif len(sources) > 1 or wire != torch.float32:
+            _mean([source.to(wire) for source in sources], out=target)
+            self._is_finite[start] = all_finite(target.copy_(target.to(wire)))
+        self._buffer.mark_final(4 * start, 4 * (start + len(target)))
+        members = [i for i in self._layout.buckets[index].members if i in self._settings.measured]
+        spans = (self._layout.spans[member] for member in members)
+        pieces = [target[max(first - start, 0) : max(last - start, 0)] for first, last in spans]
+        if pieces := [piece for piece in pieces if len(piece)]:
+            norms = torch._foreach_norm(pieces, 2, dtype=torch.float64)
+            self._squares[start] = torch.stack(norms).square().sum()
+
+    def _share(self, row: Tensor, rows: Tensor, carried: Tensor) -> _Steps:
+        if self._lane.size == 1:
+            rows.copy_(row)
+        elif len(carried):
+            yield [self._gather(row, rows), self._lane.broadcast(carried, self._workers[0])]
+        else:
+            yield [self._gather(row, rows)]
+
+    def _start(self, steps: _Steps) -> None:
+        """A stream keeps the order by itself, so all steps are queued at once.
+
+        Gloo must be waited for. It is given the new slice first, and each earlier slice then takes
+        one step. So the links have work while a host waits for its slowest peer.
+        """
+        if self._lane.is_on_stream or self._lane.size == 1:
+            self.progress.mark(self._buffer.stream.record())
+            deque(steps, maxlen=0)
+            self.progress.mark(self._buffer.stream.record())
+            return
+        earlier = len(self._in_flight)
+        self._in_flight.append((steps, next(steps)))
+        for _ in range(earlier):
+            self._advance_oldest()
+        # The new slice has come to the front.
+        self._in_flight.rotate(-1)
+
+    def _advance_oldest(self) -> None:
+        steps, works = self._in_flight.popleft()
+        for work in works:
+            self._lane.wait(work)
+        if (following := next(steps, None)) is not None:
+            self._in_flight.append((steps, following))
+
+    def _finish_all(self) -> None:
+        while self._in_flight:
+            self._advance_oldest()
+            self._on_slice()
+
+    def _staging(self) -> Tensor:
+        """The buffer is taken late, because the previous step's update uses it until the pass."""
+        if self._flat is None:
+            self._flat = self._buffer.begin()
+        return self._flat
+
+    def _stale(self, gradients: Sequence[Gradient]) -> Tensor:
+        """For each bucket, 1 if what this host has sent is not its final gradient."""
+        known, guesses = [0] * len(self._layout.buckets), {}
+        for index, (serials, guess) in self._sent.items():
+            final = [each.final[index] for each in gradients]
+            if guess is not None and guess[0] == final[0].reached:
+                guesses[index] = guess[1]
+            elif serials != [offer.serial for offer in final]:
+                known[index] = 1
+        stale = self._integers(known)
+        if guesses:
+            assert gradients[0].summary is not None
+            actual = gradients[0].summary.fingerprints
+            sent = [guesses.get(index, same) for index, same in enumerate(actual)]
+            stale += torch.stack(sent) != actual
+        return stale
+
+    def _integers(self, values: Sequence[int]) -> Tensor:
+        return to_device(values, self._buffer.device, torch.int32)
+
+
+class OrderedExchange(Reduction):
+    def _average(self, start: int, sources: list[Tensor], target: Tensor) -> _Steps:
+        lane, wire = self._lane, self._settings.wire_dtype
+        width = -(-len(target) // lane.size)
+        widths = [max(0, min(width, len(target) - rank * width)) for rank in range(lane.size)]
+        mine = widths[lane.rank]
+        with self._buffer.scratch(max(self._counts)) as scratch:
+            arrived, works = [], []
+            for turn, memory in enumerate(scratch):
+                expected = [mine if turn < count else 0 for count in self._counts]
+                incoming = memory.view(wire)[: sum(expected)]
+                has_part = turn < len(sources)
+                outgoing = (sources[turn] if has_part else target[:0]).to(wire)
+                sent = widths if has_part else [0] * lane.size
+                works.append(lane.all_to_all(incoming, outgoing, expected, sent))
+                arrived.append(incoming.split(expected))
+            yield works
+
+            average = target.narrow(0, sum(widths[: lane.rank]), mine)
+            _mean([arrived[turn][rank] for rank, turn in self._parts], out=average)
+            copies = scratch[0].view(wire)[: lane.size * mine].view(lane.size, mine).copy_(average)
+            if mine:
+                self._is_finite[start] = all_finite(copies[0])
+            result = target if wire == torch.float32 else torch.empty_like(target, dtype=wire)
+            yield [lane.all_to_all(result, copies.view(-1), widths, [mine] * lane.size)]
+        if result is not target:
+            target.copy_(result)
+
+    def _gather(self, row: Tensor, rows: Tensor) -> dist.Work | None:
+        return self._lane.all_to_all(rows.view(-1), row.repeat(len(rows)))
+
+
+def _add_up(parts: Sequence[Tensor]) -> Tensor:
+    """The sum in float32, from the first to the last. It may overwrite the first."""
+    total = parts[0].float()
+    for part in parts[1:]:
+        total += part
+    return total
+
+
+def _mean(parts: Sequence[Tensor], out: Tensor) -> None:
+    # Given a number, CUDA would multiply by its inverse, which rounds differently.
+    torch.div(_add_up(parts), out.new_full((), len(parts)), out=out)
+
+
+def _pack(views: Sequence[Tensor], gradients: Sequence[Tensor | None]) -> list[Tensor]:
+    """Copies each gradient to its view, or zeroes that. Returns the views that got a gradient."""
+    pairs = list(zip(views, gradients, strict=True))
+    if unreached := [view for view, gradient in pairs if gradient is None]:
+        torch._foreach_zero_(unreached)
+    if copies := [view for view, gradient in pairs if gradient is not None]:
+        # A gradient that was set aside is in host memory.
+        torch._foreach_copy_(copies, [gradient for gradient in gradients if gradient is not None])
+    return copies

@@ -1,0 +1,356 @@
+"""Follows the leader's rounds, and ends every wait for a round that cannot finish.
+
+The threads here launch nothing. One waits for the host's plans, and aborts a round as soon as the
+leader has. That frees the GPU, and so whoever waits for it, even the script in an `.item()`. On a
+GPU another thread watches how far the round has come, and tells the leader.
+"""
+
+import threading
+import time
+import weakref
+from collections import deque
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Protocol
+
+import numpy as np
+import torch
+
+from spareline._native import Done, Plan
+from spareline.background import exiting, in_background
+from spareline.gradients.gradient import Gradient, Offer
+from spareline.gradients.lane import Lane, Lanes
+from spareline.gradients.probe import Probe
+from spareline.gradients.reduction import OrderedExchange, Settings
+from spareline.gradients.report import Report
+from spareline.gradients.schedule import Schedule
+from spareline.gradients.stream import Worker
+from spareline.parallel.backends import Backends
+from spareline.parallel.communicator import PeerLostError
+
+# Every survivor sees a peer's death as a broken collective. To report that at once would have them
+# all evicted, so they first give the leader time to find the culprit.
+_VERDICT_WAIT_S = 10.0
+# A new NCCL communicator is probed if it takes this long to connect, or then moves nothing for this
+# long. Both double after each probe that finds no broken path.
+_CONNECT_S, _STALL_S = 10.0, 3.0
+# An abort frees a healthy GPU within this time.
+_ABORT_S = 5.0
+_POLL_S = 0.02
+
+
+class Host(Protocol):
+    """What the exchange needs of `spareline._native.Host`."""
+
+    def next_plan(self) -> Plan | None:
+        """Blocks until there is a new plan. Gives `None` once the host has ended."""
+
+    def cancelled(self) -> bool:
+        """Whether the current task is no longer wanted."""
+
+    def offer_sum(self, round: tuple[int, int, int], offset: int, bucket: np.ndarray) -> None:
+        """Shows the host a reduced bucket, so that it can store that before the sum is whole."""
+
+    def count_collective(self) -> None:
+        """Shows the failure detector that the current task is making progress."""
+
+    def set_waiting_for_lane(self, is_waiting: bool) -> None:
+        """Tells the failure detector that another group may be holding up this pass."""
+
+
+class Round:
+    """This host's part in one round. A failure is kept until `report`, so a pass never sees it."""
+
+    def __init__(self, plan: Plan, lane: Lane, settings: Settings, worker: Worker, host: Host):
+        self.plan, self.lane = plan, lane
+        #: Whether the lane has yet to finish an exchange. All of its hosts find the same, because a
+        #: generation has a further step only if each of them has finished the step before.
+        self.is_first = lane.schedule is None
+        # The order of the parameters, reversed, is that of most backward passes.
+        zeros = [0] * len(settings.layout.buckets)
+        self._schedule = lane.schedule or Schedule(zeros, zeros)
+        self._unsent = deque(self._schedule.order())
+        #: The `Offer.serial` of each guess.
+        self.guesses: set[int] = set()
+        #: When the host confirmed its gradients. Until then, all that is sent is a guess.
+        self.confirmed_at: float | None = None
+        #: Whether the report has been launched. NCCL connects to each peer at its first use.
+        self.has_launched_all = False
+        self.is_finished = False
+        self.called_off_at: float | None = None
+        # A cycle would leave the communicator to the garbage collector, perhaps in a forked loader.
+        on_slice = partial(Round._on_slice, weakref.proxy(self))
+        self.reduction = OrderedExchange(settings, lane, plan.workers, on_slice)
+        self._buffer, self._worker, self._host = settings.buffer, worker, host
+        #: Anything but a `PeerLostError` is a fault of this process, such as lack of memory.
+        self._failure: Exception | None = None
+        self._report: Report | None = None
+        self._has_news = threading.Event()
+
+    @property
+    def overlaps(self) -> bool:
+        """Whether buckets leave during the pass. The whole lane gives the same answer.
+
+        On a GPU, a first round may begin at any point of a pass, and at another on each host. In a
+        replay, a host that computes several batches sends them when it has all.
+        """
+        has_one_batch_each = sorted(self.plan.workers) == list(range(self.lane.size))
+        return has_one_batch_each and not (self.is_first and self._buffer.device.type == "cuda")
+
+    @property
+    def keeps_places(self) -> bool:
+        """Whether a bucket must leave at its place among the group's collectives, ready or not."""
+        return self.lane.is_on_stream
+
+    def next_due(self, collectives: int) -> int | None:
+        """The next bucket, if it may leave when the group has launched this many collectives."""
+        if not self._unsent:
+            return None
+        index = self._unsent[0]
+        return None if self.keeps_places and self._schedule.places[index] > collectives else index
+
+    def unsent(self) -> list[int]:
+        return list(self._unsent)
+
+    def send(self, index: int, offers: Sequence[Offer], *, is_guess: bool) -> None:
+        if self._unsent:
+            assert self._unsent.popleft() == index, "buckets leave in the agreed order"
+        if is_guess:
+            self.guesses.add(offers[0].serial)
+        self._launch(partial(self.reduction.send, index, offers, is_guess=is_guess))
+
+    def report(self, gradients: Sequence[Gradient], wish: Schedule) -> Report:
+        """Waits for the sum. It is complete unless the report names stale buckets."""
+
+        def launch_and_wait() -> None:
+            wait = self.reduction.start_report(gradients, wish)
+            self.has_launched_all = True
+            self._report = wait()
+            self._has_news.set()
+
+        self._report = None
+        self._has_news.clear()
+        self._launch(launch_and_wait)
+        if self._failure is None:
+            self._has_news.wait()
+        if self._failure is not None and not isinstance(self._failure, PeerLostError):
+            raise self._failure
+        if self._failure is not None or self._report is None:
+            raise PeerLostError(str(self._failure))
+        if not self._report.stale:
+            self.is_finished, self.lane.schedule = True, self._report.schedule
+        return self._report
+
+    def call_off(self) -> None:
+        """Any thread may call this. The communicator of a finished round serves the next too."""
+        self.called_off_at = self.called_off_at or time.monotonic()
+        if not self.is_finished:
+            self._fail(PeerLostError("the round was called off"))
+
+    def show_final(self) -> None:
+        self._buffer.show_final(partial(self._host.offer_sum, self.plan.round))
+
+    def _launch(self, work: Callable[[], object]) -> None:
+        if self._buffer.device.type == "cuda":
+            # Only then is it known whether the backend is NCCL. No pass waits here: see `overlaps`.
+            self._run(self.lane.wait_until_connected)
+        if self.lane.is_on_stream:
+            self._run(work)
+        else:
+            self._worker.put(partial(self._run, work))
+
+    def _run(self, work: Callable[[], object]) -> None:
+        if self._failure is not None:
+            return
+        try:
+            # The pass may be under a dispatch mode, as for selective activation checkpointing.
+            with self._buffer.stream.as_current(), torch._C._DisableTorchDispatch():
+                work()
+        except PeerLostError as error:
+            self._fail(PeerLostError(str(error)))  # Its traceback holds the gradients.
+        except Exception as error:
+            self._fail(error)
+
+    def _fail(self, failure: Exception) -> None:
+        self._failure = self._failure or failure
+        self.lane.abort(str(failure))
+        self._has_news.set()
+
+    def _on_slice(self) -> None:
+        if self.lane.is_on_stream:
+            return
+        self.show_final()
+        # During the pass only the group's own collectives count, which shows the stuck rank.
+        if self.confirmed_at is not None and self.called_off_at is None:
+            self._host.count_collective()
+
+
+class Rounds:
+    def __init__(self, settings: Settings, backends: Backends, host: Host) -> None:
+        self._settings, self._backends, self._host = settings, backends, host
+        self._device = settings.buffer.device
+        self._lanes, self._worker = Lanes(backends, self._device), Worker()
+        #: Guards the next three fields, and is notified when they change.
+        self._changed = threading.Condition()
+        self._plan: Plan | None = None
+        #: This host's part in that plan, if it has one.
+        self._announced: Round | None = None
+        self._is_closed = False
+        #: The round that has the buffer. It may have been called off.
+        self._active: Round | None = None
+        self._probe: Probe | None = None
+        self._patience = 1
+        in_background("plans", self._follow_plans)
+        if self._device.type == "cuda":
+            in_background("exchange watchdog", self._watch)
+
+    def wait_for(self, is_wanted: Callable[[Plan], bool]) -> None:
+        """Waits for a plan that the host has announced already. A later one cancels the task."""
+        with self._changed:
+            while self._plan is None or not is_wanted(self._plan):
+                if self._is_closed or self._host.cancelled():
+                    return
+                self._changed.wait(_POLL_S)
+
+    def overlapping(self, batch: tuple[int, int]) -> Round | None:
+        """The round to which this step's batch of this group goes during its pass, if any."""
+        round, (step, group) = self._announced, batch
+        if round is None or (round.plan.round[2], round.plan.own_groups) != (step, [group]):
+            return None
+        return self._activate(round) if round.overlaps else None
+
+    def confirm(self, plan: Plan) -> Round | None:
+        """The round of this plan, unless it is over."""
+        self.wait_for(lambda latest: latest.round == plan.round)
+        round = self._announced
+        if round is None or round.plan.round != plan.round:
+            return None
+        round.confirmed_at = time.monotonic()
+        return self._activate(round)
+
+    def explain_failure(self, round: Round) -> Done:
+        """The answer to a round whose lane has failed, unless the leader ends the round first."""
+        probe = self._probe_of(round) if round.is_first and round.lane.has_nccl_peers else None
+        if probe is not None:
+            self._wait_for_verdict(round, unless=lambda: probe.has_everyone)
+            findings = probe.run()
+            if findings.unreachable:
+                return Done.Unreachable([peer.incarnation for peer in findings.unreachable])
+            if findings.is_inconclusive:
+                self._patience *= 2
+        if probe is None or probe.has_everyone:
+            self._wait_for_verdict(round)
+        return Done.Failed()
+
+    def release_buffer(self) -> None:
+        """Stops all work on the buffer. A round that is still using it is over."""
+        round, self._active = self._active, None
+        if round is not None and not round.is_finished:
+            round.call_off()
+            self._drain(round)
+            self._worker.join()
+
+    def close(self) -> None:
+        self._stop_following()
+        self._worker.close()
+
+    def _activate(self, round: Round) -> Round:
+        former, self._active = self._active, round
+        if former is not None and former is not round and not former.is_finished:
+            self._drain(former)
+            if self._device.type == "cuda":
+                self._worker.join()
+        return round
+
+    def _drain(self, round: Round) -> None:
+        """What follows on a stream waits for the aborted kernels by itself."""
+
+        def drain() -> None:
+            with self._settings.buffer.stream.as_current():
+                round.reduction.drain()
+
+        if not round.lane.is_on_stream:
+            self._worker.put(drain)
+
+    def _wait_for_verdict(self, round: Round, unless: Callable[[], bool] = bool) -> None:
+        deadline = time.monotonic() + _VERDICT_WAIT_S
+        with self._changed:
+            while round.called_off_at is None and not unless() and time.monotonic() < deadline:
+                self._changed.wait(_POLL_S)
+
+    def _follow_plans(self) -> None:
+        while (plan := self._host.next_plan()) is not None:
+            with self._changed:
+                if not self._is_closed:
+                    self._follow(plan)
+        self._stop_following()
+
+    def _stop_following(self) -> None:
+        with self._changed:
+            self._is_closed = True
+            self._announce(None)
+            self._lanes.close()
+
+    def _follow(self, plan: Plan) -> None:
+        is_new, lane = (
+            self._plan is None or plan.round != self._plan.round,
+            self._lanes.follow(plan),
+        )
+        # A round that loads a stored sum has no workers. Its lane stays open for later rounds.
+        if is_new and lane is not None and plan.workers:
+            self._announce(Round(plan, lane, self._settings, self._worker, self._host))
+        elif is_new or (self._announced is not None and self._announced.lane is not lane):
+            self._announce(None)
+        self._plan = plan
+        self._changed.notify_all()
+
+    def _announce(self, round: Round | None) -> None:
+        former, self._announced = self._announced, round
+        probe, self._probe = self._probe, None
+        if former is not None:
+            former.call_off()
+        if probe is not None:
+            probe.abort()
+        self._changed.notify_all()
+
+    def _probe_of(self, round: Round) -> Probe | None:
+        """Tells the lane's other hosts that this one wants a probe, unless the round is over."""
+        with self._changed:
+            if round is self._announced and self._probe is None:
+                stream = self._settings.buffer.stream
+                self._probe = Probe(
+                    round.lane, self._backends, self._device, stream, self._patience
+                )
+            return self._probe if round is self._announced else None
+
+    def _watch(self) -> None:
+        torch.cuda.set_device(self._device)
+        latest, moved_at = None, 0.0
+        while not (self._is_closed or exiting.wait(_POLL_S)):
+            round, now = self._active, time.monotonic()
+            if round is None or round.is_finished:
+                self._host.set_waiting_for_lane(False)
+                continue
+            round.lane.abort_on_error()
+            passed = round.reduction.progress.poll()
+            has_moved, latest = latest != (round, passed), (round, passed)
+            moved_at = now if has_moved else moved_at
+            # A GPU that an abort does not free is hung, and has only itself to blame.
+            is_excused = round.called_off_at is None or now < round.called_off_at + _ABORT_S
+            self._host.set_waiting_for_lane(passed % 2 == 1 and not has_moved and is_excused)
+            if round.called_off_at is None:
+                round.show_final()
+                if round.confirmed_at is not None:
+                    self._watch_exchange(round, now - max(moved_at, round.confirmed_at), has_moved)
+
+    def _watch_exchange(self, round: Round, still_for_s: float, has_moved: bool) -> None:
+        """Tells the leader of progress, and has a new communicator probed that makes none."""
+        lane, probe, is_connecting = round.lane, self._probe, not round.has_launched_all
+        is_new = round.is_first and lane.has_nccl_peers and lane.has_met
+        is_in_time = still_for_s < self._patience * (_CONNECT_S if is_connecting else _STALL_S)
+        # Connecting and probing have deadlines of their own. The leader's would cut them short.
+        is_busy = probe.is_testing if probe else is_new and is_connecting and is_in_time
+        if has_moved or is_busy:
+            self._host.count_collective()
+        if is_new and not is_in_time and (probe := self._probe_of(round)) and probe.has_everyone:
+            lane.abort("it does not work on any of its hosts")

@@ -1,0 +1,126 @@
+"""Where the exchange runs: on a CUDA stream of Spareline's own, or for Gloo on a thread."""
+
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Iterable
+from contextlib import AbstractContextManager, nullcontext
+from queue import SimpleQueue
+from typing import TypeAlias
+
+import torch
+from torch import Tensor
+
+from spareline.background import in_background
+
+#: `None` on a CPU, where all work is done when its call returns.
+Event: TypeAlias = "torch.cuda.Event | None"
+
+_POLL_MIN_S, _POLL_MAX_S = 20e-6, 5e-3
+# A wait ends at most this share of its length too late.
+_POLL_SHARE = 0.01
+
+
+class Stream:
+    """A CUDA stream beside the training loop's. On a CPU its methods do nothing."""
+
+    def __init__(self, device: torch.device) -> None:
+        # With the default priority its small kernels would queue behind the backward pass.
+        self._stream = torch.cuda.Stream(device, priority=-1) if device.type == "cuda" else None
+
+    def as_current(self) -> AbstractContextManager[object]:
+        if self._stream is None:
+            return nullcontext()
+        torch.cuda.set_device(self._stream.device)  # A new thread starts on the first GPU.
+        return torch.cuda.stream(self._stream)
+
+    def record(self) -> Event:
+        return None if self._stream is None else self._stream.record_event()
+
+    def wait_for(self, event: Event) -> None:
+        if self._stream is not None and event is not None:
+            self._stream.wait_event(event)
+
+    def keep_until_read(self, tensors: Iterable[Tensor]) -> None:
+        """Keeps the allocator from giving away what this stream may have yet to read."""
+        if self._stream is not None and not self._stream.query():
+            for tensor in tensors:
+                if tensor.is_cuda:
+                    tensor.record_stream(self._stream)
+
+
+class Worker:
+    """Runs jobs in order on a thread, as a stream runs kernels.
+
+    Waiting for Gloo blocks the caller, so that must not be the backward pass.
+    """
+
+    def __init__(self) -> None:
+        self._jobs: SimpleQueue[Callable[[], object] | None] | None = None
+
+    def put(self, job: Callable[[], object]) -> None:
+        """The job must not raise."""
+        if self._jobs is None:
+            jobs = self._jobs = SimpleQueue()
+            in_background("exchange", lambda: _run_all(jobs))
+        self._jobs.put(job)
+
+    def join(self) -> None:
+        if self._jobs is not None:
+            is_idle = threading.Event()
+            self._jobs.put(is_idle.set)
+            is_idle.wait()
+
+    def close(self) -> None:
+        jobs, self._jobs = self._jobs, None
+        if jobs is not None:
+            jobs.put(None)
+
+
+class Progress:
+    """How far a GPU has come through a round's collectives. To launch one says nothing of that."""
+
+    def __init__(self) -> None:
+        #: In turn, an event before a collective and one after it.
+        self._events: deque[torch.cuda.Event] = deque()
+        self._passed = 0
+
+    def mark(self, event: Event) -> None:
+        if event is not None:
+            self._events.append(event)
+
+    def poll(self) -> int:
+        """How many marks the GPU has passed. The number is odd while it is inside a collective."""
+        while self._events and self._events[0].query():
+            self._events.popleft()
+            self._passed += 1
+        return self._passed
+
+
+def record_event(device: torch.device) -> Event:
+    """An event behind all that the calling thread's current stream has queued."""
+    return torch.cuda.current_stream(device).record_event() if device.type == "cuda" else None
+
+
+def wait_for_device(event: Event, check: Callable[[], object]) -> None:
+    """As `event.synchronize`, with a way out: `check` is called while it waits, and may raise."""
+    began_at = time.monotonic()
+    while event is not None and not event.query():
+        check()
+        pause_s = _POLL_SHARE * (time.monotonic() - began_at)
+        time.sleep(min(max(pause_s, _POLL_MIN_S), _POLL_MAX_S))
+
+
+def to_device(
+    values: Iterable[float], device: torch.device, dtype: torch.dtype = torch.float32
+) -> Tensor:
+    """Unlike `torch.tensor`, this does not wait for a GPU."""
+    pinned = device.type == "cuda"
+    on_host = torch.tensor(list(values), dtype=dtype, device="cpu", pin_memory=pinned)
+    return on_host.to(device, non_blocking=True)
+
+
+def _run_all(jobs: SimpleQueue[Callable[[], object] | None]) -> None:
+    while (job := jobs.get()) is not None:
+        job()
+        del job  # It holds gradients, whose memory the next forward pass needs.

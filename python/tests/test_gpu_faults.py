@@ -1,0 +1,181 @@
+"""The exchange over NCCL, with real processes on the fake GPU, whose faults these tests switch on.
+
+Each run must end with the weights of a reference that follows its log. `make test-fakegpu-full`
+sets FULL_FAULTS, for every layout with one hardware queue and with eight.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from importlib.util import find_spec
+from itertools import pairwise, product
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+import pytest
+
+from cluster import Cluster
+from test_faults import assert_identical, check
+from test_mesh import HERE, IS_FULL, NEEDS_NEW_TORCH, follow_log
+
+pytestmark = pytest.mark.skipif(not find_spec("fakegpu"), reason="this needs testing/fakegpu/run")
+
+# The model runs each kernel on a CPU thread, so its steps are far less even than a GPU's.
+TIMEOUTS = {"heartbeat_min_s": 3, "blocking_min_s": 3, "late_min_s": 3}
+OPTIONS = " ".join(f"--set timeouts.{key}={value}" for key, value in TIMEOUTS.items())
+PROMISED_S = 30
+#: The ranks of a group. No sum inside it has more than two terms, so their order does not matter.
+RANKS = {"fsdp": 2, "fsdp+tp": 4, "fsdp+pp": 4, "fsdp+ep": 2}
+
+
+@pytest.fixture(autouse=True)
+def device_settings(cluster: Cluster, queues: int, monkeypatch):
+    monkeypatch.setenv("FAKEGPU_QUEUES", str(queues))
+    monkeypatch.setenv("FAKEGPU_FAULTS", str(cluster.out))
+    monkeypatch.setenv("FAKEGPU_JITTER_US", "100")
+    # As on InfiniBand, NCCL itself is slow to notice a dead path.
+    monkeypatch.setenv("FAKEGPU_RETRY_MS", "30000")
+    yield
+    logs = "".join(log.read_text() for log in cluster.dir.glob("logs/h*.log"))
+    assert "CONTRACT" not in logs
+
+
+def in_full(*values: object):
+    return pytest.param(
+        *values, marks=pytest.mark.skipif(not IS_FULL, reason="this is for test-fakegpu-full")
+    )
+
+
+QUEUES = pytest.mark.parametrize("queues", [1, in_full(8)])
+
+
+def evictions(cluster: Cluster) -> list[dict]:
+    return cluster.events("fenced", "c0")
+
+
+@contextmanager
+def costing_only(cluster: Cluster, *groups: int) -> Iterator[None]:
+    """At most one of these groups may miss a step, and no host of another may restart."""
+    before, known = cluster.pids(), max(cluster.commits())
+    hosts = [it for it in cluster.status()["hosts"] if it["slot"]]
+    everyone = {it["slot"]["group"] for it in hosts}
+    yield
+    commits = [it for it in cluster.events("committed", "c0") if it["step"] >= known]
+    absent = {group for it in commits for group in everyone - set(it["groups"])}
+    assert len(absent) <= 1 and absent <= set(groups), evictions(cluster)
+    others = [it["name"] for it in hosts if it["slot"]["group"] not in absent]
+    assert [cluster.pids()[name] for name in others] == [before[name] for name in others]
+    assert max(b["t"] - a["t"] for a, b in pairwise(commits)) < PROMISED_S
+
+
+@contextmanager
+def fault(cluster: Cluster, kind: str, *hosts: str, content: str = "") -> Iterator[None]:
+    file = cluster.out / "-".join([kind, *(str(cluster.pids()[host]) for host in hosts)])
+    file.write_text(content)
+    yield
+    file.unlink()
+
+
+@contextmanager
+def hanging(cluster: Cluster, host: str) -> Iterator[None]:
+    order = cluster.out / f"{host}.hang"
+    order.touch()
+    yield
+    order.unlink()
+
+
+def start_unsharded(cluster: Cluster, options: str = "") -> None:
+    """That model accumulates over two passes, and has parameters that some passes do not reach."""
+    cluster.start(f"--groups 3 --spares 1 {OPTIONS} {options}", "--device cuda --own-gpu")
+    cluster.train(groups=3)
+
+
+def finish_unsharded(cluster: Cluster) -> None:
+    cluster.train(groups=3, steps=15)  # Enough for a whole epoch.
+    cluster.stop()
+    assert not cluster.events("restore")
+    check(cluster, groups=3, device="cuda")
+
+
+@QUEUES
+def test_a_host_that_stops_every_gpu_costs_only_its_own_group(cluster: Cluster):
+    start_unsharded(cluster)
+    with costing_only(cluster, 0), hanging(cluster, cluster.holder(0)):
+        cluster.train(groups=2, steps=1)
+    cluster.train(groups=3)
+    with costing_only(cluster, 1), fault(cluster, "gpu-hang", cluster.holder(1)):
+        cluster.train(groups=2, steps=1)
+    cluster.train(groups=3)
+    with costing_only(cluster, 2):
+        cluster.send(SIGKILL, cluster.holder(2))
+        cluster.train(groups=2, steps=1)
+    cluster.train(groups=3)
+    with costing_only(cluster, 0):
+        cluster.send(SIGSTOP, zombie := cluster.holder(0))
+        cluster.train(groups=2, steps=1)
+        cluster.send(SIGCONT, zombie)
+    finish_unsharded(cluster)
+
+
+@QUEUES
+def test_a_dead_path_between_gpus_is_blamed_although_pings_get_through(cluster: Cluster):
+    start_unsharded(cluster)
+    with costing_only(cluster, 1), fault(cluster, "nic", cluster.holder(1)):
+        cluster.train(groups=2, steps=1)
+    cluster.train(groups=3)
+    with costing_only(cluster, 0, 2), fault(cluster, "path", cluster.holder(0), cluster.holder(2)):
+        cluster.train(groups=2, steps=1)
+    finish_unsharded(cluster)
+
+
+@QUEUES
+def test_a_slow_connect_between_gpus_is_awaited_and_one_that_hangs_is_blamed(cluster: Cluster):
+    start_unsharded(cluster)
+    generation = cluster.status()["generation"]
+    with (
+        costing_only(cluster, 2),
+        fault(cluster, "connect-slow", cluster.holder(0), content="4500"),
+    ):
+        cluster.send(SIGKILL, cluster.holder(2))
+        cluster.train(groups=2, steps=1)
+        cluster.train(groups=3, steps=2)
+    # One generation for the eviction and one for the return, so no round was redone.
+    assert cluster.status()["generation"] == generation + 2
+    # The dead link only makes the leader redo a round, which needs a new communicator.
+    host = cluster.holder(1)
+    with (
+        costing_only(cluster, 1),
+        fault(cluster, "connect-hang", host),
+        fault(cluster, "nic", host),
+    ):
+        cluster.train(groups=2, steps=1)
+    finish_unsharded(cluster)
+
+
+@NEEDS_NEW_TORCH
+@pytest.mark.parametrize(
+    ("layout", "queues"),
+    [it if it in [("fsdp", 1), ("fsdp+pp", 8)] else in_full(*it) for it in product(RANKS, [1, 8])],
+)
+def test_a_sharded_model_on_gpus_launches_in_one_order(cluster: Cluster, layout: str):
+    groups, ranks = 3 if IS_FULL else 2, RANKS[layout]
+    options = f"--groups {groups} --hosts-per-group {ranks} --spares 1 {OPTIONS}"
+    (cluster.out / "1-10.bad").touch()
+    script = HERE / "gpu_script.py", cluster.out, layout
+    cluster.launch(f"{options} --set checks.sample_share=0.2", *script)
+    cluster.train(groups=groups, steps=14)
+    assert list(cluster.skipped()) == [(1, 10)] and not evictions(cluster)
+
+    with costing_only(cluster, 0), hanging(cluster, cluster.holder(0, rank=1)):
+        cluster.train(groups=groups - 1, steps=1)
+    cluster.train(groups=groups, steps=3)
+    with costing_only(cluster, 1):
+        cluster.send(SIGKILL, cluster.holder(1, rank=0))
+        cluster.train(groups=groups - 1, steps=1)
+    cluster.train(groups=groups, steps=3)
+    ends = cluster.holder(0, rank=1), cluster.holder(1, rank=1)
+    with costing_only(cluster, 0, 1), fault(cluster, "path", *ends):
+        cluster.train(groups=groups - 1, steps=1)
+    cluster.train(groups=groups, steps=3)
+    cluster.stop()
+    assert not cluster.events("restore")
+    cluster.command("audit", cluster.dir)
+    assert_identical(cluster.export(), follow_log(cluster, layout, "adamw", groups, ranks, "cuda"))
