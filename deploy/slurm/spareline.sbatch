@@ -38,12 +38,14 @@ local_dir=$SPARELINE_LOCAL_DIR/$(sha256sum <<<"$run_dir" | cut -c1-12)
 
 # Restarts a coordinator that dies. It gives up on bad input (2), and on five short lives in a row.
 supervise() {
-    local short_lives=0 status
+    local short_lives=0 status is_ending=0
+    # Slurm signals the coordinator too. Wait for it, or its port is still in use in the next job.
+    trap 'is_ending=1' TERM
     while true; do
         SECONDS=0 status=0
         "$@" || status=$?
         short_lives=$((SECONDS < 60 ? short_lives + 1 : 0))
-        if ((status == 0 || status == 2 || short_lives == 5)); then
+        if ((is_ending || status == 0 || status == 2 || short_lives == 5)); then
             return "$status"
         fi
         echo "exited with status $status; restarting" >&2
