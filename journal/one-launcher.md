@@ -23,8 +23,10 @@ These were reasoned, and only the last was built. The leader's rule is the one f
 `step_retry_s`. The reports are not in the log, since losing them only delays a halt.
 
 Two things are guesses. **The leader is not told that an evaluation has worked.** Trainers enter `run.evaluating()` for
-logging and saving too, so leaving that block proves nothing. An exception counts as gone once the run has gone twice its
-interval without it. **"Elsewhere" may never come.** With no spare and long intervals, the same host evaluates every
+logging and saving too, so leaving that block proves nothing. The first version therefore halted at any second report, even a week
+later, which two short outages of a logger would cause. Now reports count together only if they keep a schedule of steps, as
+evaluations do and outages do not, or follow each other closely.
+**"Elsewhere" may never come.** With no spare and long intervals, the same host evaluates every
 time. So an exception that hardware cannot raise, such as a `KeyError`, needs no second machine, and a `RuntimeError` does.
 Where "a bug ends the run" and "a machine never does" conflict, the run goes on, warns, and ends with status 1.
 

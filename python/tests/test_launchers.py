@@ -143,12 +143,16 @@ def assert_as_in_plain_pytorch(out: Path) -> None:
 
 
 @pytest.mark.parametrize("when", ["early", "late"])
-def test_a_spare_starts_over_only_if_it_has_read_a_wrong_rank(cluster: Cluster, when: str):
+def test_a_spare_starts_over_only_if_it_has_read_a_wrong_rank(cluster: Cluster, monkeypatch, when):
+    site = "import os\nif 'RANK' in list(os.environ): print('the site is customized')"
+    (cluster.out / "sitecustomize.py").write_text(site)
+    monkeypatch.setenv("PYTHONPATH", str(cluster.out), prepend=":")
     options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 1"
     cluster.launch(options, RANKS, cluster.out, when)
     cluster.finish()
     assert_as_in_plain_pytorch(cluster.out)
     assert ("h4 starts over: it is now rank 1" in cluster.output()) == (when == "early")
+    assert "[h0] the site is customized" in cluster.output()
     assert "frame #" not in "".join(log.read_text() for log in cluster.dir.glob("logs/*"))
 
 

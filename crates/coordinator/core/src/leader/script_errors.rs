@@ -24,13 +24,16 @@ const KEPT_MAX: usize = 1024;
 #[derive(Default)]
 pub(super) struct ScriptErrors(BTreeMap<(String, bool), Series>);
 
-/// The reports of one exception.
+/// Reports of one exception, between which its code does not seem to have worked.
 struct Series {
     latest: ScriptError,
     began: Now,
+    latest_at: Now,
     /// The step after which it was last raised.
     step: Step,
-    /// The most steps that have passed between two reports.
+    /// How many steps that was after the report before, or after the start of the run.
+    interval: u64,
+    /// The most steps that have passed between two reports of this series.
     gap: u64,
     hosts: BTreeSet<String>,
     machines: BTreeSet<String>,
@@ -40,7 +43,6 @@ struct Series {
 impl ScriptErrors {
     /// Takes in a report, and returns the reason to halt the run if there is one now.
     pub fn note(&mut self, now: Now, run_state: &RunState, error: ScriptError) -> Option<Refusal> {
-        self.0.retain(|_, series| !series.has_passed(run_state));
         if self.0.len() == KEPT_MAX {
             self.0.pop_first();
         }
@@ -50,23 +52,31 @@ impl ScriptErrors {
             }
             ScriptActivity::After(step) => (step, None),
         };
-        let series = self.0.entry((error.origin.clone(), batch.is_some())).or_insert(Series {
+        let key = (error.origin.clone(), batch.is_some());
+        let earlier = self.0.remove(&key);
+        let interval = step.0.saturating_sub(earlier.as_ref().map_or(0, |it| it.step.0));
+        let series = earlier.filter(|it| it.goes_on(now, step, run_state)).unwrap_or(Series {
             latest: error.clone(),
             began: now,
+            latest_at: now,
             step,
+            interval,
             gap: 0,
             hosts: BTreeSet::new(),
             machines: BTreeSet::new(),
             batches: BTreeSet::new(),
         });
+        let series = self.0.entry(key).or_insert(series);
         series.gap = series.gap.max(step.0.saturating_sub(series.step.0));
-        series.step = series.step.max(step);
+        if step > series.step {
+            (series.interval, series.step) = (step.0 - series.step.0, step);
+        }
         if series.hosts.len().max(series.batches.len()) < KEPT_MAX {
             series.hosts.insert(error.host.clone());
             series.machines.insert(error.machine.clone());
             series.batches.extend(batch);
         }
-        series.latest = error;
+        (series.latest, series.latest_at) = (error, now);
         (series.has_lasted(now, run_state) && series.is_the_scripts(run_state)).then(|| {
             let hint = "its traceback is in that host's log and in its launcher's output; fix the \
                         script, and start the run again on the same folders";
@@ -76,18 +86,22 @@ impl ScriptErrors {
 
     /// Describes an exception that has followed several steps, and seems not to have passed.
     pub fn recurring(&self, run_state: &RunState) -> Option<String> {
-        self.0.values().find(|it| it.gap > 0 && !it.has_passed(run_state)).map(Series::describe)
+        // Its code has worked if it was due twice since, and has not raised.
+        let is_recent = |it: &&Series| run_state.committed().0 <= it.step.0 + 2 * it.gap;
+        self.0.values().filter(|it| it.gap > 0).find(is_recent).map(Series::describe)
     }
 }
 
 impl Series {
-    fn has_passed(&self, run_state: &RunState) -> bool {
-        let steps_since = run_state.committed().0.saturating_sub(self.step.0);
+    /// Whether a new report, of an exception after `step`, belongs to this series.
+    fn goes_on(&self, now: Now, step: Step, run_state: &RunState) -> bool {
+        // Steps commit whether or not an evaluation works, and nobody reports that it has. But
+        // evaluations keep a schedule, and unrelated outages do not.
+        let is_on_schedule = step.0 == self.step.0 + self.interval;
+        let is_soon = now <= self.latest_at + run_state.spec().timeouts.step_retry / 2;
         match self.latest.during {
-            ScriptActivity::Pass { .. } => steps_since > 0,
-            // Steps commit whether or not an evaluation works. It has worked if it was due twice
-            // and has not raised, but one report does not show when it is due.
-            ScriptActivity::After(_) => self.gap > 0 && steps_since > 2 * self.gap,
+            ScriptActivity::Pass { .. } => step <= self.step,
+            ScriptActivity::After(_) => step <= self.step || is_on_schedule || is_soon,
         }
     }
 
@@ -164,6 +178,10 @@ mod tests {
             ("bad machines in one slot", true, vec![(0, 0, pass(0, 1, false)), (99, 9, pass(0, 1, false))], false),
             ("a short outage in evaluation", false, vec![(0, 0, after(20)), (59, 1, after(40))], false),
             ("a bug in evaluation", true, vec![(0, 0, after(20)), (61, 1, after(40))], true),
+            ("two outages a week apart", true, vec![(0, 0, after(100)), (600_000, 1, after(120_100))], false),
+            ("or three", false, vec![(0, 0, after(100)), (600_000, 1, after(120_100)), (700_000, 2, after(140_100))], false),
+            ("a bug that begins late", true, vec![(0, 0, after(900)), (500, 1, after(1000)), (1000, 0, after(1100))], true),
+            ("a bug in every step's logging", true, (0..8).map(|n| (n * 10, n as u32, after(50 + n * n))).collect(), true),
             ("one machine fails in evaluation", true, vec![(0, 0, after(20)), (61, 0, after(40))], false),
             ("but none raises a KeyError", false, vec![(0, 0, after(20)), (61, 0, after(40))], true),
         ];
