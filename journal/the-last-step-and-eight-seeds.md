@@ -25,7 +25,7 @@ had not seen: a new leader took the first host that it heard for the majority, a
 |---|---|
 | One more round, without a batch, only for its votes | It needs a quorum and a new kind of round in every host. The reports have the digests already. |
 | Restore and replay whenever any host differs | Simple, but it throws away a sound majority. |
-| **Count the reports with the code that counts votes** | Chosen. A loser discards its state, and a tie is replayed. |
+| **Count the reports with the code that counts votes** | Chosen. A loser discards its state, and a tie is replayed. An update that ties in every replay halts the run. |
 
 A host that has copied the state does not vote, because it would give its source a second voice. The ending carries the
 logged digests, and each host compares its own with them, so a timeout or a lost message cannot hand out a wrong state.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Tier;
-use spareline_protocol::{Command, Step};
+use spareline_protocol::{Command, Ending, Step};
 use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
 
 const LAST: Step = Step(5);
@@ -131,4 +131,21 @@ fn a_last_save_from_a_damaged_state_is_made_again_by_another_host() {
         world.command(Command::Stop);
         assert_eq!(end(&mut world), Some(LAST));
     }
+}
+
+/// As when `on_step` uses the clock. Spares get their turn first, in case a machine is at fault.
+#[test]
+fn an_update_that_differs_in_every_replay_halts_the_run() {
+    let mut world = in_last_step(2, Some(LAST));
+    let has_ended = |world: &World| world.run_state().is_some_and(|it| it.ending().is_some());
+    for _ in 0..1000 {
+        for node in world.host_nodes() {
+            world.inflict(Fault::BadUpdate(node, LAST), Duration::ZERO);
+        }
+        if world.run_until(Duration::from_millis(200), has_ended).unwrap() {
+            break;
+        }
+    }
+    let ending = world.run_state().unwrap().ending();
+    assert!(matches!(ending, Some(Ending::Failed(_))), "{ending:?}");
 }

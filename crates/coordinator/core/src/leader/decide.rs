@@ -5,7 +5,7 @@
 //! - **A rejoin** begins in `schedule`, which gives a spare the slot. It ends in `commit`, which
 //!   adds each group that has the current state to the participants of the next step.
 
-use spareline_protocol::{Digest, Ending, GroupId, HostId, Now, Rank};
+use spareline_protocol::{Digest, Ending, GroupId, HostId, Now, Rank, Refusal};
 
 use super::{
     Leader, View,
@@ -24,6 +24,9 @@ use crate::run_state::{
 
 /// A fault during a sampled step must not put off the next sample without end.
 const SAMPLE_COST_MAX: f64 = 200.0;
+/// A step whose update has no majority is replayed. The run halts once a host has failed this often
+/// and loses that vote again. By then spares have had their turn.
+const LOST_VOTES_MAX: u32 = 4;
 
 impl Leader {
     pub(super) fn decide(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
@@ -334,9 +337,21 @@ fn settle(view: View, vote: DigestCheck) -> Option<Entry> {
 
 /// Evicts the hosts that have lost a vote. They discard their states once the log has this entry.
 fn outvote(view: View, hosts: Vec<(HostId, Digest)>) -> Entry {
-    let mut membership = Membership::of(view.run_state);
+    let (step, mut membership) = (view.run_state.position(), Membership::of(view.run_state));
     for (host, digest) in hosts {
-        let evidence = Evidence::Outvoted { step: view.run_state.position(), digest };
+        let record = view.run_state.assignments().host(host);
+        let is_again =
+            matches!(record.evidence, Evidence::Outvoted { step: last, .. } if last == step);
+        if is_again && record.failure_count >= LOST_VOTES_MAX {
+            return Entry::End(Ending::Failed(Refusal::halted(
+                format!(
+                    "the groups' states differ after step {step}, however often it is replayed"
+                ),
+                "the optimizer, the schedulers and on_step must do the same on every host: look for \
+                 clocks, unseeded random numbers and is_main in them, or replace the machines",
+            )));
+        }
+        let evidence = Evidence::Outvoted { step, digest };
         evict(view, &mut membership, Fault { host, cause: Cause::Corrupt, evidence });
     }
     reconfigure(view.run_state, membership)
