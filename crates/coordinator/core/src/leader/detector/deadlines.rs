@@ -1,26 +1,20 @@
 //! Hosts that send heartbeats but make no progress.
 //!
-//! There is one rule: a host is overdue when it has been in one phase for longer than its peers
-//! took over that phase, plus a margin. The margin is short for a participant, because every group
-//! waits for it, and long for a standby, because none does.
+//! A host is overdue when it has been in one phase for longer than `limits` allows. This file finds
+//! the overdue hosts, and among the ranks of a stuck group the one that the others wait for.
 
 use std::{cell::LazyCell, cmp::Reverse, time::Duration};
 
-use spareline_protocol::{
-    Activity, Blocker, Check, GroupId, GroupSet, HostId, HostPhase, NeedsGroup, Passes,
-};
+use spareline_protocol::{Activity, Blocker, GroupSet, HostId, HostPhase, NeedsGroup, Passes};
 
-use super::{Severity, Suspicion};
+use super::{
+    Severity, Suspicion,
+    limits::{Limit, PEER_FACTOR, StepProgress, backed_off, lane, margin},
+};
 use crate::{
     leader::{View, copies::Copies, timing::median},
     run_state::{Cause, Evidence},
 };
-
-/// A host may take this many times as long as its peers over any phase other than `Compute`.
-const PEER_FACTOR: u32 = 3;
-/// A spare with a cold compiler cache may take this many times as long over `Init`.
-const COLD_START_FACTOR: u32 = 100;
-const DOUBLINGS_MAX: u32 = 4;
 
 /// One host's activity, beside the limit for its current phase.
 #[derive(Clone, Copy)]
@@ -34,61 +28,20 @@ struct Deadline {
 impl Deadline {
     /// `compute` is how long the groups that have finished this step took, if any has.
     fn new(view: View, host: HostId, compute: Option<Duration>, margin: Duration) -> Self {
-        let (timeouts, session, mut activity) =
-            (view.timeouts(), view.session(host), view.activity(host));
-        let (phase, step) = (activity.phase, compute.unwrap_or(view.timing().step.get()));
+        let (session, mut activity) = (view.session(host), view.activity(host));
+        let Limit { time: mut limit, peers_took } = Limit::of(view, host, compute, margin);
         // A host is not blamed for a wait from before its round, its assignment or an outage.
         let round_began_at = view.participates(host).then_some(view.timing().round_began_at);
         let watched =
             session.heard_at.saturating_sub(round_began_at.unwrap_or(session.watched_since));
-        if phase == HostPhase::Idle || activity.waits_for == Some(Blocker::Peers) {
+        if activity.phase == HostPhase::Idle || activity.waits_for == Some(Blocker::Peers) {
             activity.elapsed = activity.elapsed.min(watched);
         }
-        // `Init` is several tasks, so a peer that is still in it has recorded only a part.
-        let peers = lane(view, host).filter(|peer| phase != HostPhase::Init || peer.phase != phase);
-        let peer_times = peers.filter_map(|peer| peer.times.get(phase));
-        let (peers_took, limit) = match phase {
-            HostPhase::UserCode => (None, timeouts.user_code),
-            // The groups that have finished go on without this one. It keeps the batch once that has
-            // loaded, and comes back. A batch of another group is waited for, as the step needs it.
-            HostPhase::LoadBatch if compute.is_some() && loads_own_batch(view, host) => {
-                (None, timeouts.late_max)
-            }
-            // The trainer gives a batch up after `load_batch`, unless its loader cannot be interrupted.
-            HostPhase::LoadBatch => (None, timeouts.load_batch + timeouts.stall * 2),
-            // Another group may be holding this pass up. A redo of the round frees it.
-            HostPhase::Compute if activity.waits_for == Some(Blocker::Peers) => {
-                (None, timeouts.user_code)
-            }
-            HostPhase::Compute => {
-                // A slow update and a slow pass together must also stay within the longest margin.
-                let updated_in = activity.times.get(HostPhase::Update).unwrap_or_default();
-                let margin =
-                    margin.saturating_sub(updated_in).max(margin.min(timeouts.late_max / 4));
-                // A single peer may have been unusually quick, or its clock may be off.
-                (compute, step.max(view.timing().slowest.get() * 3 / 4) + margin)
-            }
-            // A resync that makes progress must still not hold up a step without end.
-            HostPhase::Resync
-                if round_began_at.is_some() && watched > timeouts.catch_up + step + margin =>
-            {
-                activity.elapsed = watched;
-                (None, timeouts.catch_up + step + margin)
-            }
-            HostPhase::Idle | HostPhase::Resync | HostPhase::Reduce => (None, step + margin),
-            HostPhase::Snapshot => (None, step + margin + (step / 2).max(view.heartbeat_timeout)),
-            // The quickest peer counts, as so large a factor would multiply any delay of the
-            // others.
-            HostPhase::Init => {
-                let times: Vec<_> = peer_times.collect();
-                let limit = times.iter().min().map_or(Duration::MAX, |&it| it * COLD_START_FACTOR);
-                (median(times), limit.min(timeouts.init_max).max(margin))
-            }
-            _ => match median(peer_times) {
-                None if phase == HostPhase::Rendezvous => (None, timeouts.init_max),
-                usual => (usual, usual.unwrap_or(step) * PEER_FACTOR + margin),
-            },
-        };
+        // A resync that makes progress must still not hold up a step without end.
+        let is_catching_up = activity.phase == HostPhase::Resync && round_began_at.is_some();
+        if is_catching_up && watched > limit + view.timeouts().catch_up {
+            (activity.elapsed, limit) = (watched, limit + view.timeouts().catch_up);
+        }
         Self { host, activity, limit, peers_took }
     }
 
@@ -106,14 +59,6 @@ impl Deadline {
         let evidence = Evidence::Overdue { phase, observed, limit, peers_took, ranks_waiting };
         Suspicion::new(severity, self.host, cause, evidence)
     }
-}
-
-/// Whether the host works on its group's next batch, which it does not in a replay or a check.
-fn loads_own_batch(view: View, host: HostId) -> bool {
-    let run_state = view.run_state;
-    let is_checker = |check: &Check| Some(check.by) == view.group(host);
-    run_state.position() == run_state.committed()
-        && !run_state.reviews().checks.iter().any(is_checker)
 }
 
 /// Finds the participants that keep the step from finishing.
@@ -137,13 +82,14 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
     let compute = median(times.iter().copied()).or_else(|| median(hosts().filter_map(time)));
     let is_blocked = |host| view.activity(host).waits_for == Some(Blocker::Collective);
     let is_comparable = compute.is_some() || !step.is_zero() && hosts().any(is_blocked);
+    let progress = StepProgress { finished: times.len(), total: working.len(), pass: compute };
 
     for group in run_state.participants().iter() {
         out.extend(
             view.members(group).filter_map(|host| check_abort(view, host, view.heartbeat_timeout)),
         );
         if is_comparable {
-            let margin = margin(view, group, compute, times.len(), working.len());
+            let margin = margin(view, group, progress);
             let is_pending = |&it: &_| {
                 // A host whose pass has failed waits for the leader's review.
                 !(view.has_gradient(it) || view.passes(it).is_some_and(Passes::has_failed))
@@ -161,49 +107,6 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
     if run_state.participants().len() == 1 && !run_state.step_time().is_zero() {
         out.extend(view.workers().filter_map(|(_, host)| check_last_copy(view, host)));
     }
-}
-
-/// How much longer than its peers a participant may take. The more groups have `finished`, and the
-/// less a wrong eviction would cost, the shorter the margin.
-fn margin(
-    view: View,
-    group: GroupId,
-    compute: Option<Duration>,
-    finished: usize,
-    total: usize,
-) -> Duration {
-    let (run_state, timing, timeouts) = (view.run_state, view.timing(), view.timeouts());
-    let step = timing.step.get().max(compute.unwrap_or_default());
-    let spread = timing.spread.largest().map(|most| (most * 3 / 2).max(timing.spread.get() * 3));
-    let long = match finished {
-        // Every group may be running code that the script has not declared.
-        0 if compute.is_none() && total > 1 => return timeouts.user_code,
-        0 => return timeouts.no_peers + step * 10,
-        _ if finished * 2 < total => view.heartbeat_timeout * 2 + (step * 3).min(timeouts.late_max),
-        _ => spread
-            .map_or(step, |it| it.max(step / 2))
-            .min(timeouts.late_max)
-            .max(view.heartbeat_timeout),
-    };
-    let is_settled =
-        run_state.steps().groups(run_state.position()).is_some_and(|it| it.contains(group));
-    let mut margin = long;
-    if let Some(spread) = spread.filter(|_| finished * 4 >= total * 3 && is_settled) {
-        // An evicted group misses about two steps, so waiting for it is worth that much.
-        let worth = (step * 2 / total as u32).max(spread);
-        // The report that shows the lateness may take one heartbeat interval more.
-        let floor = timing.blocking_timeout.saturating_sub(run_state.spec().heartbeat());
-        margin = margin.min(worth.max(step / 4).max(floor));
-        // A host that was never at fault keeps its slot when it is evicted for lateness.
-        let mut unfinished = view.members(group).filter(|&host| !view.has_gradient(host));
-        if finished + 1 == total && unfinished.all(|host| view.failures(host) == 0) {
-            margin = margin.min(worth.max(step / 8).max(timing.grace(group)));
-        }
-    }
-    // Hosts that replace each other within one step get longer each time, until one finishes.
-    let retries = (timing.admissions + timing.redos).saturating_sub(1);
-    let doubled = margin * (1 << retries.min(DOUBLINGS_MAX));
-    doubled.min(timeouts.late_max).max(margin) + timeouts.first_step * run_state.is_loading().into()
 }
 
 /// Finds the hosts that keep a group outside the run from returning, and replacements that stall.
@@ -277,11 +180,6 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
         assignments.host(host).role.target_slot().is_some_and(|it| copies.has_other(it.rank, host))
     };
     out.extend(stalled.into_iter().filter(|it| has_source(it.fault.host)));
-}
-
-/// A host may have been blamed before over a task that rightly takes longer, so it gets more time.
-fn backed_off(view: View, host: HostId, limit: Duration) -> Duration {
-    limit * (1 << view.failures(host).min(DOUBLINGS_MAX))
 }
 
 /// A group is overdue once all of its unfinished ranks are, since any of them may be waiting for
@@ -370,16 +268,4 @@ pub fn is_busy(view: View, host: HostId) -> bool {
     let Activity { phase, elapsed, .. } = view.session(host).report.activity;
     let times = view.workers().filter_map(|(_, it)| view.activity(it).times.get(phase));
     phase != HostPhase::Idle && elapsed > view.heartbeat_timeout + median(times).unwrap_or_default()
-}
-
-/// What the hosts with the same rank in the other groups have reported.
-fn lane<'a>(view: View<'a>, host: HostId) -> impl Iterator<Item = &'a Activity> {
-    let assignments = view.run_state.assignments();
-    let lane = assignments
-        .host(host)
-        .role
-        .target_slot()
-        .into_iter()
-        .flat_map(|it| assignments.lane_hosts(it.rank));
-    lane.filter(move |&peer| peer != host).map(move |peer| &view.session(peer).report.activity)
 }

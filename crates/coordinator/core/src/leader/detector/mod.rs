@@ -4,6 +4,7 @@
 //! decides nothing: `response` weighs its suspicions against outages and the quorum.
 
 mod deadlines;
+mod limits;
 mod links;
 mod stragglers;
 mod suspicion;
