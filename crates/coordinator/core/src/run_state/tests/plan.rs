@@ -83,3 +83,15 @@ fn an_update_that_fails_again_after_a_restore_halts_the_run_and_takes_new_settin
     append(&mut run_state, Entry::Plan(PlanChange::NewSettings));
     assert_eq!(run_state.plan_events()[0].step, Step(2));
 }
+
+#[test]
+fn the_stores_record_is_out_of_date_until_it_has_the_latest_rewind() {
+    let mut run_state = training(false);
+    step(&mut run_state, 0);
+    save(&mut run_state);
+    append(&mut run_state, Entry::Plan(PlanChange::Rewind { to: Step(1), earlier_rewinds: 0 }));
+    for (rewinds, expected) in [(0, RecordState::Outdated), (1, RecordState::Written)] {
+        append(&mut run_state, Entry::Catalog(CatalogEntry::Recorded { rewinds }));
+        assert_eq!(run_state.catalog().record(), expected);
+    }
+}
