@@ -11,8 +11,8 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io,
-    os::unix::fs::{FileExt, MetadataExt},
-    path::{Path, PathBuf},
+    os::unix::fs::FileExt,
+    path::PathBuf,
     sync::mpsc,
 };
 
@@ -27,10 +27,12 @@ const BLOCK_BYTES_MAX: u32 = 1 << 20;
 /// While the thread has nothing else to do, it syncs a file that has this many unsynced bytes. The
 /// sync that a vote waits for then has little left to write.
 const EARLY_SYNC_BYTES: usize = 1 << 20;
+/// A large disk that is nearly full of other data should still take sums.
+const FLOOR_BYTES_MAX: u64 = 4 << 30;
 
 /// What a sum store needs to start.
 pub struct Config {
-    /// The folder of the files, `HOST_DIR/sums/RUN`. It is made when the first file is.
+    /// The folder of the files. It is made when the first file is.
     pub folder: PathBuf,
     /// Where stored stripes are recorded.
     pub history: History,
@@ -55,8 +57,7 @@ impl SumStore {
     ) -> io::Result<Self> {
         let is_used = config.folder.exists();
         let (sizes, open, on_event) = (BTreeMap::new(), None, Box::new(on_event));
-        let disk =
-            Disk { config, on_event, sizes, used_bytes: 0, sharers: None, open, last_error: None };
+        let disk = Disk { config, on_event, sizes, used_bytes: 0, open, last_error: None };
         if is_used {
             return Ok(Self(State::Running(spawn(disk, Disk::list)?)));
         }
@@ -104,39 +105,12 @@ struct OpenFile {
     is_name_synced: bool,
 }
 
-/// The hosts that have their folders next to this host's and on the same disk, itself included.
-/// Each is taken to need as much room as this one.
-#[derive(Clone, Copy)]
-struct Sharers {
-    hosts: u64,
-    with_sums: u64,
-    /// What this host's sums took up then. It counts again whenever that has doubled.
-    counted_at_bytes: u64,
-}
-
-impl Sharers {
-    /// `folder` is `HOST_DIR/sums/RUN`.
-    fn count(folder: &Path, counted_at_bytes: u64) -> Self {
-        let device = |path: &Path| fs::metadata(path).map(|it| it.dev()).ok();
-        let parent = fs::read_dir(folder.join("../../..")).into_iter().flatten().flatten();
-        let (own_device, mut hosts, mut with_sums) = (device(folder), 0, 0);
-        for host in parent {
-            let [has_sums, has_shards] =
-                ["sums", "shards"].map(|name| device(&host.path().join(name)) == own_device);
-            hosts += u64::from(has_sums || has_shards);
-            with_sums += u64::from(has_sums);
-        }
-        Self { hosts: hosts.max(1), with_sums: with_sums.max(1), counted_at_bytes }
-    }
-}
-
 struct Disk {
     config: Config,
     on_event: Box<dyn Fn(SumDiskEvent) + Send>,
     /// Every file in the folder, with its size.
     sizes: BTreeMap<SumFile, u64>,
     used_bytes: u64,
-    sharers: Option<Sharers>,
     open: Option<OpenFile>,
     /// A full disk fails in every step, and the log needs to say so only once.
     last_error: Option<io::ErrorKind>,
@@ -209,16 +183,12 @@ impl Disk {
         self.remove(name);
         let size_bytes = block_count as u64 * slot_bytes(block_bytes_max);
         let space = rustix::fs::statvfs(&self.config.folder)?;
-        let free_bytes = space.f_bavail.saturating_mul(space.f_frsize);
-        let used_bytes = self.used_bytes + size_bytes;
-        self.sharers.take_if(|sharers| used_bytes >= 2 * sharers.counted_at_bytes);
-        let count = || Sharers::count(&self.config.folder, used_bytes);
-        let Sharers { hosts, with_sums, .. } = *self.sharers.get_or_insert_with(count);
-        // Checkpoints and other programs need the disk too, so sums leave as much as they take.
-        let for_sums = (used_bytes + size_bytes).saturating_mul(with_sums);
-        if free_bytes < for_sums.saturating_add(reserved_bytes.saturating_mul(hosts)) {
-            let why =
-                "they would take more than half of the disk space that checkpoints leave free";
+        let [disk_bytes, free_bytes] =
+            [space.f_blocks, space.f_bavail].map(|it| it.saturating_mul(space.f_frsize));
+        let kept_free =
+            bytes_to_keep_free(disk_bytes, self.used_bytes + size_bytes, reserved_bytes);
+        if free_bytes.saturating_sub(size_bytes) < kept_free {
+            let why = "they would leave too little disk space for checkpoints";
             return Err(io::Error::new(io::ErrorKind::StorageFull, why));
         }
         let file = File::create(self.path(name))?;
@@ -333,6 +303,13 @@ impl OpenFile {
     }
 }
 
+/// Checkpoints and other programs need the disk too, so a host's sums leave as much as they take,
+/// besides the room for its shards. Many hosts on one disk would still leave almost nothing
+/// together, so they also stop at a floor that is the same for all of them.
+fn bytes_to_keep_free(disk_bytes: u64, own_bytes: u64, reserved_bytes: u64) -> u64 {
+    (disk_bytes / 4).min(FLOOR_BYTES_MAX) + own_bytes + reserved_bytes
+}
+
 fn slot_bytes(block_bytes_max: u32) -> u64 {
     HEADER_BYTES as u64 + u64::from(block_bytes_max)
 }
@@ -370,6 +347,8 @@ fn parse_name(name: &str) -> Option<SumFile> {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
     use spareline_protocol::{Incarnation, Peer};
 
     use super::*;
@@ -458,24 +437,17 @@ mod tests {
     }
 
     #[test]
-    fn hosts_that_share_a_disk_share_its_free_space() {
-        let temp = tempfile::tempdir().unwrap();
-        let space = rustix::fs::statvfs(temp.path()).unwrap();
-        let quarter = space.f_bavail * space.f_frsize / 4;
-        // The file claims this much room, although nothing is written to it.
-        let fits = |size_bytes: u64, reserved_bytes| {
-            let (mut rig, _) = Rig::start(&temp.path().join("h0"));
-            let (file, blocks) = (file(7), vec![(1, 0..1); (size_bytes >> 20) as usize]);
-            let create =
-                SumDiskTask::Create { file, blocks, block_bytes_max: 1 << 20, reserved_bytes };
-            rig.0.submit(0, create).unwrap();
-            rig.0.submit(0, SumDiskTask::Finish(file)).unwrap();
-            matches!(rig.1.recv(), Ok(SumDiskEvent::Written { .. }))
-        };
-        assert!(fits(quarter, 0) && fits(0, quarter));
-        (1..8)
-            .for_each(|nth| fs::create_dir_all(temp.path().join(format!("h{nth}/sums"))).unwrap());
-        assert!(!fits(quarter, 0) && !fits(0, quarter) && fits(quarter / 16, quarter / 16));
+    fn any_number_of_hosts_leave_a_quarter_of_a_small_disk_free() {
+        let (disk_bytes, file_bytes) = (8 << 30, 1 << 20);
+        for hosts in [1, 8, 1000] {
+            let (mut free_bytes, mut own_bytes) = (disk_bytes, file_bytes);
+            let mut turns = (1..=hosts).cycle();
+            while free_bytes - file_bytes >= bytes_to_keep_free(disk_bytes, own_bytes, 0) {
+                free_bytes -= file_bytes;
+                own_bytes += file_bytes * u64::from(turns.next() == Some(hosts));
+            }
+            assert!((2 << 30..6 << 30).contains(&free_bytes), "{hosts}: {free_bytes}");
+        }
     }
 
     #[test]
