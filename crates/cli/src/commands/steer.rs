@@ -134,14 +134,8 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                 options.send(Hold { after: after.map(Step) }, "the run will hold", is_held).await
             }
             Command::Rewind { to, options } => {
-                let status = options.cluster.client()?.status(Detail::Summary).await?;
-                if matches!(status.state, State::Stopped | State::Halted) {
-                    super::checkpoint::verify_without_hosts(&options.cluster, to).await?;
-                }
-                let is_rewind = |it: &&PlanEvent| matches!(it.kind, PlanEventKind::RewoundTo(_));
-                let earlier_rewinds = status.plan_events.iter().filter(is_rewind).count();
                 // A run that has ended loads the checkpoint only when it resumes.
-                let was_halted = status.state == State::Halted;
+                let was_halted = rewind(&options.cluster, to, options.wait).await? == State::Halted;
                 let is_loaded = |status: &Status| match status.state {
                     State::Halted => was_halted,
                     state => matches!(
@@ -149,16 +143,7 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                         State::Training | State::Reduced | State::Held | State::Stopped
                     ),
                 };
-                let message = format!("the run goes on from the state of step {to}");
-                options
-                    .send(
-                        Plan(PlanChange::Rewind { to: Step(to), earlier_rewinds }),
-                        &message,
-                        is_loaded,
-                    )
-                    .await?;
-                let must_know = options.wait || was_halted || status.state == State::Stopped;
-                wait_until_store_knows(&options.cluster.client()?, must_know).await
+                options.wait_until(is_loaded, |_| Ok(())).await
             }
             Command::Resize { groups, options } => {
                 let is_whole =
@@ -191,20 +176,26 @@ impl Options {
         message: &str,
         has_taken_effect: impl Fn(&Status) -> bool,
     ) -> anyhow::Result<()> {
-        let client = self.cluster.client()?;
         let is_stop = command == spareline_protocol::Command::Stop;
-        client.command(command).await?;
+        self.cluster.client()?.command(command).await?;
         eprintln!("{message}");
+        self.wait_until(has_taken_effect, if is_stop { check_saved } else { |_| Ok(()) }).await
+    }
+
+    /// Does nothing without `--wait`. `check` says whether the outcome is the one that was wanted.
+    async fn wait_until(
+        &self,
+        has_taken_effect: impl Fn(&Status) -> bool,
+        check: fn(&Status) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         if !self.wait {
             return Ok(());
         }
-        let mut answered_at = Instant::now();
+        let (client, mut answered_at) = (self.cluster.client()?, Instant::now());
         loop {
             match client.status(Detail::Hosts).await {
                 Ok(status) if status.current && has_taken_effect(&status) => {
-                    if is_stop {
-                        check_saved(&status)?;
-                    }
+                    check(&status)?;
                     eprintln!("{}: {}", status.state, status.summary);
                     return Ok(());
                 }
@@ -219,6 +210,23 @@ impl Options {
             tokio::time::sleep(POLL_GAP).await;
         }
     }
+}
+
+/// Logs a rewind, and sees that the store records it. Returns the state that the run was in.
+pub async fn rewind(cluster: &Cluster, to: u64, waits: bool) -> anyhow::Result<State> {
+    let client = cluster.client()?;
+    let Status { state, plan_events, .. } = client.status(Detail::Summary).await?;
+    let has_ended = matches!(state, State::Stopped | State::Halted);
+    if has_ended {
+        super::checkpoint::verify_without_hosts(cluster, to).await?;
+    }
+    let is_rewind = |it: &&PlanEvent| matches!(it.kind, PlanEventKind::RewoundTo(_));
+    let earlier_rewinds = plan_events.iter().filter(is_rewind).count();
+    let change = PlanChange::Rewind { to: Step(to), earlier_rewinds };
+    client.command(spareline_protocol::Command::Plan(change)).await?;
+    eprintln!("the run goes on from the state of step {to}");
+    wait_until_store_knows(&client, waits || has_ended).await?;
+    Ok(state)
 }
 
 /// Waits until the store has the latest rewind. If it stays without, that is an error if it
