@@ -212,23 +212,21 @@ impl<'a> Supervisor<'a> {
         for (index, exit) in exits {
             self.on_exit(index, exit)?;
         }
-        self.follow_resize()?;
+        self.follow_resize().await?;
         self.machine.end_stragglers(&self.status);
         Ok(())
     }
 
     /// Starts or stops hosts until there are as many as the run's present number of groups needs.
-    fn follow_resize(&mut self) -> anyhow::Result<()> {
-        let Status { current, groups, state, ref checkpoints, .. } = self.status;
+    async fn follow_resize(&mut self) -> anyhow::Result<()> {
+        let Status { current, groups, state, .. } = self.status;
         if !current || self.machine.has_run_stopped() {
             return Ok(());
         }
         let spec = RunSpec { groups, ..self.folder.spec.clone() };
         let wanted = (spec.slot_count() + self.args.spares(&spec) as usize).min(HOSTS_MAX as usize);
         let count = self.machine.hosts().filter(|host| !host.is_leaving).count();
-        // Hosts that leave together could take both copies of a shard with them.
-        let is_stored = checkpoints.store.is_some_and(|store| store.step >= checkpoints.disks.step);
-        if count > wanted && state == State::Training && is_stored {
+        if count > wanted && state == State::Training {
             let spares = self.status.hosts.iter().filter(|it| it.condition == Condition::Spare);
             let spares: Vec<_> = spares.map(|it| it.name.as_str()).collect();
             let idle = self
@@ -238,8 +236,13 @@ impl<'a> Supervisor<'a> {
                 .rev()
                 .filter(|it| !it.is_leaving && spares.contains(&it.name()));
             for node in idle.take(count - wanted) {
-                eprintln!("{} is no longer needed, and is stopped", node.name());
-                node.retire();
+                // Unlike a SIGTERM, a drain waits for as long as the run needs the host's disk.
+                let client = self.client.clone().with_timeout(STATUS_TIMEOUT);
+                if client.command(Command::Drain { host: node.name().into() }).await.is_err() {
+                    break;
+                }
+                eprintln!("{} is no longer needed, and is drained", node.name());
+                node.is_leaving = true;
             }
         }
         for _ in count..wanted {
