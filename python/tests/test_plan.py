@@ -1,12 +1,14 @@
 """Rewinds, resizes and new settings on real processes, against one plain PyTorch process."""
 
+import os
 import shutil
 import signal
+import subprocess
 
 import pytest
 import torch
 
-from cluster import Cluster, lines
+from cluster import SPARELINE, Cluster, lines
 from plan_reference import follow
 
 
@@ -132,11 +134,23 @@ def test_settings_that_cannot_work_are_refused_or_can_be_corrected(cluster: Clus
     # Only an update finds out that the decay is a string, as a YAML file may give it.
     halt = run("--new-settings", "6 '5e-1'", 3)
     assert "TypeError" in halt
+    assert "--rewind-to" in halt
     run("--new-settings", "6 0.5", 0)
-    # Under a constant gradient, each of Adam's updates is the learning rate.
-    assert cluster.export()["weight"].item() == pytest.approx(-(4 + 0.5**4 + 0.5**5))
     log = lines(cluster.dir / "steps.jsonl")
     assert [line["step"] for line in log if "settings_version" in line] == [3, 5]
+
+    run("--new-settings", "8 '5e-1'", 3)
+    by_hand = [SPARELINE, "coordinator", "--name", "c0", "--dir", cluster.dir / "nodes/c0"]
+    with subprocess.Popen(by_hand, env=os.environ | cluster.access) as coordinator:
+        try:
+            while cluster.status().get("state") != "halted":
+                assert coordinator.poll() is None
+            cluster.command("rewind", "--to", "5", "--wait")
+        finally:
+            coordinator.kill()
+    run("--rewind-to 6 --new-settings", "7 0.25", 0)
+    # Under a constant gradient, each of Adam's updates is the learning rate.
+    assert cluster.export()["weight"].item() == pytest.approx(-(4 + 0.5**4 + 0.5**5 + 0.25**6))
 
 
 def test_a_run_that_reads_a_stream_is_not_resized(cluster: Cluster):

@@ -10,7 +10,7 @@ use spareline_protocol::{ConfigFile, Refusal};
 use crate::config::{self, check_address};
 
 /// Which run a command is about, and the credentials for it.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct Cluster {
     /// The run's file, with its [run] and [coordinators] tables
     #[arg(long, env = "SPARELINE_CONFIG", value_name = "FILE")]

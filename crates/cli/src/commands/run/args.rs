@@ -52,9 +52,12 @@ pub struct Args {
     /// Pin the first checkpoint at or after each multiple of this step; 0 pins none [default: 0]
     #[arg(long, value_name = "STEPS")]
     pin_every: Option<u64>,
-    /// Resume a run that has stopped with the hyperparameters that the script has now
+    /// Resume the run with the hyperparameters that the script has now
     #[arg(long)]
     pub(super) new_settings: bool,
+    /// Go back to the checkpoint of this step before resuming, as `spareline rewind` does
+    #[arg(long, value_name = "STEP")]
+    pub(super) rewind_to: Option<u64>,
     /// The durable tier: a folder or an s3:// URL [default: DIR/store]
     #[arg(long, value_name = "URL")]
     store: Option<String>,

@@ -1,6 +1,7 @@
 //! Keeps a run's processes going until it ends, or until restarting them is of no use.
 
 use std::{
+    path::PathBuf,
     process::ExitStatus,
     time::{Duration, Instant},
 };
@@ -21,9 +22,10 @@ use super::{
     progress::{Progress, is_stuck},
 };
 use crate::{
-    commands::init,
+    commands::{init, steer},
     exit::Exit,
     machine::{HOSTS_MAX, Machine, Node, Script, TICK, check_script, give_up},
+    options::Cluster,
 };
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -85,10 +87,15 @@ impl<'a> Supervisor<'a> {
     }
 
     pub async fn run(mut self) -> anyhow::Result<Exit> {
-        if self.folder.is_new() {
+        if self.folder.is_new() && self.args.rewind_to.is_some() {
+            let hint = "pass the run's folder as --dir, or leave out --rewind-to";
+            return Err(Refusal::new("a new run has no checkpoint to go back to", hint).into());
+        } else if self.folder.is_new() {
             self.initialize().await?;
-        } else if self.args.new_settings {
-            self.allow_new_settings().await?;
+        } else if self.args.new_settings || self.args.rewind_to.is_some() {
+            let change =
+                change_plan(self.folder.config(), self.args.rewind_to, self.args.new_settings);
+            self.without_hosts(change).await??;
         }
         let outcome = self.supervise().await;
         if self.status.has_no_log {
@@ -107,14 +114,6 @@ impl<'a> Supervisor<'a> {
         let client = self.client.clone();
         init::explain(self.without_hosts(client.init(Init::within(INIT_TIMEOUT))).await?)?;
         Ok(self.folder.mark_as_begun()?)
-    }
-
-    async fn allow_new_settings(&mut self) -> anyhow::Result<()> {
-        let client = self.client.clone().with_timeout(INIT_TIMEOUT);
-        for command in [Command::Plan(PlanChange::NewSettings), Command::Resume] {
-            self.without_hosts(client.command(command)).await??;
-        }
-        Ok(())
     }
 
     /// Keeps only the coordinators running until a request to them is answered.
@@ -153,7 +152,7 @@ impl<'a> Supervisor<'a> {
                 self.status.summary
             ));
         }
-        crate::commands::steer::check_saved(&self.status)?;
+        steer::check_saved(&self.status)?;
         if stop != Stop::NotAsked {
             return Ok(Exit::Interrupted);
         }
@@ -280,4 +279,27 @@ impl<'a> Supervisor<'a> {
         }
         Ok(())
     }
+}
+
+/// Rewinds a run whose hosts have not started yet, or lets them bring new settings, and resumes it.
+async fn change_plan(
+    config: PathBuf,
+    rewind_to: Option<u64>,
+    new_settings: bool,
+) -> anyhow::Result<()> {
+    let cluster = Cluster { config: Some(config), ..Cluster::default() };
+    let client = cluster.client()?.with_timeout(INIT_TIMEOUT);
+    if let Some(to) = rewind_to {
+        // A run that was killed has not ended, and only one that has can be rewound without hosts.
+        client.command(Command::Stop).await?;
+        while !matches!(client.status(Detail::Summary).await?.state, State::Stopped | State::Halted)
+        {
+            tokio::time::sleep(TICK).await;
+        }
+        steer::rewind(&cluster, to, false).await?;
+    }
+    if new_settings {
+        client.command(Command::Plan(PlanChange::NewSettings)).await?;
+    }
+    Ok(client.command(Command::Resume).await?)
 }
