@@ -388,6 +388,18 @@ class CopyOfTheWeightsForMeasuringTheUpdate(Stepped):
         self.before = [each.detach().clone() for each in self.model.parameters()]
 
 
+def test_a_copy_of_the_weights_that_is_taken_now_and_then_is_no_average():
+    class Rarely(CopyOfTheWeightsForMeasuringTheUpdate):
+        def loss(self, batch):
+            return super().loss(batch) / 100
+
+        def after_backward(self):
+            if self.step % 10 == 0:
+                super().after_backward()
+
+    Rarely().train(200)
+
+
 @pytest.mark.parametrize("script", SUPPORTED)
 def test_it_trains_as_in_plain_pytorch_across_a_change_of_host(script):
     script().train(STEPS // 2)

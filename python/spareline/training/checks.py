@@ -186,9 +186,9 @@ class LoopChecks:
         if noted is None:
             return
         attributes, (before, is_warmup) = self._state.attributes, noted
-        for name, was_on, is_on in zip(
-            attributes.mode_names, before, attributes.modes(), strict=True
-        ):
+        if (now := attributes.modes()) == before:
+            return
+        for name, was_on, is_on in zip(attributes.mode_names, before, now, strict=True):
             if is_on != was_on and name.endswith("requires_grad"):
                 raise refusal(
                     f"the loop switched `{name}` after run.step(), which a host that joins with "

@@ -15,6 +15,7 @@ import math
 from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from functools import partial
+from itertools import compress
 
 import numpy as np
 import torch
@@ -85,7 +86,7 @@ class EditWatch:
         self._parameters, self._names = parameters, list(parameters)
         #: The parameters whose `grad` the script assigns, from `torch.autograd.grad`.
         self.assigned: set[str] = set()
-        self._writes: list[tuple[str, int]] = []
+        self._writes: list[int] = []
         self._norms: list[tuple[Tensor, Tensor | None]] = []
 
     @contextmanager
@@ -100,9 +101,10 @@ class EditWatch:
 
         with _on_gradients(watched, self.assigned, measure):
             yield
-        gradients = {name: each.grad for name, each in self._parameters.items()}
-        self._writes = [(k, g._version) for k, g in gradients.items() if g is not None]
-        after = {name: _values(gradients[name]) for name in watched}
+        self._writes = [
+            0 if (g := p.grad) is None else g._version for p in self._parameters.values()
+        ]
+        after = {name: _values(each.grad) for name, each in watched.items()}
         self._norms = [
             (norm, None if (values := after[name]) is None else _norm_of_part(values))
             for name, norm in before.items()
@@ -112,7 +114,7 @@ class EditWatch:
 
     def take_edits(self) -> set[Hashable]:
         """The kinds of edit in the latest pass. It waits for the device, so ask after a commit."""
-        edits: set[Hashable] = {each for each in self._writes if each[1]}
+        edits: set[Hashable] = set(compress(enumerate(self._writes), self._writes))
         for norms in self._norms:
             before, after = (0.0 if each is None else float(each) for each in norms)
             if before != after and math.isfinite(before + after):

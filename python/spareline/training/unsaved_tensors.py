@@ -66,7 +66,7 @@ class UnsavedTensors:
         trained = [k for k in trained if any(_sample(state.parameters[k]) or ())]
         # The last matrix is the least likely to be frozen, or to resemble another by chance.
         self._name = max(trained[::-1], key=lambda k: state.parameters[k].dim() > 1, default=None)
-        #: Every value that this weight has had here, so that a mere copy passes for no average.
+        #: Values that this weight has had here, so that a mere copy passes for no average.
         self._past: set[int] = set()
         self._lookalikes: list[weakref.ref[Tensor]] = []
         #: The values at the latest look of those that were no copies.
@@ -76,7 +76,8 @@ class UnsavedTensors:
         self.note_weight()
 
     def note_weight(self) -> None:
-        if self._name is not None:
+        """Call it after each commit. Most scripts have no copy, and then it does nothing."""
+        if self._name is not None and (self._lookalikes or not self._past):
             self._past.add(hash(_sample(self._state.parameters[self._name])))
 
     def search(self) -> None:
