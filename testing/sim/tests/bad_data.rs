@@ -127,6 +127,24 @@ fn the_log_names_the_steps_that_a_caught_machine_has_worked_on() {
     assert_eq!(unchecked, Some((Step(1), Step(3))));
 }
 
+/// Each new host lacks a value that the script keeps outside the run's state.
+#[test]
+fn a_difference_that_follows_the_age_of_the_hosts_is_put_down_to_the_script() {
+    let blames_the_script = |slots: [&str; 3]| {
+        let mut shape = Shape { spares_per_domain: 4, ..shape() };
+        shape.spec.checks.sample_share = 1.0;
+        let mut world = start(shape);
+        slots.map(|slot| {
+            world.inflict(Fault::WrongSign(holder(&world, slot)), FOR_GOOD);
+            commit(&mut world, 8).iter().any(|change| {
+                matches!(change, Change::Fault { fault, .. } if fault.reason().contains("script"))
+            })
+        })
+    };
+    assert_eq!(blames_the_script(["g2r1"; 3]), [false, false, true]);
+    assert_eq!(blames_the_script(["g2r1", "g1r0", "g0r1"]), [false; 3]);
+}
+
 #[test]
 fn a_caught_machine_that_no_spare_replaces_is_checked_when_it_returns() {
     let mut world = start(Shape { spares_per_domain: 0, ..shape() });

@@ -192,6 +192,9 @@ pub enum Evidence {
         error_permille: Option<u64>,
         /// The first and the last committed step that may hold unchecked gradients of the host.
         unchecked: Option<(Step, Step)>,
+        /// How many machines in a row, this one included, were caught by a group that had been
+        /// working for longer. A difference that follows the hosts' age comes from the script.
+        newer_in_a_row: u32,
     },
     /// The host's state differs from the logged one, or has no majority in its lane.
     Outvoted {
@@ -247,7 +250,7 @@ impl Evidence {
                     more => format!("its links to {peer} and {more} more were broken"),
                 }
             }
-            Self::Recomputed { group, batch, by, error_permille, unchecked } => {
+            Self::Recomputed { group, batch, by, error_permille, unchecked, newer_in_a_row } => {
                 let error = error_permille.map_or(String::new(), |permille| match permille {
                     0..10_000 => format!(" by {}%", permille as f64 / 10.0),
                     _ => format!(" by {:.1e} times its size", permille as f64 / 1e3),
@@ -255,7 +258,15 @@ impl Evidence {
                 let touched = unchecked.map_or(String::new(), |(first, last)| {
                     format!("; its work in steps {first} to {last} was not checked")
                 });
-                format!("{cause}{error}, as {by} showed on batch {batch} of {group}{touched}")
+                let shown = format!("{error}, as {by} showed on batch {batch} of {group}");
+                match newer_in_a_row {
+                    0 | 1 => format!("{cause}{shown}{touched}"),
+                    count => format!(
+                        "its gradient differed from an older host's{shown}; {count} new hosts in \
+                         a row have, so the script probably keeps a value outside the run's \
+                         state{touched}"
+                    ),
+                }
             }
             Self::Outvoted { step, .. } => {
                 format!("{cause}: its digest after step {step} lost the vote of its lane")

@@ -1,6 +1,6 @@
 //! What the results so far say about one batch of the step.
 
-use spareline_protocol::{GroupId, PassOutcome};
+use spareline_protocol::{GroupId, HostId, PassOutcome};
 
 use super::{
     compare::{Finding, GroupResult, compare},
@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     leader::View,
-    run_state::{Cause, Evidence, Fault, SkipReason},
+    run_state::{Cause, Evidence, Fault, Role, SkipReason},
 };
 
 /// Where the review of one batch stands.
@@ -109,8 +109,31 @@ fn blame(view: View, batch: &Batch, wrong: &GroupResult, right: &GroupResult) ->
             by: right.by,
             error_permille: outcome.summary().map(|_| (error * 1e3).round() as u64),
             unchecked: since.map(|first| (first, run_state.committed())),
+            newer_in_a_row: match cause {
+                Cause::Miscomputed => newer_in_a_row(view, host, wrong.by, right.by),
+                _ => 0,
+            },
         };
         Fault { host, cause, evidence }
     };
     guilty.map(fault).collect()
+}
+
+/// For [`Evidence::Recomputed`], when `host` of the group `wrong` is caught by the group `right`.
+fn newer_in_a_row(view: View, host: HostId, wrong: GroupId, right: GroupId) -> u32 {
+    let since = |host| match view.run_state.assignments().host(host).role {
+        Role::Assigned { since, .. } => Some(since),
+        _ => None,
+    };
+    if view.members(right).any(|other| since(other) >= since(host)) {
+        return 0;
+    }
+    let mut faults = view.run_state.faults().iter().rev().map(|it| it.fault);
+    match faults.find(|it| it.cause == Cause::Miscomputed) {
+        Some(Fault { host, evidence: Evidence::Recomputed { newer_in_a_row, .. }, .. }) => {
+            let is_same_machine = view.members(wrong).any(|it| it == host);
+            (newer_in_a_row + u32::from(!is_same_machine)).max(1)
+        }
+        _ => 1,
+    }
 }
