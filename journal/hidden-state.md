@@ -41,6 +41,9 @@ Such a refusal ends a run that has been training, so noise must not cause it. Ou
 one repeated pass. It now repeats both sides twice. They must repeat exactly, or differ by ten times their noise.
 The first version also missed a criterion's buffer, because the buffer's own drift passed for noise. Each pass now restores it.
 
+At first a refusal ended only its own host. But a launcher goes on without a refused host that it has restarted before, and spares
+lack the very change that was refused. So such a refusal now halts the run.
+
 An average of the weights feeds no gradient, so no such test finds it. It is found on the heap, as a tensor that is close
 to one of the model's weights, keeps changing, and never equals a value that the weight has had. The last condition excuses
 a copy for measuring the size of an update. One search took 0.09 s of CPU time among 500,000 objects.
@@ -82,8 +85,11 @@ The message cannot name the tensor. That would take a digest of each tensor in e
 
 A second warm-up pass also exposed a bug of ours. Under an `autocast` around the whole loop, cached casts of the weights outlived a resync.
 
+With 300 parameters, the checks take about 0.45 ms of the thread's CPU time in the median step, against 0.24 to 0.28 ms at e478ea6. That was
+measured on a loaded machine. The tests of Hugging Face, Lightning, torchtitan and the parallel layouts ran no extra pass after their warm-up.
+
 ## What is still not seen
 
 A variable of the script's own that first matters at a later step, as in `if step == 1000: weight = 0.5`. Only a comparison of a new host
 with an old one shows it. To make one at every rejoin would stall the run for a pass, which we project at 0.2% of Kestrel's time (40 a day, 5 s each).
-So it is left to the sampled checks.
+So it is left to the sampled checks. When they catch newer hosts twice in a row, their reason names the script.

@@ -66,6 +66,13 @@ class GroupBroken(RestartRequired):
         """The first failure of each connection is logged where it is found."""
 
 
-def refusal(cause: str, hint: str) -> BadInputError:
-    """An error that names a mistake in the script and its remedy, as the command's errors do."""
-    return BadInputError(f"{cause}\n\nhint: {hint}")
+def refusal(cause: str, hint: str, *, halts_run: bool = False) -> BadInputError:
+    """An error that names a mistake in the script and its remedy, as the command's errors do.
+
+    It ends only this host, unless `halts_run` is set. That is for a mistake that the script has
+    made during training, and that no faulty machine can explain.
+    """
+    error = BadInputError(f"{cause}\n\nhint: {hint}")
+    if halts_run:
+        launcher.halt_run(error)
+    return error

@@ -34,10 +34,10 @@ class Check(StrEnum):
     def is_on(self) -> bool:
         return self not in _skipped
 
-    def refuse(self, cause: str, hint: str) -> None:
+    def refuse(self, cause: str, hint: str, *, halts_run: bool = False) -> None:
         """Raises `BadInputError`, unless the script has turned this check off."""
         if self.is_on:
-            raise refusal(cause, self._with_way_out(hint))
+            raise refusal(cause, self._with_way_out(hint), halts_run=halts_run)
 
     def warn(self, cause: str, hint: str) -> None:
         """Logs the finding, once in each process, unless the script has turned this check off."""

@@ -66,6 +66,12 @@ def report_error(error: BaseException, during: Activity, *, is_caught: bool) -> 
     report({"error": fields})
 
 
+def halt_run(refusal: SparelineError) -> None:
+    """Spares would go on without a change that this host has seen, and train something else."""
+    fields = {"origin": "refusal", "message": str(refusal), "traceback": "", "during": "refused"}
+    report({"error": fields | {"may_be_machine": False, "is_caught": True}})
+
+
 class CrashReporter:
     """Reports the exception that ends the process. A `for` loop hides it from its iterator."""
 

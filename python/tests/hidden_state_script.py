@@ -1,6 +1,9 @@
 """A loop whose mistakes begin only after many steps."""
 
+import os
+import signal
 import sys
+from pathlib import Path
 
 import torch
 import torch.distributed as dist
@@ -9,7 +12,14 @@ from torch import nn
 import spareline
 
 mistake = sys.argv[1]
-spareline.skip_checks(*sys.argv[2:])
+if "--skip" in sys.argv:
+    spareline.skip_checks("stray-writes")
+if (
+    mistake == "set-once"
+    and not (marker := Path(sys.argv[2], os.environ["SPARELINE_NAME"])).exists()
+):
+    marker.touch()
+    os.kill(os.getpid(), signal.SIGKILL)
 torch.manual_seed(0)
 model = nn.Linear(4, 2)
 model.scale = 1.0
@@ -20,7 +30,7 @@ if mistake == "sharded":
     fully_shard(model)
 run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=0.1))
 
-for batch in run.batches(lambda _: torch.randn(8, 4), steps=100):
+for batch in run.batches(lambda _: torch.randn(8, 4), steps=None if mistake == "set-once" else 100):
     loss = model(batch).square().mean() * model.scale - model(batch * 0).mean()
     loss.backward()
     is_last_rank = mistake == "sharded" and dist.get_rank() == 1
@@ -28,6 +38,8 @@ for batch in run.batches(lambda _: torch.randn(8, 4), steps=100):
         model.weight.grad.mul_(0.5)
         model.note = "harmless"
     if is_last_rank and run.current_step == 40:
+        model.scale = 2.0
+    if mistake == "set-once" and run.current_step == 40:
         model.scale = 2.0
     commit = run.step(loss)
     if mistake == "clamp-on-one-group" and run.group == 1 and commit and commit.step > 30:

@@ -446,7 +446,7 @@ def test_a_run_that_was_refused_at_a_later_step_can_go_on_without_the_check(clus
     cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, "prune-once")
     assert cluster.launcher.wait(PATIENCE_S) != 0
     assert "in the same way as on another host" in cluster.output()
-    cluster.launch("", SCRIPT, "prune-once", "stray-writes")
+    cluster.launch("", SCRIPT, "prune-once", "--skip")
     cluster.finish()
     assert len(cluster.log()) == 100
 
@@ -479,6 +479,14 @@ def test_a_write_through_data_is_not_blamed_on_the_machine(
     assert cluster.launcher.wait(PATIENCE_S) != 0
     assert cause in cluster.output()
     assert "Run(on_step=...)" in cluster.output()
+
+
+def test_a_spare_does_not_train_on_without_a_change_that_was_refused(cluster: Cluster):
+    """Each host is killed once at its start. Its launcher then lets the run go on without it."""
+    cluster.launch("--groups 1 --spares 1 --checkpoint-every 10", SCRIPT, "set-once", cluster.out)
+    cluster.finish(3)
+    assert "changed the attribute `scale` on this host only" in cluster.output()
+    assert "set it in every pass" in cluster.output()
 
 
 def test_the_ranks_of_a_group_test_a_late_change_together(cluster: Cluster):

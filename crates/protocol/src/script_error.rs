@@ -36,4 +36,7 @@ pub enum ScriptActivity {
     },
     /// It was running code that follows this step, such as an evaluation. The process has ended.
     After(Step),
+    /// It has changed something that a new host would lack, and Spareline has refused it for that.
+    /// The message ends with the remedy.
+    Refused,
 }

@@ -194,6 +194,7 @@ class LoopChecks:
                     f"the loop switched `{name}` after run.step(), which a host that joins with "
                     "the next step would miss",
                     "switch it before run.step(), or in Run(on_step=...)",
+                    halts_run=self._commits > 0,
                 )
             # An evaluation may switch `training`, if the next pass does not rely on that.
             if is_on != was_on and not is_warmup:

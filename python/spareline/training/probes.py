@@ -148,6 +148,7 @@ class Probes:
                     f"the loop has changed {' or '.join(names[:3])} on this host only, and the "
                     "gradient depends on that, so a host that joins later would compute another",
                     accused[0][1],
+                    halts_run=True,
                 )
             self._cleared_in |= {each.key: step for each in suspects}
         if any(self.gather(bool(edits))):
@@ -210,18 +211,18 @@ class Probes:
     def _test_edits(self) -> Passes[None]:
         full = yield from self._run_enlarged(1.0)
         if noisy := self._of_all_ranks(full.noisy):
-            _refuse_edit(f"adds noise to the gradient of `{noisy[0]}`")
+            self._refuse_edit(f"adds noise to the gradient of `{noisy[0]}`")
         left = self._of_all_ranks(list(full.left.values()))
         if left and not any(left):
-            _refuse_edit("drops a gradient that is too large")
+            self._refuse_edit("drops a gradient that is too large")
         if not any(0 < share < _NOT_HALVED for share in left):
             return
         half = yield from self._run_enlarged(0.5)
         clipped = [k for k, v in half.left.items() if v > _NOT_HALVED * full.left.get(k, v) > 0]
         if len(clipped := self._of_all_ranks(clipped)) == len(left):
-            _refuse_edit("clips its gradient")
+            self._refuse_edit("clips its gradient")
         elif clipped:
-            _refuse_edit(f"clips or normalizes the gradient of `{clipped[0]}`")
+            self._refuse_edit(f"clips or normalizes the gradient of `{clipped[0]}`")
 
     def _run_enlarged(self, size: float) -> Passes[Enlarged]:
         enlarged = self._enlarged = Enlarged(self._state.device, size)
@@ -256,10 +257,10 @@ class Probes:
                 pieces.append(now.double() - before.double())
         return torch.cat(pieces).nan_to_num(0, 0, 0)
 
-
-def _refuse_edit(what: str) -> None:
-    Check.GRADIENT_EDITS.refuse(
-        f"the loop {what} before the groups' gradients are averaged, whereas under "
-        "DistributedDataParallel it would do that to the average",
-        _EDIT_THE_AVERAGE,
-    )
+    def _refuse_edit(self, what: str) -> None:
+        Check.GRADIENT_EDITS.refuse(
+            f"the loop {what} before the groups' gradients are averaged, whereas under "
+            "DistributedDataParallel it would do that to the average",
+            _EDIT_THE_AVERAGE,
+            halts_run=self._has_trained,
+        )

@@ -44,12 +44,14 @@ class StrayWrites:
             return
         members = self.plan and self.plan.participants
         peers = members[0] if members else []
+        halts_run = True
         if len(peers) > 1 and self._has_witness(peers, f"changed/{expected}/{found}"):
             sign = "in the same way as on another host"
-        elif sum(self._were_written) >= _CHANGES_MAX:
-            sign = "again each time that it was repaired"
         elif is_written and len(peers) == 1:
             sign = "by more than a flipped bit, while no other group was there to compare with"
+        elif sum(self._were_written) >= _CHANGES_MAX:
+            # A failing machine can do that too, and the other groups have the sound state.
+            sign, halts_run = "again each time that it was repaired", False
         else:
             return
         Check.STRAY_WRITES.refuse(
@@ -58,6 +60,7 @@ class StrayWrites:
             "which a host that catches up would miss",
             "move code such as `p.data.clamp_(...)` into Run(on_step=...), which every host calls "
             "once for each step; if there is no such code, test this machine's memory",
+            halts_run=halts_run,
         )
 
     def _has_witness(self, peers: list[Peer], key: str) -> bool:

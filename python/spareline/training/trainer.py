@@ -479,7 +479,9 @@ class Trainer:
             changed += [name for name in versions if versions[name] != self._versions[name]]
         if changed:
             raise refusal(
-                f"the loop changed `{changed[0]}` outside a commit", _CHANGE_IT_AT_A_COMMIT
+                f"the loop changed `{changed[0]}` outside a commit",
+                _CHANGE_IT_AT_A_COMMIT,
+                halts_run=self.commit is not None,
             )
 
 

@@ -148,6 +148,7 @@ def _refuse_average(what: str) -> None:
         f"{what} changes during training, as an EMA does, but a host that joins later would not "
         "get it",
         _SAVE_IT,
+        halts_run=True,
     )
 
 

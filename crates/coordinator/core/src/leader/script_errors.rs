@@ -4,6 +4,9 @@
 //! unless one faulty machine could explain it. A process that is killed, a failed health check and
 //! an error of a device are never reported, so no number of those halts a run.
 //!
+//! It also halts at once when a host that has been training refuses the script. Spares would go on
+//! without the change that only that host has seen, and train something else.
+//!
 //! A new leader starts with no reports, which only delays the halt.
 
 use std::{
@@ -51,6 +54,10 @@ impl ScriptErrors {
                 (run_state.committed(), Some((group, batch)))
             }
             ScriptActivity::After(step) => (step, None),
+            ScriptActivity::Refused => {
+                let (cause, hint) = error.message.split_once("\n\nhint: ")?;
+                return Some(Refusal::halted(format!("on {}, {cause}", error.host), hint));
+            }
         };
         let key = (error.origin.clone(), batch.is_some());
         let earlier = self.0.remove(&key);
@@ -101,7 +108,7 @@ impl Series {
         let is_soon = now <= self.latest_at + run_state.spec().timeouts.step_retry / 2;
         match self.latest.during {
             ScriptActivity::Pass { .. } => step <= self.step,
-            ScriptActivity::After(_) => step <= self.step || is_on_schedule || is_soon,
+            _ => step <= self.step || is_on_schedule || is_soon,
         }
     }
 
@@ -133,7 +140,7 @@ impl Series {
         let ScriptError { message, host, during, .. } = &self.latest;
         let when = match during {
             ScriptActivity::Pass { .. } => format!("in step {}", self.step.next()),
-            ScriptActivity::After(_) => format!("after step {}", self.step),
+            _ => format!("after step {}", self.step),
         };
         format!("the script keeps raising `{message}`, last on {host} {when}")
     }
