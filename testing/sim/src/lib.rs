@@ -3,8 +3,8 @@
 //! The coordinators and hosts are the real ones from the two core crates, with Raft and its gate.
 //! Around them stand models of what their runtimes provide: connections, disks, clocks and a tiny
 //! trainer. A seed decides the cluster's [`Shape`], every delay and every [`Fault`]. A checker that
-//! replays the log by itself checks the promises throughout; then the world is healed, and must
-//! return to full strength.
+//! replays the log by itself, and keeps its own ledger of what the run has confirmed, checks the
+//! promises throughout. Then the world is healed, and must return to full strength.
 //!
 //! ```text
 //! cargo run --release -p spareline-sim -- --seeds 0..10000

@@ -44,12 +44,12 @@ impl Slice {
     }
 
     /// Returns the floats that are summed over the groups, then the words that are taken from one
-    /// group.
-    pub fn gradient(&self, part: Part) -> Vec<u32> {
+    /// group. `error` is added to each float.
+    pub fn gradient(&self, part: Part, error: f32) -> Vec<u32> {
         let plain = part.batch << 16 | u64::from(part.group.0);
         let key = part.dealt.map_or(plain, |dealt| mix(dealt.position + 1));
         let parameters = self.words[self.head..].iter().map(|&word| f32::from_bits(word));
-        let summed = parameters.enumerate().map(|(index, p)| p + noise(key, index));
+        let summed = parameters.enumerate().map(|(index, p)| p + noise(key, index) + error);
         summed.chain((1..self.head).map(|index| noise(!key, index))).map(f32::to_bits).collect()
     }
 
@@ -104,8 +104,10 @@ impl Slice {
     }
 
     fn digest_of(&self, range: Range<usize>) -> Digest {
-        let weight = |index: usize| (2 * index as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        range.map(|index| Digest(weight(index).wrapping_mul(self.words[index].into()))).sum()
+        // Rounding errors change many words by a little, and could cancel out in a weighted sum.
+        range
+            .map(|index| Digest(mix((index as u64 + 1) << 32 | u64::from(self.words[index]))))
+            .sum()
     }
 
     fn range(&self, Chunk { index, of }: Chunk) -> Range<usize> {

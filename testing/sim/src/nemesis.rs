@@ -1,7 +1,7 @@
 //! Chooses faults.
 //!
 //! Each seed enables a random few kinds of fault, so that those kinds meet each other often. This
-//! is known as swarm testing. Half of the seeds draw their kinds from one subsystem's list.
+//! is known as swarm testing. Over half of the seeds draw their kinds from one subsystem's list.
 
 use std::time::Duration;
 
@@ -80,6 +80,9 @@ const AGAINST_CHECKPOINTS: &[Kind] = &[
     |world| world.any_hosts().into_iter().map(Fault::DiskFull).collect(),
     |world| vec![world.rng.pick(&[Fault::StoreDown, Fault::StoreRot, Fault::StoreEmptied])],
     |_| vec![Fault::StoreAbsent],
+    |_| vec![Fault::BadRead],
+    World::black_out_with_latecomers,
+    World::black_out_twice,
 ];
 
 const CHANGES_OF_PLAN: &[Kind] = &[
@@ -88,6 +91,7 @@ const CHANGES_OF_PLAN: &[Kind] = &[
     World::resize,
     World::resize,
     World::pin,
+    World::hand_back_machines,
     World::change_settings,
 ];
 
@@ -100,8 +104,8 @@ impl Nemesis {
     pub fn draw(rng: &mut SimRng, step_time: Duration) -> Self {
         let all =
             [AGAINST_TRAINING, AGAINST_GRADIENTS, AGAINST_THE_LOG, AGAINST_CHECKPOINTS].concat();
-        let list =
-            rng.pick(&[&all, &all, &all, AGAINST_THE_LOG, AGAINST_THE_LOG, AGAINST_CHECKPOINTS]);
+        let (log, checkpoints) = (AGAINST_THE_LOG, AGAINST_CHECKPOINTS);
+        let list = rng.pick(&[&all, &all, &all, log, log, checkpoints, checkpoints]);
         let count = rng.pick(&[1, 2, 3, 4, 6, 12]);
         let mut kinds: Vec<_> = (0..count).map(|_| rng.pick(list)).collect();
         // Checks and retries take several rounds, which any other fault may interrupt.
@@ -238,7 +242,7 @@ impl World {
     }
 
     /// Wipes every host, so that only the store has a checkpoint. The hosts' disks may then be
-    /// full, or the store absent.
+    /// full, the store absent, or one read from it wrong.
     fn wipe_hosts(&mut self) -> Vec<Fault> {
         if self.shape.spec.store.is_some() && self.store.manifests.is_empty() {
             self.command(Command::Save);
@@ -251,7 +255,104 @@ impl World {
         if self.rng.chance(0.3) {
             self.host_nodes().for_each(|node| self.inflict(Fault::DiskFull(node), secs(40)));
         }
+        if self.rng.chance(0.2) {
+            self.inflict(Fault::BadRead, secs(20));
+        }
         Vec::from_iter(self.rng.chance(0.3).then_some(Fault::StoreAbsent))
+    }
+
+    /// The hosts that have one shard of each of some checkpoints, or one part of a sum.
+    fn any_holders(&mut self) -> Vec<Node> {
+        let owed = self.checker.ledger.iter().rev().filter(|it| it.is_owed());
+        let mut owed: Vec<_> = owed.map(|it| it.shards.clone()).collect();
+        owed.truncate(self.rng.pick(&[0, 1, 1, 2, usize::MAX]));
+        let shards: Vec<_> = owed.iter().map(|shards| self.rng.pick(shards)).collect();
+        let files = self.hosts.iter().flat_map(|host| host.disk.sums.files.keys().next_back());
+        let files: Vec<_> = files.copied().filter(|_| shards.is_empty()).collect();
+        let file = (!files.is_empty()).then(|| self.rng.pick(&files));
+        let is_holder = |node: &Node| {
+            let disk = &self.hosts[node.0].disk;
+            shards.iter().any(|shard| disk.lists(shard))
+                || file.is_some_and(|file| disk.sums.files.contains_key(&file))
+        };
+        self.host_nodes().filter(is_holder).collect()
+    }
+
+    /// Power returns to most machines soon, but to some holders, or to the store, only after a
+    /// restore has given up on them. The run's origin may be gone by then.
+    fn black_out_with_latecomers(&mut self) -> Vec<Fault> {
+        if self.rng.chance(0.7) {
+            self.any_checkpoint();
+        }
+        if self.shape.spec.origin.is_some() && self.rng.chance(0.5) {
+            self.inflict(Fault::OriginCleared, Duration::ZERO);
+        }
+        let late = if self.rng.chance(0.8) { self.any_holders() } else { self.any_hosts() };
+        let (soon, later) =
+            (self.rng.between(ms(100), secs(2)), self.rng.between(secs(8), secs(40)));
+        for fault in self.blackout() {
+            let is_late = fault.victims().iter().any(|node| late.contains(node));
+            let lasting = if is_late { later } else { soon } + self.rng.up_to(soon);
+            self.inflict(fault, lasting);
+        }
+        if self.rng.chance(0.5) {
+            let lasting = self.rng.between(secs(8), secs(40));
+            self.inflict(Fault::StoreAbsent, lasting);
+        }
+        let restores = self.checker.counts.restores;
+        self.wait_until(later, |world| world.checker.counts.restores > restores);
+        Vec::new()
+    }
+
+    /// Power fails again while the hosts load, and the latecomers may return with all others.
+    fn black_out_twice(&mut self) -> Vec<Fault> {
+        let first = self.checker.counts.faults;
+        self.black_out_with_latecomers();
+        let delay = self.rng.between(Duration::from_micros(10), ms(1) + self.shape.warm_time);
+        self.wait_until(delay, |_| false);
+        let lasting = self.rng.between(ms(100), secs(2));
+        let last = self.checker.counts.faults;
+        self.blackout().into_iter().for_each(|fault| self.inflict(fault, lasting));
+        let store_stays_away = self.rng.chance(0.5);
+        let is_over = |(number, fault): &&(u64, Fault)| {
+            (first + 1..=last).contains(number)
+                && !(store_stays_away && *fault == Fault::StoreAbsent)
+        };
+        if self.rng.chance(0.7) {
+            let over: Vec<_> = self.faults.iter().filter(is_over).map(|it| it.0).collect();
+            over.into_iter().for_each(|number| self.undo(number));
+        }
+        Vec::new()
+    }
+
+    /// Drains the holders of a checkpoint that may be pinned, or the groups that a resize removes,
+    /// all at once or each when the one before has gone.
+    fn hand_back_machines(&mut self) -> Vec<Fault> {
+        if self.rng.chance(0.6) {
+            let step = self.any_checkpoint();
+            self.command(Command::Plan(PlanChange::Pin(step)));
+        }
+        let spec = self.shape.spec.clone();
+        let leavers = if self.rng.chance(0.3) {
+            let groups = self.rng.within(spec.min_groups..=spec.groups);
+            let removed =
+                (groups..spec.groups).flat_map(|it| self.members_of(GroupId(it))).collect();
+            self.checker.changes_plan = true;
+            self.command(Command::Plan(PlanChange::Resize(groups)));
+            self.wait_for_steps(2);
+            removed
+        } else {
+            self.any_holders()
+        };
+        let patience = (secs(4) + self.shape.step_time() * 6) * u32::from(self.rng.chance(0.5));
+        for node in leavers {
+            self.inflict(Fault::Drain(node), Duration::ZERO);
+            if self.rng.chance(0.05) {
+                self.command(Command::ForceOut { host: self.name(node).into() });
+            }
+            self.wait_until(patience, |world| !world.is_up(node));
+        }
+        if self.rng.chance(0.3) { self.blackout() } else { Vec::new() }
     }
 
     /// Gives the command. Before it has taken full effect, the leader or every node may then crash.

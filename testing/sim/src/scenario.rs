@@ -13,8 +13,10 @@ use crate::{
     nemesis::Nemesis,
     record::{
         Expect,
+        ledger::{Confirmed, Promise},
         verdict::{Breach, Rule},
     },
+    shape::Determinism,
     state::{
         event::Local,
         fault::{Disk, Fault},
@@ -69,9 +71,15 @@ impl World {
             _ if has_end => Ok(()),
             1 => self.end_in_quiet(),
             2 => self.end_with_stop(),
-            3 => self.end_with_old_disks(),
+            3 if self.can_follow_losses() => self.end_with_old_disks(),
+            4..=5 => self.end_with_rewind(),
             _ => Ok(()),
         }
+    }
+
+    /// The checker cannot tell which noise a host on a lost branch of the log has computed with.
+    fn can_follow_losses(&self) -> bool {
+        self.shape.determinism == Determinism::Always
     }
 
     fn demand(
@@ -114,7 +122,8 @@ impl World {
                 w.checker.committed() > Step(0)
             })?;
         }
-        self.checker.may_exceed_budget = self.checker.log.has_begun() && self.rng.chance(0.08);
+        self.checker.may_exceed_budget =
+            self.checker.log.has_begun() && self.can_follow_losses() && self.rng.chance(0.12);
         self.back_up();
         let backup_chance = self.rng.pick(&[0.0, 0.2, 0.5]);
         let gap_max = self.rng.pick(&[ms(100), ms(500), secs(2), secs(5)])
@@ -229,18 +238,29 @@ impl World {
         })
     }
 
-    /// The tier that a checkpoint reaches last.
-    fn last_tier(&self) -> Tier {
-        if self.shape.spec.store.is_some() { Tier::Store } else { Tier::Disks }
+    /// The newest checkpoint that was reported to be in the store, or on the disks if there is none.
+    fn newest_in_last_tier(&self) -> Option<Step> {
+        let is_there =
+            |it: &&Confirmed| self.shape.spec.store.is_none() || it.in_store != Promise::None;
+        self.checker.ledger.ancestors().find(is_there).map(|it| it.step)
     }
 
     /// Demands the goal, with an operator's help where the run waits for one.
     fn recover(&mut self, goal: Goal) -> Result<(), Breach> {
         self.trace_event(|_| "HEALED".into());
-        let (deadline, healed_at) = (self.now + self.recovery_time(), self.checker.committed());
-        let tier = self.last_tier();
+        let (mut deadline, healed_at) = (self.now + self.recovery_time(), self.checker.committed());
         self.checker.full_steps = 0;
+        let (mut halts, mut has_stopped) = (0, false);
         while self.now < deadline {
+            if self.checker.is_halted {
+                halts += 1;
+                self.answer_halt(halts)?;
+                deadline = self.now + self.recovery_time();
+            }
+            // A stop that was asked for earlier may come only now, and cost a second replay.
+            if self.checker.has_ended && !std::mem::replace(&mut has_stopped, true) {
+                deadline = self.now + self.recovery_time();
+            }
             if let Some(run_state) = self.run_state() {
                 let is_over = self
                     .shape
@@ -250,7 +270,7 @@ impl World {
                 let is_alone = self.hosts.len() == 1;
                 let is_saved = goal == Goal::FullStrength
                     || is_alone
-                    || run_state.catalog().newest_in(tier) > Some(healed_at);
+                    || self.newest_in_last_tier() > Some(healed_at) && self.are_rewinds_recorded();
                 let is_strong = self.checker.full_steps >= 2 && !self.is_resized(run_state);
                 if is_strong && is_saved && run_state.hold().is_none() && !is_over
                     || is_over && matches!(run_state.ending(), Some(Ending::Stopped(_)))
@@ -267,13 +287,40 @@ impl World {
         self.demand(&format!("after the healing, {what}"), Duration::ZERO, |_| false)
     }
 
+    /// Brings back every host and resumes the run. The operator accepts another state only if the
+    /// faults have destroyed something that an exact replay needs, and the run must not halt again.
+    fn answer_halt(&mut self, nth: u32) -> Result<(), Breach> {
+        if nth > 1 {
+            self.breach(Rule::Progress, "the run halts again after an operator's help".into());
+            return self.verdict();
+        }
+        self.heal_all_but(|fault| matches!(fault, Fault::DiskFull(_)));
+        if self.can_replay_exactly() {
+            self.checker.counts.exact_resumes += 1;
+        } else {
+            self.trace_event(|_| "operator: accept_divergence".into());
+            self.shape.spec.accept_divergence = true;
+            for node in self.coordinator_nodes() {
+                let restart = Fault::Crash { node, disk: Disk::Kept, loses_power: false };
+                self.inflict(restart, ms(100));
+            }
+        }
+        let deadline = self.now + RECOVERY_MAX;
+        while self.now < deadline && self.checker.is_halted {
+            self.command(Command::Resume);
+            self.run_for(ms(100))?;
+        }
+        self.verdict()
+    }
+
     /// Gives the command that a halted, finished or held run, or one with an emptied store, is
     /// waiting for. A stop that has no disks for its last checkpoint gets them.
     fn help_as_operator(&mut self) {
         let Some(run_state) = self.leader().and_then(|leader| self.run_state_of(leader)) else {
             return;
         };
-        let is_over = matches!(run_state.ending(), Some(Ending::Failed(_) | Ending::Finished(_)));
+        let is_over = matches!(run_state.ending(), Some(Ending::Failed(_) | Ending::Finished(_)))
+            && !self.checker.is_halted;
         let is_resized = self.is_resized(run_state);
         if is_over || run_state.hold().is_some_and(|hold| !hold.then_stop) {
             self.command(Command::Resume);
@@ -282,6 +329,13 @@ impl World {
         } else if run_state.phase() == Phase::Stopping && !self.has_disks_for_a_checkpoint() {
             self.heal_all_but(|fault| !matches!(fault, Fault::DiskFull(_)));
             self.host_nodes().for_each(|node| self.start(node));
+        }
+        // Nobody can put an origin back. But the seed has passed, and can go on to check more.
+        if self.is_origin_cleared
+            && !self.checker.ledger.ancestors().any(|it| self.can_be_demanded(it))
+        {
+            self.trace_event(|_| "operator: the origin is put back".into());
+            self.is_origin_cleared = false;
         }
         if is_resized {
             self.command(Command::Plan(PlanChange::Resize(self.shape.spec.groups)));
@@ -316,7 +370,7 @@ impl World {
         let wait = machine.and_then(|it| it.leader()?.checkpoint_manager().shard_wait());
         let shards = wait
             .filter(|it| it.fallback == Step(0) || self.checker.log.was_over_budget())
-            .and_then(|it| self.checker.checkpoints.get(&it.step));
+            .and_then(|it| Some(&self.checker.ledger.get(it.step)?.shards));
         shards.is_some_and(|shards| shards.iter().any(|it| !self.store.shards.contains(it)))
     }
 
@@ -331,6 +385,31 @@ impl World {
     /// Runs without faults for long enough that the checker would see a healthy host being blamed.
     fn end_in_quiet(&mut self) -> Result<(), Breach> {
         self.run_for(self.settling_time() + secs(3))
+    }
+
+    /// Demands the bytes of a pinned checkpoint back, by rewinding the run to it.
+    fn end_with_rewind(&mut self) -> Result<(), Breach> {
+        if !self.checker.ledger.iter().any(|it| it.is_pinned) {
+            return Ok(());
+        }
+        self.run_for(secs(4))?;
+        let is_due = |it: &&Confirmed| it.is_pinned && !it.is_diverged && self.can_be_demanded(it);
+        let pinned: Vec<_> = self.checker.ledger.iter().filter(is_due).map(|it| it.step).collect();
+        if pinned.is_empty() || !self.has_every_host() || self.leader().is_none() {
+            return Ok(());
+        }
+        let (to, earlier_rewinds) = (self.rng.pick(&pinned), self.checker.replay.rewinds().len());
+        self.checker.expect = Expect::Anything;
+        let restores = self.checker.counts.restores;
+        self.command(Command::Plan(PlanChange::Rewind { to, earlier_rewinds }));
+        let is_rewound = |world: &Self| world.checker.replay.rewinds().len() > earlier_rewinds;
+        self.demand("a rewind to a pinned checkpoint", self.recovery_time(), is_rewound)?;
+        let rewind = self.committed();
+        self.demand("a step after a rewind", self.recovery_time(), |it| it.committed() > rewind)?;
+        if self.checker.counts.restores > restores {
+            self.breach(Rule::Confirmed, format!("the pinned checkpoint {to} was not loaded"));
+        }
+        self.verdict()
     }
 
     fn end_with_stop(&mut self) -> Result<(), Breach> {
@@ -357,8 +436,7 @@ impl World {
             self.help_as_operator();
         }
         self.demand("a clean stop", self.recovery_time() - secs(5), has_stopped)?;
-        let saved =
-            self.run_state().and_then(|run_state| run_state.catalog().newest_in(self.last_tier()));
+        let saved = self.newest_in_last_tier();
         let has_ended = self.run_state().is_some_and(|run_state| run_state.ending().is_some());
         if has_ended && self.hosts.len() > 1 && saved != Some(self.committed()) {
             self.breach(Rule::Checkpoint, "a clean stop has not saved its last step".into());

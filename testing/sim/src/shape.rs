@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use spareline_host_core::Layout;
 use spareline_protocol::{
-    BuiltModel, CheckPolicy, Chunk, NeedsGroup, Rank, RunId, RunSpec, Step, StoredSumsMode,
-    Timeouts,
+    BuiltModel, CheckPolicy, Chunk, NeedsGroup, Origin, Rank, RestoreId, RunId, RunSpec, Step,
+    StoredSumsMode, Timeouts,
 };
 
 use crate::{
@@ -20,10 +20,20 @@ pub const RUN: RunId = RunId(0);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Determinism {
     Always,
-    /// Only if the run would otherwise have to halt: the step has no stored sum, or the run has
-    /// already waited for it. Random faults destroy sums, and every seed must still recover.
-    AsLastResort,
+    /// Only in the steps up to this one, as when the code has changed there.
+    Until(Step),
     Never,
+}
+
+impl Determinism {
+    /// What the trainer adds to each float of a gradient that it computes again in this restore.
+    pub(crate) fn noise(self, step: Step, restore: RestoreId) -> f32 {
+        match self {
+            Self::Always => 0.0,
+            Self::Until(last) if step <= last => 0.0,
+            Self::Until(_) | Self::Never => restore.0 as f32 * 1e-3,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -151,7 +161,11 @@ impl Shape {
                 1 => rng.between(compute_time / 10, compute_time * 2),
                 _ => rng.between(Duration::from_micros(100), ms(15)),
             },
-            determinism: rng.pick(&[Determinism::Always, Determinism::AsLastResort]),
+            determinism: match rng.within(1..=10) {
+                1..=3 => Determinism::Never,
+                4 => Determinism::Until(Step(rng.within(1..=10).into())),
+                _ => Determinism::Always,
+            },
             spec,
         };
         if shape.has_collectives && ranks > 1 {
@@ -163,6 +177,10 @@ impl Shape {
         if shape.spec.stored_sums == StoredSumsMode::Sync {
             shape.sum_sync_time = shape.sum_sync_time.min(shape.sync_time);
         }
+        // An operator who has once needed this key tends to leave it in the configuration.
+        shape.spec.accept_divergence = rng.chance(0.25);
+        // A host needs as long to list its sums as to sync one.
+        shape.spec.timeouts.sum_holder += shape.sum_sync_time * 2;
         if shape.coordinators == 5 {
             shape.spec.bad_coordinator_disks = rng.pick(&[None, Some(2)]);
         }
@@ -279,8 +297,18 @@ fn draw_spec(rng: &mut SimRng, slots_max: u32) -> RunSpec {
             ..CheckPolicy::default()
         },
         // Faults last less than a minute, so steps would otherwise never be retried to the end,
-        // and a replay would never give up on the holders of a sum.
-        timeouts: Timeouts { step_retry: secs(5), sum_holder: secs(10), ..Timeouts::default() },
+        // and a restore would never give up on the store or on the holders of a sum.
+        timeouts: Timeouts {
+            step_retry: secs(5),
+            sum_holder: secs(10),
+            store_wait: rng.pick(&[secs(10), Timeouts::default().store_wait]),
+            ..Timeouts::default()
+        },
+        origin: rng.chance(0.2).then(|| Origin {
+            store: "origin".into(),
+            run: RunId(u64::MAX),
+            step: Step(9),
+        }),
         stored_sums: rng.pick(&[Off, Auto, Auto, Auto, Sync]),
         ..RunSpec::default()
     }

@@ -42,6 +42,7 @@ pub struct World {
     pub(crate) coordinators: Vec<CoordinatorNode>,
     pub(crate) connections: Vec<Connection>,
     pub(crate) store: ModelStore,
+    pub(crate) is_origin_cleared: bool,
     /// The content of every shard that was ever written.
     pub(crate) files: BTreeMap<Shard, Bytes>,
     /// The faults in force, by number.
@@ -67,6 +68,7 @@ impl World {
             hosts,
             connections: Vec::new(),
             store: ModelStore::default(),
+            is_origin_cleared: false,
             files: BTreeMap::new(),
             faults: Vec::new(),
             script_results: Vec::new(),
@@ -199,7 +201,7 @@ impl World {
     pub fn command(&mut self, command: Command) {
         if let Some(leader) = self.leader() {
             self.trace_event(|_| format!("operator: {command:?}"));
-            let event = machine::Event::Command(machine::CommandId(0), command);
+            let event = machine::Event::Command(self.check_command(leader, &command), command);
             self.after(Duration::ZERO, leader, Local::Coordinator(Box::new(event)));
         }
     }

@@ -92,13 +92,14 @@ fn a_replay_is_cut_short_when_the_store_comes_back() {
 /// The replay has written checkpoint 5 again, and its holders are away for a moment.
 #[test]
 fn a_replay_that_is_retried_allows_holders_to_reconnect() {
-    let mut world = start(0, 12, |shape| shape.determinism = Determinism::AsLastResort);
+    let mut world = start(0, 12, |shape| shape.determinism = Determinism::Until(Step(5)));
     let hosts = world.host_nodes();
     crash(&mut world, hosts, Disk::Empty, SECOND);
     until(&mut world, RunState::must_retry_replay);
     let holders = assigned(&world);
     crash(&mut world, holders, Disk::Kept, SECOND / 2);
-    train(&mut world, 1);
+    // The later sums are gone, so the second try halts.
+    until(&mut world, |run| run.ending().is_some());
     assert_eq!(recovery(&mut world).0, [0, 5]);
 }
 

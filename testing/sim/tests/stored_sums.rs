@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::{Command, Step, StoredSumsMode};
+use spareline_protocol::{Command, Ending, Refusal, Step, StoredSumsMode};
 use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
 
 const LIMIT: Duration = Duration::from_secs(200);
@@ -100,7 +100,11 @@ fn a_sum_that_is_gone_for_good_halts_the_run_and_is_named() {
     black_out(&mut world, |it| {
         (if wiped.contains(&it) { Disk::Empty } else { Disk::Kept }, SECOND)
     });
-    let halt = world.run_for(SECOND * 30).unwrap_err().what;
+    assert_eq!(world.run_for(SECOND * 30), Ok(()));
+    let Some(Ending::Failed(Refusal { cause: halt, .. })) = world.run_state().unwrap().ending()
+    else {
+        panic!("the run has not halted");
+    };
     assert!(halt.contains("replaying step 1") && halt.contains("could not be read"), "{halt}");
 }
 

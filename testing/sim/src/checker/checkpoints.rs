@@ -1,42 +1,69 @@
-//! Checks that checkpoints are right and have two copies, and that a restore uses the newest one.
+//! Checks that checkpoints are right and have two copies.
 
-use std::{rc::Rc, time::Duration};
+use spareline_coordinator_core::run_state::{Checkpoint, PlacedShard, RunState, Tier};
+use spareline_protocol::{HostId, LogId, Shard, Step};
 
-use spareline_coordinator_core::run_state::{Checkpoint, PlacedShard, Role, RunState, Tier};
-use spareline_protocol::{HostId, LogId, Rank, Shard, Step};
-
+use super::restores::CALM_MIN;
 use crate::{
     model::Slice,
-    record::{Expect, verdict::Rule},
-    state::{fault::Fault, node::Node},
-    time::{ms, secs},
+    record::{
+        ledger::{Confirmed, Promise},
+        verdict::Rule,
+    },
+    state::node::Node,
     world::World,
 };
-
-/// After this long without a fault, the leader must know a node's true condition.
-const CALM_MIN: Duration = secs(4);
 
 impl World {
     pub(super) fn check_checkpoint(&mut self, log_id: LogId, step: Step, shards: Vec<Shard>) {
         self.checker.counts.checkpoints += 1;
         // An entry from an old disk may commit long after a lost branch has removed its shards.
-        let log = &self.checker.log;
         let is_from_backup =
-            !self.checker.lost_replays.is_empty() && !log.proposals.contains_key(&log_id);
-        let ranks = self.shape.spec.ranks();
-        let mut state: Vec<_> = ranks.map(|rank| Slice::garbage(&self.shape, rank)).collect();
+            !self.checker.lost_replays.is_empty() && !self.checker.log.is_recent(log_id);
         for shard in &shards {
-            state[shard.id.rank.index()].install(&self.files[shard]);
-            let copies = self.checker.copies.range((*shard, Node(0))..=(*shard, Node(usize::MAX)));
-            if copies.count() < 2 && !is_from_backup {
+            let on_any_host = (*shard, Node(0))..=(*shard, Node(usize::MAX));
+            let copies = self.checker.copies.range(on_any_host.clone()).count();
+            // A drain may take one of two copies, and its entry may overtake this one.
+            let drained = self.checker.drained_copies.range(on_any_host).count().min(1);
+            if copies + drained < 2 && !is_from_backup {
                 self.breach(Rule::Checkpoint, format!("checkpoint {step} lacks a second copy"));
             }
         }
-        if self.checker.replay.state(step) != Some(&state) {
+        let (state, checker) = (self.state_of(&shards), &mut self.checker);
+        // A save that was finished before the run accepted a divergence may be logged after that.
+        let is_diverged = checker.diverged.is_some_and(|(at, when)| {
+            step >= at && checker.log.proposals.get(&log_id).is_some_and(|it| it.at <= when)
+        });
+        if let Some(drift) = checker.drift.as_mut().filter(|_| !is_diverged) {
+            drift.save(&mut checker.replay, step, &state);
+        }
+        if checker.replay.state(step) != Some(&state) && !is_diverged {
             self.breach(Rule::Checkpoint, format!("checkpoint {step} is not the replay's state"));
         }
-        Rc::make_mut(&mut self.checker.checkpoints).insert(step, shards);
-        self.checker.lost_checkpoints.remove(&step);
+        let is_lost = |it: &Confirmed| it.is_owed() && self.state_of(&it.shards) != state;
+        if self.checker.ledger.get(step).is_some_and(is_lost) {
+            self.breach_promise(format!("checkpoint {step} is replaced by other weights"));
+        }
+        let confirmed = Confirmed {
+            step,
+            shards,
+            on_disks: Promise::Kept,
+            in_store: Promise::None,
+            reported_at: self.now,
+            is_pinned: false,
+            is_rewind_target: false,
+            is_abandoned: !self.checker.replay.ancestors().contains(&step),
+            is_diverged,
+        };
+        let may_be_pinned = !self.checker.orders.is_unpinning(step);
+        self.write_ledger(|ledger, spec| ledger.confirm(spec, confirmed, may_be_pinned));
+    }
+
+    pub(super) fn state_of(&self, shards: &[Shard]) -> Vec<Slice> {
+        let ranks = self.shape.spec.ranks();
+        let mut state: Vec<_> = ranks.map(|rank| Slice::garbage(&self.shape, rank)).collect();
+        shards.iter().for_each(|shard| state[shard.id.rank.index()].install(&self.files[shard]));
+        state
     }
 
     /// When a checkpoint becomes complete, the two holders that it names must be apart.
@@ -63,8 +90,7 @@ impl World {
             let hosts = run_state.assignments().hosts().filter(|(_, record)| {
                 let node = self.named(&record.name);
                 // The leader cannot know of damage until the host has found it.
-                let shards = |node: Node| &self.hosts[node.0].disk.shard_store.shards;
-                node.is_some_and(|node| shards(node).contains(shard))
+                node.is_some_and(|node| self.hosts[node.0].disk.lists(shard))
             });
             hosts.map(|(host, _)| host).collect()
         };
@@ -95,120 +121,6 @@ impl World {
             }
             _ => self.checker.crowded = crowded.map(|shard| (shard, self.now)),
         }
-    }
-
-    pub(crate) fn note_lost_checkpoints(&mut self) {
-        let is_gone = |shard: &Shard| {
-            let is_in_store =
-                self.store.manifests.contains(&shard.id.step) && self.store.shards.contains(shard);
-            !is_in_store && !self.hosts.iter().any(|host| host.disk.shard_store.has_sound(shard))
-        };
-        let newest = self.checker.checkpoints.iter().rev().take(2);
-        let lost = newest.filter(|(_, shards)| shards.iter().any(is_gone));
-        self.checker.lost_checkpoints.extend(lost.map(|(&step, _)| step));
-    }
-
-    pub(super) fn check_restore(&mut self, step: Step) {
-        self.checker.counts.restores += 1;
-        if self.checker.expect > Expect::Anything {
-            self.breach(Rule::OneGroup, format!("the run is rolled back to step {step}"));
-        }
-        if step > Step(0) && !self.checker.checkpoints.contains_key(&step) {
-            self.breach(Rule::Checkpoint, format!("step {step} is restored, but was never saved"));
-        }
-        // After a fault among the coordinators, the entry may have been proposed long before it
-        // commits.
-        let is_fresh = self.coordinator_nodes().all(|node| self.is_calm(node))
-            && self.now > self.checker.elected_at + CALM_MIN
-            && !self.is_raft_noisy();
-        // A checkpoint may be retired once there are two newer ones, or once it is lost. An old
-        // disk may bring a lost one back, but the log no longer vouches for it.
-        let is_due = |nth, step| nth < 2 && !self.checker.lost_checkpoints.contains(&step);
-        let is_listed = |step| {
-            self.run_state().is_some_and(|run_state| run_state.catalog().get(step).is_some())
-        };
-        // A replay may just have written a lost checkpoint again, which the leader cannot know yet.
-        let is_news = |step| {
-            self.checker.lost_checkpoints.contains(&step)
-                && self.checker.written_at.get(&step).is_some_and(|&at| self.now < at + ms(200))
-        };
-        let newer = self.checker.checkpoints.range(step.next()..).rev();
-        let ancestors = self.checker.replay.ancestors();
-        let newer = newer.filter(|(step, _)| ancestors.contains(step)).enumerate();
-        let mut newer = newer
-            .filter(|&(nth, (&step, _))| (is_due(nth, step) || is_listed(step)) && !is_news(step))
-            .map(|(_, saved)| saved);
-        if let Some((newer, _)) = newer.find(|(_, shards)| is_fresh && self.is_at_hand(shards)) {
-            self.breach(Rule::Checkpoint, format!("step {step} is restored, with {newer} at hand"));
-        }
-        let shortens_replay = step > self.checker.position;
-        if is_fresh
-            && !shortens_replay
-            && self.shape.spec.ranks().all(|rank| self.has_live_copy(rank))
-        {
-            self.breach(Rule::NeedlessRestore, "every slice had a live copy".into());
-        }
-        // One step may still commit after a loss, with votes that were cast before it.
-        if self.checker.steps_since_loss > 1
-            && !self.has(|fault| matches!(fault, Fault::Flaky(_)))
-            && !self.shape.spec.ranks().all(|rank| self.has_any_copy(rank))
-        {
-            self.breach(
-                Rule::NeedlessRestore,
-                "the run threw away its last copy of a slice".into(),
-            );
-        }
-        self.checker.steps_since_loss = 0;
-    }
-
-    /// Whether some process, in reach or not, is at most one update short of the run's state.
-    fn has_any_copy(&self, rank: Rank) -> bool {
-        self.hosts.iter().any(|host| {
-            let held = host.machine.as_ref().and_then(|machine| machine.holds());
-            held.is_some_and(|(at, _)| at.rank == rank && at.step.next() >= self.checker.position)
-                || host.trainer.applying().is_some()
-        })
-    }
-
-    fn is_calm(&self, node: Node) -> bool {
-        self.is_up(node)
-            && self.now > self.process(node).calm_since + CALM_MIN
-            && !self.has(|fault: &Fault| fault.victims().contains(&node))
-    }
-
-    fn calm_hosts(&self) -> impl Iterator<Item = Node> {
-        // A dismissed host is about to exit, and takes its state and its disk with it.
-        let is_dismissed = |node: Node| {
-            let assignments = self.run_state().map(RunState::assignments);
-            let record = assignments.and_then(|it| Some(it.host(it.named(self.name(node))?)));
-            record.is_some_and(|record| record.role == Role::Dismissed)
-        };
-        self.host_nodes().filter(move |&node| self.is_calm(node) && !is_dismissed(node))
-    }
-
-    fn is_at_hand(&self, shards: &[Shard]) -> bool {
-        let holds = |node: Node, shard| self.hosts[node.0].disk.shard_store.has_sound(shard);
-        let is_store_calm =
-            self.checker.store_troubled_at.is_none_or(|at| self.now > at + secs(30))
-                && !self.has(|fault| matches!(fault, Fault::StoreDown | Fault::StoreAbsent))
-                && self.run_state().is_some_and(|run_state| {
-                    run_state.catalog().get(shards[0].id.step).is_some_and(|saved| saved.in_store)
-                });
-        shards.iter().all(|shard| {
-            self.calm_hosts().any(|node| holds(node, shard))
-                || is_store_calm && self.store.shards.contains(shard)
-        })
-    }
-
-    fn has_live_copy(&self, rank: Rank) -> bool {
-        let wanted = self.checker.replay.digest(self.checker.position, rank);
-        self.calm_hosts().map(|node| &self.hosts[node.0]).any(|host| {
-            let held = host.machine.as_ref().and_then(|machine| machine.holds());
-            held.is_some_and(|(at, _)| {
-                (at.restore, at.rank, at.step)
-                    == (self.checker.restore, rank, self.checker.position)
-            }) && Some(host.trainer.slice.digest()) == wanted
-        })
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use spareline_coordinator_core::run_state::{Cause, Checkpoint, Fault, PlacedShard};
-use spareline_protocol::{Ending, GroupSet, LogId, RefusalKind};
+use spareline_protocol::{Ending, GroupSet, LogId, RefusalKind, Slot, Step};
 
 use crate::{
     record::{
@@ -21,7 +21,8 @@ impl World {
         secs(7) + self.shape.step_time() * 8
     }
 
-    pub(super) fn check_blame(&mut self, by: Node, Fault { host, cause, .. }: Fault) {
+    pub(super) fn check_blame(&mut self, by: Node, fault: Fault, slot: Option<Slot>) {
+        let Fault { host, cause, .. } = fault;
         self.checker.counts.fences += 1;
         let name = self.host_name(by, host);
         self.checker.last_mentioned = self.named(&name);
@@ -35,8 +36,11 @@ impl World {
             Cause::Miscomputed => it.has_miscomputed,
             _ => false,
         });
-        // A group that trains alone can try a bad batch elsewhere only by handing it to spares.
-        let is_trial = cause == Cause::FailedAlone && !self.checker.flaws.is_empty();
+        // If no group has a sound batch, only a spare can try one elsewhere.
+        let has_bad_batch = |group| self.checker.next_batch_fails(group);
+        let is_trial = cause == Cause::FailedAlone
+            && slot.is_some_and(|slot| has_bad_batch(slot.group))
+            && self.checker.participants.iter().all(has_bad_batch);
         if is_quiet && !is_latent && !is_trial || self.checker.expect == Expect::NoLoss {
             self.breach(Rule::NeedlessBlame, format!("{name} is blamed without a fault: {cause}"));
         }
@@ -60,6 +64,8 @@ impl World {
                 (self.checker.arithmetic_faults > 0 || !self.checker.flaws.is_empty())
                     && self.checker.expect == Expect::Anything
             }
+            // The halt itself was checked when it was logged.
+            RefusalKind::Halted => self.checker.counts.halts > 0,
             RefusalKind::OtherRun => self.hosts[node.0].is_stray,
             RefusalKind::LogBehind | RefusalKind::Replaced => self.checker.log.was_over_budget(),
             _ => false,
@@ -69,8 +75,16 @@ impl World {
         }
     }
 
-    /// To be called when the cluster has recovered.
+    /// To be called when the cluster has recovered. The checkpoint that has shown that may have
+    /// just replaced many others, so retention gets a moment.
     pub(crate) fn check_bounds(&mut self) -> Result<(), Breach> {
+        if !self.run_until(secs(1), |world| world.excess().is_none())? {
+            self.excess().into_iter().for_each(|what| self.breach(Rule::Bounds, what));
+        }
+        self.verdict()
+    }
+
+    fn excess(&self) -> Option<String> {
         let listed =
             || self.run_state().into_iter().flat_map(|run_state| run_state.catalog().iter());
         // A checkpoint that a rewind has abandoned, or whose shards have gone, stays until enough
@@ -89,7 +103,7 @@ impl World {
             let disk = &host.disk.shard_store;
             BTreeSet::from_iter(disk.shards.union(&disk.damaged).map(|shard| shard.id.step)).len()
         });
-        let needed = self.checker.checkpoints.keys().rev().nth(9).copied().unwrap_or_default();
+        let needed = self.checker.ledger.iter().rev().nth(9).map_or(Step(0), |it| it.step);
         // A host deletes sums when it has heard of a commit, and when its disk gets to that task.
         let running = self.hosts.iter().filter(|host| {
             host.has_shard_store
@@ -111,11 +125,7 @@ impl World {
                 self.shape.snapshot_every_entries as usize + 200,
             ),
         ];
-        for (what, size, most) in sizes {
-            if size > most {
-                self.breach(Rule::Bounds, format!("there are {size} {what}"));
-            }
-        }
-        self.verdict()
+        let (what, size, _) = sizes.into_iter().find(|(_, size, most)| size > most)?;
+        Some(format!("there are {size} {what}"))
     }
 }

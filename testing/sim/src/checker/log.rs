@@ -14,7 +14,12 @@ use spareline_consensus::Write;
 use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::{LastSeen, LogId, Request, Up};
 
-use crate::{record::verdict::Rule, shape::RUN, state::node::Node, world::World};
+use crate::{
+    record::{log::Proposal, verdict::Rule},
+    shape::RUN,
+    state::node::Node,
+    world::World,
+};
 
 impl World {
     /// The coordinators whose disks have gone back, or are new, and have not caught up since.
@@ -52,6 +57,13 @@ impl World {
 
     /// A coordinator receives a message from a host.
     pub(crate) fn check_last_seen_entries(&mut self, node: Node, up: &Up) {
+        if let Up::Requests(requests) = up {
+            let hellos = requests.iter().filter(|(_, it)| matches!(it, Request::Hello(_)));
+            for (from, _) in hellos {
+                let processes = (self.process(node).life, Some(from.0));
+                self.checker.heard_at.entry(processes).or_insert(self.now);
+            }
+        }
         let of_run =
             |said: &LastSeen| Vec::from_iter((said.run == Some(RUN)).then_some(said.log_id));
         // An inventory names no run, so it is proof only from a host that this leader knows.
@@ -80,10 +92,11 @@ impl World {
 
     /// A leader is about to write entries of its own.
     pub(crate) fn check_proposals(&mut self, node: Node, write: &Write) {
-        if let Some(life) = self.process(node).life.filter(|_| self.checker.log.was_over_budget()) {
-            for entry in &write.entries {
-                self.checker.log.proposals.entry(entry.log_id).or_insert((life, self.now));
-            }
+        let Some(life) = self.process(node).life else { return };
+        let is_over_budget = self.checker.log.was_over_budget();
+        let proposal = Proposal { by: node, life, at: self.now, is_over_budget };
+        for entry in &write.entries {
+            self.checker.log.proposals.entry(entry.log_id).or_insert(proposal);
         }
     }
 
@@ -108,7 +121,7 @@ impl World {
         log.tips.push(log_id);
         log.steps_committed += u64::from(matches!(change, Change::Committed { .. }));
         let proposal = log.proposals.get(&log_id).filter(|_| !log.is_loss_accepted);
-        let Some(&(life, proposed_at)) = proposal else { return };
+        let Some(&Proposal { life, at: proposed_at, .. }) = proposal else { return };
         let ignored = log
             .proofs
             .get(&life)

@@ -3,20 +3,27 @@
 
 mod checkpoints;
 mod conduct;
+mod ledger;
 mod log;
 mod plan;
+mod restores;
 mod steps;
 mod store;
+mod sums;
 
 use spareline_coordinator_core::run_state::{CatalogChange, Change};
-use spareline_protocol::{Ending, LogId, Step};
+use spareline_protocol::{Ending, LogId, RefusalKind, Step};
 
 pub use self::checkpoints::are_apart;
 use crate::{
     record::verdict::{Breach, Counts, Rule},
     state::{fault::Fault, node::Node},
+    time::Time,
     world::World,
 };
+
+/// How many steps after its own a sum is still looked for among the listed ones.
+const LATE_SUMS_MAX: u64 = 4;
 
 impl World {
     pub(crate) fn breach(&mut self, rule: Rule, what: String) {
@@ -40,7 +47,12 @@ impl World {
     /// To be called when a fault begins, and when it ends.
     pub(crate) fn check_fault(&mut self, fault: &Fault) {
         self.checker.troubled_at = Some(self.now);
-        fault.victims().into_iter().for_each(|node| self.processes[node.0].calm_since = self.now);
+        for node in fault.victims() {
+            self.processes[node.0].calm_since = self.now;
+            if fault.disturbs_coordinator() {
+                self.processes[node.0].disturbed_at = Some(self.now);
+            }
+        }
         match *fault {
             Fault::StoreDown | Fault::StoreAbsent => {
                 self.checker.store_troubled_at = Some(self.now)
@@ -54,7 +66,6 @@ impl World {
     pub(crate) fn check_election(&mut self, node: Node) {
         self.trace_summary(|_| "a new leader takes office".into());
         self.trace_event(|world| format!("{} leads", world.name(node)));
-        self.checker.elected_at = self.now;
         self.checker.counts.elections += 1;
         self.checker.moments += 1;
     }
@@ -78,30 +89,53 @@ impl World {
         }
         self.trace_change(by, change);
         self.checker.moments += 1;
+        // A decision is judged by what its leader could know when it proposed the entry.
+        let proposal = self.checker.log.proposals.get(&log_id);
+        self.checker.latest_proposer = proposal.map(|it| it.by);
+        let decided_at = proposal.map_or(Time::ZERO, |it| it.at);
+        self.checker.orders.close_lost_before(decided_at);
         match *change {
             Change::Committed { step, .. } | Change::Replayed { step } => {
                 self.check_ancestor(step);
                 self.check_spread();
                 self.check_round(by, log_id, step);
-                self.check_catalog(by);
-                self.check_pins(by);
+                self.check_listing(by, log_id);
+                self.note_stored_sums(by, log_id, Step(step.0.saturating_sub(LATE_SUMS_MAX)));
+                match change {
+                    Change::Committed { .. } => self.check_sum_is_stored(step.previous()),
+                    _ => self.check_replayed(step, decided_at),
+                }
             }
-            Change::Participants { ref left, .. } => self.check_participants(log_id, left),
+            Change::Participants { generation, ref participants, ref left, ref entered } => {
+                if participants == entered {
+                    self.checker.unpaused_at = decided_at;
+                }
+                self.checker.has_ended &= participants.is_empty();
+                (self.checker.generation, self.checker.participants) =
+                    (generation, participants.clone());
+                self.check_participants(log_id, left);
+            }
+            Change::Dismissed(host) => self.check_dismissal(by, host, decided_at),
             Change::Reviewed { .. } => self.checker.reviewed_by = log_id,
-            Change::Fault { fault, .. } => self.check_blame(by, fault),
+            Change::Fault { fault, slot, .. } => self.check_blame(by, fault, slot),
             Change::Restore { id, step } => {
                 self.check_ancestor(step);
                 self.checker.stops_outdated_until =
                     self.checker.stops_outdated_until.max(self.committed().previous());
                 if log_id != self.checker.rewound_by {
-                    self.check_restore(step);
+                    self.check_restore(step, decided_at);
                 }
-                (self.checker.restore, self.checker.position) =
-                    (id, self.checker.replay.resumes_at(step));
+                self.note_stored_sums(by, log_id, step);
+                let loaded = match self.checker.ledger.get(step) {
+                    Some(checkpoint) => Some(self.state_of(&checkpoint.shards)),
+                    None => self.checker.replay.state(step).map(Vec::from),
+                };
+                self.checker.restored_at = decided_at;
+                self.checker.move_to(id, self.checker.replay.resumes_at(step), loaded);
             }
             Change::SkippedAbandonedSteps { id, step } => {
                 self.checker.counts.abandoned_skips += 1;
-                (self.checker.restore, self.checker.position) = (id, step);
+                self.checker.move_to(id, step, None);
             }
             Change::Plan(event) => self.check_plan_event(log_id, event),
             Change::Catalog(CatalogChange::Complete { step, ref shards }) => {
@@ -116,12 +150,41 @@ impl World {
             Change::Assigned { host, .. } | Change::Replacement { host, .. } => {
                 self.checker.last_mentioned = self.named(&self.host_name(by, host));
             }
-            Change::Ended(Ending::Finished(last)) => self.check_finish(last),
-            Change::Diverged { step } => {
-                self.breach(Rule::Log, format!("the replay of step {step} diverged"));
-            }
+            Change::Ended(ref ending) => self.check_end(ending),
+            Change::Resumed => self.checker.is_halted = false,
+            Change::Diverged { step } => self.check_accepted_divergence(step),
             _ => {}
         }
         self.checker.add_bookmark(log_id);
+    }
+
+    fn check_end(&mut self, ending: &Ending) {
+        match ending {
+            Ending::Finished(last) => self.check_finish(*last),
+            Ending::Failed(refusal) if refusal.kind == RefusalKind::Halted => {
+                self.checker.counts.halts += 1;
+                self.checker.is_halted = true;
+                self.check_divergence(&format!("the run halts ({})", refusal.cause));
+            }
+            _ => {}
+        }
+        self.checker.has_ended = true;
+        self.checker.stops.insert(self.committed());
+        self.checker.dismissed.extend(self.processes.iter().map(|process| process.life));
+    }
+
+    fn check_accepted_divergence(&mut self, step: Step) {
+        self.checker.counts.divergences += 1;
+        let what = format!("the replay of step {step} diverges");
+        if self.shape.spec.accept_divergence {
+            self.check_divergence(&what);
+        } else {
+            self.breach(Rule::Log, format!("{what}, though nobody has accepted that"));
+        }
+        let checker = &mut self.checker;
+        checker.drift.iter_mut().for_each(|drift| drift.diverge(&mut checker.replay, step));
+        checker.sums.split_off(&step);
+        checker.diverged = Some((step, self.now));
+        self.write_ledger(|ledger, _| ledger.diverge(step));
     }
 }

@@ -1,8 +1,11 @@
-//! Checks rewinds, resizes and pins. The replay checks which batches and settings each step uses.
+//! Checks rewinds and resizes. The replay checks which batches and settings each step uses.
 
-use spareline_protocol::{LogId, PlanEvent, PlanEventKind, Step};
+use spareline_protocol::{Command, LogId, PlanChange, PlanEvent, PlanEventKind, Step};
 
-use crate::{record::verdict::Rule, state::node::Node, world::World};
+use crate::{
+    record::{orders::Order, verdict::Rule},
+    world::World,
+};
 
 impl World {
     pub(super) fn check_plan_event(&mut self, log_id: LogId, event: PlanEvent) {
@@ -16,11 +19,7 @@ impl World {
                 checker.counts.rewinds += 1;
                 checker.stops_outdated_until = event.step;
                 (checker.rewound_by, checker.steps_since_loss, checker.full_steps) = (log_id, 0, 0);
-                // The checkpoints before the target may have been retired long ago.
-                checker.lost_checkpoints.extend(checker.checkpoints.keys());
-                if !checker.checkpoints.contains_key(&to) {
-                    self.breach(Rule::Checkpoint, format!("{event}, which was never saved"));
-                }
+                self.check_rewind(event, to);
             }
             PlanEventKind::ResizedTo(_) => {
                 checker.counts.resizes += 1;
@@ -38,21 +37,19 @@ impl World {
         }
     }
 
-    /// A pinned checkpoint that has reached the store stays there, unless a fault deletes it.
-    pub(super) fn check_pins(&mut self, by: Node) {
-        let Some(run_state) = self.run_state_of(by).filter(|_| !self.checker.log.was_over_budget())
-        else {
-            return;
+    fn check_rewind(&mut self, event: PlanEvent, to: Step) {
+        let Some(target) = self.checker.ledger.get(to).filter(|it| !it.is_diverged) else {
+            return self.breach(Rule::Checkpoint, format!("{event}, which has no checkpoint"));
         };
-        let pinned = run_state.catalog().iter().filter(|it| it.is_pinned && it.in_store);
-        let is_there =
-            |step| self.store.manifests.contains(step) || self.checker.store.deleted.contains(step);
-        let gone = pinned.filter(|it| !is_there(&it.step)).map(|it| it.step).min();
-        if let Some(step) = gone {
-            self.breach(
-                Rule::Checkpoint,
-                format!("the pinned checkpoint {step} has left the store"),
-            );
+        let is_meant = |order: &&Order| matches!(order.command, Command::Plan(PlanChange::Rewind { to: it, .. }) if it == to);
+        // The hosts of a run that has ended are gone, so nobody can read their disks.
+        let is_futile = self.is_destroyed(target)
+            && !self.checker.has_ended
+            && self.checker.orders.open().filter(is_meant).all(|order| order.is_futile);
+        if is_futile {
+            self.breach_promise(format!("{event}, whose checkpoint had been destroyed"));
         }
+        let ancestors = self.checker.replay.ancestors();
+        self.write_ledger(|ledger, spec| ledger.rewind(spec, to, &ancestors));
     }
 }

@@ -5,8 +5,9 @@ use spareline_host_core::{Record, Task};
 use spareline_protocol::{GroupSet, LogId, Step, StepRecord, Vote};
 
 use crate::{
+    model::Slice,
     record::verdict::Rule,
-    state::{fault::Flaw, node::Node},
+    state::{fault::Flaw, host::HostNode, node::Node, trainer::Trainer},
     world::World,
 };
 
@@ -18,7 +19,13 @@ impl World {
             None if step == checker.replay.last().next() => {}
             _ => return self.breach(Rule::Log, format!("step {step} is committed a second time")),
         }
-        checker.replay.push(log_id, groups, self.shape.own_exchange);
+        if let Some(drift) = &mut checker.drift {
+            drift.build_on(&mut checker.replay, step.previous());
+        }
+        checker.replay.push(log_id, groups);
+        if let Some(drift) = &mut checker.drift {
+            drift.commit(&checker.replay, step, checker.generation);
+        }
         checker.counts.steps += 1;
         let is_full = groups.len() == checker.replay.groups() as usize;
         checker.full_steps = if is_full { checker.full_steps + 1 } else { 0 };
@@ -38,10 +45,10 @@ impl World {
     pub(super) fn check_skip(&mut self, log_id: LogId, skipped: SkippedBatch) {
         let (checker, SkippedBatch { group, batch, reason, .. }) = (&mut self.checker, skipped);
         let is_next = batch == checker.replay.next_batch(group);
+        let is_flawed = checker.next_batch_fails(group);
         if !checker.replay.skip(log_id, group) {
             return;
         }
-        let is_flawed = checker.flaws.get(&(group, batch)).is_some_and(|&it| it != Flaw::LossSpike);
         let is_due = match reason {
             SkipReason::Loss => checker.flaws.values().any(|&it| it == Flaw::LossSpike),
             SkipReason::KeptFailing => is_flawed || checker.arithmetic_faults > 0,
@@ -60,6 +67,7 @@ impl World {
         if let Some(slot) = self.hosts[node.0].trainer.slot {
             self.checker.votes.insert((vote.generation, vote.step, slot), *vote);
         }
+        self.check_sum_is_synced(node, vote);
     }
 
     /// A step is settled only if every slot of the participants voted in this round, from the right
@@ -68,14 +76,27 @@ impl World {
         let is_replay = self.checker.replay.entry(step).is_some_and(|(first, _)| *first != log_id);
         self.checker.counts.replayed_steps += u64::from(is_replay);
         (self.checker.position, self.checker.settled_by) = (step, log_id);
+        let ranks = self.shape.spec.ranks();
+        // The log drops old digests, so a replay from far back may pass steps with a wrong state.
+        // It must notice that before it commits another step.
+        let digests: Vec<_> = match &self.checker.drift {
+            Some(drift) if is_replay => ranks.map(|rank| Some(drift.live_digest(rank))).collect(),
+            _ => ranks.map(|rank| self.checker.replay.digest(step.previous(), rank)).collect(),
+        };
         // The run state may have applied later entries by now, and have dropped this step's record.
         let records = self
             .run_state_of(by)
             .map(|run_state| run_state.records_since((self.checker.restore, step.previous())));
         let is_meant =
             |record: &StepRecord| (record.restore, record.step) == (self.checker.restore, step);
-        let Some(record) = records.into_iter().flatten().find(is_meant) else { return };
-        self.checker.counts.loaded_steps += u64::from(record.is_loaded);
+        let record = records.into_iter().flatten().find(is_meant);
+        let is_loaded = record.as_ref().is_some_and(|record| record.is_loaded);
+        self.checker.counts.loaded_steps += u64::from(is_loaded);
+        if is_replay {
+            let noise = self.shape.determinism.noise(step, self.checker.restore);
+            self.checker.follow_replay(step, is_loaded, noise);
+        }
+        let Some(record) = record else { return };
         for group in record.participants.iter() {
             for slot in self.shape.spec.members(group) {
                 let voted = self.checker.votes.get(&(record.generation, step, slot)).copied();
@@ -86,9 +107,7 @@ impl World {
                         format!("step {step} commits, though {slot} asked to stop"),
                     );
                 }
-                if voted.map(|vote| vote.digest)
-                    != self.checker.replay.digest(step.previous(), slot.rank)
-                {
+                if voted.map(|vote| vote.digest) != digests[slot.rank.index()] {
                     self.breach(
                         Rule::Fence,
                         format!("step {step} is settled without a sound vote of {slot}"),
@@ -106,6 +125,25 @@ impl World {
             self.breach(Rule::Stop, format!("no script asked to finish at step {last}"));
         }
         self.checker.stops_outdated_until = last;
+    }
+
+    /// A host lets its script go on after the loop. Returns whether it has the run's final state.
+    pub(crate) fn check_result(&mut self, node: Node) -> bool {
+        let (last, checker) = (self.committed(), &mut self.checker);
+        if let Some(drift) = checker.drift.as_mut().filter(|_| checker.position == last) {
+            drift.build_on(&mut checker.replay, last);
+        }
+        let HostNode { trainer: Trainer { slice, was_flipped, .. }, disk, .. } =
+            &self.hosts[node.0];
+        let replay = checker.replay_of(disk.log_id().unwrap_or_default());
+        // The run may have been resumed by the time that a host hears of its end.
+        let has_state = |&step: &Step| replay.digest(step, slice.rank()) == Some(slice.digest());
+        let is_right = checker.stops.iter().chain([&last]).any(has_state);
+        // A bit may flip after the last vote as well as after the end of the loop.
+        if !is_right && !was_flipped {
+            self.breach(Rule::Log, format!("{} ends with the wrong state", self.name(node)));
+        }
+        is_right
     }
 
     pub(crate) fn check_task(&mut self, node: Node, task: &Task) {
@@ -139,11 +177,10 @@ impl World {
             }
             Record::Discarded { .. } | Record::Rejected { .. } => return,
         };
-        let expected = |step| self.checker.replay_of(heard).digest(step, slot.rank);
-        // A rewind gives the state of an earlier step a second number.
-        let is_same_state = |&other: &Step| expected(other) == expected(step);
-        if expected(step) != Some(digest)
-            && !self.checker.miscomputed_steps.iter().any(is_same_state)
+        let is_same = |state: &[Slice]| state[slot.rank.index()].digest() == digest;
+        if self.checker.replay_of(heard).digest(step, slot.rank) != Some(digest)
+            && !self.checker.drift.as_ref().is_some_and(|drift| drift.has_had(step, is_same))
+            && !self.checker.bad_updates.contains(&step)
         {
             let name = self.name(node);
             self.breach(Rule::Log, format!("{name}'s state at step {step} is not the replay's"));

@@ -1,13 +1,15 @@
 //! The promises about checkpoints in the object store.
 
-use spareline_coordinator_core::run_state::Tier;
 use spareline_protocol::{Job, Step};
 
 use crate::{record::verdict::Rule, state::node::Node, world::World};
 
 impl World {
     /// A host's shard store has done a job, which may have published a manifest or swept some.
-    pub(crate) fn check_store_job(&mut self, node: Node, job: &Job) {
+    pub(crate) fn check_store_job(&mut self, node: Node, job: &Job, is_done: bool) {
+        if let (Job::Record { record, .. }, true) = (job, is_done) {
+            self.checker.store.rewinds = record.rewinds.0.len();
+        }
         let (record, log) = (&mut self.checker.store, &self.checker.log);
         let heard = self.hosts[node.0].disk.log_id().unwrap_or_default();
         let is_on_other_branch =
@@ -27,6 +29,12 @@ impl World {
         }
     }
 
+    /// Whether the store tells `export` and `--from-store` of every rewind.
+    pub(crate) fn are_rewinds_recorded(&self) -> bool {
+        self.shape.spec.store.is_none()
+            || self.checker.store.rewinds == self.checker.replay.rewinds().len()
+    }
+
     pub(super) fn check_durable(&mut self, step: Step) {
         if !self.store.manifests.contains(&step) && !self.checker.store.deleted.contains(&step) {
             self.breach(
@@ -34,22 +42,7 @@ impl World {
                 format!("checkpoint {step} is durable without a manifest"),
             );
         }
-        let mut shards = self.checker.checkpoints.get(&step).into_iter().flatten();
-        let is_whole = shards.all(|shard| self.store.shards.contains(shard));
-        self.checker.store.durable = is_whole.then_some(step);
-    }
-
-    /// A store that cannot be read for a while has lost nothing, so the log must keep listing it.
-    pub(super) fn check_catalog(&mut self, by: Node) {
-        let listed =
-            self.run_state_of(by).and_then(|run_state| run_state.catalog().newest_in(Tier::Store));
-        if let Some(step) =
-            self.checker.store.durable.filter(|&step| {
-                Some(step) > listed && self.checker.replay.ancestors().contains(&step)
-            })
-        {
-            let what = format!("checkpoint {step} is retired, though the store has all of it");
-            self.breach(Rule::Checkpoint, what);
-        }
+        let now = self.now;
+        self.write_ledger(|ledger, spec| ledger.confirm_durable(spec, step, now));
     }
 }

@@ -4,7 +4,16 @@ use std::collections::BTreeMap;
 
 use spareline_protocol::LogId;
 
-use crate::{record::branches::Branches, time::Time};
+use crate::{record::branches::Branches, state::node::Node, time::Time};
+
+/// Which coordinator process proposed an entry, and when.
+#[derive(Clone, Copy)]
+pub struct Proposal {
+    pub by: Node,
+    pub life: u64,
+    pub at: Time,
+    pub is_over_budget: bool,
+}
 
 #[derive(Default)]
 pub struct LogRecord {
@@ -21,14 +30,18 @@ pub struct LogRecord {
     pub exposed_up_to: Option<u64>,
     /// By coordinator process, the committed entries that it was shown, and when it first was.
     pub proofs: BTreeMap<u64, BTreeMap<LogId, Time>>,
-    /// Which coordinator process proposed each entry, and when.
-    pub proposals: BTreeMap<LogId, (u64, Time)>,
+    pub proposals: BTreeMap<LogId, Proposal>,
 }
 
 impl LogRecord {
     /// Whether more disks than the run is promised to survive have ever been bad at once.
     pub fn was_over_budget(&self) -> bool {
         self.exposed_up_to.is_some()
+    }
+
+    /// Whether the entry was proposed after the disks had gone back, and so is from no backup.
+    pub fn is_recent(&self, log_id: LogId) -> bool {
+        self.proposals.get(&log_id).is_some_and(|it| it.is_over_budget)
     }
 
     /// Whether the branch that the run is on holds this committed entry.

@@ -1,7 +1,10 @@
 //! What the checker remembers of a run. The checks that use it are in `checker`.
 
 pub mod branches;
+pub mod drift;
+pub mod ledger;
 pub mod log;
+pub mod orders;
 pub mod replay;
 pub mod verdict;
 
@@ -10,15 +13,21 @@ use std::{
     rc::Rc,
 };
 
-use spareline_protocol::{Generation, GroupId, LogId, RestoreId, Shard, Slot, Step, Vote};
+use spareline_protocol::{
+    Generation, GroupId, GroupSet, LogId, RestoreId, Shard, Slot, Step, StoredSum, SumFile, Vote,
+};
 
 use crate::{
+    model::Slice,
     record::{
+        drift::Drift,
+        ledger::Ledger,
         log::LogRecord,
+        orders::Orders,
         replay::Replay,
         verdict::{Breach, Counts},
     },
-    shape::Shape,
+    shape::{Determinism, Shape},
     state::{fault::Flaw, node::Node},
     time::Time,
 };
@@ -47,41 +56,68 @@ pub struct Checker {
     pub bookmarks: BTreeMap<LogId, Bookmark>,
     /// The latest entry that any coordinator has applied, and the process that applied it first.
     pub latest: (LogId, Option<u64>),
+    pub latest_proposer: Option<Node>,
     /// The step that the hosts' state is at.
     pub position: Step,
     pub restore: RestoreId,
+    /// When the latest restore was proposed.
+    pub restored_at: Time,
+    pub generation: Generation,
+    pub participants: GroupSet,
+    /// When the groups last took up work after a pause.
+    pub unpaused_at: Time,
+    /// When each coordinator process first heard from each host process.
+    pub heard_at: BTreeMap<(Option<u64>, Option<u64>), Time>,
     pub settled_by: LogId,
     pub votes: BTreeMap<(Generation, Step, Slot), Vote>,
     /// A script's request to stop no longer counts if it was made in this step or before, because
     /// the run has finished there once, or has gone past it and is replaying.
     pub stops_outdated_until: Step,
-    pub checkpoints: Rc<BTreeMap<Step, Vec<Shard>>>,
-    /// Checkpoints that a crash has at some time left without any copy of a shard.
-    pub lost_checkpoints: BTreeSet<Step>,
-    /// When a host last wrote a shard of each step.
-    pub written_at: BTreeMap<Step, Time>,
+    /// Set if the trainer is not deterministic.
+    pub drift: Option<Drift>,
+    /// The latest step at which the run has accepted another state, and when it did.
+    pub diverged: Option<(Step, Time)>,
+    /// The steps at which the run has stopped.
+    pub stops: BTreeSet<Step>,
+    /// The run has ended, and no group has taken up work since.
+    pub has_ended: bool,
+    /// A replay has halted the run, and nobody has resumed it yet.
+    pub is_halted: bool,
+
+    pub ledger: Rc<Ledger>,
+    pub orders: Orders,
+    /// The sums that were reported as stored.
+    pub sums: BTreeMap<Step, StoredSum>,
+    /// The shards that a host has made durable and has not been told to remove, each with the time
+    /// since which the host has had it. A fault that destroys one leaves it here.
+    pub copies: BTreeMap<(Shard, Node), Time>,
+    /// The same for the files of stored sums.
+    pub sum_copies: BTreeSet<(SumFile, Node)>,
+    /// The shards that have left with drained machines.
+    pub drained_copies: BTreeSet<(Shard, Node)>,
     /// A shard whose copies are all in one rank or domain, and since when.
     pub crowded: Option<(Shard, Time)>,
-    /// Shards that a host has made durable, and has not been told to remove.
-    pub copies: BTreeSet<(Shard, Node)>,
+    /// The processes that have got SIGTERM.
+    pub terminated: BTreeSet<u64>,
+    /// The processes that were told to exit.
+    pub dismissed: BTreeSet<Option<u64>>,
 
     /// When a fault last began or ended.
     pub troubled_at: Option<Time>,
     pub store_troubled_at: Option<Time>,
-    pub elected_at: Time,
     /// How many steps have had every group since a host died or lost its state to a fault.
     pub steps_since_loss: u64,
     /// How many times a host has begun or ceased to compute wrongly.
     pub arithmetic_faults: u64,
     /// Whether a coordinator was ever configured with another `min_groups`.
     pub has_lowered_quorum: bool,
-    /// The bad batches, by group and batch number.
-    pub flaws: BTreeMap<(GroupId, u64), Flaw>,
+    /// The bad batches, by their position in the data.
+    pub flaws: BTreeMap<u64, Flaw>,
+    /// The steps whose update a fault spoils on some host. That host may hold the wrong state, but no
+    /// further step may be settled on top of it.
+    pub bad_updates: BTreeSet<Step>,
     /// The latest entry with which the leader reviewed the gradients of a step.
     pub reviewed_by: LogId,
-    /// The steps that a nondeterministic trainer has computed again, with another result. A host
-    /// may hold the wrong state after such a step, but no further step may be settled on top of it.
-    pub miscomputed_steps: BTreeSet<Step>,
 
     /// How many of the last steps have had every group.
     pub full_steps: u64,
@@ -99,7 +135,39 @@ pub struct Checker {
 
 impl Checker {
     pub fn new(shape: &Shape) -> Self {
-        Self { replay: Replay::new(shape), ..Self::default() }
+        let replay = Replay::new(shape);
+        let drift = (shape.determinism != Determinism::Always).then(|| Drift::new(&replay));
+        Self { replay, drift, ..Self::default() }
+    }
+
+    /// Whether the group's next batch gives no gradient on any host.
+    pub fn next_batch_fails(&self, group: GroupId) -> bool {
+        let flaw = self.flaws.get(&self.replay.position(self.replay.part(group, 0)));
+        flaw.is_some_and(|&it| it != Flaw::LossSpike)
+    }
+
+    /// A new restore has begun, in which the hosts load this state or else keep theirs.
+    pub fn move_to(&mut self, restore: RestoreId, step: Step, loaded: Option<Vec<Slice>>) {
+        (self.restore, self.position) = (restore, step);
+        if let Some(drift) = &mut self.drift {
+            drift.move_to(step, loaded);
+        }
+    }
+
+    /// Works out the hosts' state after a replayed step.
+    pub fn follow_replay(&mut self, step: Step, is_loaded: bool, noise: f32) {
+        if let Some(drift) = &mut self.drift {
+            drift.build_on(&mut self.replay, step.previous());
+            match self.sums.get(&step) {
+                Some(sum) if is_loaded => drift.load(&self.replay, step, sum.generation),
+                _ => drift.compute(&self.replay, step, self.generation, noise),
+            }
+        }
+        // The result that may now stand is not the one that the stored sum leads to.
+        let is_open = self.drift.as_ref().is_some_and(|drift| drift.is_open(step));
+        if !is_loaded && (is_open || step == self.committed()) {
+            self.sums.remove(&step);
+        }
     }
 
     pub fn committed(&self) -> Step {
@@ -114,9 +182,8 @@ impl Checker {
 
     pub fn add_bookmark(&mut self, log_id: LogId) {
         let Self { position, restore, stops_outdated_until, .. } = *self;
-        let checkpoints = self.checkpoints.clone();
-        self.bookmarks
-            .insert(log_id, Bookmark { position, restore, stops_outdated_until, checkpoints });
+        let ledger = self.ledger.clone();
+        self.bookmarks.insert(log_id, Bookmark { position, restore, stops_outdated_until, ledger });
     }
 
     /// Makes the record that of the branch which `next` continues, as it was where `next` leaves
@@ -132,10 +199,8 @@ impl Checker {
             position: self.position,
             restore: self.restore,
             stops_outdated_until: self.stops_outdated_until,
-            checkpoints: self.checkpoints,
+            ledger: self.ledger,
         } = found.map(|(_, bookmark)| bookmark.clone()).unwrap_or_default();
-        // The branch that was left may have swept the checkpoint that this one knows as durable.
-        self.store.durable = None;
         self.replay.rewind_to(fork)
     }
 }
@@ -146,15 +211,15 @@ pub struct Bookmark {
     position: Step,
     restore: RestoreId,
     stops_outdated_until: Step,
-    checkpoints: Rc<BTreeMap<Step, Vec<Shard>>>,
+    ledger: Rc<Ledger>,
 }
 
 #[derive(Default)]
 pub struct StoreRecord {
     /// For each manifest in the store, the log entry that it was made from.
     pub manifests: BTreeMap<Step, LogId>,
-    /// The newest checkpoint that the log has called durable, unless a fault has damaged it since.
-    pub durable: Option<Step>,
+    /// How many rewinds the run's record has. `export` knows of no others.
+    pub rewinds: usize,
     /// The manifests that a fault has deleted.
     pub deleted: BTreeSet<Step>,
 }

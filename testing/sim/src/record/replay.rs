@@ -18,8 +18,10 @@ pub struct Replay {
     digests: Vec<Vec<Digest>>,
     /// By group, how many of its batches were used or skipped.
     batches: Vec<u64>,
-    /// For each step, the positions in the data that it used.
-    positions: Vec<Vec<u64>>,
+    /// For each step, the batches that it used and the version of its settings.
+    inputs: Vec<(Vec<Part>, usize)>,
+    /// Whether the update depends on the norm of the whole gradient.
+    has_norm: bool,
     /// The changes of plan, with their log entries.
     events: Vec<(LogId, PlanEvent)>,
     /// The number of groups that the run began with.
@@ -33,6 +35,7 @@ impl Replay {
         let mut replay = Self {
             batches: vec![0; shape.spec.groups as usize],
             initial_groups: shape.spec.groups,
+            has_norm: shape.own_exchange,
             ..Self::default()
         };
         replay.note(shape.spec.ranks().map(|rank| Slice::seeded(shape, rank)).collect());
@@ -63,9 +66,7 @@ impl Replay {
     pub fn skip(&mut self, log_id: LogId, group: GroupId) -> bool {
         let is_news = !self.skips.iter().any(|it| (it.0, it.1) == (log_id, group));
         if is_news {
-            let plain =
-                self.next_batch(group) * u64::from(self.initial_groups) + u64::from(group.0);
-            self.skips.push((log_id, group, self.deal(group).map_or(plain, |it| it.position)));
+            self.skips.push((log_id, group, self.position(self.part(group, 0))));
             self.batches[group.index()] += 1;
         }
         is_news
@@ -76,27 +77,63 @@ impl Replay {
         self.states.push(state);
     }
 
-    pub fn push(&mut self, log_id: LogId, groups: &GroupSet, has_norm: bool) {
-        let mut state = self.states[self.log.len()].clone();
-        let part =
-            |group| Part { group, batch: self.batches[group.index()], dealt: self.deal(group) };
-        let parts: Vec<_> = groups.iter().map(part).collect();
-        let plain = |it: &Part| it.batch * u64::from(self.initial_groups) + u64::from(it.group.0);
-        let positions =
-            parts.iter().map(|it| it.dealt.map_or(plain(it), |it| it.position)).collect();
-        self.positions.push(positions);
+    /// The batch that the group uses after this many others from now on.
+    pub fn part(&self, group: GroupId, ahead: usize) -> Part {
+        Part { group, batch: self.next_batch(group) + ahead as u64, dealt: self.deal(group, ahead) }
+    }
+
+    /// Where a batch is in the data.
+    pub fn position(&self, part: Part) -> u64 {
+        let plain = part.batch * u64::from(self.initial_groups) + u64::from(part.group.0);
+        part.dealt.map_or(plain, |it| it.position)
+    }
+
+    pub fn push(&mut self, log_id: LogId, groups: &GroupSet) {
+        let parts = groups.iter().map(|group| self.part(group, 0)).collect();
         let version =
             self.kinds().filter(|(_, it)| matches!(it, PlanEventKind::SettingsVersion(_))).count();
-        let sum_of = |slice: &Slice| slice.add_up(parts.iter().map(|&part| slice.gradient(part)));
-        let sums: Vec<_> = state.iter().map(sum_of).collect();
-        let norms = state.iter().zip(&sums).map(|(slice, sum)| slice.norm_squared(sum));
-        let norm_squared = if has_norm { norms.sum() } else { 0.0 };
-        for (slice, sum) in state.iter_mut().zip(&sums) {
-            slice.update(sum, groups.len() as u32, norm_squared, version);
-        }
+        self.inputs.push((parts, version));
+        let (step, mut state) = (self.last().next(), self.states[self.log.len()].clone());
+        let sums = self.sums(step, &state, 0.0);
+        self.update(step, &mut state, &sums);
         groups.iter().for_each(|group| self.batches[group.index()] += 1);
         self.log.push((log_id, groups.clone()));
         self.note(state);
+    }
+
+    /// The sum of each rank in this step, if it begins from this state.
+    pub fn sums(&self, step: Step, state: &[Slice], noise: f32) -> Vec<Vec<u32>> {
+        let (parts, _) = &self.inputs[step.0 as usize - 1];
+        let sum_of = |it: &Slice| it.add_up(parts.iter().map(|&part| it.gradient(part, noise)));
+        state.iter().map(sum_of).collect()
+    }
+
+    pub fn update(&self, step: Step, state: &mut [Slice], sums: &[Vec<u32>]) {
+        let (parts, version) = &self.inputs[step.0 as usize - 1];
+        let norms = state.iter().zip(sums).map(|(slice, sum)| slice.norm_squared(sum));
+        let norm_squared = if self.has_norm { norms.sum() } else { 0.0 };
+        for (slice, sum) in state.iter_mut().zip(sums) {
+            slice.update(sum, parts.len() as u32, norm_squared, *version);
+        }
+    }
+
+    /// Lets another result of a step stand, which only a trainer that is not deterministic gets.
+    pub fn set_state(&mut self, step: Step, state: Vec<Slice>) {
+        self.digests[step.0 as usize] = state.iter().map(Slice::digest).collect();
+        self.states[step.0 as usize] = state;
+    }
+
+    pub fn is_rewind(&self, step: Step) -> bool {
+        self.entry(step).is_some_and(|(_, groups)| groups.is_empty())
+    }
+
+    /// The target of each rewind, oldest first.
+    pub fn rewinds(&self) -> Vec<Step> {
+        let targets = self.events.iter().filter_map(|(_, event)| match event.kind {
+            PlanEventKind::RewoundTo(to) => Some(to),
+            _ => None,
+        });
+        targets.collect()
     }
 
     pub fn change_plan(&mut self, log_id: LogId, event: PlanEvent) {
@@ -104,7 +141,7 @@ impl Replay {
         match event.kind {
             PlanEventKind::RewoundTo(to) => {
                 self.log.push((log_id, GroupSet::default()));
-                self.positions.push(Vec::new());
+                self.inputs.push(Default::default());
                 self.note(self.states[to.0 as usize].clone());
             }
             PlanEventKind::ResizedTo(groups) => {
@@ -140,16 +177,17 @@ impl Replay {
     }
 
     /// After a resize, the positions that no step had used are dealt to the groups in turn.
-    fn deal(&self, group: GroupId) -> Option<DealtBatch> {
+    fn deal(&self, group: GroupId, ahead: usize) -> Option<DealtBatch> {
         let (first, groups) = self.last_resize()?;
         let before = first.previous().0 as usize;
         let resized_by = self.log[before - 1].0;
         let (earlier, later): (Vec<_>, Vec<_>) =
             self.skips.iter().partition(|it| it.0 <= resized_by);
-        let skipped = earlier.into_iter().map(|(_, _, position): &(_, _, u64)| position);
-        let used: BTreeSet<_> = self.positions[..before].iter().flatten().chain(skipped).collect();
+        let skipped = earlier.into_iter().map(|(_, _, position): &(_, _, u64)| *position);
+        let parts = self.inputs[..before].iter().flat_map(|(parts, _)| parts);
+        let used: BTreeSet<_> = parts.map(|&part| self.position(part)).chain(skipped).collect();
         let turns = self.log[before..].iter().filter(|(_, listed)| listed.contains(group)).count();
-        let turns = turns + later.iter().filter(|it| it.1 == group).count();
+        let turns = turns + ahead + later.iter().filter(|it| it.1 == group).count();
         let mut unused = (0..).filter(|position| !used.contains(position));
         let position = unused.nth(turns * groups as usize + group.index())?;
         Some(DealtBatch { position, groups })
@@ -171,11 +209,11 @@ impl Replay {
 
     /// The step that the run goes on from after it has loaded this one: the last with its state.
     pub fn resumes_at(&self, step: Step) -> Step {
+        if self.events.is_empty() {
+            return step;
+        }
         let later = self.ancestors().into_iter().filter(|&it| it > step);
-        later
-            .take_while(|&it| self.entry(it).is_some_and(|(_, groups)| groups.is_empty()))
-            .last()
-            .unwrap_or(step)
+        later.take_while(|&it| self.is_rewind(it)).last().unwrap_or(step)
     }
 
     /// Takes back the steps that were committed after this entry, and returns their number.
@@ -185,7 +223,7 @@ impl Replay {
         for group in lost.iter().flat_map(|(_, groups)| groups.iter()) {
             self.batches[group.index()] -= 1;
         }
-        self.positions.truncate(kept);
+        self.inputs.truncate(kept);
         self.events.retain(|(log_id, _)| *log_id <= entry);
         for (_, group, _) in self.skips.extract_if(.., |(log_id, ..)| *log_id > entry) {
             self.batches[group.index()] -= 1;

@@ -16,6 +16,8 @@ pub enum Rule {
     Log,
     /// The second: two copies of every shard, and restores from the newest checkpoint.
     Checkpoint,
+    /// Only a fault destroys what an operator was told is kept, and only then may a replay halt.
+    Confirmed,
     /// The third: the loss of one group costs under 30 s, and no rollback.
     OneGroup,
     /// The fourth: only a host with the current state contributes.
@@ -75,6 +77,14 @@ pub struct Counts {
     pub abandoned_skips: u64,
     pub resizes: u64,
     pub settings_changes: u64,
+    pub pins: u64,
+    /// Machines that were taken away after a drain.
+    pub drains: u64,
+    /// Replays that came to another state than the log has, and halted or went on.
+    pub halts: u64,
+    pub divergences: u64,
+    /// The halts that the run came back from without accepting another state.
+    pub exact_resumes: u64,
     pub elections: u64,
     /// Runs in which more disks were bad at once than the run is promised to survive.
     pub runs_over_budget: u64,
@@ -100,6 +110,11 @@ impl AddAssign for Counts {
         self.abandoned_skips += other.abandoned_skips;
         self.resizes += other.resizes;
         self.settings_changes += other.settings_changes;
+        self.pins += other.pins;
+        self.drains += other.drains;
+        self.halts += other.halts;
+        self.divergences += other.divergences;
+        self.exact_resumes += other.exact_resumes;
         self.elections += other.elections;
         self.runs_over_budget += other.runs_over_budget;
         self.losses_over_budget += other.losses_over_budget;

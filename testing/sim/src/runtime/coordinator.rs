@@ -179,7 +179,7 @@ impl World {
                     let from = world.host_name(node, from);
                     format!("the leader rejects the vote of {from} for step {step}: {why}")
                 }),
-                Effect::Answer(..) => {}
+                Effect::Answer(id, answer) => self.check_answer(id, &answer),
             }
         }
     }

@@ -33,7 +33,6 @@ impl World {
                 self.kill(node, loses_power);
                 if self.is_host(node) {
                     self.hosts[node.0].swap_disk(disk);
-                    self.note_lost_checkpoints();
                 } else {
                     self.coordinator_mut(node).swap_disk(disk);
                     self.check_budget();
@@ -58,12 +57,17 @@ impl World {
             }
             Fault::BadUpdate(node, step) => {
                 self.hosts[node.0].trainer.bad_update = Some(step);
-                self.checker.miscomputed_steps.insert(step);
+                self.checker.bad_updates.insert(step);
             }
             // After a loss of log entries, the checker may not know which batches have committed.
             Fault::BadBatch(group, flaw) if !self.checker.log.was_over_budget() => {
-                let batch = self.checker.replay.next_batch(group) + 1;
-                self.checker.flaws.entry((group, batch)).or_insert(flaw);
+                let replay = &self.checker.replay;
+                if group.0 < replay.groups() {
+                    self.checker
+                        .flaws
+                        .entry(replay.position(replay.part(group, 1)))
+                        .or_insert(flaw);
+                }
             }
             Fault::Rot(node) => {
                 self.rot(node);
@@ -74,13 +78,15 @@ impl World {
                 self.store.shards.remove(&shard);
                 // It is gone or has the wrong bytes.
                 self.store.damaged.extend(shard.checksum[0].is_multiple_of(2).then_some(shard));
-                self.checker.store.durable.take_if(|step| *step == shard.id.step);
             }
             Fault::StoreEmptied => {
                 let record = &mut self.checker.store;
                 record.deleted.extend(std::mem::take(&mut self.store).manifests);
-                (record.manifests, record.durable) = Default::default();
-                self.note_lost_checkpoints();
+                record.manifests.clear();
+            }
+            // An operator must keep the origin until the run has a checkpoint of its own.
+            Fault::OriginCleared if self.shape.spec.origin.is_some() => {
+                self.is_origin_cleared |= self.checker.ledger.iter().next().is_some();
             }
             Fault::Drain(node) => self.command(Command::Drain { host: self.name(node).into() }),
             Fault::Terminate(node) => self.terminate(node),
@@ -133,7 +139,7 @@ impl World {
         self.coordinators.iter_mut().for_each(|coordinator| coordinator.back_up());
     }
 
-    fn restart(&mut self, node: Node) {
+    pub(crate) fn restart(&mut self, node: Node) {
         self.kill(node, false);
         self.start(node);
     }
@@ -151,6 +157,7 @@ impl World {
 
     fn terminate(&mut self, node: Node) {
         if self.is_host(node) {
+            self.checker.terminated.extend(self.process(node).life);
             let leave = BackgroundWork::Event(Box::new(host::Event::Leave));
             self.after(Duration::ZERO, node, Local::Host(leave));
         } else {

@@ -39,6 +39,9 @@ impl World {
         let (peer, foreign) = (self.peer_of(node), self.foreign_folder(node));
         let host = &mut self.hosts[node.0];
         host.is_stray = foreign.is_some();
+        if std::mem::take(&mut host.is_handed_back) {
+            (host.disk, host.backup) = Default::default();
+        }
         let identity = Identity {
             name: host.name.clone(),
             domain: format!("d{}", host.domain),
@@ -197,9 +200,7 @@ impl World {
     }
 
     fn give_result(&mut self, node: Node, is_main_group: bool) {
-        let slice = &self.hosts[node.0].trainer.slice;
-        let is_right =
-            self.checker.replay.digest(self.committed(), slice.rank()) == Some(slice.digest());
+        let is_right = self.check_result(node);
         self.script_results.push(ScriptResult { node, is_main_group, is_right });
     }
 

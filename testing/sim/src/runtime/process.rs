@@ -71,6 +71,7 @@ impl World {
             self.checker.steps_since_loss = 0;
             self.hosts[node.0].shut_down(loses_power);
         } else {
+            self.checker.orders.lose_all_to(node, self.now);
             self.coordinator_mut(node).shut_down();
             if !loses_power {
                 self.hang_up(node);
@@ -108,9 +109,13 @@ impl World {
     }
 
     /// Delivers the events that arrived while the process was paused or syncing, in random order.
+    /// Those of the stored sums come from one thread, and so keep theirs.
     pub(crate) fn catch_up(&mut self, node: Node) {
-        for local in std::mem::take(&mut self.processes[node.0].backlog) {
-            let delay = self.rng.up_to(WAKE_DELAY);
+        for (nth, local) in (0..).zip(std::mem::take(&mut self.processes[node.0].backlog)) {
+            let delay = match local.is_of_sum_thread() {
+                true => Duration::from_nanos(nth),
+                false => self.rng.up_to(WAKE_DELAY),
+            };
             self.after(delay, node, local);
         }
     }

@@ -2,12 +2,17 @@
 
 use std::time::Duration;
 
+use spareline_coordinator_core::{
+    checkpointing::{ModelShardStore, ModelStore},
+    run_state::Tier,
+};
 use spareline_host_core::{Event, Snapshot, SnapshotId};
-use spareline_protocol::{Job, Shard, ShardId, Source, StorageTask};
+use spareline_protocol::{Job, JobId, Outcome, Shard, ShardId, Source, StorageTask};
 
 use crate::{
     state::{
         event::{BackgroundWork, Local, ShardStoreWork},
+        fault::Fault,
         link::{Flow, OnSent},
         node::Node,
     },
@@ -35,10 +40,58 @@ impl World {
         }
     }
 
-    pub(super) fn start_shard_store(&mut self, node: Node) {
+    /// Lets the host work on its disk, and shows the checker which files have gone in that.
+    fn use_disk(&mut self, node: Node, work: impl FnOnce(&mut ModelShardStore, &mut ModelStore)) {
         let host = &mut self.hosts[node.0];
-        host.disk.shard_store = std::mem::take(&mut host.disk.shard_store).restarted();
-        host.has_shard_store = true;
+        let is_sound = |shard: &Shard| host.disk.shard_store.has_sound(shard);
+        let (mut sound, damaged): (Vec<_>, Vec<_>) =
+            host.disk.shards().into_iter().partition(is_sound);
+        work(&mut host.disk.shard_store, &mut self.store);
+        if !damaged.iter().all(|shard| host.disk.lists(shard)) {
+            host.found_damage_at = Some(self.now);
+        }
+        for shard in host.disk.shards().into_iter().filter(|_| !host.is_handed_back) {
+            let since = self.checker.copies.entry((shard, node)).or_insert(self.now);
+            if !sound.contains(&shard) {
+                *since = self.now;
+            }
+        }
+        sound.retain(|shard| !host.disk.lists(shard));
+        sound.iter().for_each(|&shard| _ = self.checker.copies.remove(&(shard, node)));
+        self.check_removals(Tier::Disks, sound);
+    }
+
+    /// Runs a job, which may read from the store, or remove files there.
+    fn run_job(&mut self, node: Node, job_id: JobId, job: &Job) {
+        let is_had = matches!(job, Job::Copy(source) if self.can_fetch(node, source));
+        let misread = match job {
+            Job::Download { shard, .. } if self.misreads(shard) => Some(*shard),
+            _ => None,
+        };
+        let before = (!matches!(job, Job::Copy(_))).then(|| self.store.shards.clone());
+        self.store.damaged.extend(misread);
+        self.use_disk(node, |disk, store| disk.work(job_id, store, |_| is_had));
+        misread.inspect(|shard| _ = self.store.damaged.remove(shard));
+        let removed = before.into_iter().flatten().filter(|it| !self.store.shards.contains(it));
+        self.check_removals(Tier::Store, Vec::from_iter(removed));
+        let jobs = self.hosts[node.0].disk.shard_store.inventory().jobs;
+        self.check_store_job(node, job, jobs.contains(&(job_id, Some(Outcome::Done))));
+    }
+
+    /// Whether this read from the store is the one that a fault spoils. That ends all such faults.
+    fn misreads(&mut self, shard: &Shard) -> bool {
+        let is_read =
+            self.store.shards.contains(shard) && !self.store.is_down && !self.store.is_absent;
+        let is_spoilt = is_read && self.has(|fault| *fault == Fault::BadRead);
+        if is_spoilt {
+            self.heal_all_but(|fault| *fault != Fault::BadRead);
+        }
+        is_spoilt
+    }
+
+    pub(super) fn start_shard_store(&mut self, node: Node) {
+        self.use_disk(node, |disk, _| *disk = std::mem::take(disk).restarted());
+        self.hosts[node.0].has_shard_store = true;
         self.keep_after(Duration::ZERO, node, ShardStoreWork::SendInventory);
     }
 
@@ -67,14 +120,10 @@ impl World {
     }
 
     pub(super) fn do_storage_task(&mut self, node: Node, storage_task: StorageTask) {
-        let shard_store = &mut self.hosts[node.0].disk.shard_store;
-        let known: Vec<_> = shard_store.open_jobs().map(|(job_id, _)| job_id).collect();
-        if let StorageTask::Remove(shards) | StorageTask::SetAside(shards) = &storage_task {
-            self.checker
-                .copies
-                .retain(|(shard, holder)| *holder != node || !shards.contains(shard));
-        }
-        shard_store.storage_task(storage_task);
+        let known = self.hosts[node.0].disk.shard_store.open_jobs().map(|(job_id, _)| job_id);
+        let known: Vec<_> = known.collect();
+        self.use_disk(node, |disk, _| disk.storage_task(storage_task));
+        let shard_store = &self.hosts[node.0].disk.shard_store;
         let open = Vec::from_iter(shard_store.open_jobs().map(|(id, job)| (id, job.clone())));
         self.hosts[node.0].link.retain_jobs(|job_id| open.iter().any(|(id, _)| *id == job_id));
         for (job_id, job) in open.into_iter().filter(|(job_id, _)| !known.contains(job_id)) {
@@ -115,11 +164,9 @@ impl World {
     pub(super) fn keep(&mut self, node: Node, work: ShardStoreWork) {
         self.hosts[node.0].disk.shard_store.is_full = self.is_disk_full(node);
         (self.store.is_down, self.store.is_absent) = (self.is_store_down(), self.is_store_absent());
+        self.store.is_origin_gone = self.is_origin_cleared;
         match work {
-            ShardStoreWork::Store(shard) => {
-                self.checker.written_at.insert(shard.id.step, self.now);
-                self.hosts[node.0].disk.shard_store.save(shard);
-            }
+            ShardStoreWork::Store(shard) => self.use_disk(node, |disk, _| disk.save(shard)),
             ShardStoreWork::Fetch(source) => {
                 let bytes =
                     self.can_fetch(node, &source).then(|| self.files[&source.shard].clone());
@@ -128,17 +175,14 @@ impl World {
             ShardStoreWork::Job(job_id) => {
                 let job =
                     self.hosts[node.0].disk.shard_store.open_jobs().find(|job| job.0 == job_id);
-                let job = job.map(|(_, job)| job.clone());
-                let is_had =
-                    matches!(&job, Some(Job::Copy(source)) if self.can_fetch(node, source));
-                self.hosts[node.0].disk.shard_store.work(job_id, &mut self.store, |_| is_had);
-                job.inspect(|job| self.check_store_job(node, job));
+                if let Some(job) = job.map(|(_, job)| job.clone()) {
+                    self.run_job(node, job_id, &job);
+                }
             }
-            ShardStoreWork::Scrub => self.hosts[node.0].disk.shard_store.scrub(),
+            ShardStoreWork::Scrub => self.use_disk(node, |disk, _| disk.scrub()),
             ShardStoreWork::SendInventory => {}
         }
         let inventory = self.hosts[node.0].disk.shard_store.inventory();
-        self.checker.copies.extend(inventory.shards.iter().map(|&shard| (shard, node)));
         self.tell_host(node, Event::Inventory(inventory));
     }
 }

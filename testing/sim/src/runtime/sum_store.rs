@@ -44,9 +44,13 @@ impl World {
             );
         }
         let sync_time = self.shape.sum_sync_time;
+        if let SumDiskTask::Remove(file) = task {
+            self.hosts[node.0].unsynced_sums.retain(|(other, _)| *other != file);
+        }
         let is_idle = self.hosts[node.0].sum_tasks_queued == 0;
         match task {
             SumDiskTask::Finish(file) => {
+                self.hosts[node.0].unsynced_sums.push((file, self.now));
                 self.after_sum_disk(node, sync_time / 8, BackgroundWork::SumTask(Box::new(task)));
                 self.after_sum_disk(node, sync_time, BackgroundWork::SumSynced(file));
             }
@@ -75,6 +79,7 @@ impl World {
     }
 
     pub(super) fn on_sum_synced(&mut self, node: Node, file: SumFile) {
+        self.hosts[node.0].unsynced_sums.retain(|(other, _)| *other != file);
         if let Some(content) = self.hosts[node.0].disk.sums.files.get_mut(&file) {
             content.is_synced = true;
             self.tell_host(node, Event::SumDisk(SumDiskEvent::Synced(file)));
@@ -89,20 +94,30 @@ impl World {
                 files.remove(&file);
                 SumDiskEvent::Failed { file, why: "the disk is full".into() }
             }
-            SumDiskTask::Create { file, .. } => {
-                return drop(files.insert(file, SumFileContent::default()));
+            SumDiskTask::Create { file, blocks, .. } => {
+                let content = SumFileContent { block_count: blocks.len(), ..Default::default() };
+                return drop(files.insert(file, content));
             }
             SumDiskTask::Write { file, block, bytes } => {
                 let stored = StoredBlock { block, checksum: checksum(file, block, &bytes), bytes };
                 return drop(files.get_mut(&file).map(|it| it.blocks.insert(block, stored)));
             }
             SumDiskTask::Finish(file) => {
-                let Some(content) = files.get(&file) else { return };
+                let Some(content) = files.get_mut(&file) else { return };
+                content.is_whole = content.blocks.len() == content.block_count;
+                self.checker.sum_copies.insert((file, node));
                 let checksums = content.blocks.values().map(|block| block.checksum);
                 SumDiskEvent::Written { file, checksum: checksums.fold(0, u32::wrapping_add) }
             }
-            SumDiskTask::Remove(file) => return drop(files.remove(&file)),
-            SumDiskTask::Retire(step) => return files.retain(|file, _| file.step > step),
+            SumDiskTask::Remove(file) => {
+                files.remove(&file);
+                return self.check_sum_removals(node, vec![file]);
+            }
+            SumDiskTask::Retire(step) => {
+                let retired = files.extract_if(.., |file, _| file.step <= step);
+                let retired = retired.map(|(file, _)| file).collect();
+                return self.check_sum_removals(node, retired);
+            }
             SumDiskTask::Read { file, blocks, reader, .. } => {
                 let read = |block| files.get(&file)?.blocks.get(block).cloned();
                 SumDiskEvent::Read { file, reader, blocks: blocks.iter().map(read).collect() }
@@ -116,6 +131,8 @@ impl World {
     pub(super) fn rot_sum(&mut self, node: Node) {
         let files = &mut self.hosts[node.0].disk.sums.files;
         let nth = (self.rng.any() as usize).checked_rem(files.len()).unwrap_or(0);
-        files.values_mut().rev().nth(nth).map(|content| content.blocks.pop_first());
+        if let Some(content) = files.values_mut().rev().nth(nth) {
+            content.is_whole &= content.blocks.pop_first().is_none();
+        }
     }
 }

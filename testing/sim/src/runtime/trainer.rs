@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use spareline_coordinator_core::run_state::{Recomputation, RunState};
 use spareline_host_core::{Done, Event, Reduced, Snapshot, StepRole, Task, TaskProgress};
 use spareline_protocol::{Chunk, Part, Peer, Settings, Step, Summary};
 
@@ -10,7 +9,6 @@ use crate::{
     model::Slice,
     record::verdict::Rule,
     runtime::buffer::pack,
-    shape::Determinism,
     state::{
         event::{BackgroundWork, Local},
         fault::{Fault, Flaw},
@@ -133,6 +131,12 @@ impl World {
         let is_computing = matches!(running.task, Task::Compute { .. });
         if self.is_hung(node, is_computing && !running.is_cancelled) {
             return self.look_again(POLL, node);
+        }
+        // A real trainer ends its process with an error.
+        if matches!(running.task, Task::Seed) && self.is_origin_cleared {
+            self.trace_event(|world| format!("{} cannot read the origin", world.name(node)));
+            self.checker.troubled_at = Some(self.now);
+            return self.exit(node);
         }
         if matches!(running.task, Task::Apply { .. }) && self.shape.update_needs_group() {
             return self.go_on_with_group_update(node);
@@ -288,10 +292,10 @@ impl World {
             }
             Task::Compute { step, part, .. } => {
                 let stop_asked_in = trainer.stop.on_pass(step);
-                let differs = self.recomputes_differently(step);
+                let error = self.rounding_error(step);
                 self.hosts[node.0].trainer.has_miscomputed = self.miscomputes(node).is_some()
                     || self.has(|it| *it == Fault::WrongSign(node));
-                self.compute(node, part, differs, stop_asked_in)
+                self.compute(node, part, error, stop_asked_in)
             }
             Task::Exchange { .. } => {
                 let words = self.exchanged(node, collective_peers);
@@ -314,9 +318,9 @@ impl World {
         }
     }
 
-    fn compute(&self, node: Node, part: Part, differs: bool, stop_asked_in: Option<Step>) -> Done {
+    fn compute(&self, node: Node, part: Part, error: f32, stop_asked_in: Option<Step>) -> Done {
         let slice = &self.hosts[node.0].trainer.slice;
-        let flaw = self.checker.flaws.get(&(part.group, part.batch)).copied();
+        let flaw = self.checker.flaws.get(&self.checker.replay.position(part)).copied();
         if flaw == Some(Flaw::Raises) && slice.rank().0 == 0 {
             return Done::Raised;
         }
@@ -327,10 +331,9 @@ impl World {
             _ if !is_finite => f32::NAN,
             Some(factor) => (float.abs() + 1.0) * factor,
             None if has_wrong_sign => -float,
-            None if differs => float + 1e-3,
             None => float,
         };
-        let mut words = slice.gradient(part);
+        let mut words = slice.gradient(part, error);
         let floats = &mut words[..slice.float_count()];
         floats.iter_mut().for_each(|word| *word = spoil(f32::from_bits(*word)).to_bits());
         let floats = floats.iter().map(|&word| f64::from(f32::from_bits(word)));
@@ -348,28 +351,10 @@ impl World {
         }
     }
 
-    /// Whether a pass over a step that has committed gives another gradient than it did then.
-    fn recomputes_differently(&mut self, step: Step) -> bool {
-        let can_recover = |run_state: &RunState| {
-            let sums = run_state.stored_sums();
-            // Without a leader, the running coordinators may not know that this is the last try.
-            run_state.log_id() >= self.checker.latest.0
-                && sums.is_recomputed(step)
-                && sums.recomputation() == Recomputation::Exact
-        };
-        let differs = match self.shape.determinism {
-            Determinism::Always => false,
-            Determinism::AsLastResort => {
-                step < self.committed() && self.run_state().is_some_and(can_recover)
-            }
-            Determinism::Never => {
-                step <= self.committed() && self.checker.position < self.committed()
-            }
-        };
-        if differs {
-            self.checker.miscomputed_steps.insert(step);
-        }
-        differs
+    /// By how much a pass over a step that has committed differs from the first.
+    fn rounding_error(&self, step: Step) -> f32 {
+        let is_replay = step <= self.committed() && self.checker.position < self.committed();
+        if is_replay { self.shape.determinism.noise(step, self.checker.restore) } else { 0.0 }
     }
 
     fn exchanged(&self, node: Node, collective_peers: &[Node]) -> Vec<u32> {

@@ -40,6 +40,16 @@ pub enum Local {
     Exit,
 }
 
+impl Local {
+    pub fn is_of_sum_thread(&self) -> bool {
+        match self {
+            Self::Host(BackgroundWork::SumTask(_) | BackgroundWork::SumSynced(_)) => true,
+            Self::Host(BackgroundWork::Event(event)) => matches!(**event, Event::SumDisk(_)),
+            _ => false,
+        }
+    }
+}
+
 /// Work on one of a host's other threads that has come due.
 pub enum BackgroundWork {
     /// The task with this number.

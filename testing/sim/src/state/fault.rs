@@ -91,6 +91,11 @@ pub enum Fault {
     StoreAbsent,
     /// Everything in the store is deleted. The run goes on saving once an operator confirms that.
     StoreEmptied,
+    /// The next shard that is read from the store has wrong bytes, though the object is sound.
+    BadRead,
+    /// The checkpoint of another run that is this run's step 0 is deleted.
+    OriginCleared,
+    /// Once the host is dismissed, its machine is taken away.
     Drain(Node),
     /// SIGTERM.
     Terminate(Node),
@@ -102,6 +107,12 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// Whether a coordinator that suffers this fault may go on leading with a wrong picture of the
+    /// hosts.
+    pub(crate) fn disturbs_coordinator(&self) -> bool {
+        !matches!(self, Self::Crash { .. } | Self::Terminate(_))
+    }
+
     /// The nodes that the fault is aimed at. For a cut, that is the smaller side.
     pub(crate) fn targets(&self) -> Vec<Node> {
         match self {
@@ -140,6 +151,8 @@ impl Fault {
             | Self::StoreDown
             | Self::StoreAbsent
             | Self::StoreEmptied
+            | Self::BadRead
+            | Self::OriginCleared
             | Self::Hold
             | Self::Stop => vec![],
         }

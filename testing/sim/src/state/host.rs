@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use spareline_coordinator_core::checkpointing::ModelShardStore;
 use spareline_host_core::Host;
-use spareline_protocol::{LogId, PlacementHint, RunId};
+use spareline_protocol::{LogId, PlacementHint, RunId, Shard, SumFile};
 
 use crate::{
     shape::Shape,
@@ -28,6 +28,15 @@ pub struct HostDisk {
 }
 
 impl HostDisk {
+    /// Whether the disk has the shard's file, which may have damage that nobody has found yet.
+    pub fn lists(&self, shard: &Shard) -> bool {
+        self.shard_store.shards.contains(shard)
+    }
+
+    pub fn shards(&self) -> Vec<Shard> {
+        self.shard_store.shards.iter().copied().collect()
+    }
+
     /// The latest log entry that the host remembers.
     pub fn log_id(&self) -> Option<LogId> {
         self.remembered.map(|(_, log_id)| log_id)
@@ -41,6 +50,10 @@ pub struct HostNode {
     pub placement_hint: PlacementHint,
     pub disk: HostDisk,
     pub backup: HostDisk,
+    /// It was drained. The next process of its name runs on another machine, with an empty disk.
+    pub is_handed_back: bool,
+    /// When it last found a damaged shard.
+    pub found_damage_at: Option<Time>,
 
     pub machine: Option<Host>,
     /// The process was started with the folder of another run.
@@ -53,6 +66,8 @@ pub struct HostNode {
     /// When the thread of the stored sums will have done its tasks, and how many those are.
     pub sum_disk_busy_until: Time,
     pub sum_tasks_queued: u32,
+    /// The sums that it has handed to that thread in whole, and when. Oldest first.
+    pub unsynced_sums: Vec<(SumFile, Time)>,
 }
 
 impl HostNode {
@@ -78,6 +93,7 @@ impl HostNode {
         self.dialled.clear();
         self.link = Link::default();
         (self.sum_disk_busy_until, self.sum_tasks_queued) = Default::default();
+        self.unsynced_sums.clear();
         if loses_power {
             self.disk.sums.lose_power();
             self.disk.remembered = self.disk.synced;

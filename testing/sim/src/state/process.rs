@@ -45,6 +45,8 @@ pub struct Process {
     pub clock: Clock,
     /// When it last started, or a fault that affects it last began or ended.
     pub calm_since: Time,
+    /// The same for the faults that may keep a running coordinator from hearing the hosts.
+    pub disturbed_at: Option<Time>,
     pub alarm: Option<Time>,
     pub spins: u32,
     /// The events that arrived while it was paused or syncing.

@@ -9,6 +9,10 @@ use spareline_protocol::SumFile;
 pub struct SumFileContent {
     /// The blocks that would pass their checksums.
     pub blocks: BTreeMap<u32, StoredBlock>,
+    /// How many blocks it is to have.
+    pub block_count: usize,
+    /// It was finished, and has lost no block since.
+    pub is_whole: bool,
     pub is_synced: bool,
 }
 
@@ -21,7 +25,7 @@ impl SumDisk {
     /// A file that was not synced keeps its name, and loses its last block.
     pub fn lose_power(&mut self) {
         for content in self.files.values_mut().filter(|content| !content.is_synced) {
-            content.blocks.pop_last();
+            content.is_whole &= content.blocks.pop_last().is_none();
         }
     }
 }

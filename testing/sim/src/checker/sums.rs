@@ -1,0 +1,108 @@
+//! Checks that the sums which a replay may need are stored, synced in time, and kept.
+
+use spareline_coordinator_core::run_state::RunState;
+use spareline_protocol::{LogId, Step, StoredSum, StoredSumsMode, SumFile, Vote};
+
+use crate::{record::verdict::Rule, state::node::Node, time::Time, world::World};
+
+impl World {
+    /// The status warns of every step without a stored sum, so the operator is told of all others.
+    /// This notes them, from the step after `after` on.
+    pub(super) fn note_stored_sums(&mut self, by: Node, log_id: LogId, after: Step) {
+        let is_at_entry = |run_state: &&RunState| run_state.log_id() == log_id;
+        let Some(run_state) = self.run_state_of(by).filter(is_at_entry) else { return };
+        let steps = (after.next().0..=self.committed().0).map(Step);
+        let listed = steps.filter_map(|step| Some((step, run_state.stored_sums().get(step)?)));
+        let new = listed.filter(|(step, sum)| self.checker.sums.get(step) != Some(sum));
+        for (step, sum) in Vec::from_iter(new.map(|(step, sum)| (step, sum.clone()))) {
+            self.checker.sums.insert(step, sum);
+        }
+    }
+
+    fn files_of(&self, step: Step, sum: &StoredSum) -> Vec<SumFile> {
+        self.shape.spec.ranks().flat_map(|rank| sum.files(step, rank)).collect()
+    }
+
+    fn has_sum_file(&self, node: Node, file: &SumFile) -> bool {
+        let host = &self.hosts[node.0];
+        !host.is_handed_back && host.disk.sums.files.get(file).is_some_and(|it| it.is_whole)
+    }
+
+    /// Whether the step was reported to have a stored sum, and these hosts have all of it.
+    pub(super) fn have_sum(&self, hosts: &[Node], step: Step) -> bool {
+        let is_held = |file: &SumFile| hosts.iter().any(|&node| self.has_sum_file(node, file));
+        let files = self.checker.sums.get(&step).map(|sum| self.files_of(step, sum));
+        self.checker.ledger.needs_sum(step) && files.is_some_and(|it| it.iter().all(is_held))
+    }
+
+    /// Once the next step has committed, sound and fast disks hold each part of a step's sum twice.
+    pub(super) fn check_sum_is_stored(&mut self, step: Step) {
+        let groups = self.checker.replay.entry(step).map_or(0, |(_, groups)| groups.len());
+        let is_due = self.shape.spec.stored_sums != StoredSumsMode::Off
+            && self.shape.sum_sync_time * 4 < self.shape.compute_time
+            && self.checker.troubled_at.is_none()
+            && self.checker.ledger.needs_sum(step);
+        if !is_due || groups == 0 {
+            return;
+        }
+        let copies = |file: &SumFile| {
+            self.host_nodes().filter(|&node| self.has_sum_file(node, file)).count()
+        };
+        let files = self.checker.sums.get(&step).map(|sum| self.files_of(step, sum));
+        if !files.is_some_and(|files| files.iter().all(|file| copies(file) >= groups.min(2))) {
+            self.breach(Rule::Confirmed, format!("the sum of step {step} lacks a copy"));
+        }
+    }
+
+    /// A host syncs the sum of one step before it votes for the next, or in `"sync"` mode for the
+    /// step itself, unless the disk takes longer than `sum_write`.
+    pub(super) fn check_sum_is_synced(&mut self, node: Node, vote: &Vote) {
+        let Some(&(file, since)) = self.hosts[node.0].unsynced_sums.first() else { return };
+        let is_due = file.step.next() == vote.step
+            || self.shape.spec.stored_sums == StoredSumsMode::Sync
+                && (file.step, file.generation) == (vote.step, vote.generation);
+        // A clock may run a little fast.
+        let has_waited = self.now > since + self.shape.spec.timeouts.sum_write.mul_f64(0.98);
+        if is_due && !has_waited && vote.step > self.committed() && self.is_calm(node) {
+            let (name, step) = (self.name(node), file.step);
+            self.breach_promise(format!(
+                "{name} votes before it has synced the sum of step {step}"
+            ));
+        }
+    }
+
+    /// The run has removed these files from a host's disk.
+    pub(crate) fn check_sum_removals(&mut self, node: Node, files: Vec<SumFile>) {
+        for file in files {
+            let step = file.step;
+            let is_listed = |sum: &StoredSum| sum.generation == file.generation;
+            if self.checker.sum_copies.remove(&(file, node))
+                && self.checker.sums.get(&step).is_some_and(is_listed)
+                && self.checker.ledger.needs_sum(step)
+            {
+                self.breach_promise(format!("the run removes the stored sum of step {step}"));
+            }
+        }
+    }
+
+    /// A step after the newest checkpoint whose sum would be lost with this host's disk, as far as
+    /// the leader could know at that time.
+    pub(super) fn sum_that_only_has(&self, node: Node, at: Time) -> Option<Step> {
+        let may_have = |other: Node, file: &SumFile| {
+            self.checker.sum_copies.contains(&(*file, other))
+                && (self.hosts[other.0].disk.sums.files.contains_key(file)
+                    || !self.was_known_at(other, at))
+        };
+        let is_last_copy = |file: &SumFile| {
+            self.has_sum_file(node, file)
+                && !self.host_nodes().any(|other| other != node && may_have(other, file))
+        };
+        let newest = self.checker.ledger.ancestors().next().map_or(Step(0), |it| it.step);
+        let hosts: Vec<_> = self.host_nodes().collect();
+        let mut later = self.checker.replay.ancestors().into_iter().filter(|&it| it > newest);
+        later.find(|&step| {
+            self.have_sum(&hosts, step)
+                && self.files_of(step, &self.checker.sums[&step]).iter().any(is_last_copy)
+        })
+    }
+}
