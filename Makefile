@@ -25,7 +25,7 @@ CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 
 .PHONY: test test-rust test-python test-fakegpu test-mesh test-random test-torchtitan \
 	test-torchtitan-full test-deploy test-outside test-seeds test-model fuzz build extension wheel \
-	test-fakegpu-full check lint licenses advisories format golden
+	test-fakegpu-full docs check lint licenses advisories format golden
 
 test: build extension $(TORCHTITAN)/.ready
 	$(CARGO_TEST) --no-fail-fast
@@ -106,6 +106,14 @@ wheel:
 	$(TARGET)/wheel-tools/bin/pip install --quiet 'maturin[zig]'
 	PATH=$(abspath $(TARGET))/wheel-tools/bin:$$PATH maturin build --release --locked --strip \
 		--zig --compatibility manylinux_2_28 --out dist
+
+# The site, in target/docs/site. A broken link fails it.
+docs:
+	rm -rf target/docs/source && mkdir -p target/docs/source
+	git ls-files -z | xargs -0 cp --parents -t target/docs/source
+	$(PYTHON) -m venv target/docs/tools
+	target/docs/tools/bin/pip install --quiet 'zensical<0.2' 'mkdocstrings-python<3' ruff
+	target/docs/tools/bin/zensical build --strict --clean
 
 check: lint
 	$(MAKE) test
