@@ -1,5 +1,7 @@
 # Loading a checkpoint before it is chosen
 
+2027-01-01
+
 **Problem.** A restore took two passes, one after the other. Holders read every shard back, so that the
 leader could be [sure of its choice](choosing-a-restore.md); then hosts read them again to load them. Of
 8.3 s, 4.1 s came after the choice. It stayed near 1 GB/s even with the files in memory.

@@ -1,5 +1,7 @@
 # The baseline, and where the time went
 
+2027-01-01
+
 The tag `baseline` is commit `db2d274c53f6e770c43f2dfbea4c2335491f4b4b`: the first that ran
 `scenarios/main.toml` from start to finish, before any tuning. Its figures, beside the present ones,
 are in [BENCHMARKS.md](../docs/BENCHMARKS.md#drills). In short: 95.8% goodput on `steady.toml`, and

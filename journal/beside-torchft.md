@@ -1,5 +1,7 @@
 # Beside torchft: one thread was the limit
 
+2027-01-01
+
 **Problem.** The first trial of our comparison with torchft missed three goals. It used a dev build on
 a busy VM with 32 Xeon cores. The trials below shared that machine too, so only large differences
 mean anything. That benchmark is in commit f186648. [Another](measuring-against-plain-pytorch.md) has replaced it.

@@ -1,5 +1,7 @@
 # Between two computes
 
+2027-01-01
+
 **Problem.** Without any fault, a step of `scenarios/steady.toml` took 33 to 45 ms more than the
 ideal 1,050, and that was most of what `main.toml` lost too. A profile [had no peak](baseline.md),
 so we had called it the floor of 384 hosts on 32 cores. But a profile shows what is busy, not what

@@ -1,5 +1,7 @@
 # The checkpoint storm, and pacing the store
 
+2027-01-01
+
 **The problem.** When saves come faster than the store takes them, something has to give. If every
 host writes straight to the store, it is training that gives.
 

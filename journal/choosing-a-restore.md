@@ -1,5 +1,7 @@
 # Choosing a restore only when it is sure
 
+2027-01-01
+
 **The problem.** The log says which checkpoints were complete, not which can be read now. Disks come
 back empty, old or damaged, and the store may be down. A restore that finds out halfway has to be
 logged and begun again, and every host drops what it had loaded.

@@ -1,5 +1,7 @@
 # Crews that are slow to meet
 
+2027-01-01
+
 **Problem.** A crew that shards its model forms a process group before it can compute, and again
 after each change. In the simulator and in our CPU tests that took milliseconds. With NCCL on 512
 accelerators it takes seconds to a minute, which is many steps. That hid two livelocks. We saw the first

@@ -1,5 +1,7 @@
 # Direct exchange, or a chain
 
+2027-01-01
+
 **The problem.** A lane must add its gradients in ascending group order, so that a replay is exact.
 That rules out the usual ring, whose blocks each start at another host. Two routes remain. A
 *direct* exchange takes two hops, but up to G × (G − 1) connections. A *chain* takes two

@@ -1,5 +1,7 @@
 # Hosts outside the roster pull committed sums
 
+2027-01-01
+
 **Problem.** One dead host must move 94 GB, not its group's 6 TB. So the 63 healthy hosts of a
 fenced group have to keep up with the run, and so does the joiner while it gathers its slice. They
 need every sum, and nobody may wait for them.

@@ -1,5 +1,7 @@
 # A broken crew finishes its pass on zeros
 
+2027-01-01
+
 This design gave wrong answers, and [has been replaced](replacing-a-rank.md).
 
 **Problem.** When one host of an FSDP2 group dies, its mates are inside a collective. They hold the

@@ -1,5 +1,7 @@
 # A host's memory
 
+2027-01-01
+
 **Problem.** A host may use its state, four gradients and 50 MB. Three gradients are spoken for: its
 own, the staged sum, and the last sum, which followers may still want.
 

@@ -1,5 +1,7 @@
 # How long to wait for a host
 
+2027-01-01
+
 **Problem.** At the baseline, a killed host cost the run about 40 ms, but a silent one up to 0.6 s
 and a hung one 0.7 s: all of it the leader waiting to be sure. Waiting less risks fencing healthy
 hosts, and users must have no timeout to tune.

@@ -1,5 +1,7 @@
 # The independent audit
 
+2027-01-01
+
 **Decision.** The promises were listed from the documents, and a checker was written for them before
 its author had read any code. It is kept, in [`testing/outside`](../testing/outside/README.md). It judges
 service as well as safety, because a run that waits for ever breaks no promise about its log.

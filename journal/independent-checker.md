@@ -1,5 +1,7 @@
 # A checker that shares nothing with what it checks
 
+2027-01-01
+
 **Problem.** A drill that used the workers' own arithmetic or event types would repeat their
 mistakes and pass. The checker runs after every drill, so it must also be quick, and it must take
 histories from machines whose clocks disagree.

@@ -1,5 +1,7 @@
 # Taking Spareline's work off a GPU's critical path
 
+2027-01-01
+
 *`fast_cuda` has since been replaced by [an exchange on the device](buckets-during-backward.md).*
 
 **Problem.** On one H200, a development build made a 126 ms step of an 86-million-parameter GPT 72 ms

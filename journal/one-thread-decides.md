@@ -1,5 +1,7 @@
 # One thread reads the sockets and decides
 
+2027-01-01
+
 **Problem.** A leader that is paused, or waits long for its disk, wakes up to a clock that says that
 every host has been silent. Their heartbeats are in its sockets, unread. If it judges before it
 reads, it fences the whole cluster.

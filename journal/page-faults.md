@@ -1,5 +1,7 @@
 # Resyncs and restores are bound by fresh memory
 
+2027-01-01
+
 All figures are from 32-core virtual machines, with `spareline-bench resync` and `restore`.
 
 **Problem.** An 8 GB slice took 36 and 49 s to resync. We suspected the window of shares, or the

@@ -1,5 +1,7 @@
 # The Raft library
 
+2027-01-01
+
 **Decision.** `raft` 0.7 (TiKV's), wrapped in `crates/coordinator/consensus`.
 
 ## The problem

@@ -1,5 +1,7 @@
 # A replayed step is an ordinary round
 
+2027-01-01
+
 **Problem.** A step number never commits twice, so after a restore to step C with the log at S the
 run must redo C+1..S with the logged groups, dead ones included. Faults do not pause for that: a
 replay needs fencing, spares, resync and a digest check of its own.

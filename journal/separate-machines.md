@@ -1,5 +1,7 @@
 # Separate machines
 
+2027-01-01
+
 **Problem.** Drills share one kernel, one clock and one page cache. They cannot show what TCP does in
 a real partition, or what a disk forgets without power.
 

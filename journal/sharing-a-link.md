@@ -1,5 +1,7 @@
 # Sharing a link between gradients, followers and resyncs
 
+2027-01-01
+
 **Problem.** A resync must not slow the survivors by more than 5%, and must still end.
 
 **Design.** All that a host sends passes one pacer, by priority. Control never waits.

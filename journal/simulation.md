@@ -1,5 +1,7 @@
 # The simulator, and what it found
 
+2027-01-01
+
 The state machines passed the first drills almost at once. But a drill tries a few faults a minute,
 and the races that matter need two or three things to happen within a millisecond. `testing/sim` runs
 the real coordinators (Raft and the gate included) and the real hosts in one thread, over models of

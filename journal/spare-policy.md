@@ -1,5 +1,7 @@
 # Borrow spares by default, and repack where that is not allowed
 
+2027-01-01
+
 **Problem.** Kestrel has one spare in each domain of nine. With 40 faults a day and repairs of a
 day, about 40 machines are down at any time, and two of them often share a domain. That group then
 waits hours for a repair, which costs far more than any stall.

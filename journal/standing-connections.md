@@ -1,5 +1,7 @@
 # Hosts stay connected to every coordinator
 
+2027-01-01
+
 **Problem.** A leader failover must cost little, and must not make 34,560 hosts reconnect. The
 usual client finds the leader by timeouts and redirects, which adds its own timeout to Raft's and
 sends every host knocking at the same instant.

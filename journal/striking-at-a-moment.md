@@ -1,5 +1,7 @@
 # Striking at a moment
 
+2027-01-01
+
 **Problem.** A scenario can ask for a kill when "the step is in the log, and only some hosts have
 heard". That lasts microseconds, and a small resync lasts about a millisecond. A drill that polled
 the status would nearly always strike afterwards, and pass without having tested anything.

@@ -1,5 +1,7 @@
 # Ten times Kestrel on the control plane
 
+2027-01-01
+
 **Problem.** `spareline-bench control-plane --groups 480` puts 34,560 hosts in front of three real
 coordinators. The first try never reached a step. At 4 groups it already showed that a failover made
 420 new connections, where the design promised none. (One 32-core virtual machine, with other work on it.)

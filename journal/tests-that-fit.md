@@ -1,5 +1,7 @@
 # Tests that fit a laptop, and what crowding them found
 
+2027-01-01
+
 ## The problem
 
 From cold, `make test` took about 15 minutes on 4 cores. Timing its parts showed that the tests were

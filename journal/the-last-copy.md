@@ -1,5 +1,7 @@
 # One rule for a lane's last copy
 
+2027-01-01
+
 **Problem.** The leader moves hosts about while a run is paused: it seats spares, repacks blocks and
 sends drained hosts home. Any of these can destroy the only live copy of a slice, which turns a pause
 into a restore. The simulator found that four times, and each time we added a guard at the place

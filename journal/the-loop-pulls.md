@@ -1,5 +1,7 @@
 # The user's loop pulls batches, and its body only computes a gradient
 
+2027-01-01
+
 **Problem.** A host must do much that a training loop never does: wait as a spare, install shares,
 apply steps that it did not compute, and compute other groups' batches in a replay. The user should
 change about five lines.

@@ -1,5 +1,7 @@
 # What a save costs
 
+2027-01-01
+
 **Problem.** With two groups and 1 GiB a host, a save every ten steps seemed to cost 5.5% of the goodput,
 and to hold up an update by as much as 138 ms. Nearly every step was slower, also long after a checkpoint
 was complete, so we looked for something that never stops: the scrub, or the allocator. A save could also

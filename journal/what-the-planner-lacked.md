@@ -1,5 +1,7 @@
 # What the planner lacked
 
+2027-01-01
+
 **Problem.** `spareline plan` must be within 2 points of a drill. It was 3.8 points too hopeful on
 `quiet-faults`, 4.1 on `checkpoint-storm` and 7.5 on `pauses`. We laid each drill's commits and faults
 beside the model's, second by second.
