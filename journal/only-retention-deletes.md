@@ -64,3 +64,15 @@ We had guessed that the first two were the ceiling again. Neither was.
 - By reading: two checkpoints that both need a failing store would cancel each other's downloads at every call, so a search that lasts for a
   whole replay would never see one finish. A checkpoint that has been given up is now only probed, and a probe displaces nothing.
 - A live holder whose disk was stuck, so that it never sent an inventory, kept a restore from downloading its shards for ever.
+- A checkpoint rotted while it was loading, and the store was empty. Every lane had a host with the state, yet the leader waited two
+  minutes for the store, and meanwhile blamed the hosts that could not load. It now lets them resync at once.
+
+## What we ran
+
+- The review's cases for these findings, on real processes. None lost a file or replayed from before a usable checkpoint. Two of them
+  now end early, because their rewind is refused.
+- Fifteen of the new tests on e478ea6, where they fail. The staged test for seed 920001254 passes there, as it should.
+- The review's four planted bugs in this code, each of which now fails a test, and eleven of our own. Nine of those first went unnoticed,
+  so we wrote more tests. Two are still unnoticed, because another condition covers each of them in the cases that the tests reach.
+- 40,000 fresh seeds with the old checker, none of which failed. After the origin and the second download, 20,000 with the new one:
+  one failed, which is the last item above. After its fix, that seed and 10,000 further ones passed.

@@ -89,6 +89,25 @@ fn a_replay_is_cut_short_when_the_store_comes_back() {
     assert_eq!(recovery(&mut world).0, [0, 40]);
 }
 
+/// The quorum needs a second group, whose new host finds the checkpoint gone from the disks.
+#[test]
+fn a_restore_does_not_wait_for_the_store_once_every_lane_has_loaded() {
+    let mut world = start(0, 7, |shape| {
+        (shape.spec.store, shape.spec.min_groups) = (Some("store".into()), 2);
+    });
+    world.inflict(Fault::StoreAbsent, FOR_GOOD);
+    let [first, _] = assigned(&world);
+    rewind(&mut world, 5);
+    until(&mut world, |run| run.restore().0 == 1);
+    let others = world.host_nodes().filter(|&node| node != first);
+    crash(&mut world, others, Disk::Empty, 2 * SECOND);
+    world.run_for(SECOND).unwrap();
+    world.inflict(Fault::Rot(first), SECOND);
+    let rewound_at = world.committed();
+    assert_eq!(world.run_until(20 * SECOND, |world| world.committed() > rewound_at), Ok(true));
+    assert_eq!(recovery(&mut world).0, [5]);
+}
+
 /// The replay has written checkpoint 5 again, and its holders are away for a moment.
 #[test]
 fn a_replay_that_is_retried_allows_holders_to_reconnect() {

@@ -41,7 +41,7 @@ use self::{
     inventories::Inventories,
     jobs::{Ended, Jobs},
     load_plan::LoadPlan,
-    pending::{BadRead, Departures, Save, SaveProgress, Search, Upload},
+    pending::{BadRead, Departures, Purpose, Save, SaveProgress, Search, Upload},
     proposals::Proposals,
     spread::RoundRobin,
     store_health::StoreHealth,
@@ -196,7 +196,7 @@ impl CheckpointManager {
             self.set_aside_unknown(now, cluster, before, &mut actions);
         }
         self.sync_with_log(now, cluster);
-        self.search.take_if(|search| search.blocks_run);
+        self.search.take_if(|search| search.purpose == Purpose::Restore);
         // A save that has finished or failed is removed first, so that it does not block this
         // step's.
         self.advance_saves(now, cluster);

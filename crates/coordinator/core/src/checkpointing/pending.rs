@@ -67,9 +67,7 @@ pub enum Choice {
 pub struct Search {
     pub began: Now,
     pub last_asked: Now,
-    /// Whether the run cannot go on without the result. Otherwise the search is for a checkpoint
-    /// ahead of a replay, or for the target of a rewind.
-    pub blocks_run: bool,
+    pub purpose: Purpose,
     /// The checkpoints whose holders have been told to verify them.
     pub verified: BTreeSet<Step>,
     /// The checkpoint that has been found, or that will be if it proves readable.
@@ -79,6 +77,17 @@ pub struct Search {
     pub doubted: BTreeSet<ShardId>,
     /// When a host last looked for the run's origin, and why it cannot be loaded, if it cannot.
     pub origin: Option<(Now, Result<(), String>)>,
+}
+
+/// Why the leader looks for a checkpoint.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Purpose {
+    /// The run cannot go on without one. Only such a search waits for absent hosts or the store.
+    #[default]
+    Restore,
+    /// The run has a state in every lane, and a checkpoint would only save it time.
+    Shortcut,
+    Rewind,
 }
 
 /// The store was there, and a shard was not or had the wrong bytes.

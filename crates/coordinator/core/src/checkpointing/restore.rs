@@ -13,7 +13,7 @@ use spareline_protocol::{
 
 use super::{
     CheckpointAction, CheckpointManager, ClusterView,
-    pending::{BadRead, Choice, Search, ShardWait},
+    pending::{BadRead, Choice, Purpose, Search, ShardWait},
 };
 use crate::run_state::{CatalogEntry, Checkpoint, PlacedShard, Tier};
 
@@ -28,7 +28,7 @@ impl CheckpointManager {
     /// For a run that cannot go on without a restore: returns the newest checkpoint that can be
     /// loaded, step 0 for the seed, or `None` if the choice is not made yet.
     pub fn choose_restore(&mut self, now: Now, cluster: &ClusterView) -> Option<Step> {
-        self.continue_search(now, cluster, true);
+        self.continue_search(now, cluster, Purpose::Restore);
         // Saves are abandoned, because one that completed after the choice would make the choice
         // out of date.
         self.saves.clear();
@@ -42,10 +42,11 @@ impl CheckpointManager {
         }
     }
 
-    /// For a run that is loading or replaying: looks for a checkpoint that is further on.
-    pub fn look_ahead(&mut self, now: Now, cluster: &ClusterView) -> Choice {
-        self.continue_search(now, cluster, false);
-        let ahead = cluster.catalog.restorable().rev().take_while(|it| it.step > cluster.position);
+    /// For a run that is loading or replaying, and could go on without another checkpoint: looks for
+    /// the newest one from step `from` on.
+    pub fn look_ahead(&mut self, now: Now, cluster: &ClusterView, from: Step) -> Choice {
+        self.continue_search(now, cluster, Purpose::Shortcut);
+        let ahead = cluster.catalog.restorable().rev().take_while(|it| it.step >= from);
         self.first_usable(now, cluster, ahead)
     }
 
@@ -61,13 +62,14 @@ impl CheckpointManager {
 
     /// Whether hosts could load the target of a rewind. Training and saves go on meanwhile.
     pub fn check_target(&mut self, now: Now, cluster: &ClusterView, step: Step) -> Choice {
-        self.continue_search(now, cluster, false);
+        self.continue_search(now, cluster, Purpose::Rewind);
         self.first_usable(now, cluster, cluster.catalog.get(step).into_iter())
     }
 
     /// Why the run's origin cannot be loaded, if a restore has found nothing else to load.
     pub fn origin_trouble(&self) -> Option<&str> {
-        let search = self.search.as_ref().filter(|it| it.blocks_run && it.candidate.is_none())?;
+        let search =
+            self.search.as_ref().filter(|it| self.is_choosing() && it.candidate.is_none())?;
         search.origin.as_ref()?.1.as_ref().err().map(String::as_str)
     }
 
@@ -90,7 +92,11 @@ impl CheckpointManager {
 
     /// Whether the run waits for [`Self::choose_restore`].
     pub(super) fn is_choosing(&self) -> bool {
-        self.search.as_ref().is_some_and(|search| search.blocks_run)
+        self.purpose() == Some(Purpose::Restore)
+    }
+
+    fn purpose(&self) -> Option<Purpose> {
+        self.search.as_ref().map(|search| search.purpose)
     }
 
     /// The checkpoint that the search is reading or has found. Retention leaves it alone.
@@ -104,16 +110,16 @@ impl CheckpointManager {
         }
     }
 
-    fn continue_search(&mut self, now: Now, cluster: &ClusterView, blocks_run: bool) {
+    fn continue_search(&mut self, now: Now, cluster: &ClusterView, purpose: Purpose) {
         self.sync_with_log(now, cluster);
         // What an earlier search has read may be out of date, and a look ahead has waited for nothing.
         let has_lapsed = self.search.as_ref().is_some_and(|search| has_lapsed(now, search));
-        if has_lapsed || blocks_run && !self.is_restoring(cluster) {
+        if has_lapsed || purpose == Purpose::Restore && !self.is_restoring(cluster) {
             (self.search, self.store_down_since) = (None, None);
             self.bad_in_store.clear();
         }
         let search = self.search.get_or_insert_with(|| Search { began: now, ..Search::default() });
-        (search.last_asked, search.blocks_run, search.wait) = (now, blocks_run, None);
+        (search.last_asked, search.purpose, search.wait) = (now, purpose, None);
     }
 
     fn first_usable<'a>(
@@ -143,7 +149,7 @@ impl CheckpointManager {
         if [Tier::Disks, Tier::Store].into_iter().any(|it| self.proposals.is_retiring(step, it)) {
             return Choice::Undecided;
         }
-        let is_loading = self.is_choosing() && cluster.loading == Some(step);
+        let is_loading = cluster.loading == Some(step) && self.purpose() != Some(Purpose::Rewind);
         let missing = self.missing(cluster, checkpoint, is_loading);
         if missing.is_empty() {
             return if is_loading {
@@ -289,10 +295,7 @@ impl CheckpointManager {
     /// Step 0 of a run that began from another's checkpoint may have been cleared away since. Hosts
     /// that cannot load it exit, and take with them the disks that a better choice would need.
     fn is_step_zero_usable(&mut self, now: Now, cluster: &ClusterView) -> bool {
-        // If each lane has a host that has loaded the checkpoint, the leader goes on from those.
-        let loaded = cluster.ranks_where(|view| cluster.loading.is_some() && !view.needs_state);
-        let is_needed = loaded.len() < cluster.spec.hosts_per_group as usize;
-        let Some(origin) = cluster.spec.origin.as_ref().filter(|_| is_needed) else { return true };
+        let Some(origin) = &cluster.spec.origin else { return true };
         match self.search.as_ref().and_then(|search| search.origin.as_ref()) {
             Some((at, found)) if now < *at + ORIGIN_SOUGHT_EVERY => return found.is_ok(),
             _ if self.jobs.iter().any(|(_, job)| matches!(job, Job::FindOrigin(_))) => {}

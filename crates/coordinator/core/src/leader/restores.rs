@@ -31,24 +31,38 @@ impl Leader {
         if !(is_needed || is_behind) || !view.has_hosts_for_quorum() || self.rewind.is_some() {
             return None;
         }
-        if !is_needed {
+        let has_copy = |rank| {
+            let mut lane = run_state.assignments().lane_hosts(rank);
+            lane.any(|host| view.is_alive(host) && view.has_copy(host))
+        };
+        // The other hosts can resync from those that have loaded, so no lost shard is waited for.
+        let can_resync =
+            is_loading && run_state.spec().ranks().all(has_copy) && lost_lane(view).is_none();
+        if !is_needed || can_resync {
+            let from =
+                if is_needed { run_state.restored_from() } else { run_state.position().next() };
             let choice =
-                self.with_cluster(now, run_state, |it, cluster| it.look_ahead(now, cluster));
+                self.with_cluster(now, run_state, |it, cluster| it.look_ahead(now, cluster, from));
             self.may_choose_again = run_state.is_loading() && choice == Choice::Undecided;
-            let Choice::Usable(step) = choice else { return None };
-            return Some(Entry::Restore { step });
+            return match choice {
+                Choice::Usable(step) if step > run_state.restored_from() => {
+                    Some(Entry::Restore { step })
+                }
+                Choice::Nothing if is_needed => Some(Entry::Loaded),
+                _ => None,
+            };
         }
         let step =
             self.with_cluster(now, run_state, |it, cluster| it.choose_restore(now, cluster))?;
-        if !is_loading || step > run_state.restored_from() {
-            Some(Entry::Restore { step })
-        } else if step == run_state.restored_from() {
-            None
-        } else if lost_lane(self.sessions.view(now, run_state)).is_none() {
-            Some(Entry::Loaded)
-        } else {
-            Some(Entry::Restore { step })
+        if is_loading && step == run_state.restored_from() {
+            return None;
         }
+        // A host that is out of reach for a moment may still have a lane's only copy.
+        let may_have_copies = is_loading && lost_lane(self.sessions.view(now, run_state)).is_none();
+        if may_have_copies && step < run_state.restored_from() {
+            return Some(Entry::Loaded);
+        }
+        Some(Entry::Restore { step })
     }
 
     /// Takes an operator's rewind, and returns its entry if the target need not be verified first.

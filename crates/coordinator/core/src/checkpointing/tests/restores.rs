@@ -448,7 +448,8 @@ fn a_replay_reads_a_bad_shard_again_now_and_then_and_gets_its_checkpoint_once_it
     let look_ahead_for_a_minute = |rig: &mut Rig| {
         (0..1200).any(|_| {
             rig.tick();
-            rig.ask(CheckpointManager::look_ahead) == Choice::Usable(Step(20))
+            rig.ask(|manager, now, cluster| manager.look_ahead(now, cluster, Step(11)))
+                == Choice::Usable(Step(20))
         })
     };
     assert!(!look_ahead_for_a_minute(&mut rig));
