@@ -93,3 +93,21 @@ measured on a loaded machine. The tests of Hugging Face, Lightning, torchtitan a
 A variable of the script's own that first matters at a later step, as in `if step == 1000: weight = 0.5`. Only a comparison of a new host
 with an old one shows it. To make one at every rejoin would stall the run for a pass, which we project at 0.2% of Kestrel's time (40 a day, 5 s each).
 So it is left to the sampled checks. When they catch newer hosts twice in a row, their reason names the script.
+
+## A new process beside an old one
+
+None of the checks above sees a plain variable that first matters at step 30. Only a comparison with a process that has not
+run step 30 does.
+
+| Way | Cost | Verdict |
+|---|---|---|
+| Check every group that returns | About 1.5 steps for each fault: 0.35% at 40 faults a day and steps of 5 s, by arithmetic | Too dear for a rare mistake. |
+| The joiner computes another group's batch while it is still out | One more step without that group | It needs the joiner to hold a state for a whole pass, and the rejoin is meant to copy it once, at the last moment. Not built. |
+| **A return brings the next sampled check forward** | Nothing in the long run, because the following sample comes as much later | Chosen. |
+
+At Kestrel a sample is due every 750 steps and a fault every 430, so most samples now fall on a new host. A run's first sample
+must still wait for a tenth of its interval, or a test of 40 steps would pay 4% for it. A run of a few hundred steps with a fault
+does pay 1.5 steps that it did not pay before. Drills are unchanged, as simulated hosts have no script.
+
+One catch cannot tell the machine from the script, so it no longer says that the gradient was wrong, and the replacement is checked
+whatever the budget says. With two groups nobody can be blamed, and until now only a counter showed the difference. The status now warns.

@@ -30,8 +30,12 @@ if mistake == "sharded":
     fully_shard(model)
 run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=0.1))
 
-for batch in run.batches(lambda _: torch.randn(8, 4), steps=None if mistake == "set-once" else 100):
-    loss = model(batch).square().mean() * model.scale - model(batch * 0).mean()
+is_endless, weight = mistake in ("set-once", "variable"), 1.0
+
+for batch in run.batches(lambda _: torch.randn(8, 4), steps=None if is_endless else 100):
+    if mistake == "variable" and run.current_step == 30:
+        weight = 2.0
+    loss = model(batch).square().mean() * model.scale - model(batch * 0).mean() * weight
     loss.backward()
     is_last_rank = mistake == "sharded" and dist.get_rank() == 1
     if is_last_rank and run.current_step >= 10:

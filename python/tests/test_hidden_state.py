@@ -2,6 +2,7 @@
 
 import copy
 from pathlib import Path
+from signal import SIGKILL
 
 import pytest
 import torch
@@ -496,3 +497,16 @@ def test_the_ranks_of_a_group_test_a_late_change_together(cluster: Cluster):
     assert cluster.launcher.wait(PATIENCE_S) != 0
     assert "changed the attribute `scale` on this host only" in cluster.output()
     assert max(cluster.commits()) == 64
+
+
+@pytest.mark.parametrize(
+    ("groups", "cause"),
+    [(2, "The script may keep a value outside"), (3, "the script probably keeps a value outside")],
+)
+def test_a_variable_that_a_new_host_lacks_shows_when_that_host_joins(cluster, groups, cause):
+    cluster.launch(f"--groups {groups} --spares 2", SCRIPT, "variable")
+    cluster.until("a sample could be brought forward", lambda: len(cluster.commits()) > 100)
+    cluster.send(SIGKILL, cluster.holder(1))
+    cluster.until("the terminal had named the script", lambda: cause in cluster.output())
+    cluster.train(groups=groups)
+    cluster.stop()

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use spareline_coordinator_core::run_state::{Cause, Change, Evidence, SkipReason};
+use spareline_coordinator_core::run_state::{Cause, Change, Evidence, Review, SkipReason};
 use spareline_protocol::{Ending, GroupId, RefusalKind, Step};
 use spareline_sim::{Detail, Disk, Fault, Flaw, Node, Shape, World};
 
@@ -143,6 +143,28 @@ fn a_difference_that_follows_the_age_of_the_hosts_is_put_down_to_the_script() {
     };
     assert_eq!(blames_the_script(["g2r1"; 3]), [false, false, true]);
     assert_eq!(blames_the_script(["g2r1", "g1r0", "g0r1"]), [false; 3]);
+}
+
+#[test]
+fn a_return_brings_the_next_sample_forward_and_the_one_after_it_back() {
+    let mut shape = Shape { spares_per_domain: 2, ..shape() };
+    shape.spec.checks.sample_share = 0.02;
+    let mut world = start(shape);
+    let samples = |world: &mut World, steps| {
+        let is_sample =
+            |it: &&_| matches!(it, Change::Reviewed { review: Review::Sample { .. }, .. });
+        commit(world, steps).iter().filter(is_sample).count()
+    };
+    // Without a fault, a sample would be due about every 50 to 75 steps.
+    assert_eq!(samples(&mut world, 10), 0);
+    let after_kills = ["g2r1", "g1r0"].map(|slot| {
+        let node = holder(&world, slot);
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+        samples(&mut world, 10)
+    });
+    assert_eq!(after_kills, [1, 0]);
+    assert_eq!(samples(&mut world, 60), 0);
+    assert_eq!(samples(&mut world, 70), 1);
 }
 
 #[test]

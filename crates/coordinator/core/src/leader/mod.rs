@@ -203,11 +203,12 @@ impl Leader {
         &self.checkpoint_manager
     }
 
-    /// What an operator should know about stored sums and leaving hosts, one sentence each.
+    /// What an operator should know about stored sums, leaving hosts and checks.
     pub fn warnings(&self, now: Now, run_state: &RunState) -> Vec<String> {
         let mut warnings = self.sums.warnings(self.view(now, run_state));
         warnings.extend(self.sum_holders.warning(run_state));
         warnings.extend(self.leavers.warnings(run_state));
+        warnings.extend(review::warning(run_state));
         warnings
     }
 

@@ -244,8 +244,11 @@ impl RunState {
         out.push(Change::Reviewed { step, review: review.clone() });
         match &review {
             Review::Check(_) => {}
-            Review::Sample(_) => self.reviews.sampled_at = step,
+            Review::Sample { early_by, .. } => {
+                (self.reviews.sampled_at, self.reviews.sampled_early_by) = (step, *early_by);
+            }
             Review::Close { confirmed, inconclusive } => {
+                self.reviews.unexplained_at = (!inconclusive.is_empty()).then_some(step);
                 self.reviews.counts.inconclusive += inconclusive.len() as u64;
                 confirmed.iter().for_each(|group| self.assignments.pass_check(group, Some(step)));
                 inconclusive.iter().for_each(|group| self.assignments.pass_check(group, None));
@@ -271,7 +274,7 @@ impl RunState {
             }
         }
         self.change_membership(Membership { redo: true, ..membership }, out);
-        if let Review::Check(checks) | Review::Sample(checks) = review {
+        if let Review::Check(checks) | Review::Sample { checks, .. } = review {
             self.reviews.counts.recomputed += checks.len() as u64;
             self.reviews.checks = checks;
         }

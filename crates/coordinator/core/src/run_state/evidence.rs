@@ -260,7 +260,11 @@ impl Evidence {
                 });
                 let shown = format!("{error}, as {by} showed on batch {batch} of {group}");
                 match newer_in_a_row {
-                    0 | 1 => format!("{cause}{shown}{touched}"),
+                    0 => format!("{cause}{shown}{touched}"),
+                    1 => format!(
+                        "its gradient differed from an older host's{shown}; its replacement will \
+                         show whether the machine is at fault{touched}"
+                    ),
                     count => format!(
                         "its gradient differed from an older host's{shown}; {count} new hosts in \
                          a row have, so the script probably keeps a value outside the run's \

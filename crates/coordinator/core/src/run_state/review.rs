@@ -18,7 +18,12 @@ pub enum Review {
     /// The next round computes these batches again, and commits nothing.
     Check(Vec<Check>),
     /// The same, for batches that nothing has made doubtful.
-    Sample(Vec<Check>),
+    Sample {
+        /// Every participant computes one batch.
+        checks: Vec<Check>,
+        /// How many steps later this sample would have been due.
+        early_by: u64,
+    },
     /// The checks are over, and the step goes on. The entry's membership names any host at fault.
     Close {
         /// The groups whose gradients another group has confirmed.
@@ -161,6 +166,10 @@ pub struct Reviews {
     pub deferred: Vec<DeferredSkip>,
     /// The last step that was sampled.
     pub sampled_at: Step,
+    /// By how many steps that sample was brought forward. The next one is as much later.
+    pub sampled_early_by: u64,
+    /// The step of the latest checks, if they found gradients that differ and no host to blame.
+    pub unexplained_at: Option<Step>,
     /// How many of the skipped batches date from before the run was last resumed. They no longer
     /// count against the budget, because an operator has seen them.
     pub forgiven_skips: usize,

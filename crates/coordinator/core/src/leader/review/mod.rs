@@ -14,6 +14,7 @@
 
 mod compare;
 mod results;
+mod sampling;
 mod verdict;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -30,8 +31,8 @@ use super::{
     response::{evict, ready_replacements},
 };
 use crate::run_state::{
-    Baseline, Cause, DeferredSkip, Entry, Fault, Membership, Review, Role, SKIP_WINDOW_STEPS,
-    SkipReason,
+    Baseline, Cause, DeferredSkip, Entry, Fault, Membership, Review, Role, RunState,
+    SKIP_WINDOW_STEPS, SkipReason,
 };
 
 const BACK_OFF_MIN: Duration = Duration::from_millis(250);
@@ -311,18 +312,19 @@ fn skip(view: View, skips: Vec<(GroupId, SkipReason)>) -> Entry {
     Entry::End(Ending::Failed(refusal.of_kind(RefusalKind::BadData)))
 }
 
-/// Has each participant compute the batch of the next, if it is time for that. A sampled step takes
-/// `cost` steps longer than others, which decides how often the run can afford one.
+/// Has each participant compute the batch of the next, if it is time for that.
 pub(super) fn sample(view: View, cost: f64) -> Option<Entry> {
-    let run_state = view.run_state;
-    let since = run_state.position().next().0.saturating_sub(run_state.reviews().sampled_at.0);
-    let share = run_state.spec().checks.sample_share;
-    let is_due = since > 0 && cost <= share * (since as f64 + cost);
-    let groups = run_state.participants().iter();
-    (is_due && !is_replay(view) && run_state.participants().len() > 1).then(|| {
-        let checks = groups.clone().zip(groups.cycle().skip(1)).map(|(by, of)| Check { of, by });
-        entry(view, Review::Sample(checks.collect()), &[])
-    })
+    sampling::sample(view, cost).map(|review| entry(view, review, &[]))
+}
+
+/// Tells of a difference between groups for which no host could be blamed.
+pub(super) fn warning(run_state: &RunState) -> Option<String> {
+    let step = run_state.reviews().unexplained_at?;
+    Some(format!(
+        "in step {step}, groups got different gradients from the same batch and weights. The script \
+         may keep a value outside the run's state, which a new host lacks. Otherwise a machine \
+         computes wrongly, or the kernels are noisier than checks.tolerance"
+    ))
 }
 
 /// The cause of a failure may have passed by the end of a pause, so the failure is forgotten.
