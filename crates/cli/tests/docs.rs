@@ -156,7 +156,7 @@ fn every_path_in_documents_and_code_exists() {
     let mut missing = Vec::new();
     for file in files(&["md", "py", "rs", "sh", "toml", "yaml", "yml"]) {
         let text = fs::read_to_string(&file).unwrap();
-        let words = text.split(|c: char| !c.is_alphanumeric() && !"/._-*{$".contains(c));
+        let words = text.split(|c: char| !c.is_alphanumeric() && !"/._-*{$!".contains(c));
         let paths = words.map(|word| word.trim_end_matches('.')).filter(is_ours);
         let is_plain = |path: &&str| {
             !path.contains(['*', '{', '$']) && !path.split('/').any(|it| IGNORED.contains(&it))
