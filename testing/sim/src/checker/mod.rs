@@ -164,7 +164,10 @@ impl World {
             Ending::Failed(refusal) if refusal.kind == RefusalKind::Halted => {
                 self.checker.counts.halts += 1;
                 self.checker.is_halted = true;
-                self.check_divergence(&format!("the run halts ({})", refusal.cause));
+                // No replay can help with a step whose update itself goes wrong.
+                if !self.checker.bad_updates.contains(&self.checker.position) {
+                    self.check_divergence(&format!("the run halts ({})", refusal.cause));
+                }
             }
             _ => {}
         }
