@@ -16,7 +16,7 @@ import torch.distributed as dist
 
 from spareline._native import Peer
 from spareline.parallel.communicator import Backends, Communicator, PeerLostError
-from spareline.parallel.store import StoreServer
+from spareline.tcp_store import StoreServer
 
 TRIALS = 8
 

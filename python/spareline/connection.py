@@ -10,7 +10,7 @@ from pathlib import Path
 
 from spareline import _native, launcher
 from spareline.errors import refusal
-from spareline.parallel.store import StoreServer
+from spareline.tcp_store import StoreServer
 
 _log = logging.getLogger(__name__)
 

@@ -234,7 +234,7 @@ class Run:
                 self._stream = load
                 self._trainer.make_room_for_stream()
             if sharding is not None:
-                sharding.assign_data(source)
+                sharding.assign_data(world.sampler_of_group(source))
                 rank, ranks = sharding.data
                 self._warmup_id = replace(_WARMUP_BATCH, rank=rank, ranks=ranks)
             steps = self._trainer.last_step = self._count_steps(source, load, steps, epochs)

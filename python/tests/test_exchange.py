@@ -20,8 +20,8 @@ from spareline.gradients import layout, probe
 from spareline.gradients.averaging import Gradients
 from spareline.gradients.reduction import Reduction
 from spareline.parallel.communicator import Backends
-from spareline.parallel.store import StoreServer
 from spareline.state.state import State
+from spareline.tcp_store import StoreServer
 
 PATIENCE_S = 120
 

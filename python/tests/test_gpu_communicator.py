@@ -18,7 +18,7 @@ from spareline._native import Peer
 from spareline.parallel import backends
 from spareline.parallel.backends import Backends
 from spareline.parallel.communicator import Communicator, PeerLostError
-from spareline.parallel.store import StoreServer
+from spareline.tcp_store import StoreServer
 
 fakegpu = pytest.importorskip("fakegpu", reason="it runs under testing/fakegpu/run")
 

@@ -27,6 +27,13 @@ def test_no_modules_import_each_other_in_a_circle():
                 imports[name] |= targets & files.keys()
     TopologicalSorter(imports).prepare()
 
+    # The same holds if each subpackage counts as one module.
+    packages = TopologicalSorter()
+    for name, targets in imports.items():
+        own = name.split(".")[1]
+        packages.add(own, *({each.split(".")[1] for each in targets} - {own}))
+    packages.prepare()
+
 
 def test_every_public_name_exists_and_is_documented():
     assert all(getattr(spareline, name).__doc__ for name in spareline.__all__)

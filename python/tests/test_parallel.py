@@ -26,10 +26,10 @@ from spareline.parallel.process_group import Call, Flow, Subgroup
 from spareline.parallel.router import Router
 from spareline.parallel.setup import session_to_keep
 from spareline.parallel.setup_record import _without_padding
-from spareline.parallel.store import StoreServer
 from spareline.parallel.topology import DataRank, Topology
 from spareline.state import boxes
 from spareline.state.model import join_parts, parameters
+from spareline.tcp_store import StoreServer
 from spareline.training.metrics import Metrics, MetricsFormat
 
 
@@ -95,7 +95,7 @@ import torch.distributed as dist
 from spareline import background
 from spareline._native import Peer
 from spareline.parallel.communicator import Backends, Communicator
-from spareline.parallel.store import StoreServer
+from spareline.tcp_store import StoreServer
 
 class WakesTheConnect:
     def __del__(self, sleep=time.sleep):

@@ -22,7 +22,7 @@ import safetensors.torch
 import torch
 from torch import Tensor
 
-from spareline.state import tree
+from spareline import tree
 from spareline.tensors import Memory
 
 _FLOATS_MIN = 4096

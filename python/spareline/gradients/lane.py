@@ -22,7 +22,7 @@ from spareline.gradients.schedule import Schedule
 from spareline.parallel.backends import Backends
 from spareline.parallel.communicator import Communicator, PeerLostError
 from spareline.parallel.connections import identify
-from spareline.parallel.store import store_of
+from spareline.tcp_store import store_of
 
 # A name can be used only once, so a communicator that was started in advance is kept until its
 # generation has passed, even if the lane changes meanwhile.

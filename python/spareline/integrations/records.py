@@ -18,9 +18,9 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
+from spareline import tree
 from spareline.errors import refusal
 from spareline.run import Run
-from spareline.state import tree
 
 _log = logging.getLogger(__name__)
 

@@ -24,8 +24,8 @@ from spareline.parallel.backends import (
     is_network_error,
     is_out_of_memory,
 )
-from spareline.parallel.store import forget_store, store_of
 from spareline.parallel.waiter import Wait
+from spareline.tcp_store import forget_store, store_of
 
 _DESTROY_AFTER_S = 1.0
 _POLL_S = 0.002

@@ -2,7 +2,7 @@
 
 FSDP2, DTensor and pipeline schedules keep their process groups for good, but a Gloo or NCCL
 connection ends with the first of its processes. So every group that torch.distributed creates is a
-`ProxyGroup`, which passes each call to a `Router`. The router knows the current connections.
+`ProxyGroup`, which passes each call to a `CallHandler` that knows the current connections.
 """
 
 import inspect
@@ -134,7 +134,9 @@ def share_memory(first: Any, second: Any) -> bool:
     return not addresses.isdisjoint(map(storage_address, tensors_in(second)))
 
 
-class Router(Protocol):
+class CallHandler(Protocol):
+    """Runs the calls of every `ProxyGroup`, over the connections that work at present."""
+
     def add(self, subgroup: Subgroup) -> None: ...
 
     def remove(self, subgroup: Subgroup) -> None: ...
@@ -231,7 +233,7 @@ class ProxyGroup(dist.ProcessGroup):
         """Does nothing, because the leader decides when a rank is late."""
 
     def shutdown(self) -> None:
-        self._factory.router.remove(self.subgroup)
+        self._factory.handler.remove(self.subgroup)
 
     abort = shutdown
 
@@ -239,7 +241,7 @@ class ProxyGroup(dist.ProcessGroup):
 def _forwarding(method: str, flow: Flow) -> Callable[..., dist.Work | None]:
     def forward(self: ProxyGroup, *args: Any, **kwargs: Any) -> dist.Work | None:
         try:
-            return self._factory.router.call(Call(self.subgroup, method, flow, args, kwargs))
+            return self._factory.handler.call(Call(self.subgroup, method, flow, args, kwargs))
         except BaseException:
             # An exception leaves `batch_isend_irecv` with this group marked as coalescing. PyTorch
             # would then collect every later all-reduce for that batch, and never run it.
@@ -264,8 +266,8 @@ class GroupFactory:
     `new_group(backend="gloo")`. So this wraps the one function through which all groups are made.
     """
 
-    def __init__(self, router: Router) -> None:
-        self.router = router
+    def __init__(self, handler: CallHandler) -> None:
+        self.handler = handler
         self._created: Counter[tuple[int, ...]] = Counter()
         self._requested: Backends | None = None
         self._original = c10d._new_process_group_helper
@@ -282,7 +284,7 @@ class GroupFactory:
         # PyTorch's own name counts the groups that this process is not in, too.
         self._created[ranks] += 1
         subgroup = Subgroup(f"{ranks}#{self._created[ranks]}", ranks, rank, backends)
-        self.router.add(subgroup)
+        self.handler.add(subgroup)
         return ProxyGroup(subgroup, self, name)
 
     def _new_group(self, *args: Any, **kwargs: Any) -> Any:

@@ -26,7 +26,7 @@ from spareline.parallel.backends import Backends
 from spareline.parallel.process_group import Call, GroupFactory, ProxyGroup, Subgroup
 from spareline.parallel.router import Router
 from spareline.parallel.setup import GroupSetup, session_to_keep
-from spareline.parallel.store import store_of
+from spareline.tcp_store import store_of
 
 # These take seconds to import, which a spare should spend before it is needed.
 _SLOW_IMPORTS = ("torch._dynamo", "torch.distributed.fsdp", "torch.distributed.tensor")

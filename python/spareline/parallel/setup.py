@@ -32,7 +32,7 @@ from spareline.parallel.connections import identify
 from spareline.parallel.process_group import Call, Flow, GuardedWork, Subgroup
 from spareline.parallel.router import Router
 from spareline.parallel.setup_record import Entry, Record, Signer, record_holders
-from spareline.parallel.store import store_of
+from spareline.tcp_store import store_of
 
 T = TypeVar("T")
 

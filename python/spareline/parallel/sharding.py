@@ -9,8 +9,8 @@ from typing import Any
 
 import torch
 from torch import nn
+from torch.utils.data import DistributedSampler
 
-from spareline import world
 from spareline._native import BuiltModel, Done, GroupMembers, SparelineError, Task
 from spareline.errors import GroupBroken, RestartRequired
 from spareline.parallel import topology
@@ -61,8 +61,7 @@ class Sharding:
         self._needs_warmup = True
         self._warmup_attempts: Counter[str] = Counter()
 
-    def assign_data(self, source: object) -> None:
-        sampler = world.sampler_of_group(source)
+    def assign_data(self, sampler: DistributedSampler[Any] | None) -> None:
         self.data = topology.data_rank(self._model, sampler, self._data_parallel)
         if self._data_parallel is None and sampler is None:
             self._traffic = topology.ActivationTraffic(self._model)

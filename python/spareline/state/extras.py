@@ -9,8 +9,8 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from spareline import tree
 from spareline.errors import refusal
-from spareline.state import tree
 from spareline.state.attributes import Attributes
 from spareline.state.model import modules
 from spareline.state.shard import Content, Shard

@@ -8,8 +8,8 @@ from torch import Tensor, nn
 from spareline.errors import refusal
 from spareline.state import digest
 from spareline.state.boxes import ranges_of
-from spareline.state.tree import check_savable
 from spareline.tensors import is_sharded
+from spareline.tree import check_savable
 
 # torch.compile and activation checkpointing add these. Without them an export fits a plain model.
 _WRAPPERS = {"_orig_mod", "_checkpoint_wrapped_module"}

@@ -11,10 +11,10 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from spareline import _native
+from spareline import _native, tree
 from spareline.data.resume_points import ResumePoints
 from spareline.errors import refusal
-from spareline.state import shard, tree
+from spareline.state import shard
 from spareline.state.attributes import Attributes
 from spareline.state.buffers import Buffers
 from spareline.state.constants import Constants

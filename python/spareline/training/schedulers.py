@@ -9,8 +9,8 @@ from typing import Any
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
+from spareline import tree
 from spareline.errors import refusal
-from spareline.state import tree
 
 # Deep enough for a wrapper around a list of schedulers, each of which has an optimizer.
 _SEARCH_DEPTH = 4

@@ -16,9 +16,9 @@ from uuid import uuid4
 from spareline._native import Peer, Plan
 from spareline.background import in_background
 from spareline.heuristics import Check
-from spareline.parallel.store import store_of
 from spareline.state.digest import is_one_bit
 from spareline.state.state import State
+from spareline.tcp_store import store_of
 
 _CHANGES_MAX = 3
 _WITHIN_DIGESTS = 16
