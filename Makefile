@@ -25,7 +25,7 @@ CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 
 .PHONY: test test-rust test-python test-fakegpu test-mesh test-random test-torchtitan \
 	test-torchtitan-full test-deploy test-outside test-seeds test-model fuzz build extension wheel \
-	test-fakegpu-full docs check lint licenses advisories format golden
+	test-fakegpu-full test-older-torch test-older-torch-short docs check lint licenses advisories format golden
 
 test: build extension $(TORCHTITAN)/.ready
 	$(CARGO_TEST) --no-fail-fast
@@ -39,8 +39,9 @@ test: build extension $(TORCHTITAN)/.ready
 test-rust: build $(VENV)/.ready
 	$(CARGO_TEST) --no-fail-fast
 
+TESTS ?= python/tests
 test-python: extension
-	$(PYTEST) python/tests
+	$(PYTEST) $(TESTS)
 
 test-fakegpu: extension
 	$(FAKEGPU_TESTS)
@@ -48,6 +49,16 @@ test-fakegpu: extension
 # The exchange over NCCL in every layout, with one hardware queue and with eight.
 test-fakegpu-full: extension
 	FULL_FAULTS=1 testing/fakegpu/run pytest --numprocesses=2 python/tests/test_gpu_faults.py
+
+# The other targets use the newest PyTorch that is supported, and these two by default the oldest.
+TORCH_VERSION ?= 2.11
+ON_OLDER_TORCH := $(MAKE) VENV=$(VENV)/torch-$(TORCH_VERSION) PINS='torch==$(TORCH_VERSION).*'
+test-older-torch:
+	$(ON_OLDER_TORCH) test-python
+	$(ON_OLDER_TORCH) test-fakegpu
+
+test-older-torch-short:
+	$(ON_OLDER_TORCH) test-python TESTS='$(addprefix python/tests/test_,torch_compat.py parallel.py loop.py)'
 
 # Every fault in every parallel layout, with three groups of four processes.
 test-mesh: extension
@@ -147,7 +158,7 @@ golden:
 $(VENV)/.ready: pyproject.toml
 	$(PYTHON) -m venv $(VENV)
 	$(VENV)/bin/pip install --quiet uv
-	$(VENV)/bin/uv pip install --quiet --compile-bytecode \
+	$(VENV)/bin/uv pip install --quiet --compile-bytecode $(PINS) \
 		--requirements pyproject.toml --extra huggingface --extra lightning --group dev --group deploy
 	touch $@
 

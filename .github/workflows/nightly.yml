@@ -23,6 +23,7 @@ jobs:
           - test-model
           - test-mesh
           - test-random
+          - test-older-torch
           - test-torchtitan-full
           - fuzz
           - advisories

@@ -8,6 +8,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from spareline import torch_compat
 from spareline._native import Bytes
 
 Memory: TypeAlias = NDArray[np.uint8]
@@ -40,7 +41,7 @@ def is_sharded(tensor: Tensor) -> bool:
 def local(tensor: Tensor, *, detach: bool = True) -> Tensor:
     """The elements of `tensor` that this process holds."""
     if is_sharded(tensor):
-        tensor = tensor._local_tensor  # type: ignore[attr-defined]
+        tensor = torch_compat.local_tensor(tensor)
     return tensor.detach() if detach else tensor
 
 

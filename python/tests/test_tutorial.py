@@ -31,7 +31,8 @@ def test_the_tutorial_works(cluster: Cluster):
             shell.stdin.write(f"{commands}echo DONE\n")
             printed = ""
             while not printed.endswith("DONE\n"):
-                assert (line := shell.stdout.readline()), f"{commands}failed:\n{printed}"
+                line = shell.stdout.readline()
+                assert line, f"{commands}failed:\n{printed}"
                 printed += line
     assert len({event["id"] for event in cluster.events("restore")}) == 1
     assert (cluster.dir / "gpt.safetensors").exists()

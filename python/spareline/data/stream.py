@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 from torch.utils.data import DataLoader, IterableDataset
 
+from spareline import torch_compat
 from spareline.data.batch import derive_seed
 from spareline.errors import refusal
 
@@ -123,7 +124,8 @@ def _split(template: DataLoader[Any], shard: StreamShard) -> tuple[DataLoader[An
         dataset.set_epoch(shard.epoch)
     loader = copy.copy(template)
     # Without a generator, the loader seeds its workers from the global one, which Spareline seeds.
-    vars(loader).update(dataset=dataset, generator=None, _iterator=None)
+    vars(loader).update(dataset=dataset, generator=None)
+    torch_compat.forget_iterator(loader)
     if _is_stateful(loader):
         loader.load_state_dict({})  # type: ignore[attr-defined]
     return loader, not is_hugging_face

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 import torch
 from torch import Tensor
 
-from spareline import _native
+from spareline import _native, torch_compat
 from spareline.state import device_digest
 from spareline.tensors import memory
 
@@ -36,7 +36,7 @@ def inspect(
         # For float64, CUDA would first convert every gradient, and move five times the bytes.
         has_doubles = any(each.dtype == torch.float64 for each in tensors)
         dtype = torch.float64 if has_doubles else torch.float32
-        norms = torch.stack(torch._foreach_norm(tensors, 2, dtype=dtype)).double()
+        norms = torch.stack(torch_compat.foreach_norm(tensors, 2, dtype=dtype)).double()
         # No single kernel sums many tensors, so each step takes another few of them.
         summed = tensors[step % min(len(tensors), _SUMMED_ONE_IN) :: _SUMMED_ONE_IN]
         sums = torch.stack([each.sum(dtype=torch.float32) for each in summed])

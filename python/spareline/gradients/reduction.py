@@ -21,6 +21,7 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
+from spareline import torch_compat
 from spareline.gradients.fingerprint import fingerprint
 from spareline.gradients.gradient import Gradient, Offer
 from spareline.gradients.lane import Lane
@@ -171,7 +172,7 @@ class Reduction(ABC):
         spans = (self._layout.spans[member] for member in members)
         pieces = [target[max(first - start, 0) : max(last - start, 0)] for first, last in spans]
         if pieces := [piece for piece in pieces if len(piece)]:
-            norms = torch._foreach_norm(pieces, 2, dtype=torch.float64)
+            norms = torch_compat.foreach_norm(pieces, 2, dtype=torch.float64)
             self._squares[start] = torch.stack(norms).square().sum()
 
     def _share(self, row: Tensor, rows: Tensor, carried: Tensor) -> _Steps:
@@ -288,8 +289,10 @@ def _pack(views: Sequence[Tensor], gradients: Sequence[Tensor | None]) -> list[T
     """Copies each gradient to its view, or zeroes that. Returns the views that got a gradient."""
     pairs = list(zip(views, gradients, strict=True))
     if unreached := [view for view, gradient in pairs if gradient is None]:
-        torch._foreach_zero_(unreached)
+        torch_compat.foreach_zero_(unreached)
     if copies := [view for view, gradient in pairs if gradient is not None]:
         # A gradient that was set aside is in host memory.
-        torch._foreach_copy_(copies, [gradient for gradient in gradients if gradient is not None])
+        torch_compat.foreach_copy_(
+            copies, [gradient for gradient in gradients if gradient is not None]
+        )
     return copies

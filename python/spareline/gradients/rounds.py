@@ -16,6 +16,7 @@ from typing import Protocol
 import numpy as np
 import torch
 
+from spareline import torch_compat
 from spareline._native import Done, Plan
 from spareline.background import exiting, in_background
 from spareline.gradients.gradient import Gradient, Offer
@@ -164,7 +165,7 @@ class Round:
             return
         try:
             # The pass may be under a dispatch mode, as for selective activation checkpointing.
-            with self._buffer.stream.as_current(), torch._C._DisableTorchDispatch():
+            with self._buffer.stream.as_current(), torch_compat.without_dispatch_modes():
                 work()
         except PeerLostError as error:
             self._fail(PeerLostError(str(error)))  # Its traceback holds the gradients.

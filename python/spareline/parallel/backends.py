@@ -19,6 +19,7 @@ import torch
 import torch.distributed as dist
 from torch.distributed import distributed_c10d as c10d
 
+from spareline import torch_compat
 from spareline.errors import refusal
 
 #: The leader decides which host is late, so PyTorch's own timeout is only a last resort.
@@ -97,10 +98,7 @@ class Backend(ABC):
         return False
 
     def _wrap(self, store: dist.Store, kind: Any, device_types: list[str]) -> None:
-        self.group = dist.ProcessGroup(store, self.native.rank(), self.native.size())
-        for device_type in device_types:
-            self.group._register_backend(torch.device(device_type), kind, self.native)
-        self.group._set_default_backend(kind)
+        self.group = torch_compat.group_of(self.native, kind, store, device_types)
 
 
 class Gloo(Backend):
@@ -109,19 +107,17 @@ class Gloo(Backend):
         if backends.own_ip is None or "GLOO_SOCKET_IFNAME" in os.environ:
             self.native = gloo(store, rank, size, backends.timeout)
         else:
-            options = gloo._Options()
-            options._timeout = backends.timeout
             try:
-                options._devices = [gloo.create_device(hostname=backends.own_ip)]
+                device = gloo.create_device(hostname=backends.own_ip)
             except RuntimeError:  # Behind address translation, the public address is not local.
-                options._devices = [gloo.create_default_device()]
-            self.native = gloo(store, rank, size, options)
+                device = gloo.create_default_device()
+            self.native = torch_compat.connect_gloo(store, rank, size, backends.timeout, device)
         self._wrap(store, dist.ProcessGroup.BackendType.GLOO, ["cpu", "cuda"])
 
     def revoke(self) -> None:
         """Gloo's own `abort` frees nobody. But a receive that times out closes all connections."""
         gloo, moment = self.native, timedelta(milliseconds=1)
-        for interface in range(len(gloo.options._devices)):
+        for interface in range(torch_compat.count_interfaces(gloo)):
             for peer in set(range(gloo.size())) - {gloo.rank()}:
                 # A peer that is known to be dead fails at once, and closes nothing.
                 with suppress(RuntimeError):
@@ -138,7 +134,7 @@ class Nccl(Backend):
         os.environ.update(_NCCL_ENVIRONMENT)
         torch.cuda.set_device(device)  # The backend binds the current GPU of this thread.
         options = copy(backends.nccl_options or dist.ProcessGroupNCCL.Options())
-        options._timeout = backends.timeout
+        torch_compat.set_timeout(options, backends.timeout)
         # NCCL's manual allows ending another thread's call only on a non-blocking communicator.
         options.config.blocking = 0
         self._connect(store, rank, size, options, device)
@@ -187,9 +183,9 @@ class OlderNccl(Nccl):
         self.native = dist.ProcessGroupNCCL(store, rank, size, options)
         try:
             self.native.eager_connect_single_device(device)
-            # This sends nothing. It waits for the start, which `_comm_ptr` would do with the GIL.
+            # This sends nothing. It waits for the start, which the next line would do with the GIL.
             self.native.allreduce([torch.empty(0, device=device)])
-            self._pointer = ctypes.c_void_p(self.native._comm_ptr())
+            self._pointer = torch_compat.nccl_communicator(self.native)
         except RuntimeError:
             self.free()
             raise

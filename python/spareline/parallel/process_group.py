@@ -5,21 +5,19 @@ connection ends with the first of its processes. So every group that torch.distr
 `ProxyGroup`, which passes each call to a `CallHandler` that knows the current connections.
 """
 
-import inspect
 from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from datetime import timedelta
 from enum import Enum, auto
 from functools import cached_property
-from types import SimpleNamespace
 from typing import Any, Protocol
 
 import torch
 import torch.distributed as dist
 from torch import Tensor
-from torch.distributed import distributed_c10d as c10d
 
+from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.parallel.backends import Backends
 from spareline.tensors import storage_address
@@ -49,14 +47,14 @@ class Flow(Enum):
 _METHODS = {
     Flow.REDUCE: "allreduce allreduce_coalesced reduce",
     Flow.BROADCAST: "broadcast",
-    Flow.FILL: """allgather allgather_coalesced _allgather_base allgather_into_tensor_coalesced
-        all_gather_single all_gather_single_coalesced alltoall alltoall_base all_to_all_single
-        gather gather_into_tensor gather_single scatter reduce_scatter _reduce_scatter_base
-        reduce_scatter_tensor_coalesced reduce_scatter_single reduce_scatter_single_coalesced""",
+    Flow.FILL: f"""allgather allgather_coalesced allgather_into_tensor_coalesced all_gather_single
+        all_gather_single_coalesced alltoall alltoall_base all_to_all_single gather
+        gather_into_tensor gather_single scatter reduce_scatter reduce_scatter_tensor_coalesced
+        reduce_scatter_single reduce_scatter_single_coalesced {torch_compat.FLAT_COLLECTIVES}""",
     Flow.SEND: "send",
     Flow.RECEIVE: "recv recv_anysource",
     Flow.BARRIER: "barrier monitored_barrier",
-    Flow.BATCH: "_start_coalescing _end_coalescing",
+    Flow.BATCH: f"{torch_compat.START_BATCH} {torch_compat.END_BATCH}",
 }
 METHODS = {name: flow for flow, names in _METHODS.items() for name in names.split()}
 
@@ -144,40 +142,36 @@ class CallHandler(Protocol):
     def call(self, call: Call) -> dist.Work | None: ...
 
 
-class GuardedWork(dist.Work):
+class GuardedWork(torch_compat.Work):
     """A backend's `Work`, which is waited for by another function."""
 
     def __init__(self, work: dist.Work, wait: Callable[[timedelta], bool]) -> None:
-        super().__init__()
-        self._work, self._wait = work, wait
+        super().__init__(work)
+        self._wait = wait
 
     def wait(self, timeout: timedelta = timedelta(0)) -> bool:
         return self._wait(timeout)
 
     def is_completed(self) -> bool:
-        return self._work.is_completed()
+        return self.inner.is_completed()
 
     def get_future(self) -> Any:
-        return self._work.get_future()
+        return self.inner.get_future()
 
     def result(self) -> list[Tensor]:
-        return self._work.result()
+        return self.inner.result()
 
     def synchronize(self) -> None:
-        self._work.synchronize()
+        self.inner.synchronize()
 
     def block_current_stream(self) -> None:
-        self._work.block_current_stream()
-
-    def source_rank(self) -> int:
-        return self._work._source_rank()
-
-    _source_rank = source_rank
+        self.inner.block_current_stream()
 
 
-class ProxyGroup(dist.ProcessGroup):
+class ProxyGroup(torch_compat.ProcessGroup):
     def __init__(self, subgroup: Subgroup, factory: "GroupFactory", name: str) -> None:
-        super().__init__(subgroup.rank, len(subgroup.ranks))
+        backends = subgroup.backends
+        super().__init__(subgroup.rank, len(subgroup.ranks), backends.by_device, backends.timeout)
         self.subgroup = subgroup
         self._factory = factory
         self._name, self._description = name, ""
@@ -199,24 +193,6 @@ class ProxyGroup(dist.ProcessGroup):
 
     def get_group_store(self) -> dist.Store:
         return dist.HashStore()
-
-    @property
-    def _device_types(self) -> list[torch.device]:
-        return [torch.device(device) for device in self.subgroup.backends.by_device]
-
-    def _get_backend(self, device: torch.device) -> Any:
-        """Answers what PyTorch asks of a backend. The real one lasts only until the next fault."""
-        backends = self.subgroup.backends
-        name = backends.by_device[torch.device(device).type]
-        return SimpleNamespace(
-            name=lambda: name,
-            options=SimpleNamespace(_timeout=backends.timeout),
-            supports_coalescing=name != "gloo",
-            supports_splitting=True,
-            supports_tensor_alloc=lambda _: False,
-        )
-
-    get_backend = _get_backend
 
     def split_group(  # type: ignore[override]
         self, ranks: list[int], *, group_name: str, group_desc: str | None = None, **_: Any
@@ -243,9 +219,7 @@ def _forwarding(method: str, flow: Flow) -> Callable[..., dist.Work | None]:
         try:
             return self._factory.handler.call(Call(self.subgroup, method, flow, args, kwargs))
         except BaseException:
-            # An exception leaves `batch_isend_irecv` with this group marked as coalescing. PyTorch
-            # would then collect every later all-reduce for that batch, and never run it.
-            c10d._world.pg_coalesce_state.pop(self, None)
+            self.abandon_batch()
             raise
 
     return forward
@@ -255,8 +229,8 @@ for _method, _flow in METHODS.items():
     if hasattr(dist.ProcessGroup, _method):
         setattr(ProxyGroup, _method, _forwarding(_method, _flow))
 # PyTorch's C++ code looks for these two under other names.
-ProxyGroup.start_coalescing = ProxyGroup._start_coalescing  # type: ignore[attr-defined]
-ProxyGroup.end_coalescing = ProxyGroup._end_coalescing  # type: ignore[attr-defined]
+for _method in torch_compat.START_BATCH, torch_compat.END_BATCH:
+    setattr(ProxyGroup, _method.lstrip("_"), getattr(ProxyGroup, _method))
 
 
 class GroupFactory:
@@ -270,13 +244,10 @@ class GroupFactory:
         self.handler = handler
         self._created: Counter[tuple[int, ...]] = Counter()
         self._requested: Backends | None = None
-        self._original = c10d._new_process_group_helper
         dist.Backend.register_backend(
             _PROXY_BACKEND, self._create_requested, extended_api=True, devices=["cpu", "cuda"]
         )
-        c10d._new_process_group_helper = self._new_group
-        # Newer versions attach a flight recorder to each group's backend, which a proxy lacks.
-        c10d._maybe_attach_flight_recorder = lambda *_, **__: None
+        torch_compat.redirect_new_groups(_PROXY_BACKEND, self._note_request)
 
     def create(
         self, ranks: tuple[int, ...], rank: int, backends: Backends, name: str
@@ -287,13 +258,8 @@ class GroupFactory:
         self.handler.add(subgroup)
         return ProxyGroup(subgroup, self, name)
 
-    def _new_group(self, *args: Any, **kwargs: Any) -> Any:
-        bound = inspect.signature(self._original).bind(*args, **kwargs)
-        given = bound.arguments
-        name = given["backend"]
-        if name == "fake":  # It stands for a mesh dimension that never communicates.
-            return self._original(*args, **kwargs)
-        backends = Backends.named(name, given.get("timeout"), given.get("backend_options"))
+    def _note_request(self, name: str, timeout: timedelta | None, options: Any) -> None:
+        backends = Backends.named(name, timeout, options)
         for used in backends.by_device.values():
             if used != "gloo" and not used.startswith("nccl"):
                 raise refusal(
@@ -301,14 +267,6 @@ class GroupFactory:
                     'use "gloo" or "nccl"',
                 )
         self._requested = backends
-        # With a device, PyTorch would connect now, when the other ranks may be far past this line.
-        given.update(backend=_PROXY_BACKEND, device_id=None)
-        group, store = self._original(*bound.args, **bound.kwargs)
-        if isinstance(group, ProxyGroup):
-            assert store is not None
-            c10d._world.pg_map[group] = (name, store)
-            c10d._world.pg_backend_config[group] = str(dist.BackendConfig(name))
-        return group, store
 
     def _create_requested(self, options: Any, _: object) -> ProxyGroup:
         assert self._requested is not None

@@ -9,14 +9,13 @@ from concurrent.futures import wait
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from enum import Enum, auto
-from importlib import import_module
 from typing import Any, NamedTuple
 
 import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from spareline import launcher
+from spareline import launcher, torch_compat
 from spareline._native import GroupMembers, Task
 from spareline.background import in_background
 from spareline.connection import Connection
@@ -28,8 +27,6 @@ from spareline.parallel.router import Router
 from spareline.parallel.setup import GroupSetup, session_to_keep
 from spareline.tcp_store import store_of
 
-# These take seconds to import, which a spare should spend before it is needed.
-_SLOW_IMPORTS = ("torch._dynamo", "torch.distributed.fsdp", "torch.distributed.tensor")
 _AGREED_VALUES_MAX = 4
 # For a message to leave. If it is lost, a spare takes the slot, as after any other exit.
 _ANNOUNCEMENT_S = 0.2
@@ -86,8 +83,7 @@ def init_process_group(
     backend = backend or ("cpu:gloo,cuda:nccl" if torch.cuda.is_available() else "gloo")
     # The launcher's `sitecustomize` keeps track. Without it, any script may have read the rank.
     is_rank_unread = getattr(os.environ, "spareline_rank_is_unread", False)
-    for name in _SLOW_IMPORTS:
-        import_module(name)
+    torch_compat.check_sharding()
     connection = Connection(0, [], None)
     slot = connection.host.next_task()
     if not isinstance(slot, Task.Prepare):

@@ -10,6 +10,7 @@ from functools import partial
 import torch
 import torch.distributed as dist
 
+from spareline import torch_compat
 from spareline._native import Host, Peer, UnavailableError
 from spareline.background import exiting, in_background
 from spareline.errors import GroupBroken
@@ -139,7 +140,7 @@ class Router:
         if len(call.subgroup.ranks) > 1 and not self._is_in_batch:
             self.before_launch()
         if call.flow is Flow.BATCH:
-            self._is_in_batch = call.method == "_start_coalescing"
+            self._is_in_batch = call.method == torch_compat.START_BATCH
 
     def _open_all(self) -> None:
         for subgroup in self.subgroups():

@@ -21,10 +21,9 @@ from datetime import timedelta
 from functools import partial
 from typing import Any, NoReturn, TypeVar
 
-import torch
 import torch.distributed as dist
-from torch._C._distributed_c10d import _create_work_from_future
 
+from spareline import torch_compat
 from spareline._native import Assignment, Host, Peer
 from spareline.background import exiting, in_background
 from spareline.errors import ExitReason, GroupBroken, RestartRequired, RunExit
@@ -181,13 +180,13 @@ class GroupSetup:
 
     def _replay_call(self, call: Call, entries: Iterator[Entry]) -> dist.Work | None:
         if call.flow is Flow.BATCH:
-            return _finished_work([]) if "end" in call.method else None
+            return torch_compat.finished_work([]) if "end" in call.method else None
         entry = next(entries, None)
         if entry is None or entry.signature != self._signer.sign(call):
             self._reject_record(f"it differs in a call of `{call.method}`")
         entry.write_to(call)
         key, others = self._note_entered(call)
-        work = _finished_work(call.outputs())
+        work = torch_compat.finished_work(call.outputs())
         return GuardedWork(work, lambda _: self._wait_for_ranks(others, key))
 
     def _note_entered(self, call: Call) -> tuple[str, list[int]]:
@@ -303,9 +302,3 @@ def _wait_and_keep(work: dist.Work, entry: Entry, call: Call, timeout: timedelta
     if entry.outputs is None:
         entry.keep(call)
     return is_done
-
-
-def _finished_work(result: list[torch.Tensor]) -> dist.Work:
-    future: torch.futures.Future[Any] = torch.futures.Future()
-    future.set_result(result)
-    return _create_work_from_future(future)

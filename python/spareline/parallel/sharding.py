@@ -16,7 +16,11 @@ from spareline.errors import GroupBroken, RestartRequired
 from spareline.parallel import topology
 from spareline.parallel.backends import REVOKES_NCCL, is_out_of_memory
 from spareline.parallel.connections import identify
-from spareline.parallel.recovery import (
+from spareline.parallel.replica_group import ReplicaGroup
+from spareline.parallel.topology import DataParallel, Topology
+from spareline.state.state import State
+from spareline.tensors import local
+from spareline.torch_compat import (
     FsdpSettings,
     Pipelines,
     fsdp_modules,
@@ -24,10 +28,6 @@ from spareline.parallel.recovery import (
     reset_fsdp,
     start_dtensor_rng,
 )
-from spareline.parallel.replica_group import ReplicaGroup
-from spareline.parallel.topology import DataParallel, Topology
-from spareline.state.state import State
-from spareline.tensors import local
 
 _WARMUP_ATTEMPTS_MAX = 2
 _LOCKSTEP_PATIENCE_MIN_S = 0.3

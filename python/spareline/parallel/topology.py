@@ -13,12 +13,13 @@ from torch import nn
 from torch.distributed.device_mesh import DeviceMesh
 from torch.utils.data import DistributedSampler
 
+from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.heuristics import Check
 from spareline.parallel.process_group import STATISTICS_MAX, Call, ProxyGroup
-from spareline.parallel.recovery import fsdp_modules, fsdp_param_groups, fsdp_phases
 from spareline.state import digest
 from spareline.state.boxes import ranges_of, shape_of
+from spareline.torch_compat import FsdpGroup, fsdp_groups, fsdp_modules, fsdp_phases
 
 #: The data-parallel dimensions of the script's mesh, their process group, or `(rank, size)`.
 DataParallel: TypeAlias = DeviceMesh | dist.ProcessGroup | tuple[int, int]
@@ -51,7 +52,7 @@ def data_rank(
         return DataRank(given.rank(), given.size())
     if given is not None:
         return DataRank(*given)
-    fsdp, inferred = _widest_fsdp_mesh(model), fsdp_rank(model)
+    fsdp, inferred = _widest_fsdp_group(model), fsdp_rank(model)
     if sampler is not None:
         if fsdp is not None and sampler.num_replicas > inferred.size:
             raise refusal(
@@ -86,17 +87,12 @@ class ActivationTraffic:
                 self._of_forward.add((call.subgroup.name, call.method))
 
     def check(self) -> None:
-        if (fsdp := _widest_fsdp_mesh(self._model)) is None:
+        if (fsdp := _widest_fsdp_group(self._model)) is None:
             return
-        meshes = {
-            info.mesh
-            for group in _all_param_groups(self._model)
-            for info in (group.mesh_info, group.post_forward_mesh_info)
-            if info is not None
-        }
+        meshes = {mesh for group in fsdp_groups(self._model) for mesh in group.meshes}
         sharded_over = set(fsdp.mesh.mesh.flatten().tolist())
         of_fsdp = [set(dist.get_process_group_ranks(g)) for m in meshes for g in m.get_all_groups()]
-        for group in dist.distributed_c10d._world.pg_group_ranks:
+        for group in torch_compat.process_groups():
             if isinstance(group, ProxyGroup) and group.subgroup.name in self._senders:
                 ranks = set(group.subgroup.ranks)
                 if ranks in [sharded_over, *of_fsdp]:
@@ -112,8 +108,7 @@ class ActivationTraffic:
 
     def _is_explained(self, subgroup: str, widest: DeviceMesh) -> bool:
         """Whether only FSDP2 and expert parallelism have used a subgroup with FSDP2's ranks."""
-        groups = [each for each in _all_param_groups(self._model) if each.mesh_info.mesh == widest]
-        dense = sum(len(group.fsdp_params) for group in groups)
+        dense = sum(each.parameters for each in fsdp_groups(self._model) if each.mesh == widest)
         has_experts = dense < len(list(self._model.parameters()))
         methods = [method for name, method in self._of_forward if name == subgroup]
         return all(has_experts and "alltoall" in method.replace("_", "") for method in methods)
@@ -121,7 +116,8 @@ class ActivationTraffic:
 
 def fsdp_rank(model: nn.Module) -> DataRank:
     """This rank among those whose gradients FSDP2 averages."""
-    return _fsdp_rank(_widest_fsdp_mesh(model))
+    widest = _widest_fsdp_group(model)
+    return DataRank(0, 1) if widest is None else DataRank(widest.rank, widest.size)
 
 
 @dataclass(frozen=True)
@@ -218,26 +214,14 @@ def _check_data_ranks(ranks: Sequence[DataRank]) -> None:
         )
 
 
-def _all_param_groups(model: nn.Module) -> list[Any]:
-    states = [module._get_fsdp_state() for module in fsdp_modules(model)]
-    return [group for state in states for group in fsdp_param_groups(state)]
-
-
-def _widest_fsdp_mesh(model: nn.Module) -> Any:
+def _widest_fsdp_group(model: nn.Module) -> FsdpGroup | None:
     """Experts are sharded over fewer ranks than the rest of the model."""
-    infos = [group.mesh_info for group in _all_param_groups(model)]
-    return max(infos, key=lambda info: _fsdp_rank(info).size, default=None)
-
-
-def _fsdp_rank(info: Any) -> DataRank:
-    shards, copies = getattr(info, "shard_mesh_size", 1), getattr(info, "replicate_mesh_size", 1)
-    shard, copy = getattr(info, "shard_mesh_rank", 0), getattr(info, "replicate_mesh_rank", 0)
-    return DataRank(copy * shards + shard, copies * shards)
+    return max(fsdp_groups(model), key=lambda group: group.size, default=None)
 
 
 def _refuse_context_parallel(mesh: DeviceMesh) -> None:
     """FSDP2 usually shards over the context-parallel ranks too, which must get the same batch."""
-    root = mesh._get_root_mesh()
+    root = torch_compat.root_mesh(mesh)
     names = root.mesh_dim_names or ()
     for name, size in zip(names, root.shape, strict=False):
         is_flattened = not set(mesh.mesh_dim_names or ()) <= set(names)

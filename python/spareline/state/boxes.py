@@ -8,6 +8,7 @@ from typing import Any, TypeAlias
 import torch
 from torch import Tensor
 
+from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.tensors import is_sharded, local
 
@@ -31,7 +32,7 @@ def ranges_of(tensor: Any, name: str) -> Ranges:
             f"`{name}` is on a device mesh that this rank is not part of",
             "give each rank only the modules that it runs, as for a pipeline stage",
         )
-    if not all(each.is_replicate() or hasattr(each, "_split_tensor") for each in placements):
+    if not all(each.is_replicate() or torch_compat.is_shard(each) for each in placements):
         raise refusal(
             f"`{name}` has the placements {placements}, so no rank holds its values",
             "redistribute it to Shard or Replicate",
@@ -69,7 +70,7 @@ def _ranges(
     for placement, size, position in zip(placements, mesh_shape, coordinate, strict=True):
         if not placement.is_replicate():
             along = indices[placement.dim].view([1] * placement.dim + [-1])
-            shards, _ = placement._split_tensor(along, size, with_padding=False)
+            shards = torch_compat.split(placement, along, size)
             indices[placement.dim] = shards[position].flatten()
     return tuple(map(_consecutive, indices))
 

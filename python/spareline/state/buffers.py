@@ -6,6 +6,7 @@ from contextlib import contextmanager
 import torch
 from torch import Tensor, nn
 
+from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.state.model import Place, buffer_places
 from spareline.tensors import as_bytes, local
@@ -36,24 +37,26 @@ class Buffers:
     def pack(self, carried: Tensor) -> None:
         """Writes the live values into these bytes."""
         if live := self._live():
-            torch._foreach_copy_(carried.split(self._sizes()), [as_bytes(now) for now in live])
+            torch_compat.foreach_copy_(
+                carried.split(self._sizes()), [as_bytes(now) for now in live]
+            )
 
     def commit(self, carried: Tensor) -> None:
         """Takes the values that some host packed."""
         if self.committed:
             targets = [as_bytes(value) for value in self._committed()]
-            torch._foreach_copy_(targets, carried.split(self._sizes()))
+            torch_compat.foreach_copy_(targets, carried.split(self._sizes()))
             self.reset()
 
     def commit_live(self) -> None:
         """Keeps what an optimizer's hook or `on_step` wrote to the live buffers."""
         if self.committed:
-            torch._foreach_copy_(self._committed(), self._live())
+            torch_compat.foreach_copy_(self._committed(), self._live())
 
     def reset(self) -> None:
         """Sets the live values to the committed ones."""
         if self.committed:
-            torch._foreach_copy_(self._live(), self._committed())
+            torch_compat.foreach_copy_(self._live(), self._committed())
 
     def changed(self) -> list[str]:
         """The names of the buffers whose live value is not the committed one."""

@@ -6,10 +6,12 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.state import digest
 from spareline.state.model import Place, buffer_places, modules
 from spareline.tensors import DTYPE_NAMES, is_sharded, storage_address
+from spareline.torch_compat import count_writes
 
 
 class Constants:
@@ -27,8 +29,8 @@ class Constants:
         # A view of a saved tensor changes with it, and needs no saving of its own.
         saved_storages = set(map(storage_address, saved))
         for prefix, module in modules(model):
-            unsaved = module._non_persistent_buffers_set
-            for key, value in module._buffers.items():
+            unsaved = torch_compat.non_persistent_buffers(module)
+            for key, value in torch_compat.own_buffers(module).items():
                 if value is None and key not in unsaved:
                     self._empty_buffers[prefix + key] = (module, key)
             for key in [*sorted(unsaved), *vars(module)]:
@@ -37,7 +39,7 @@ class Constants:
                     self._places[prefix + key] = (module, key)
         self._reader = digest.Reader()
         self._known = {name: getattr(*place) for name, place in self._places.items()}
-        self._versions = {name: tensor._version for name, tensor in self._known.items()}
+        self._versions = {name: count_writes(tensor) for name, tensor in self._known.items()}
         self._digests = {name: digest.of_tensors({name: t}) for name, t in self._known.items()}
         #: Copies of the initial values, kept only until the warm-up pass has ended.
         self._initial = {name: t.to("cpu", copy=True) for name, t in self._known.items()}
@@ -52,7 +54,7 @@ class Constants:
         changed += [
             name
             for name, tensor in live.items()
-            if tensor is self._known[name] and tensor._version != self._versions[name]
+            if tensor is self._known[name] and count_writes(tensor) != self._versions[name]
         ]
         initial, self._initial = self._initial, {}
         return {

@@ -9,6 +9,8 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from spareline import torch_compat
+
 #: The weight of the first word, and the words: int8, int16 or int32.
 Run = tuple[int, Tensor]
 #: Queues the digest on the current stream. The result is one int64, which wraps.
@@ -108,7 +110,7 @@ def _add_batches(batches: list[list[Run]], device: torch.device, scrambled: bool
         for key, words in batch:
             shifts.append(_signed(key - 2 * start))
             start += len(words)
-        torch._foreach_add_(weights.split([len(words) for _, words in batch]), shifts)
+        torch_compat.foreach_add_(weights.split([len(words) for _, words in batch]), shifts)
         if scrambled:
             weights *= _MULTIPLIER
             weights = (weights ^ (weights >> 29)) * _MULTIPLIER

@@ -5,14 +5,13 @@ from collections.abc import Iterator, Sequence
 import torch
 from torch import Tensor, nn
 
+from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.state import digest
 from spareline.state.boxes import ranges_of
 from spareline.tensors import is_sharded
 from spareline.tree import check_savable
 
-# torch.compile and activation checkpointing add these. Without them an export fits a plain model.
-_WRAPPERS = {"_orig_mod", "_checkpoint_wrapped_module"}
 _PART = "_model_part_"
 _EXCLUDED = "_spareline_excluded"
 _TRAINABLE = {torch.float32, torch.bfloat16, torch.float16}
@@ -36,7 +35,7 @@ def join_parts(parts: Sequence[nn.Module]) -> nn.Module:
 
 
 def _unsaved(model: nn.Module, path: str) -> set[str]:
-    return model.get_submodule(path.rpartition(".")[0])._non_persistent_buffers_set
+    return torch_compat.non_persistent_buffers(model.get_submodule(path.rpartition(".")[0]))
 
 
 def parameters(model: nn.Module) -> dict[str, nn.Parameter]:
@@ -91,7 +90,7 @@ def buffer_places(model: nn.Module) -> dict[str, Place]:
     places = {}
     for prefix, module in modules(model):
         for attribute, buffer in module.named_buffers(recurse=False):
-            if attribute not in module._non_persistent_buffers_set:
+            if attribute not in torch_compat.non_persistent_buffers(module):
                 check_savable(buffer, prefix + attribute)
                 places[prefix + attribute] = (module, attribute)
     return places
@@ -119,4 +118,4 @@ def _plain(path: str) -> str:
 
 
 def _is_wrapper(word: str) -> bool:
-    return word in _WRAPPERS or word.startswith(_PART)
+    return word in torch_compat.WRAPPER_NAMES or word.startswith(_PART)

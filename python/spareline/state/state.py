@@ -11,7 +11,7 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from spareline import _native, tree
+from spareline import _native, torch_compat, tree
 from spareline.data.resume_points import ResumePoints
 from spareline.errors import refusal
 from spareline.state import shard
@@ -147,7 +147,7 @@ class State:
 
     def versions(self) -> dict[str, int]:
         """Autograd's count of the writes to each tensor."""
-        return {name: tensor._version for name, tensor in self._tensors.items()}
+        return {name: torch_compat.count_writes(tensor) for name, tensor in self._tensors.items()}
 
     def view(self, index: int, of: int) -> _native.View:
         first, last = self._cut(index, of), self._cut(index + 1, of)

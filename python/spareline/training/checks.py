@@ -14,6 +14,7 @@ from torch import nn
 from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
+from spareline import torch_compat
 from spareline._native import SparelineError
 from spareline.errors import refusal
 from spareline.heuristics import Check
@@ -80,7 +81,7 @@ class LoopChecks:
     def end_warmup(self) -> None:
         """Looks for objects that the warm-up pass used, and that `Run` knows nothing of."""
         (scalers,) = find_instances(torch.amp.GradScaler)
-        if any(scaler.is_enabled() and scaler._scale is not None for scaler in scalers):
+        if any(scaler.is_enabled() and torch_compat.has_scaled(scaler) for scaler in scalers):
             raise refusal(
                 "the loop scales its loss with a GradScaler, which Spareline does not support",
                 "use bfloat16 autocast, which needs no scaling, and GradScaler(enabled=False)",

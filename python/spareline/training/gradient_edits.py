@@ -22,6 +22,7 @@ import torch
 from torch import Tensor, nn
 
 from spareline.tensors import local
+from spareline.torch_compat import count_writes
 
 # The sum of the squares of a whole model's gradient stays finite in float32.
 _LARGE_NORM = 2.0**40
@@ -102,7 +103,7 @@ class EditWatch:
         with _on_gradients(watched, self.assigned, measure):
             yield
         self._writes = [
-            0 if (g := p.grad) is None else g._version for p in self._parameters.values()
+            0 if (g := p.grad) is None else count_writes(g) for p in self._parameters.values()
         ]
         after = {name: _values(each.grad) for name, each in watched.items()}
         self._norms = [

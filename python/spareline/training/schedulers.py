@@ -9,7 +9,7 @@ from typing import Any
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
-from spareline import tree
+from spareline import torch_compat, tree
 from spareline.errors import refusal
 
 # Deep enough for a wrapper around a list of schedulers, each of which has an optimizer.
@@ -98,7 +98,7 @@ class Schedulers:
 def _check_has_no_scheduler(optimizer: Optimizer, *, has_on_step: bool) -> None:
     # An `on_step` that sets the rate by hand may keep an `initial_lr` too.
     has_initial_lr = any("initial_lr" in group for group in optimizer.param_groups)
-    if hasattr(optimizer.step, "_wrapped_by_lr_sched") or (has_initial_lr and not has_on_step):
+    if torch_compat.has_scheduler(optimizer) or (has_initial_lr and not has_on_step):
         raise refusal(
             "the optimizer has a learning-rate scheduler, which nothing would step or save",
             'pass it as Run(state={"scheduler": scheduler}), or pass schedulers=[] to train '

@@ -11,6 +11,7 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from spareline import torch_compat
 from spareline._native import Done, Host, Origin, Task
 from spareline.data import resume_points
 from spareline.data.batch import BatchId
@@ -488,9 +489,7 @@ class Trainer:
 def _reshard(setup: Setup) -> None:
     """After an evaluation before the run, FSDP2 shows gathered weights in place of the shards."""
     if setup.group is not None:
-        from spareline.parallel.recovery import fsdp_modules
-
-        for module in fsdp_modules(setup.model):
+        for module in torch_compat.fsdp_modules(setup.model):
             module.reshard()
 
 

@@ -16,6 +16,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+from spareline import torch_compat
 from spareline.heuristics import Check
 from spareline.state.model import is_excluded
 from spareline.state.state import State
@@ -87,7 +88,7 @@ class UnsavedTensors:
         saved = set(map(storage_address, ours))
         ignored: set[int] = set()
         for module in modules:
-            if "_buffers" not in vars(module):  # Its constructor has failed.
+            if not torch_compat.is_initialized(module):
                 continue
             own = [*module.named_parameters(recurse=False), *module.named_buffers(recurse=False)]
             if id(module) in inside or is_excluded(module):

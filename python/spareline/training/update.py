@@ -9,9 +9,8 @@ from typing import Any
 import torch
 from torch import Tensor
 from torch.optim import Optimizer
-from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
 
-from spareline import _native
+from spareline import _native, torch_compat
 from spareline.data.batch import derive_seed, seed_everything
 from spareline.errors import refusal
 from spareline.gradients.averaging import Gradients
@@ -67,7 +66,7 @@ class Update:
         self._stepped: set[Optimizer] = set()
         # A wrapper that skips `Optimizer.__init__` has no hooks, but the optimizer inside it does.
         everyone = [each for optimizer in optimizers for each in with_wrapped(optimizer)]
-        hookable = [each for each in everyone if hasattr(each, "_optimizer_step_pre_hooks")]
+        hookable = [each for each in everyone if torch_compat.takes_step_hooks(each)]
         self._guards = [each.register_step_pre_hook(self._guard) for each in hookable]
 
     @property
@@ -76,7 +75,7 @@ class Update:
         return (
             self._on_step is not None
             or not self._schedulers.are_torchs_own
-            or bool(_global_optimizer_pre_hooks or _global_optimizer_post_hooks)
+            or torch_compat.has_global_step_hooks()
             or any(map(_is_customized, self._optimizers))
         )
 
@@ -221,7 +220,7 @@ class Update:
         norm = torch.tensor(math.sqrt(norm_squared), dtype=torch.float32)
         factor = float((clip_norm / (norm + 1e-6)).clamp(max=1.0))
         if gradients := [local(p.grad) for p in parameters if p.grad is not None]:
-            torch._foreach_mul_(gradients, factor)
+            torch_compat.foreach_mul_(gradients, factor)
         return norm
 
     def _guard(self, optimizer: Optimizer, *_: object) -> None:
@@ -236,6 +235,5 @@ class Update:
 def _is_customized(optimizer: Optimizer) -> bool:
     if not type(optimizer).__module__.startswith("torch.optim."):
         return True
-    hooks = len(optimizer._optimizer_step_pre_hooks) + len(optimizer._optimizer_step_post_hooks)
     # One of the hooks is the guard against a step of the loop's own.
-    return hooks > 1
+    return len(torch_compat.step_hooks(optimizer)) > 1

@@ -7,6 +7,7 @@ import torch
 from lightning.pytorch.callbacks import WeightAveraging
 from torch import nn
 
+from spareline import torch_compat
 from spareline.integrations.hooks import at_commit
 
 
@@ -48,6 +49,5 @@ class Average:
         """Exchanges the tensors and not their contents, which a checkpoint may be reading now."""
         average = self._callback._average_model.module
         for ours, theirs in zip(model.modules(), average.modules(), strict=True):
-            for kind in ("_parameters", "_buffers"):
-                vars(ours)[kind], vars(theirs)[kind] = vars(theirs)[kind], vars(ours)[kind]
+            torch_compat.swap_own_tensors(ours, theirs)
         self.is_swapped = not self.is_swapped

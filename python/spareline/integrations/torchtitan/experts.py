@@ -20,6 +20,7 @@ from torchtitan.models.common.moe.moe import (
 )
 from torchtitan.training_engine import TrainingEngine
 
+from spareline import torch_compat
 from spareline.errors import refusal
 
 _AUX_LOSS = "aux_loss"
@@ -54,7 +55,7 @@ class LoadBalancing:
         stats = {}
         if self._routers:
             loads = torch.cat(self._counters()).long()
-            torch._foreach_zero_(self._counters())
+            torch_compat.foreach_zero_(self._counters())
             # With expert parallelism the tensor-parallel ranks route different tokens.
             if self._context.ep_enabled and self._context.tp > 1:
                 dist.all_reduce(loads, group=self._context.get_dense_tp_mesh().get_group())
@@ -71,7 +72,7 @@ class LoadBalancing:
         if self._bias_updates:
             counters = self._counters()
             loads = stats[f"expert_loads/{self._stage}"].to(counters[0].dtype)
-            torch._foreach_copy_(counters, loads.split([len(each) for each in counters]))
+            torch_compat.foreach_copy_(counters, loads.split([len(each) for each in counters]))
             for update in self._bias_updates:
                 update()
 
@@ -98,8 +99,8 @@ def _hooks_of(container: Any) -> set[str]:
 
     Spareline steps the optimizers inside the container, so the container's hooks never run.
     """
-    hooks = container._optimizer_step_pre_hooks | container._optimizer_step_post_hooks
-    names = {getattr(each, "__qualname__", repr(each)).split(".<")[0] for each in hooks.values()}
+    hooks = torch_compat.step_hooks(container)
+    names = {getattr(each, "__qualname__", repr(each)).split(".<")[0] for each in hooks}
     known = {register_moe_load_balancing_hook.__name__, register_aux_loss_zero_hook.__name__}
     for name in sorted(names - known):
         raise refusal(

@@ -1,0 +1,463 @@
+"""Every private name of PyTorch's that Spareline uses, and every patch that it applies.
+
+No other module may use such a name, and a test holds them to that. So this is the file to read when
+PyTorch has a new release.
+
+Importing it refuses an unsupported version, and a PyTorch that lacks a name which training needs.
+`check_sharding` does the same for the names of sharded models, whose modules are slow to import.
+"""
+
+import ctypes
+import gc
+import inspect
+import sys
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from copy import copy
+from datetime import timedelta
+from importlib import import_module
+from types import SimpleNamespace
+from typing import Any, NamedTuple
+
+import torch
+import torch.distributed as dist
+from torch import Tensor, nn
+from torch.distributed import distributed_c10d as c10d
+from torch.optim import Optimizer
+
+from spareline.errors import RestartRequired, refusal
+
+#: The releases that are tested. pyproject.toml and the Makefile have the same bounds.
+OLDEST, NEWEST = (2, 11), (2, 16)
+
+_optim = import_module("torch.optim.optimizer")
+
+
+def _unsupported(cause: str) -> Exception:
+    oldest, newest = (".".join(map(str, each)) for each in (OLDEST, NEWEST))
+    return refusal(cause, f"install a release of PyTorch from {oldest} to {newest}")
+
+
+def _require(owner: object, names: str) -> None:
+    for name in names.split():
+        if not hasattr(owner, name):
+            where = getattr(owner, "__name__", type(owner).__name__)
+            raise _unsupported(
+                f"PyTorch {torch.__version__} has no `{where}.{name}`, which Spareline needs"
+            )
+
+
+def _check() -> None:
+    if not OLDEST <= tuple(map(int, torch.__version__.split(".")[:2])) <= NEWEST:
+        raise _unsupported(
+            f"Spareline uses private parts of PyTorch, and does not know {torch.__version__}"
+        )
+    _require(torch, "_foreach_add_ _foreach_copy_ _foreach_mul_ _foreach_norm _foreach_zero_")
+    _require(torch._C, "_DisableTorchDispatch")
+    _require(Tensor, "_version")
+    _require(nn.Module(), "_buffers _parameters _non_persistent_buffers_set")
+    fields = SimpleNamespace(__name__="Optimizer", **Optimizer.__annotations__)
+    _require(fields, "_optimizer_step_pre_hooks _optimizer_step_post_hooks")
+    _require(_optim, "_global_optimizer_pre_hooks _global_optimizer_post_hooks")
+    _require(dist.ProcessGroup, "_register_backend _set_default_backend")
+    _require(dist.ProcessGroupGloo, "_Options")
+    _require(dist.ProcessGroupGloo._Options, "_devices _timeout")  # type: ignore[attr-defined]
+
+
+def check_sharding() -> None:
+    """Also imports what takes seconds to import, which a spare should do before it is needed."""
+    import_module("torch._dynamo")
+    _require(c10d, "_new_process_group_helper _world")
+    _require(c10d._world, "pg_map pg_backend_config pg_coalesce_state")
+    _module("torch._C._distributed_c10d", "_create_work_from_future")
+    _require(dist.ProcessGroup, "_start_coalescing _end_coalescing _device_types _get_backend")
+    _require(dist.Work, "_source_rank")
+
+    fsdp = _module("torch.distributed.fsdp._fully_shard._fsdp_state", "FSDPState")
+    _require(import_module("torch.distributed.fsdp").FSDPModule, "_get_fsdp_state")
+    state = fsdp.FSDPState()
+    _require(state, "_is_root _state_ctx _training_state _auto_reshard_after_forward")
+    if not hasattr(state, "_fsdp_param_group"):
+        _require(state, "_fsdp_param_groups")
+
+    tensor = _module("torch.distributed.tensor", "DTensor Shard")
+    _require(tensor.DTensor, "_local_tensor")
+    _require(import_module("torch.distributed.device_mesh").DeviceMesh, "_get_root_mesh")
+    _require(tensor.Shard, "_split_tensor")
+    _module("torch.distributed.tensor._random", "_rng_tracker OffsetBasedRNGTracker")
+
+
+def _module(name: str, names: str) -> Any:
+    try:
+        module = import_module(name)
+    except ModuleNotFoundError as error:
+        cause = f"PyTorch {torch.__version__} has no `{name}`, which Spareline needs"
+        raise _unsupported(cause) from error
+    _require(module, names)
+    return module
+
+
+_check()
+
+# Tensors, modules and optimizers
+
+foreach_add_ = torch._foreach_add_
+foreach_copy_ = torch._foreach_copy_
+foreach_mul_ = torch._foreach_mul_
+foreach_norm = torch._foreach_norm
+foreach_zero_ = torch._foreach_zero_
+#: Leaves any dispatch mode for the length of a `with` block.
+without_dispatch_modes = torch._C._DisableTorchDispatch
+
+#: torch.compile and activation checkpointing add these to the names of a model's tensors.
+WRAPPER_NAMES = {"_orig_mod", "_checkpoint_wrapped_module"}
+
+
+def count_writes(tensor: Tensor) -> int:
+    """Autograd's count of the writes in place. It misses those through `.data` and numpy."""
+    return tensor._version
+
+
+def own_buffers(module: nn.Module) -> dict[str, Tensor | None]:
+    """Unlike `named_buffers`, this includes those that are registered as `None`."""
+    return module._buffers
+
+
+def swap_own_tensors(first: nn.Module, second: nn.Module) -> None:
+    for table in ("_parameters", "_buffers"):
+        vars(first)[table], vars(second)[table] = vars(second)[table], vars(first)[table]
+
+
+def non_persistent_buffers(module: nn.Module) -> set[str]:
+    return module._non_persistent_buffers_set
+
+
+def takes_step_hooks(optimizer: Optimizer) -> bool:
+    return hasattr(optimizer, "_optimizer_step_pre_hooks")
+
+
+def step_hooks(optimizer: Optimizer) -> list[Callable[..., Any]]:
+    tables = optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks
+    return [hook for table in tables for hook in table.values()]
+
+
+def has_global_step_hooks() -> bool:
+    return bool(_optim._global_optimizer_pre_hooks or _optim._global_optimizer_post_hooks)
+
+
+def forget_iterator(loader: object) -> None:
+    """Otherwise the copy of a DataLoader would share the original's persistent workers."""
+    vars(loader)["_iterator"] = None
+
+
+# Gloo and NCCL
+
+
+def connect_gloo(store: dist.Store, rank: int, size: int, timeout: timedelta, device: Any) -> Any:
+    gloo: Any = dist.ProcessGroupGloo
+    options = gloo._Options()
+    options._timeout, options._devices = timeout, [device]
+    return gloo(store, rank, size, options)
+
+
+def count_interfaces(gloo: Any) -> int:
+    return len(gloo.options._devices)
+
+
+def set_timeout(nccl_options: Any, timeout: timedelta) -> None:
+    nccl_options._timeout = timeout
+
+
+def nccl_communicator(nccl: Any) -> ctypes.c_void_p:
+    return ctypes.c_void_p(nccl._comm_ptr())
+
+
+def group_of(backend: Any, kind: Any, store: dist.Store, devices: list[str]) -> dist.ProcessGroup:
+    """A process group that has only this backend, and that torch.distributed does not know of."""
+    group = dist.ProcessGroup(store, backend.rank(), backend.size())
+    for device in devices:
+        group._register_backend(torch.device(device), kind, backend)
+    group._set_default_backend(kind)
+    return group
+
+
+# Process groups that are written in Python
+
+#: Two collectives, and the two calls around a batch, that are private methods of a process group.
+FLAT_COLLECTIVES = "_allgather_base _reduce_scatter_base"
+START_BATCH, END_BATCH = "_start_coalescing", "_end_coalescing"
+
+
+class Work(dist.Work):
+    """A `Work` that stands for another."""
+
+    def __init__(self, work: dist.Work) -> None:
+        super().__init__()
+        self.inner = work
+
+    def source_rank(self) -> int:
+        return self.inner._source_rank()
+
+    _source_rank = source_rank
+
+
+class ProcessGroup(dist.ProcessGroup):
+    """Answers what PyTorch asks of a group's backends. The real ones last only until a fault."""
+
+    def __init__(self, rank: int, size: int, names: Mapping[str, str], timeout: timedelta) -> None:
+        """`names` has the backend for each type of device."""
+        super().__init__(rank, size)
+        self._backend_names, self._backend_timeout = names, timeout
+
+    @property
+    def _device_types(self) -> list[torch.device]:
+        return [torch.device(device) for device in self._backend_names]
+
+    def _get_backend(self, device: torch.device) -> Any:
+        name = self._backend_names[torch.device(device).type]
+        return SimpleNamespace(
+            name=lambda: name,
+            options=SimpleNamespace(_timeout=self._backend_timeout),
+            supports_coalescing=name != "gloo",
+            supports_splitting=True,
+            supports_tensor_alloc=lambda _: False,
+        )
+
+    get_backend = _get_backend
+
+    def abandon_batch(self) -> None:
+        """An exception leaves `batch_isend_irecv` with this group marked as coalescing.
+
+        PyTorch would then collect every later all-reduce for that batch, and never run it.
+        """
+        c10d._world.pg_coalesce_state.pop(self, None)
+
+
+def finished_work(result: list[Tensor]) -> dist.Work:
+    future: torch.futures.Future[Any] = torch.futures.Future()
+    future.set_result(result)
+    return torch._C._distributed_c10d._create_work_from_future(future)
+
+
+def redirect_new_groups(backend: str, on_request: Callable[[str, Any, Any], None]) -> None:
+    """Patches torch.distributed to create every process group with this registered backend.
+
+    `on_request` first gets the backend's name, the timeout and the options that were asked for.
+    """
+    original = c10d._new_process_group_helper
+
+    def new_group(*args: Any, **kwargs: Any) -> Any:
+        bound = inspect.signature(original).bind(*args, **kwargs)
+        given = bound.arguments
+        name = given["backend"]
+        if name == "fake":  # It stands for a mesh dimension that never communicates.
+            return original(*args, **kwargs)
+        on_request(name, given.get("timeout"), given.get("backend_options"))
+        # With a device, PyTorch would connect now, when the other ranks may be far past this line.
+        given.update(backend=backend, device_id=None)
+        group, store = original(*bound.args, **bound.kwargs)
+        if isinstance(group, ProcessGroup):
+            assert store is not None
+            c10d._world.pg_map[group] = (name, store)
+            c10d._world.pg_backend_config[group] = str(dist.BackendConfig(name))
+        return group, store
+
+    c10d._new_process_group_helper = new_group
+    # Newer versions attach a flight recorder to each group's backend, which these groups lack.
+    c10d._maybe_attach_flight_recorder = lambda *_, **__: None
+
+
+# DTensor
+
+
+def local_tensor(dtensor: Any) -> Tensor:
+    """Unlike `to_local`, this gives the same object each time, and records nothing for autograd."""
+    tensor: Tensor = dtensor._local_tensor
+    return tensor
+
+
+def is_shard(placement: Any) -> bool:
+    """Also for a strided shard, whose class is private."""
+    return hasattr(placement, "_split_tensor")
+
+
+def split(placement: Any, tensor: Tensor, ranks: int) -> Sequence[Tensor]:
+    shards: Sequence[Tensor] = placement._split_tensor(tensor, ranks, with_padding=False)[0]
+    return shards
+
+
+def start_dtensor_rng(parameters: Iterable[nn.Parameter]) -> None:
+    """The first random DTensor operation on a GPU would broadcast rank 0's generator.
+
+    In a pass only a new rank would do that, and wait for ever. Each pass is seeded anyway.
+    """
+    from torch.distributed.tensor import DTensor, _random
+
+    meshes = (each.device_mesh for each in parameters if isinstance(each, DTensor))
+    mesh = next(meshes, None)
+    if mesh is not None and mesh.device_type == "cuda" and _random._rng_tracker is None:
+        _random._rng_tracker = _random.OffsetBasedRNGTracker(mesh, run_state_sync=False)
+
+
+# FSDP2
+
+_FSDP_SETTINGS = (
+    "_auto_reshard_after_forward",
+    "all_reduce_grads",
+    "is_last_backward",
+    "manual_backward_finalization",
+    "post_forward_mesh_info",
+    "reduce_grads",
+    "reshard_after_backward",
+)
+
+
+class FsdpGroup(NamedTuple):
+    """Parameters that FSDP2 gathers together."""
+
+    parameters: int
+    mesh: Any
+    #: `mesh`, and the one to which they are resharded after the forward pass.
+    meshes: set[Any]
+    #: This rank among the `size` ranks whose gradients are averaged.
+    rank: int
+    size: int
+
+
+def fsdp_modules(model: nn.Module) -> list[Any]:
+    from torch.distributed.fsdp import FSDPModule
+
+    return [module for module in model.modules() if isinstance(module, FSDPModule)]
+
+
+def fsdp_groups(model: nn.Module) -> Iterator[FsdpGroup]:
+    for module in fsdp_modules(model):
+        for group in _param_groups(module._get_fsdp_state()):
+            info = group.mesh_info
+            meshes = {info.mesh, (group.post_forward_mesh_info or info).mesh}
+            shard = getattr(info, "shard_mesh_rank", 0)
+            shards = getattr(info, "shard_mesh_size", 1)
+            replica = getattr(info, "replicate_mesh_rank", 0)
+            replicas = getattr(info, "replicate_mesh_size", 1)
+            rank, size = replica * shards + shard, replicas * shards
+            yield FsdpGroup(len(group.fsdp_params), info.mesh, meshes, rank, size)
+
+
+def fsdp_phases(modules: Iterable[Any]) -> set[str]:
+    """Where FSDP2's modules are in their pass: IDLE, FORWARD, PRE_BACKWARD or POST_BACKWARD."""
+    states = [module._get_fsdp_state() for module in modules]
+    groups = [group for state in states for group in _param_groups(state)]
+    return {each._training_state.name for each in states + groups}
+
+
+def reset_fsdp(modules: Iterable[Any]) -> None:
+    """Discards the state of a pass that an exception ended."""
+    for module in modules:
+        if not hasattr(module, "reset_iter_state"):
+            raise RestartRequired("a pass was aborted, and this PyTorch cannot reset FSDP2")
+        if module._get_fsdp_state()._is_root:
+            module.reset_iter_state()
+
+
+class FsdpSettings:
+    """What `set_reshard_after_forward` and its relatives had set before the first pass.
+
+    They decide which collectives a pass calls. A pass may change them, as a chunked loss does, so
+    an old rank would otherwise begin with other settings than a new one, and both would hang.
+    """
+
+    def __init__(self, modules: Iterable[Any]) -> None:
+        self._states = [module._get_fsdp_state() for module in modules]
+        self._saved = [
+            {name: getattr(holder, name) for name in _FSDP_SETTINGS if hasattr(holder, name)}
+            for holder in self._holders()
+        ]
+
+    def reset(self) -> None:
+        for holder, settings in zip(self._holders(), self._saved, strict=True):
+            vars(holder).update(settings)
+        for state in self._states:
+            if state._is_root and state._auto_reshard_after_forward:
+                # FSDP2 does this itself at the start of the first pass.
+                for group in _param_groups(state):
+                    group.post_forward_mesh_info = None
+
+    def _holders(self) -> Iterator[Any]:
+        # In the first pass all modules take over the context of their root, so roots come last.
+        for state in reversed(self._states):
+            yield from (state, state._state_ctx, *_param_groups(state))
+
+
+def _param_groups(state: Any) -> list[Any]:
+    groups = getattr(state, "_fsdp_param_groups", None)
+    groups = [state._fsdp_param_group] if groups is None else groups
+    return [group for group in groups if group is not None]
+
+
+# Pipelines
+
+
+class Pipelines:
+    """The pipeline stages and schedules of this process, as they were before their first pass.
+
+    In its first pass a stage learns its shapes from its neighbors. A new rank does that again, so
+    its neighbors must too. PyTorch has no call for that, but all that it learns is in attributes.
+    """
+
+    def __init__(self) -> None:
+        self._saved = [(each, _copy_containers(vars(each))) for each in _pipeline_objects()]
+
+    def reset(self) -> None:
+        for each, attributes in self._saved:
+            vars(each).clear()
+            vars(each).update(_copy_containers(attributes))
+
+
+def _pipeline_objects() -> list[Any]:
+    if "torch.distributed.pipelining" not in sys.modules:
+        return []
+    schedules = _module("torch.distributed.pipelining.schedules", "_PipelineSchedule")
+    stage = _module("torch.distributed.pipelining.stage", "_PipelineStageBase")
+    kinds = (schedules._PipelineSchedule, stage._PipelineStageBase)
+    return [each for each in gc.get_objects() if issubclass(type(each), kinds)]
+
+
+def _copy_containers(value: Any) -> Any:
+    """Copies dicts, lists and sets, and the plain records in them, but no tensors or modules."""
+    if isinstance(value, dict):
+        copied = copy(value)
+        copied.update({key: _copy_containers(item) for key, item in value.items()})
+        return copied
+    if type(value) in (list, set):
+        return type(value)(map(_copy_containers, value))
+    if type(value).__module__ == "torch.distributed.pipelining._utils" and hasattr(
+        value, "__dict__"
+    ):
+        copied = copy(value)
+        if copied is not value:
+            vars(copied).update(_copy_containers(vars(value)))
+        return copied
+    return value
+
+
+# What the checks of a script ask
+
+
+def has_scaled(scaler: torch.amp.GradScaler) -> bool:
+    return getattr(scaler, "_scale", None) is not None
+
+
+def has_scheduler(optimizer: Optimizer) -> bool:
+    return hasattr(optimizer.step, "_wrapped_by_lr_sched")
+
+
+def is_initialized(module: nn.Module) -> bool:
+    """The heap may hold a module whose constructor has failed."""
+    return "_buffers" in vars(module)
+
+
+def root_mesh(mesh: Any) -> Any:
+    return mesh._get_root_mesh()
+
+
+def process_groups() -> list[dist.ProcessGroup]:
+    return list(c10d._world.pg_map)
