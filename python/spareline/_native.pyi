@@ -89,6 +89,7 @@ class Plan:
     lane: _Members | None
     workers: list[int]
     own_groups: list[int]
+    is_ordered: bool
     def __new__(
         cls,
         round: tuple[int, int, int],
@@ -96,6 +97,7 @@ class Plan:
         lane: _Members | None,
         workers: Sequence[int],
         own_groups: Sequence[int],
+        is_ordered: bool = True,
     ) -> Plan: ...
 
 @final
@@ -111,6 +113,7 @@ class Task:
         origin: Origin | None
         earlier_settings: list[tuple[int, list[tuple[str, str]]]]
         load_batch_s: float
+        is_ordered: bool
         run: int
 
     class Seed(Task): ...

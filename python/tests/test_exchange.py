@@ -76,7 +76,7 @@ class Host:
 class Lane:
     def __init__(self, peer: Peer, hosts: int, device: str, wire_dtype=torch.float32) -> None:
         self.hosts = [Host(device, wire_dtype) for _ in range(hosts)]
-        self.step, self.generation = 1, 0
+        self.step, self.generation, self.is_ordered = 1, 0, True
         self._peer, self._wire_dtype = peer, wire_dtype
 
     def announce(self, workers: list[int] | None = None) -> list[Plan]:
@@ -86,7 +86,8 @@ class Lane:
         for rank, host in enumerate(self.hosts):
             own = [group for group, worker in enumerate(workers) if worker == rank]
             members = [self._peer] * size, rank
-            plans.append(Plan((0, self.generation, self.step), members, members, workers, own))
+            round = 0, self.generation, self.step
+            plans.append(Plan(round, members, members, workers, own, self.is_ordered))
             host.sends.clear()
             host.plans.put(plans[-1])
         return plans
@@ -174,6 +175,20 @@ def test_gradients_are_added_in_ascending_order(lane_of, hosts, workers, wire_dt
     lane = lane_of(hosts, wire_dtype=wire_dtype)
     for _ in range(3):
         lane.run_step(workers=workers)
+
+
+@pytest.mark.parametrize(("hosts", "workers"), [(4, [0, 1, 2, 3]), (3, [1, 0, 1, 1, 0])])
+def test_the_backends_all_reduce_gives_every_host_the_average(lane_of, hosts, workers):
+    def body(host: Host) -> None:
+        host.backward()
+        for parameter in host.model.parameters():
+            # The order of addition does not matter for whole numbers, if none is a negative zero.
+            parameter.grad.round_().add_(0)
+
+    lane = lane_of(hosts)
+    lane.is_ordered = False
+    for _ in range(3):
+        lane.run_step(body, workers)
 
 
 @pytest.mark.parametrize("passes", [1, 3])
@@ -278,8 +293,10 @@ def test_a_gradient_that_is_not_finite_is_reported(lane_of, value):
     assert not host.compute(1, 0, lambda host: (host.backward(), host.last.grad[7, 7].fill_(value)))
 
 
-def test_finite_gradients_that_add_up_to_infinity_give_no_sum(lane_of):
+@pytest.mark.parametrize("is_ordered", [True, False])
+def test_finite_gradients_that_add_up_to_infinity_give_no_sum(lane_of, is_ordered):
     lane = lane_of(3)
+    lane.is_ordered = is_ordered
     results = lane.exchange(
         lane.announce(), lambda host: (host.backward(), host.last.grad[7, 7].fill_(-3e38))
     )

@@ -4,6 +4,7 @@ Each run must end with the weights of a reference that follows its log. `make te
 sets FULL_FAULTS, for every layout with one hardware queue and with eight.
 """
 
+import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager
 from importlib.util import find_spec
@@ -15,6 +16,7 @@ import pytest
 from cluster import Cluster
 from test_faults import assert_identical, check
 from test_mesh import HERE, IS_FULL, NEEDS_NEW_TORCH, follow_log
+from test_stored_sums import digests
 
 pytestmark = pytest.mark.skipif(not find_spec("fakegpu"), reason="this needs testing/fakegpu/run")
 
@@ -148,6 +150,26 @@ def test_a_slow_connect_between_gpus_is_awaited_and_one_that_hangs_is_blamed(clu
     ):
         cluster.train(groups=2, steps=1)
     finish_unsharded(cluster)
+
+
+@QUEUES
+def test_nccls_own_all_reduce_on_gpus_is_restored_from_its_sums_or_halts(cluster: Cluster):
+    options = "--checkpoint-every 0 --stored-sums sync --set reduction=backend"
+    start_unsharded(cluster, options)
+    with costing_only(cluster, 1), fault(cluster, "nic", cluster.holder(1)):
+        cluster.train(groups=2, steps=1)
+    cluster.train(groups=3)
+    cluster.black_out()
+    start_unsharded(cluster, options)
+    cluster.black_out()
+    assert cluster.events("restore")
+
+    for folder in cluster.dir.glob("nodes/h*/sums"):
+        shutil.rmtree(folder)
+    assert all(len(found) == 1 for found in digests(cluster).values())
+    cluster.start(f"--groups 3 --spares 1 {OPTIONS} {options}", "--device cuda --own-gpu")
+    cluster.finish(3)
+    assert "stored sum" in cluster.output()
 
 
 @NEEDS_NEW_TORCH

@@ -58,6 +58,8 @@ pub struct RunSpec {
     /// Whether each step's reduced gradient is stored on the hosts' disks, so that a replay needs
     /// no deterministic kernels.
     pub stored_sums: StoredSumsMode,
+    /// How PyTorch hosts add up the groups' gradients.
+    pub reduction: Reduction,
     /// Whether a host that starts after a clean stop, and wants more steps, resumes the run. If
     /// not, only `spareline resume` or a restart of the coordinators does.
     pub new_hosts_resume: bool,
@@ -102,6 +104,17 @@ pub enum StoredSumsMode {
     Sync,
 }
 
+/// The run's `reduction` setting.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Reduction {
+    /// In ascending order of group, so that computing a step again can give the same bits.
+    #[default]
+    Ordered,
+    /// By the all-reduce of NCCL or Gloo, whose order differs between communicators.
+    Backend,
+}
+
 impl Default for RunSpec {
     fn default() -> Self {
         Self {
@@ -123,6 +136,7 @@ impl Default for RunSpec {
             store_mbit: 0,
             accept_divergence: false,
             stored_sums: StoredSumsMode::Auto,
+            reduction: Reduction::Ordered,
             new_hosts_resume: true,
             relays: None,
             bad_coordinator_disks: None,
@@ -171,6 +185,11 @@ impl RunSpec {
                 format!("keep_last_checkpoints is {}", self.keep_last_checkpoints),
                 "keep at least 2, in case the newest turns out to be damaged".into(),
             )
+        } else if self.reduction == Reduction::Backend && self.stored_sums != StoredSumsMode::Sync {
+            (
+                "reduction is \"backend\", whose sums a restore cannot compute again".into(),
+                "set stored_sums to \"sync\", so that each sum is on disk before its commit".into(),
+            )
         } else if self.resized_from.is_some() {
             (
                 "resized_from cannot be configured".into(),
@@ -197,7 +216,10 @@ impl RunSpec {
             } else {
                 self.min_groups
             },
-            stored_sums: wanted.stored_sums,
+            stored_sums: match self.reduction {
+                Reduction::Ordered => wanted.stored_sums,
+                Reduction::Backend => self.stored_sums,
+            },
             timeouts: wanted.timeouts,
             checks: wanted.checks,
             ..self.clone()

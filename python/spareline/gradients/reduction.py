@@ -7,8 +7,10 @@ slice of a bucket:
 2. The host adds its blocks in float32, in ascending order of group, and divides by their number.
 3. A second all-to-all gives every host all the averaged blocks.
 
-That moves as many bytes as a ring all-reduce, whose order of addition depends on the ring. A last
-small collective, the report, carries the notes and names the buckets that must be sent again.
+That moves as many bytes as a ring. `BackendAllReduce` leaves all that to NCCL or Gloo. It has one
+launch for a slice and only two peers, but its order of addition depends on the communicator.
+
+A last small collective, the report, carries the notes and names the buckets to be sent again.
 """
 
 from abc import ABC, abstractmethod
@@ -270,6 +272,19 @@ class OrderedExchange(Reduction):
 
     def _gather(self, row: Tensor, rows: Tensor) -> dist.Work | None:
         return self._lane.all_to_all(rows.view(-1), row.repeat(len(rows)))
+
+
+class BackendAllReduce(Reduction):
+    def _average(self, start: int, sources: list[Tensor], target: Tensor) -> _Steps:
+        # Only in a replay does a host have several gradients, or none.
+        total = _add_up(sources) if sources else target.zero_()
+        yield [self._lane.all_reduce(total)]
+        self._is_finite[start] = all_finite(total.div_(total.new_full((), len(self._workers))))
+
+    def _gather(self, row: Tensor, rows: Tensor) -> dist.Work | None:
+        """An all-to-all would make NCCL connect to every peer. Integers add up exactly."""
+        rows[self._lane.rank] = row
+        return self._lane.all_reduce(rows)
 
 
 def _add_up(parts: Sequence[Tensor]) -> Tensor:

@@ -22,7 +22,7 @@ from spareline.background import exiting, in_background
 from spareline.gradients.gradient import Gradient, Offer
 from spareline.gradients.lane import Lane, Lanes
 from spareline.gradients.probe import Probe
-from spareline.gradients.reduction import OrderedExchange, Settings
+from spareline.gradients.reduction import BackendAllReduce, OrderedExchange, Settings
 from spareline.gradients.report import Report
 from spareline.gradients.schedule import Schedule
 from spareline.gradients.stream import Worker
@@ -79,9 +79,10 @@ class Round:
         self.has_launched_all = False
         self.is_finished = False
         self.called_off_at: float | None = None
+        kind = OrderedExchange if plan.is_ordered else BackendAllReduce
         # A cycle would leave the communicator to the garbage collector, perhaps in a forked loader.
         on_slice = partial(Round._on_slice, weakref.proxy(self))
-        self.reduction = OrderedExchange(settings, lane, plan.workers, on_slice)
+        self.reduction = kind(settings, lane, plan.workers, on_slice)
         self._buffer, self._worker, self._host = settings.buffer, worker, host
         #: Anything but a `PeerLostError` is a fault of this process, such as lack of memory.
         self._failure: Exception | None = None

@@ -397,6 +397,11 @@ class Trainer:
             )
         if group is not None and slot.rank != group.rank:
             raise RestartRequired(f"it was built as rank {group.rank}, and is now rank {slot.rank}")
+        if not slot.is_ordered and self._setup.wire_dtype != torch.float32:
+            raise refusal(
+                f'wire_dtype is {self._setup.wire_dtype}, in which reduction = "backend" would add',
+                'leave wire_dtype out, or start the run with reduction = "ordered"',
+            )
         self._slot, self.state.resume_points.rank = slot, slot.rank
         self._history = SettingsHistory(self.own_settings, slot.earlier_settings)
         # A host that resyncs applies steps while it has only some chunks of the state. An average

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::{Command, Ending, Refusal, Step, StoredSumsMode};
+use spareline_protocol::{Command, Ending, Reduction, Refusal, Step, StoredSumsMode};
 use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
 
 const LIMIT: Duration = Duration::from_secs(200);
@@ -106,6 +106,38 @@ fn a_sum_that_is_gone_for_good_halts_the_run_and_is_named() {
         panic!("the run has not halted");
     };
     assert!(halt.contains("replaying step 1") && halt.contains("could not be read"), "{halt}");
+}
+
+fn with_backend_reduction() -> Shape {
+    let mut shape = Shape { own_exchange: true, ..shape() };
+    (shape.spec.reduction, shape.spec.stored_sums) = (Reduction::Backend, StoredSumsMode::Sync);
+    shape
+}
+
+#[test]
+fn the_backends_all_reduce_waits_for_late_holders_without_trying_to_compute() {
+    let mut world = trained(with_backend_reduction(), 10);
+    let late = holders(&world);
+    black_out(&mut world, |node| {
+        (Disk::Kept, if late.contains(&node) { SECOND * 60 } else { SECOND })
+    });
+    train(&mut world, 2);
+    assert_eq!((restores(&mut world), world.counts().loaded_steps), (1, 10));
+}
+
+#[test]
+fn the_backends_all_reduce_halts_rather_than_compute_a_last_step_that_nothing_checks() {
+    let mut world = trained(with_backend_reduction(), 1);
+    let wiped = holders(&world);
+    black_out(&mut world, |it| {
+        (if wiped.contains(&it) { Disk::Empty } else { Disk::Kept }, SECOND)
+    });
+    assert_eq!(world.run_for(SECOND * 30), Ok(()));
+    let Some(Ending::Failed(Refusal { cause: halt, .. })) = world.run_state().unwrap().ending()
+    else {
+        panic!("the run has not halted");
+    };
+    assert!(halt.contains("step 1 cannot be replayed exactly"), "{halt}");
 }
 
 #[test]

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    BuiltModel, Digest, GroupId, Incarnation, NeedsGroup, Part, Peer, Round, RunId, RunSpec,
-    Settings, Slot, Step, Summary,
+    BuiltModel, Digest, GroupId, Incarnation, NeedsGroup, Part, Peer, Reduction, Round, RunId,
+    RunSpec, Settings, Slot, Step, Summary,
 };
 
 /// Work for a trainer. Each variant names the [`Done`] that answers it.
@@ -34,8 +34,8 @@ pub enum Task {
     ///
     /// After a rewind, the state has fewer updates than steps. `unused_steps` is the difference.
     Compute { step: Step, unused_steps: u64, part: Part, purpose: Purpose, members: GroupMembers },
-    /// Only with [`Layout::own_exchange`]: finish the all-reduce of this round, adding in ascending
-    /// order of group. Gives `Exchanged`, `Overflowed`, `Unreachable` or `Failed`.
+    /// Only with [`Layout::own_exchange`]: finish the all-reduce of this round, as the plan's
+    /// `reduction` says. Gives `Exchanged`, `Overflowed`, `Unreachable` or `Failed`.
     ///
     /// The trainer may have sent buckets already. But it must not let any peer complete the sum
     /// before this task has confirmed that its latest gradients for `parts` are the ones to use.
@@ -129,6 +129,7 @@ pub struct ExchangePlan {
     pub lane: Vec<Option<Peer>>,
     /// The group that this host works for. `None` if it has no part in the round, or no longer.
     pub own_group: Option<GroupId>,
+    pub reduction: Reduction,
 }
 
 /// The result of a trainer's own exchange. It is the same on every participant of the lane.

@@ -20,6 +20,8 @@ pub struct Plan {
     workers: Vec<usize>,
     /// The groups whose gradients this host computes, in that order.
     own_groups: Vec<u32>,
+    /// False if the run uses the backend's own all-reduce.
+    is_ordered: bool,
 }
 
 /// Hosts in ascending order of group, and this host's rank among them.
@@ -27,7 +29,7 @@ type Members = (Vec<Peer>, usize);
 
 impl Plan {
     pub fn new(plan: &host::ExchangePlan, own: protocol::Peer) -> Self {
-        let host::ExchangePlan { round, lane, own_group } = plan;
+        let host::ExchangePlan { round, lane, own_group, reduction } = plan;
         let members = |peers: Vec<protocol::Peer>| {
             let rank = peers.iter().position(|peer| peer.incarnation == own.incarnation)?;
             Some((peers.into_iter().map(Peer::from).collect(), rank))
@@ -42,6 +44,7 @@ impl Plan {
             lane: members(lane.iter().flatten().copied().collect()),
             workers: round.parts().filter_map(|(_, worker)| rank(worker)).collect(),
             own_groups: own_parts.map(|(part, _)| part.group.0).collect(),
+            is_ordered: *reduction == protocol::Reduction::Ordered,
         }
     }
 }
@@ -49,13 +52,15 @@ impl Plan {
 #[pymethods]
 impl Plan {
     #[new]
+    #[pyo3(signature = (round, participants, lane, workers, own_groups, is_ordered = true))]
     fn from_fields(
         round: (u64, u64, u64),
         participants: Option<Members>,
         lane: Option<Members>,
         workers: Vec<usize>,
         own_groups: Vec<u32>,
+        is_ordered: bool,
     ) -> Self {
-        Self { round, participants, lane, workers, own_groups }
+        Self { round, participants, lane, workers, own_groups, is_ordered }
     }
 }

@@ -11,7 +11,7 @@ use super::{failure, memory::Bytes, peer::Peer, plan::Plan, tensors::Sum};
 #[pyclass(frozen, module = "spareline._native")]
 pub enum Task {
     /// `groups` is the number that the run began with, which decides the layout of the data.
-    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new(), load_batch_s = 300.0))]
+    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new(), load_batch_s = 300.0, is_ordered = true))]
     Prepare {
         rank: u32,
         ranks: u32,
@@ -21,6 +21,8 @@ pub enum Task {
         run: u64,
         earlier_settings: Vec<(u64, Vec<(String, String)>)>,
         load_batch_s: f64,
+        /// False if the run uses the backend's own all-reduce.
+        is_ordered: bool,
     },
     Seed {},
     Install {
@@ -200,6 +202,7 @@ impl Task {
                 groups: spec.initial_groups(),
                 seed: spec.seed,
                 load_batch_s: spec.timeouts.load_batch.as_secs_f64(),
+                is_ordered: spec.reduction == protocol::Reduction::Ordered,
                 origin: spec.origin.map(Origin),
                 run: run.0,
                 earlier_settings: earlier_settings

@@ -14,7 +14,7 @@ use super::{
     response::{evict, evict_above_quorum, ready_replacements, respond},
     review::{self, Need, StepResults},
     scheduling::Scheduler,
-    stored_sums::on_divergence,
+    stored_sums::{check_replay_is_verifiable, on_divergence},
     votes::DigestCheck,
 };
 use crate::run_state::{
@@ -86,6 +86,9 @@ impl Leader {
                     && run_state.steps().digests(step).is_some_and(|logged| logged != digests) =>
             {
                 Entry::Recompute(step.next())
+            }
+            DigestCheck::Agreed(_) if let Err(refusal) = check_replay_is_verifiable(run_state) => {
+                Entry::End(Ending::Failed(refusal))
             }
             DigestCheck::Agreed(digests) => {
                 let (view, norms) = (self.sessions.view(now, run_state), results.norm_range());

@@ -4,6 +4,8 @@
 //! Computing a step again is always safe, because the result is checked against the logged digest.
 //! So the first replay hardly waits for a missing sum. If that check fails, the kernels are not
 //! deterministic. The run then restores once more, and waits for the hosts that may have the sum.
+//!
+//! The backend's own all-reduce is known not to be deterministic, so such a run waits from the start.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,8 +13,8 @@ use std::{
 };
 
 use spareline_protocol::{
-    Generation, HostId, Notice, Now, Rank, Refusal, RestoreId, Step, StoredLane, StoredSumsMode,
-    SumFile, SumPlan, SumReport, SumSource,
+    Generation, HostId, Notice, Now, Rank, Reduction, Refusal, RestoreId, Step, StoredLane,
+    StoredSumsMode, SumFile, SumPlan, SumReport, SumSource,
 };
 
 use super::View;
@@ -26,6 +28,8 @@ const STEPS_BETWEEN_SAVES: u64 = 20;
 /// How long a host's failure to write stays among the warnings.
 const FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
 const FAILURES_SHOWN_MAX: usize = 8;
+const ACCEPT: &str = "set accept_divergence to go on from the replayed state";
+const BACKEND_VARIES: &str = "with reduction = \"backend\" the order of addition varies";
 
 /// The stripes of one round's sum that hosts have reported.
 #[derive(Debug, Default)]
@@ -221,8 +225,7 @@ impl SumTracker {
         let may_pass_soon = obstacle == Obstacle::Unreadable
             || has_arrivals
             || hosts().any(|host| view.is_alive(host) && !has_reported(host));
-        let is_needed = run_state.stored_sums().recomputation() == Recomputation::Inexact
-            && !run_state.spec().accept_divergence;
+        let is_needed = is_inexact(run_state) && !run_state.spec().accept_divergence;
         match may_pass {
             true if is_needed => timeouts.sum_holder,
             true if may_pass_soon => timeouts.chunk_reply,
@@ -256,17 +259,39 @@ impl SumTracker {
     }
 }
 
+/// Whether computing a step again is known to give other bits.
+fn is_inexact(run_state: &RunState) -> bool {
+    run_state.spec().reduction == Reduction::Backend
+        || run_state.stored_sums().recomputation() == Recomputation::Inexact
+}
+
+/// Refuses to replay a step from a new all-reduce of the backend's, if the log has no digest that
+/// would show a difference. That is the last step, when its sum is lost.
+pub(super) fn check_replay_is_verifiable(run_state: &RunState) -> Result<(), Refusal> {
+    let (spec, step) = (run_state.spec(), run_state.position().next());
+    let is_recomputed = step <= run_state.committed() && !run_state.sum_plan().is_load();
+    let is_unchecked = is_recomputed && run_state.steps().digests(step).is_none();
+    if spec.reduction == Reduction::Ordered || spec.accept_divergence || !is_unchecked {
+        return Ok(());
+    }
+    let cause = format!(
+        "step {} cannot be replayed exactly: no live host has its stored sum, and {BACKEND_VARIES}",
+        step.0
+    );
+    let hint = format!("start the run again with all hosts and their `sums` folders, or {ACCEPT}");
+    Err(Refusal::halted(cause, hint))
+}
+
 /// What the run does when a whole lane has replayed a step to another state than the log has.
 pub(super) fn on_divergence(view: View, rank: Rank) -> Result<Entry, Refusal> {
     const RECOMPUTE: &str = "make the forward and backward pass give the same bits as before: \
         unchanged code, the same kind of hardware, and torch.use_deterministic_algorithms(True) \
         with CUBLAS_WORKSPACE_CONFIG=:4096:8 from the start of the run";
-    const ACCEPT: &str = "set accept_divergence to go on from the replayed state";
     let (run_state, step) = (view.run_state, view.run_state.position());
     let (sums, is_off) =
         (run_state.stored_sums(), run_state.spec().stored_sums == StoredSumsMode::Off);
     let (how, hint) = if sums.is_recomputed(step) {
-        if sums.recomputation() == Recomputation::Exact {
+        if !is_inexact(run_state) {
             return Ok(Entry::RetryReplay(step));
         }
         let hosts = run_state.assignments().hosts();
@@ -283,7 +308,11 @@ pub(super) fn on_divergence(view: View, rank: Rank) -> Result<Entry, Refusal> {
         };
         ("its stored sum could not be read from any live host, so it was computed again", hint)
     } else if is_off || sums.get(step).is_none() {
-        ("it was computed again, because it has no stored sum", format!("{RECOMPUTE}; or {ACCEPT}"))
+        let hint = match run_state.spec().reduction {
+            Reduction::Ordered => format!("{RECOMPUTE}; or {ACCEPT}"),
+            Reduction::Backend => format!("{BACKEND_VARIES}, so {ACCEPT}"),
+        };
+        ("it was computed again, because it has no stored sum", hint)
     } else {
         let hint = format!(
             "the optimizer, the schedulers and on_step must be deterministic and unchanged, on \

@@ -29,6 +29,7 @@ pub fn plan(view: &ClusterView, has_attempt: bool) -> ExchangePlan {
         round: view.round.clone(),
         lane: view.lane().peers.clone(),
         own_group: view.active_slot().filter(|_| has_attempt).map(|slot| slot.group),
+        reduction: view.spec().map(|spec| spec.reduction).unwrap_or_default(),
     }
 }
 
