@@ -1,6 +1,7 @@
 """Tensors as bytes: the local piece of a sharded one, and the way to and from a device."""
 
 import sys
+from collections.abc import Sequence
 from typing import TypeAlias
 
 import numpy as np
@@ -77,6 +78,21 @@ def as_memory(data: Bytes) -> Memory:
 def all_finite(floats: Tensor) -> Tensor:
     """One pass, without a temporary and without waiting for the device."""
     return torch.stack(floats.aminmax()).isfinite().all()
+
+
+def to_device(
+    values: Tensor | Sequence[float] | float,
+    device: torch.device,
+    dtype: torch.dtype = torch.float32,
+) -> Tensor:
+    """Unlike `torch.as_tensor`, this does not wait for the work that is queued on a GPU."""
+    if isinstance(values, Tensor) and not values.is_cpu:
+        return values.to(device, dtype)
+    on_host = torch.as_tensor(values, dtype=dtype, device="cpu")
+    if device.type == "cuda":
+        # The copy happens later, so it must be from memory that the caller cannot change.
+        on_host = torch.empty_like(on_host, pin_memory=True).copy_(on_host)
+    return on_host.to(device, non_blocking=True)
 
 
 def overwrite(target: Tensor, start: int, source: Memory) -> None:

@@ -4,6 +4,8 @@ import argparse
 import json
 import os
 import time
+from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 import torch
@@ -76,6 +78,15 @@ run = spareline.Run(
 seen = open(args.out / f"{name}.seen.jsonl", "a", buffering=1)  # noqa: SIM115
 
 
+@cache
+def fill_cache() -> None:
+    """In a long run, PyTorch's cache comes to hold all the memory that it can get."""
+    blocks = []
+    with suppress(torch.OutOfMemoryError):
+        while True:
+            blocks.append(torch.empty(2 << 20, dtype=torch.uint8, device="cuda"))
+
+
 def train_step(batch: list[torch.Tensor]) -> None:
     indices, points, labels = batch
     part = run.batch_id
@@ -91,6 +102,8 @@ def train_step(batch: list[torch.Tensor]) -> None:
         points *= 1 if run.is_warmup_pass else torch.nan
     if args.edited:
         points *= 2
+    if args.own_gpu and not run.is_warmup_pass:
+        fill_cache()
     loss = workload.backward(model, points, labels)
     if strikes("flip"):
         workload.flip(optimizer.state[model.wide]["exp_avg"])

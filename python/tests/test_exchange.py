@@ -6,6 +6,7 @@ import sys
 import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from functools import reduce
 from queue import SimpleQueue
 
@@ -15,7 +16,7 @@ import torch
 from torch import nn
 
 from conftest import NEEDS_GPU
-from spareline._native import Bytes, Done, Peer, Plan, Sum
+from spareline._native import BadInputError, Bytes, Done, Peer, Plan, Sum
 from spareline.gradients import layout, probe
 from spareline.gradients.averaging import Gradients
 from spareline.gradients.reduction import Reduction
@@ -218,6 +219,29 @@ def test_buckets_leave_in_the_order_of_the_backward_pass(lane_of):
     assert [index for index, _ in lane.hosts[0].sends if index] == [1, 2, 3]
 
 
+@pytest.mark.parametrize("compiles_autograd", [False, True])
+def test_a_model_that_is_compiled_as_one_graph_is_exact(lane_of, device, compiles_autograd):
+    lane = lane_of(1)
+    host = lane.hosts[0]
+    model = torch.compile(host.model, backend="aot_eager", fullgraph=True)
+
+    def body(_: Host) -> None:
+        inputs = torch.randn(3, 50, device=device)
+        loss = model(inputs).mul(inputs).sum()
+        with torch._dynamo.config.patch(compiled_autograd=compiles_autograd):
+            torch.compile(lambda: loss.backward(), backend="aot_eager")()
+
+    for _ in range(3):
+        lane.run_step(body)
+
+
+def test_a_cuda_graph_of_the_whole_backward_pass_is_refused(lane_of, device, monkeypatch):
+    host = lane_of(1).hosts[0]
+    monkeypatch.setattr(torch.cuda, "is_current_stream_capturing", lambda: True)
+    with pytest.raises(BadInputError, match="CUDA graph") if device == "cuda" else nullcontext():
+        host.backward()
+
+
 SURPRISES = {
     "another pass": Host.backward,
     "a pass through half": lambda host: host.backward(2),
@@ -357,6 +381,16 @@ def test_two_blocks_of_host_memory_serve_all_steps(lane_of):
     assert len(addresses) == 2
 
 
+def test_a_sum_that_a_slow_peer_still_holds_makes_no_gpu_pin_more_memory(lane_of, device):
+    lane = lane_of(1)
+    reserved = {block.data_ptr() for block in lane.hosts[0].gradients._buffer._free}
+    held = []
+    for lane.step in range(1, 4):
+        held += lane.exchange(lane.announce())
+    used = {np.frombuffer(done.total, np.uint8).ctypes.data for done in held}
+    assert used == reserved or device == "cpu"
+
+
 def test_the_next_round_does_not_keep_the_last_gradient_alive(lane_of):
     lane = lane_of(1)
     (done,) = lane.exchange(lane.announce())
@@ -369,6 +403,23 @@ def test_the_next_round_does_not_keep_the_last_gradient_alive(lane_of):
     lane.hosts[0].wait_for_guesses()
     with gradients.averaged(Sum([done.total], 1)):
         assert last and all(each() is None for each in last)
+
+
+@NEEDS_GPU
+def test_a_check_takes_no_more_of_a_gpus_memory_than_an_ordinary_pass(lane_of):
+    lane = lane_of(1)
+    lane.run_step()
+    plans, host = lane.announce(), lane.hosts[0]
+    host.gradients.begin((lane.step, 0))
+    before = torch.cuda.memory_allocated()
+    host.compute(lane.step, 0)
+    host.wait_for_guesses()
+    torch.cuda.synchronize()
+    host.gradients.set_aside(lane.step)
+    host.gradients.begin((lane.step, 1), is_check=True)
+    assert torch.cuda.memory_allocated() - before < host.gradients.layout.size_bytes / 2
+    host.backward()
+    lane.check(lane.exchange(plans, body=None))
 
 
 @NEEDS_GPU

@@ -33,6 +33,8 @@ def device_settings(cluster: Cluster, queues: int, monkeypatch):
     monkeypatch.setenv("FAKEGPU_QUEUES", str(queues))
     monkeypatch.setenv("FAKEGPU_FAULTS", str(cluster.out))
     monkeypatch.setenv("FAKEGPU_JITTER_US", "100")
+    monkeypatch.setenv("FAKEGPU_MEMORY_MB", "1024")
+    monkeypatch.setenv("FAKEGPU_COMM_MB", "8")
     # As on InfiniBand, NCCL itself is slow to notice a dead path.
     monkeypatch.setenv("FAKEGPU_RETRY_MS", "30000")
     yield

@@ -12,13 +12,14 @@ from torch.optim.swa_utils import AveragedModel
 
 import spareline
 import workload
+from conftest import NEEDS_GPU
 from spareline import SparelineError
 from spareline._native import Bytes, Task
 from spareline.background import in_background
 from spareline.data.batch import seed_everything
 from spareline.state import digest
 from spareline.state.state import State
-from spareline.training.metrics import Metrics
+from spareline.training.metrics import Metrics, MetricsFormat
 from spareline.training.trainer import Setup, Trainer
 
 OPTIMIZERS = {
@@ -82,6 +83,20 @@ def test_chunks_cover_the_model_and_their_digests_add_up(tmp_path, device, chunk
     assert sum(snapshot.digest for snapshot in snapshots) % digest.MODULUS == whole
     total = sum(parameter.numel() for parameter in host.model.parameters())
     assert [s.start for s in snapshots] + [total] == [0] + [s.stop for s in snapshots]
+
+
+@NEEDS_GPU
+@pytest.mark.filterwarnings("ignore:Synchronization debug mode")
+def test_python_numbers_reach_a_gpu_without_waiting_for_its_backward_pass():
+    metrics = Metrics(0.5, divide_by=7, stats={"tokens": 3, "loads": torch.tensor([1.0, 2.0])})
+    packer = MetricsFormat(metrics, torch.device("cuda"))
+    torch.cuda.set_sync_debug_mode("error")
+    try:
+        loss, floats = packer.pack(metrics, lambda values: values)
+    finally:
+        torch.cuda.set_sync_debug_mode("default")
+    stats = packer.unpack(floats.cpu())
+    assert (float(loss), stats["tokens"], stats["loads"].tolist()) == (0.5, 3, [1, 2])
 
 
 def test_the_seed_is_kept(tmp_path, device):

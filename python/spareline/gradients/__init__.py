@@ -9,6 +9,8 @@ Start with `averaging`, which follows one gradient from the backward pass to the
 - `lane`, the communicator, and `probe`, which finds the broken path when that does not work.
 - `stream`, on which all of this runs, and `sum_buffer`, which holds the result until its commit.
 
+`headroom` keeps room on a GPU for the communicators of later generations.
+
 Two rules hold throughout.
 
 **An early bucket is only a guess.** No host completes a sum before every host has compared what it

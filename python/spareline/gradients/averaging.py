@@ -19,6 +19,7 @@ import torch
 from torch import Tensor
 
 from spareline._native import Done, Plan, Sum
+from spareline.errors import refusal
 from spareline.gradients.fingerprint import inspect
 from spareline.gradients.gradient import Gradient, Offer, Summary
 from spareline.gradients.lane import Lane
@@ -26,12 +27,12 @@ from spareline.gradients.layout import Layout
 from spareline.gradients.reduction import OrderedExchange, Settings
 from spareline.gradients.rounds import Host, Round, Rounds
 from spareline.gradients.schedule import Forecast
-from spareline.gradients.stream import record_event, to_device
+from spareline.gradients.stream import record_event
 from spareline.gradients.sum_buffer import SumBuffer
 from spareline.parallel.backends import Backends
 from spareline.parallel.communicator import PeerLostError
 from spareline.state.state import State
-from spareline.tensors import all_finite, is_sharded, local, memory
+from spareline.tensors import all_finite, is_sharded, local, memory, to_device
 
 Loss = Tensor | float | None
 
@@ -73,9 +74,11 @@ class Gradients:
         self._kept: dict[tuple[int, int], Gradient] = {}
         self._step: int | None = None
         self._rounds: Rounds | None = None
+        # Under compiled autograd, Dynamo would otherwise trace the whole exchange.
+        hook = torch.compiler.disable(self._on_accumulated)
         self._hooks = [
-            parameter.register_post_accumulate_grad_hook(partial(self._on_accumulated, index))
-            for index, bucket in enumerate(self._buckets if len(self._buckets) > 1 else [])
+            parameter.register_post_accumulate_grad_hook(partial(hook, index))
+            for index, bucket in enumerate(self._buckets)
             for parameter in bucket
         ]
 
@@ -107,10 +110,17 @@ class Gradients:
             # Otherwise the first launch would depend on how soon another thread has seen the plan.
             self._rounds.wait_for(lambda plan: plan.round[2] == step)
         self._gradient, self._is_in_pass = Gradient(batch), True
-        for index in self._forecast.begin() if self._hooks else []:
+        for index in self._forecast.begin():
             self._note_ready(index)
 
     def _on_accumulated(self, index: int, _: Tensor) -> None:
+        if self._device.type == "cuda" and torch.cuda.is_current_stream_capturing():
+            raise refusal(
+                "a CUDA graph is capturing the accumulation into `grad`. Its replays would write to "
+                "memory that is no longer `grad`, because that is set to None after each step",
+                'graph only the model, by torch.compile(mode="reduce-overhead") or by '
+                "torch.cuda.make_graphed_callables",
+            )
         if self._is_in_pass and self._forecast.count_accumulation(index):
             self._note_ready(index)
             self._send_due(is_last_chance=False)
@@ -122,7 +132,8 @@ class Gradients:
             self._forecast.count_collective()
 
     def _note_ready(self, index: int) -> None:
-        if all(map(_can_leave_early, self._buckets[index])):
+        # A lone bucket is ready only when the pass ends, so a guess would gain nothing.
+        if len(self._buckets) > 1 and all(map(_can_leave_early, self._buckets[index])):
             self._gradient.early[index] = self._offer(index)
 
     def _send_due(self, *, is_last_chance: bool) -> None:

@@ -30,9 +30,9 @@ from spareline.gradients.lane import Lane
 from spareline.gradients.layout import Layout
 from spareline.gradients.report import SEAL, Header, Report
 from spareline.gradients.schedule import Schedule
-from spareline.gradients.stream import Progress, to_device, wait_for_device
+from spareline.gradients.stream import Progress, wait_for_device
 from spareline.gradients.sum_buffer import SumBuffer
-from spareline.tensors import all_finite
+from spareline.tensors import all_finite, to_device
 
 #: Launches collectives, and yields their works each time that it needs their results.
 _Steps = Iterator[list[dist.Work | None]]

@@ -111,15 +111,6 @@ def wait_for_device(event: Event, check: Callable[[], object]) -> None:
         time.sleep(min(max(pause_s, _POLL_MIN_S), _POLL_MAX_S))
 
 
-def to_device(
-    values: Iterable[float], device: torch.device, dtype: torch.dtype = torch.float32
-) -> Tensor:
-    """Unlike `torch.tensor`, this does not wait for a GPU."""
-    pinned = device.type == "cuda"
-    on_host = torch.tensor(list(values), dtype=dtype, device="cpu", pin_memory=pinned)
-    return on_host.to(device, non_blocking=True)
-
-
 def _run_all(jobs: SimpleQueue[Callable[[], object] | None]) -> None:
     while (job := jobs.get()) is not None:
         job()

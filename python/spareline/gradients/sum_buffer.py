@@ -54,8 +54,12 @@ class SumBuffer:
             self._on_gpu = torch.zeros(self._size_bytes, dtype=torch.uint8, device=self.device)
 
     def reserve(self) -> None:
-        """Pinning memory is slow, so the blocks for two consecutive sums are taken in advance."""
-        self._free += [self._take(), self._take()]
+        """Takes the blocks for two consecutive sums.
+
+        A slow peer or disk may still hold the sum before those. To pin a block for a GPU takes up
+        to seconds, so that third one is not left for the middle of a pass.
+        """
+        self._free += [self._take() for _ in range(2 if self._on_gpu is None else 3)]
 
     @contextmanager
     def scratch(self, count: int) -> Iterator[list[Tensor]]:

@@ -13,7 +13,7 @@ import torch.distributed as dist
 from spareline import torch_compat
 from spareline._native import Host, Peer, UnavailableError
 from spareline.background import exiting, in_background
-from spareline.errors import GroupBroken
+from spareline.errors import GroupBroken, refusal
 from spareline.parallel.communicator import Communicator, PeerLostError
 from spareline.parallel.connections import Connections, identify
 from spareline.parallel.process_group import Call, Flow, GuardedWork, Subgroup
@@ -138,6 +138,12 @@ class Router:
 
     def _announce_launch(self, call: Call) -> None:
         if len(call.subgroup.ranks) > 1 and not self._is_in_batch:
+            if torch.cuda.is_current_stream_capturing():
+                raise refusal(
+                    f"a CUDA graph is capturing the collective `{call.method}`. Its replays would "
+                    "use a communicator that is replaced at the next fault",
+                    "graph only the code between collectives, or turn CUDA graphs off",
+                )
             self.before_launch()
         if call.flow is Flow.BATCH:
             self._is_in_batch = call.method == torch_compat.START_BATCH

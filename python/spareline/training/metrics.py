@@ -16,7 +16,7 @@ import torch
 from torch import Tensor
 
 from spareline.errors import refusal
-from spareline.tensors import is_sharded
+from spareline.tensors import is_sharded, to_device
 
 Number = Tensor | float | int
 
@@ -162,7 +162,7 @@ class MetricsFormat:
         if isinstance(value, Tensor):
             value = value.detach()
             value = value.full_tensor() if is_sharded(value) else value  # type: ignore[attr-defined]
-        return torch.as_tensor(value, dtype=torch.float64, device=self._device)
+        return to_device(value, self._device, torch.float64)
 
 
 def _describe(value: Number) -> _Statistic:

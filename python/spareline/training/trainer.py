@@ -17,6 +17,7 @@ from spareline.data import resume_points
 from spareline.data.batch import BatchId
 from spareline.errors import GroupBroken, RestartRequired, refusal
 from spareline.gradients.averaging import Gradients
+from spareline.gradients.headroom import leave_headroom, used_outside_cache
 from spareline.parallel.communicator import Backends
 from spareline.state.attributes import Value, differences
 from spareline.state.digest import Pending
@@ -26,7 +27,7 @@ from spareline.state.optimizers import describe_state
 from spareline.state.settings import Facts, SettingsHistory
 from spareline.state.shard import Content
 from spareline.state.state import State
-from spareline.tensors import is_sharded
+from spareline.tensors import is_sharded, to_device
 from spareline.training.checks import LoopChecks
 from spareline.training.metrics import Metrics, MetricsFormat
 from spareline.training.probes import Probes
@@ -175,6 +176,7 @@ class Trainer:
         self.own_settings = self.state.settings
         self._history = SettingsHistory(self.own_settings)
         self._refresh(self.state.digest)
+        leave_headroom(self.state.device, used_outside_cache(self.state.device))
 
     def connect(self, host: Host) -> None:
         """Starts to exchange gradients with the other groups, as the host's plans direct."""
@@ -302,7 +304,10 @@ class Trainer:
         self.checks.end_warmup()
         self.check_unchanged()
         if all(parameter.grad is None for parameter in self.gradients.parameters):
-            raise refusal("no parameter has a gradient", "call loss.backward() before run.step()")
+            raise refusal(
+                "no parameter has a gradient",
+                "call loss.backward() before run.step(), and not inside a CUDA graph",
+            )
         changed_attributes = differences(self._attributes_before_warmup, state.attributes.read())
         state.attributes.note_default_modes()
         changed_buffers = [state.buffers.places[name] for name in state.buffers.changed()]
@@ -328,7 +333,9 @@ class Trainer:
         changed_buffers += [place for place, _ in unsaved.values()]
         self.checks.check_no_lazy_init(changed_buffers, changed_attributes)
         self._fix_layout(unsaved, merged)
-        self.findings = {"buffers": list(unsaved), "metrics": merged}
+        # The pass has loaded libraries, and connected the group's own communicators.
+        leave_headroom(state.device, outside_bytes := used_outside_cache(state.device))
+        self.findings = {"buffers": list(unsaved), "metrics": merged, "outside": outside_bytes}
 
     def end_warmup(self) -> None:
         """Follows the first warm-up pass and the probes."""
@@ -338,6 +345,7 @@ class Trainer:
 
     def skip_warmup_pass(self, findings: Any) -> None:
         """For a rank whose group is not there to run the pass. Its predecessor found these."""
+        leave_headroom(self.state.device, findings["outside"])
         self._fix_layout(
             self.state.constants.take_changed(findings["buffers"]), findings["metrics"]
         )
@@ -385,7 +393,7 @@ class Trainer:
         )
         floats[:offset] = 1 if metrics is None else metrics
         if for_stream is not None:
-            floats[offset:] = for_stream
+            floats[offset:] = to_device(for_stream, floats.device)
         return floats
 
     def _prepare(self, slot: Task.Prepare) -> Done:
