@@ -5,6 +5,7 @@ play a round-robin tournament: in each round they pair off, and each pair exchan
 communicator of its own. They share the results over Gloo, and so all come to the same conclusion.
 """
 
+import logging
 import threading
 import time
 from collections import Counter, deque
@@ -29,6 +30,8 @@ _FURTHER_ROUNDS = 2
 # Large enough that NCCL sends it as it does a block of a bucket.
 _MESSAGE_FLOATS = 1 << 16
 _POLL_S = 0.01
+
+_log = logging.getLogger(__name__)
 
 
 class Findings(NamedTuple):
@@ -98,6 +101,7 @@ class Probe:
                 break
             if nth + _AHEAD < rounds:
                 ahead.append(self._start_pair(nth + _AHEAD))
+        _log.warning("%s has these broken paths: %s", self._lane.name, sorted(map(sorted, broken)))
         # If no pair has worked, the deadline is more likely too short than every path broken.
         if not (broken and has_any_worked):
             return Findings([], is_inconclusive=True)

@@ -88,9 +88,11 @@ fn broken_links(view: View) -> (HostPairs, HostPairs) {
             && view.participates(host)
             && activity.elapsed >= view.start_up_allowance().max(view.heartbeat_timeout)
         {
-            let peers = peers.iter().filter_map(find);
-            let peers = peers.filter(|&peer| view.participates(peer) && !is_about_to_ping(peer));
-            needed.extend(peers.flat_map(|peer| [(host, peer), (peer, host)]));
+            for peer in peers.iter().filter_map(find).filter(|&peer| view.participates(peer)) {
+                // Until then the link still shows which end of another one is at fault.
+                let links = if is_about_to_ping(peer) { &mut known } else { &mut needed };
+                links.extend([(host, peer), (peer, host)]);
+            }
         }
     }
     (needed, known)

@@ -307,6 +307,18 @@ fn a_reduction_is_redone_later_each_time() {
 }
 
 #[test]
+fn a_host_with_two_broken_links_is_blamed_although_one_peer_has_only_just_begun_to_wait() {
+    let mut cluster = Cluster::new();
+    unreachable(&mut cluster, "g1r0", &["g0r0", "g2r0"]);
+    for (slot, waited_ms) in [("g1r0", 1000), ("g0r0", 600), ("g2r0", 1000)] {
+        let activity = &mut cluster.session(slot).report.activity;
+        (activity.waits_for, activity.elapsed) = (Some(Blocker::Peers), ms(waited_ms));
+    }
+    let blamed: Vec<_> = cluster.suspicions().iter().map(|it| it.fault.host).collect();
+    assert_eq!(blamed, [cluster.host("g1r0")]);
+}
+
+#[test]
 fn a_pass_that_waits_for_another_group_is_not_late_but_has_the_round_redone() {
     for (waited_ms, round_ms, is_redone) in
         [(3900, 9000, false), (4100, 9000, true), (9000, 500, false)]
