@@ -64,6 +64,10 @@ A host learns from events whether its device is inside one of the lane's collect
 waits for peers. Such a host is never late, and its clock restarts when it is freed. Without that, a group
 whose streams happened to share no queue would finish, and the groups that were held up would be evicted.
 
+The same queue hides a slow GPU, because every pass then takes as long as the slowest. The time inside the
+lane's collectives is no measure of that, since with separate queues a pass goes on beside them. So two
+events on the loop's own stream surround each launch, and the vote excuses the time between them.
+
 ## Finding a dead path
 
 Our first idea was a tournament on the lane's own communicator, with an event after each pair. It fails

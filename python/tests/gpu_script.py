@@ -6,12 +6,14 @@ change the weights.
 """
 
 import faulthandler
+import json
 import os
 import signal
 import sys
 import time
 from pathlib import Path
 
+import fakegpu
 import torch
 from torch.utils.data import DataLoader
 
@@ -42,6 +44,14 @@ def hang_while_asked(*_: object) -> None:
         time.sleep(0.05)
 
 
+def note_what_is_held() -> None:
+    held = fakegpu.resources()._asdict()
+    held["threads"], held["files"] = (len(os.listdir(f"/proc/self/{it}")) for it in ("task", "fd"))
+    held["resident_pages"] = int(Path("/proc/self/statm").read_text().split()[1])
+    with open(out / f"{os.environ['SPARELINE_NAME']}.held.jsonl", "a") as file:
+        print(json.dumps(held), file=file)
+
+
 def train_step(batch: list[torch.Tensor]) -> None:
     inputs, targets = (tensor.cuda() for tensor in batch)
     batch_id = run.batch_id
@@ -55,7 +65,8 @@ def train_step(batch: list[torch.Tensor]) -> None:
         next(part.model.parameters()).grad.mul_(float("nan"))
     if loss is not None:
         loss.item()  # With one hardware queue, this waits for the other groups.
-    run.step(loss)
+    if run.step(loss):
+        note_what_is_held()
 
 
 run.train(train_step, loader)

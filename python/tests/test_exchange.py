@@ -3,9 +3,10 @@
 import gc
 import subprocess
 import sys
+import threading
 import time
 import weakref
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import nullcontext
 from functools import reduce
 from queue import SimpleQueue
@@ -28,18 +29,19 @@ PATIENCE_S = 120
 
 
 class Host:
-    def __init__(self, device: str, wire_dtype: torch.dtype) -> None:
+    def __init__(self, device: str, backend: str, wire_dtype: torch.dtype) -> None:
         layers = [nn.Linear(50, 50) for _ in range(4)]
         self.model = nn.Sequential(*layers, nn.BatchNorm1d(50, affine=False)).to(device)
         self.last = layers[-1].weight
         self.state = State(self.model, [], {})
         self.gradients = Gradients(self.state, wire_dtype)
         self.is_cancelled = False
+        self.waits_for_lane = threading.Event()
         self.plans: SimpleQueue[Plan | None] = SimpleQueue()
-        self.gradients.connect(Backends.named("gloo"), self, self.gradients.parameters)
+        self.gradients.connect(Backends.named(backend), self, self.gradients.parameters)
         #: What the loop left for each group's batch: its gradients, and one of its buffers.
         self.left: dict[int, tuple[list, torch.Tensor]] = {}
-        self.sends: list[tuple[int, bool]] = []
+        self.sends: list[tuple[int | None, bool]] = []
 
     def next_plan(self) -> Plan | None:
         return self.plans.get()
@@ -54,6 +56,10 @@ class Host:
         pass
 
     def set_waiting_for_lane(self, is_waiting: bool) -> None:
+        if is_waiting:
+            self.waits_for_lane.set()
+
+    def set_held_up(self, seconds: float) -> None:
         pass
 
     def backward(self, layers: int = 5) -> None:
@@ -75,8 +81,11 @@ class Host:
 
 
 class Lane:
-    def __init__(self, peer: Peer, hosts: int, device: str, wire_dtype=torch.float32) -> None:
-        self.hosts = [Host(device, wire_dtype) for _ in range(hosts)]
+    def __init__(self, peer: Peer, hosts: int, kind: str, wire_dtype=torch.float32) -> None:
+        if kind == "cuda-nccl":
+            self.hosts = [Host(f"cuda:{rank}", "nccl", wire_dtype) for rank in range(hosts)]
+        else:
+            self.hosts = [Host(kind, "gloo", wire_dtype) for _ in range(hosts)]
         self.step, self.generation, self.is_ordered = 1, 0, True
         self._peer, self._wire_dtype = peer, wire_dtype
 
@@ -144,8 +153,20 @@ def peer():
     yield Peer("127.0.0.1", server.port)
 
 
+NEEDS_GPUS = pytest.mark.skipif(torch.cuda.device_count() < 4, reason="NCCL needs a GPU for each")
+ON_GPUS = [pytest.param("cuda", marks=NEEDS_GPU), pytest.param("cuda-nccl", marks=NEEDS_GPUS)]
+ONLY_ON_GPUS = pytest.mark.parametrize("kind", ON_GPUS)
+ONLY_ON_NCCL = pytest.mark.parametrize("kind", ON_GPUS[1:])
+
+
+@pytest.fixture(params=["cpu", *ON_GPUS])
+def kind(request) -> str:
+    """The device, over Gloo unless it says NCCL."""
+    return request.param
+
+
 @pytest.fixture
-def lane_of(peer, device, monkeypatch):
+def lane_of(peer, kind, monkeypatch):
     monkeypatch.setattr(layout, "_BUCKET_FLOATS_MIN", 1000)
     hosts, send = [], Reduction.send
 
@@ -155,7 +176,7 @@ def lane_of(peer, device, monkeypatch):
         host.sends.append((index, is_guess))
 
     def make(size: int, **options) -> Lane:
-        lane = Lane(peer, size, device, **options)
+        lane = Lane(peer, size, kind, **options)
         hosts.extend(lane.hosts)
         return lane
 
@@ -164,6 +185,8 @@ def lane_of(peer, device, monkeypatch):
     for host in hosts:
         host.plans.put(None)
         host.gradients.close()
+    if kind != "cpu":
+        torch.cuda.set_device(0)
 
 
 @pytest.mark.parametrize("wire_dtype", [torch.float32, torch.bfloat16])
@@ -220,13 +243,13 @@ def test_buckets_leave_in_the_order_of_the_backward_pass(lane_of):
 
 
 @pytest.mark.parametrize("compiles_autograd", [False, True])
-def test_a_model_that_is_compiled_as_one_graph_is_exact(lane_of, device, compiles_autograd):
+def test_a_model_that_is_compiled_as_one_graph_is_exact(lane_of, compiles_autograd):
     lane = lane_of(1)
     host = lane.hosts[0]
     model = torch.compile(host.model, backend="aot_eager", fullgraph=True)
 
     def body(_: Host) -> None:
-        inputs = torch.randn(3, 50, device=device)
+        inputs = torch.randn(3, 50, device=host.last.device)
         loss = model(inputs).mul(inputs).sum()
         with torch._dynamo.config.patch(compiled_autograd=compiles_autograd):
             torch.compile(lambda: loss.backward(), backend="aot_eager")()
@@ -235,10 +258,10 @@ def test_a_model_that_is_compiled_as_one_graph_is_exact(lane_of, device, compile
         lane.run_step(body)
 
 
-def test_a_cuda_graph_of_the_whole_backward_pass_is_refused(lane_of, device, monkeypatch):
+def test_a_cuda_graph_of_the_whole_backward_pass_is_refused(lane_of, kind, monkeypatch):
     host = lane_of(1).hosts[0]
     monkeypatch.setattr(torch.cuda, "is_current_stream_capturing", lambda: True)
-    with pytest.raises(BadInputError, match="CUDA graph") if device == "cuda" else nullcontext():
+    with pytest.raises(BadInputError, match="CUDA graph") if kind != "cpu" else nullcontext():
         host.backward()
 
 
@@ -267,6 +290,68 @@ def test_a_wrong_guess_on_one_host_is_corrected_and_explained(lane_of, surprise,
     lane.run_step(lambda host: (host.backward(), SURPRISES[surprise](host)), only_on=1)
     assert len(lane.hosts[0].sends) == len(lane.hosts[0].gradients.layout.buckets)
     lane.run_step(lambda host: host.backward(2))
+
+
+@ONLY_ON_NCCL
+def test_all_hosts_launch_each_bucket_between_the_same_collectives_of_their_groups(lane_of):
+    lane = lane_of(2)
+
+    def body(host: Host) -> None:
+        def collective(*_: object) -> None:
+            host.gradients.before_collective()
+            host.sends.append((None, False))
+
+        # In step 2, one host has no bucket ready in time. In step 3, all are ready too soon.
+        before = 2 if (lane.step, host) == (2, lane.hosts[1]) else 0
+        hooks = [layer.bias.register_hook(collective) for layer in host.model[:4]]
+        for _ in range(before):
+            collective()
+        host.backward()
+        for _ in range(2 - before):
+            collective()
+        for hook in hooks:
+            hook.remove()
+
+    for step in (1, 2, 3):
+        lane.run_step(body)
+        first, second = ([index for index, _ in host.sends] for host in lane.hosts)
+        assert first == second
+        # A generation's first round may begin in the middle of a pass, so it waits for the end.
+        assert (first[:6] == [None] * 6) == (step == 1)
+
+
+@ONLY_ON_NCCL
+def test_a_pass_waits_until_its_round_is_known(lane_of):
+    lane = lane_of(1)
+    lane.run_step()
+    host = lane.hosts[0]
+    with ThreadPoolExecutor(1) as pool:
+        computed = pool.submit(host.compute, lane.step, 0)
+        wait([computed], timeout=0.5)
+        plans = lane.announce()
+    assert any(is_guess for _, is_guess in host.sends)
+    lane.check(lane.exchange(plans, body=None))
+
+
+@ONLY_ON_NCCL
+def test_an_abort_frees_a_script_that_waits_for_the_gpu_and_keeps_its_gradient(lane_of):
+    lane = lane_of(3)
+    lane.run_step()
+    lane.announce()
+    lane.hosts.pop()
+
+    def body(host: Host) -> None:
+        host.backward()
+        torch.cuda.synchronize(host.last.device)
+
+    with ThreadPoolExecutor(2) as pool:
+        passes = [pool.submit(h.compute, lane.step, i, body) for i, h in enumerate(lane.hosts)]
+        assert all(host.waits_for_lane.wait(PATIENCE_S) for host in lane.hosts)
+        assert not any(each.done() for each in passes)
+        lane.generation += 1
+        plans = lane.announce()
+        assert all(each.result(PATIENCE_S) for each in passes)
+    lane.check(lane.exchange(plans, body=None))
 
 
 def test_a_gradient_that_was_computed_again_replaces_what_was_sent(lane_of, caplog):
@@ -381,14 +466,14 @@ def test_two_blocks_of_host_memory_serve_all_steps(lane_of):
     assert len(addresses) == 2
 
 
-def test_a_sum_that_a_slow_peer_still_holds_makes_no_gpu_pin_more_memory(lane_of, device):
+def test_a_sum_that_a_slow_peer_still_holds_makes_no_gpu_pin_more_memory(lane_of, kind):
     lane = lane_of(1)
     reserved = {block.data_ptr() for block in lane.hosts[0].gradients._buffer._free}
     held = []
     for lane.step in range(1, 4):
         held += lane.exchange(lane.announce())
     used = {np.frombuffer(done.total, np.uint8).ctypes.data for done in held}
-    assert used == reserved or device == "cpu"
+    assert used == reserved or kind == "cpu"
 
 
 def test_the_next_round_does_not_keep_the_last_gradient_alive(lane_of):
@@ -405,7 +490,7 @@ def test_the_next_round_does_not_keep_the_last_gradient_alive(lane_of):
         assert last and all(each() is None for each in last)
 
 
-@NEEDS_GPU
+@ONLY_ON_GPUS
 def test_a_check_takes_no_more_of_a_gpus_memory_than_an_ordinary_pass(lane_of):
     lane = lane_of(1)
     lane.run_step()
@@ -422,11 +507,10 @@ def test_a_check_takes_no_more_of_a_gpus_memory_than_an_ordinary_pass(lane_of):
     lane.check(lane.exchange(plans, body=None))
 
 
-@NEEDS_GPU
+@ONLY_ON_GPUS
 def test_a_bucket_waits_for_a_device_that_lags(lane_of):
     lane = lane_of(1)
-    if lane.hosts[0].last.is_cuda:
-        lane.hosts[0].last.register_hook(lambda _: torch.cuda._sleep(100_000_000))
+    lane.hosts[0].last.register_hook(lambda _: torch.cuda._sleep(100_000_000))
     for _ in range(3):
         lane.run_step()
     assert len(lane.hosts[0].sends) == len(lane.hosts[0].gradients.layout.buckets)

@@ -5,15 +5,17 @@ sets FULL_FAULTS, for every layout with one hardware queue and with eight.
 """
 
 import shutil
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from importlib.util import find_spec
 from itertools import pairwise, product
+from random import Random
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
 
-from cluster import Cluster
+from cluster import Cluster, lines
 from test_faults import assert_identical, check
 from test_mesh import HERE, IS_FULL, NEEDS_NEW_TORCH, follow_log
 from test_stored_sums import digests
@@ -24,6 +26,8 @@ pytestmark = pytest.mark.skipif(not find_spec("fakegpu"), reason="this needs tes
 TIMEOUTS = {"heartbeat_min_s": 3, "blocking_min_s": 3, "late_min_s": 3}
 OPTIONS = " ".join(f"--set timeouts.{key}={value}" for key, value in TIMEOUTS.items())
 PROMISED_S = 30
+#: How much a count may differ between two moments of a healthy process.
+SLACK = {"events": 1.5, "resident_pages": 1.1}
 #: The ranks of a group. No sum inside it has more than two terms, so their order does not matter.
 RANKS = {"fsdp": 2, "fsdp+tp": 4, "fsdp+pp": 4, "fsdp+ep": 2}
 
@@ -86,6 +90,17 @@ def hanging(cluster: Cluster, host: str) -> Iterator[None]:
     order.unlink()
 
 
+def pause(cluster: Cluster, groups: int, group: int, rank: int = 0) -> None:
+    """The zombie wakes with the collectives of an old generation on its GPU."""
+    zombie, wakes_at = cluster.holder(group, rank), time.monotonic() + 40 * IS_FULL
+    with costing_only(cluster, group):
+        cluster.send(SIGSTOP, zombie)
+        cluster.train(groups=groups - 1, steps=1)
+        time.sleep(max(0, wakes_at - time.monotonic()))
+        cluster.send(SIGCONT, zombie)
+        cluster.train(groups=groups, steps=3)
+
+
 def start_unsharded(cluster: Cluster, options: str = "") -> None:
     """That model accumulates over two passes, and has parameters that some passes do not reach."""
     cluster.start(f"--groups 3 --spares 1 {OPTIONS} {options}", "--device cuda --own-gpu")
@@ -108,14 +123,15 @@ def test_a_host_that_stops_every_gpu_costs_only_its_own_group(cluster: Cluster):
     with costing_only(cluster, 1), fault(cluster, "gpu-hang", cluster.holder(1)):
         cluster.train(groups=2, steps=1)
     cluster.train(groups=3)
+    slow = cluster.holder(2)
+    with costing_only(cluster, 2), fault(cluster, "gpu-slow", slow, content="5000"):
+        cluster.until("the slow GPU was replaced", lambda: cluster.holder(2) != slow)
+    cluster.train(groups=3)
     with costing_only(cluster, 2):
         cluster.send(SIGKILL, cluster.holder(2))
         cluster.train(groups=2, steps=1)
     cluster.train(groups=3)
-    with costing_only(cluster, 0):
-        cluster.send(SIGSTOP, zombie := cluster.holder(0))
-        cluster.train(groups=2, steps=1)
-        cluster.send(SIGCONT, zombie)
+    pause(cluster, groups=3, group=0)
     finish_unsharded(cluster)
 
 
@@ -174,20 +190,42 @@ def test_nccls_own_all_reduce_on_gpus_is_restored_from_its_sums_or_halts(cluster
     assert "stored sum" in cluster.output()
 
 
-@NEEDS_NEW_TORCH
-@pytest.mark.parametrize(
-    ("layout", "queues"),
-    [it if it in [("fsdp", 1), ("fsdp+pp", 8)] else in_full(*it) for it in product(RANKS, [1, 8])],
-)
-def test_a_sharded_model_on_gpus_launches_in_one_order(cluster: Cluster, layout: str):
-    groups, ranks = 3 if IS_FULL else 2, RANKS[layout]
-    options = f"--groups {groups} --hosts-per-group {ranks} --spares 1 {OPTIONS}"
-    (cluster.out / "1-10.bad").touch()
-    script = HERE / "gpu_script.py", cluster.out, layout
-    cluster.launch(f"{options} --set checks.sample_share=0.2", *script)
-    cluster.train(groups=groups, steps=14)
-    assert list(cluster.skipped()) == [(1, 10)] and not evictions(cluster)
+def in_every_layout(*, always: tuple[str, int]):
+    cases = [it if it == always else in_full(*it) for it in product(RANKS, [1, 8])]
+    return pytest.mark.parametrize(("layout", "queues"), cases)
 
+
+def start_sharded(cluster: Cluster, layout: str, options: str) -> int:
+    groups = 3 if IS_FULL else 2
+    options = f"--groups {groups} --hosts-per-group {RANKS[layout]} {OPTIONS} {options}"
+    cluster.launch(options, HERE / "gpu_script.py", cluster.out, layout)
+    return groups
+
+
+def finish_sharded(cluster: Cluster, layout: str, groups: int) -> None:
+    cluster.stop()
+    assert not cluster.events("restore")
+    cluster.command("audit", cluster.dir)
+    expected = follow_log(cluster, layout, "adamw", groups, RANKS[layout], "cuda")
+    assert_identical(cluster.export(), expected)
+
+
+@in_every_layout(always=("fsdp+tp", 1))
+def test_a_sharded_model_on_gpus_launches_in_one_order(cluster: Cluster, layout: str):
+    """The groups' passes differ, and they check and skip batches. No redo may end a deadlock."""
+    (cluster.out / "1-10.bad").touch()
+    options = "--spares 0 --set checks.sample_share=0.1 --set timeouts.reduce_s=3600"
+    groups = start_sharded(cluster, layout, options)
+    cluster.train(groups=groups, steps=50 if IS_FULL else 14)
+    assert list(cluster.skipped()) == [(1, 10)] and not evictions(cluster)
+    finish_sharded(cluster, layout, groups)
+
+
+@NEEDS_NEW_TORCH
+@in_every_layout(always=("fsdp+ep", 8))
+def test_a_sharded_model_on_gpus_survives_faults_between_groups(cluster: Cluster, layout: str):
+    groups = start_sharded(cluster, layout, "--spares 1 --set checks.sample_share=0.1")
+    cluster.train(groups=groups)
     with costing_only(cluster, 0), hanging(cluster, cluster.holder(0, rank=1)):
         cluster.train(groups=groups - 1, steps=1)
     cluster.train(groups=groups, steps=3)
@@ -199,7 +237,45 @@ def test_a_sharded_model_on_gpus_launches_in_one_order(cluster: Cluster, layout:
     with costing_only(cluster, 0, 1), fault(cluster, "path", *ends):
         cluster.train(groups=groups - 1, steps=1)
     cluster.train(groups=groups, steps=3)
+    if IS_FULL:
+        pause(cluster, groups, group=2, rank=1)
+        # The path only makes the leader redo a round. The slow start must not cost a second group.
+        ends = cluster.holder(1), cluster.holder(2)
+        slow = fault(cluster, "connect-slow", cluster.holder(0), content="3000")
+        with costing_only(cluster, 1, 2), slow, fault(cluster, "path", *ends):
+            cluster.train(groups=groups - 1, steps=1)
+        cluster.train(groups=groups, steps=3)
+    finish_sharded(cluster, layout, groups)
+
+
+@NEEDS_NEW_TORCH
+@pytest.mark.parametrize("queues", [in_full(1), in_full(8)])
+def test_a_hundred_faults_leak_nothing_on_the_gpus_that_survive(cluster: Cluster):
+    options = f"--groups 3 --hosts-per-group 2 --spares 2 --checkpoint-every 20 {OPTIONS}"
+    # Hosts fail far more often here than any that the leader would go on using.
+    options += " --set timeouts.quarantine_min_s=0.1 --set timeouts.link_memory_s=0.1"
+    cluster.launch(options, HERE / "gpu_script.py", cluster.out, "fsdp")
+    cluster.train(groups=3)
+    survivor, chance, held = cluster.holder(0), Random(0), []
+    for nth in range(100):
+        group, rank = chance.choice([1, 2]), chance.choice([0, 1])
+        victim = cluster.holder(group, rank)
+        if nth % 10 == 4:
+            strike = fault(cluster, "path", cluster.holder(1, rank), cluster.holder(2, rank))
+        else:
+            strike = hanging(cluster, victim) if nth % 10 == 9 else nullcontext()
+        with costing_only(cluster, 1, 2), strike:
+            if nth % 5 != 4:
+                cluster.send(SIGKILL, victim)
+            cluster.train(groups=2, steps=1)
+        cluster.train(groups=3, steps=3)
+        held.append(lines(cluster.out / f"{survivor}.held.jsonl")[-1])
     cluster.stop()
+    # At any moment a communicator may be waiting to be freed, so this compares the least of many.
+    first, last = (
+        {k: min(it[k] for it in part) for k in held[0]} for part in (held[10:30], held[-20:])
+    )
+    print(first, last)
+    assert all(last[key] <= first[key] * SLACK.get(key, 1) for key in first), (first, last)
     assert not cluster.events("restore")
-    cluster.command("audit", cluster.dir)
-    assert_identical(cluster.export(), follow_log(cluster, layout, "adamw", groups, ranks, "cuda"))
+    assert_identical(cluster.export(), follow_log(cluster, "fsdp", "adamw", 3, 2, "cuda"))

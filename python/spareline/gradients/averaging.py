@@ -27,7 +27,7 @@ from spareline.gradients.layout import Layout
 from spareline.gradients.reduction import OrderedExchange, Settings
 from spareline.gradients.rounds import Host, Round, Rounds
 from spareline.gradients.schedule import Forecast
-from spareline.gradients.stream import record_event
+from spareline.gradients.stream import HoldUps, record_event
 from spareline.gradients.sum_buffer import SumBuffer
 from spareline.parallel.backends import Backends
 from spareline.parallel.communicator import PeerLostError
@@ -70,6 +70,7 @@ class Gradients:
         self._forecast = Forecast(len(self._buckets))
         #: The gradient of the latest pass, and whether that pass is still running.
         self._gradient, self._is_in_pass = Gradient(None), False
+        self._hold_ups = HoldUps(self._device)
         #: The finished gradients of the current step. They outlive a round that is aborted.
         self._kept: dict[tuple[int, int], Gradient] = {}
         self._step: int | None = None
@@ -110,14 +111,15 @@ class Gradients:
             # Otherwise the first launch would depend on how soon another thread has seen the plan.
             self._rounds.wait_for(lambda plan: plan.round[2] == step)
         self._gradient, self._is_in_pass = Gradient(batch), True
+        self._hold_ups = HoldUps(self._device)
         for index in self._forecast.begin():
             self._note_ready(index)
 
     def _on_accumulated(self, index: int, _: Tensor) -> None:
         if self._device.type == "cuda" and torch.cuda.is_current_stream_capturing():
             raise refusal(
-                "a CUDA graph is capturing the accumulation into `grad`. Its replays would write to "
-                "memory that is no longer `grad`, because that is set to None after each step",
+                "a CUDA graph is capturing the accumulation into `grad`. Its replays would write "
+                "to memory that is no longer `grad`, because that is set to None after each step",
                 'graph only the model, by torch.compile(mode="reduce-overhead") or by '
                 "torch.cuda.make_graphed_callables",
             )
@@ -143,7 +145,11 @@ class Gradients:
             offer = self._gradient.early.get(index)
             if offer is None and not (is_last_chance and round.keeps_places):
                 return
-            round.send(index, [offer or self._offer(index)], is_guess=True)
+            self._send_early(round, index, offer or self._offer(index), is_guess=True)
+
+    def _send_early(self, round: Round, index: int, offer: Offer, *, is_guess: bool) -> None:
+        with self._hold_ups.during_launch(offer.event):
+            round.send(index, [offer], is_guess=is_guess)
 
     def _offer(self, index: int) -> Offer:
         tensors = [
@@ -171,7 +177,7 @@ class Gradients:
         gradient.final = [Offer(tensors, event) for tensors in final]
         if round := self._overlapping_round():
             for index in round.unsent():
-                round.send(index, [gradient.final[index]], is_guess=False)
+                self._send_early(round, index, gradient.final[index], is_guess=False)
         self._forecast.end(gradient.early)
 
     def collect(self, loss: Loss, metrics: Tensor | None = None) -> Collected:
@@ -194,6 +200,8 @@ class Gradients:
         gradient.summary = Summary(fingerprints, notes, carried)
         if gradient.batch is not None:
             self._kept[gradient.batch] = gradient
+        if self._rounds is not None:
+            self._rounds.host.set_held_up(self._hold_ups.seconds())
         self._detach()
         return collected
 

@@ -58,6 +58,9 @@ class Host(Protocol):
     def set_waiting_for_lane(self, is_waiting: bool) -> None:
         """Tells the failure detector that another group may be holding up this pass."""
 
+    def set_held_up(self, seconds: float) -> None:
+        """Tells the failure detector for how long other groups have in fact done so."""
+
 
 class Round:
     """This host's part in one round. A failure is kept until `report`, so a pass never sees it."""
@@ -189,7 +192,7 @@ class Round:
 
 class Rounds:
     def __init__(self, settings: Settings, backends: Backends, host: Host) -> None:
-        self._settings, self._backends, self._host = settings, backends, host
+        self._settings, self._backends, self.host = settings, backends, host
         self._device = settings.buffer.device
         self._lanes, self._worker = Lanes(backends, self._device), Worker()
         #: Guards the next three fields, and is notified when they change.
@@ -210,7 +213,7 @@ class Rounds:
         """Waits for a plan that the host has announced already. A later one cancels the task."""
         with self._changed:
             while self._plan is None or not is_wanted(self._plan):
-                if self._is_closed or self._host.cancelled():
+                if self._is_closed or self.host.cancelled():
                     return
                 self._changed.wait(_POLL_S)
 
@@ -281,7 +284,7 @@ class Rounds:
                 self._changed.wait(_POLL_S)
 
     def _follow_plans(self) -> None:
-        while (plan := self._host.next_plan()) is not None:
+        while (plan := self.host.next_plan()) is not None:
             with self._changed:
                 if not self._is_closed:
                     self._follow(plan)
@@ -300,7 +303,7 @@ class Rounds:
         )
         # A round that loads a stored sum has no workers. Its lane stays open for later rounds.
         if is_new and lane is not None and plan.workers:
-            self._announce(Round(plan, lane, self._settings, self._worker, self._host))
+            self._announce(Round(plan, lane, self._settings, self._worker, self.host))
         elif is_new or (self._announced is not None and self._announced.lane is not lane):
             self._announce(None)
         self._plan = plan
@@ -331,7 +334,7 @@ class Rounds:
         while not (self._is_closed or exiting.wait(_POLL_S)):
             round, now = self._active, time.monotonic()
             if round is None or round.is_finished:
-                self._host.set_waiting_for_lane(False)
+                self.host.set_waiting_for_lane(False)
                 continue
             round.lane.abort_on_error()
             passed = round.reduction.progress.poll()
@@ -339,7 +342,7 @@ class Rounds:
             moved_at = now if has_moved else moved_at
             # A GPU that an abort does not free is hung, and has only itself to blame.
             is_excused = round.called_off_at is None or now < round.called_off_at + _ABORT_S
-            self._host.set_waiting_for_lane(passed % 2 == 1 and not has_moved and is_excused)
+            self.host.set_waiting_for_lane(passed % 2 == 1 and not has_moved and is_excused)
             if round.called_off_at is None:
                 round.show_final()
                 if round.confirmed_at is not None:
@@ -353,6 +356,6 @@ class Rounds:
         # Connecting and probing have deadlines of their own. The leader's would cut them short.
         is_busy = probe.is_testing if probe else is_new and is_connecting and is_in_time
         if has_moved or is_busy:
-            self._host.count_collective()
+            self.host.count_collective()
         if is_new and not is_in_time and (probe := self._probe_of(round)) and probe.has_everyone:
             lane.abort("it does not work on any of its hosts")

@@ -3,8 +3,8 @@
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterable
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from queue import SimpleQueue
 from typing import TypeAlias
 
@@ -97,9 +97,44 @@ class Progress:
         return self._passed
 
 
+class HoldUps:
+    """Measures how long a pass on the current stream stands behind the lane's collectives.
+
+    It does if they share a hardware queue. The slowest group then sets the pace of every pass, and
+    without this figure the leader could not tell which group that is.
+    """
+
+    def __init__(self, device: torch.device) -> None:
+        self._stream = torch.cuda.current_stream(device) if device.type == "cuda" else None
+        self._launches: list[tuple[torch.cuda.Event, torch.cuda.Event, torch.cuda.Event]] = []
+
+    @contextmanager
+    def during_launch(self, is_ready: Event) -> Iterator[None]:
+        """Until `is_ready`, the collective waits for this host's own group, which is no excuse."""
+        if self._stream is None or is_ready is None:
+            yield
+            return
+        before = _timed_event(self._stream)
+        yield
+        self._launches.append((is_ready, before, _timed_event(self._stream)))
+
+    def seconds(self) -> float:
+        """Call this when the device has finished the pass."""
+        return 1e-3 * sum(
+            max(0, min(is_ready.elapsed_time(after), before.elapsed_time(after)))
+            for is_ready, before, after in self._launches
+            if is_ready.query() and after.query()
+        )
+
+
 def record_event(device: torch.device) -> Event:
     """An event behind all that the calling thread's current stream has queued."""
-    return torch.cuda.current_stream(device).record_event() if device.type == "cuda" else None
+    return _timed_event(torch.cuda.current_stream(device)) if device.type == "cuda" else None
+
+
+def _timed_event(stream: torch.cuda.Stream) -> torch.cuda.Event:
+    event: torch.cuda.Event = stream.record_event(torch.cuda.Event(enable_timing=True))
+    return event
 
 
 def wait_for_device(event: Event, check: Callable[[], object]) -> None:

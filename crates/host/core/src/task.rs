@@ -154,6 +154,8 @@ pub struct TaskProgress {
     /// Whether the device is waiting for another group, in a collective that the pass has launched.
     /// The rest of the pass may be queued behind that.
     pub waits_for_lane: bool,
+    /// How long the pass has in fact stood behind such collectives. It is known only at its end.
+    pub held_up: Duration,
     /// What the script is doing instead of the task at this moment, and for how long it has been.
     pub script: Option<(ScriptPhase, Duration)>,
     /// The time spent in [`ScriptPhase::UserCode`].

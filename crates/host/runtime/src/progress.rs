@@ -40,6 +40,11 @@ impl Progress {
         self.0.lock().waits_for_lane = is_waiting;
     }
 
+    /// Sets [`TaskProgress::held_up`].
+    pub fn set_held_up(&self, time: Duration) {
+        self.0.lock().held_up = time;
+    }
+
     /// Says that the script is busy with work of its own, or with `None` that it no longer is.
     /// That time does not count against the task in flight.
     pub fn set_script_phase(&self, phase: Option<ScriptPhase>) {
@@ -62,6 +67,7 @@ struct Counters {
     waits: u32,
     blocked: Stopwatch,
     waits_for_lane: bool,
+    held_up: Duration,
     /// The script's phase, and when it began. It can outlast a task.
     script: Option<(ScriptPhase, Instant)>,
     user_code: Stopwatch,
@@ -86,7 +92,7 @@ impl Counters {
     }
 
     fn reset(&mut self, now: Instant) {
-        self.collectives = 0;
+        (self.collectives, self.held_up) = (0, Duration::ZERO);
         for stopwatch in [&mut self.blocked, &mut self.user_code, &mut self.load_batch] {
             stopwatch.reset(now);
         }
@@ -98,6 +104,7 @@ impl Counters {
             blocked: self.blocked.read(now),
             is_blocked: self.waits > 0,
             waits_for_lane: self.waits_for_lane,
+            held_up: self.held_up,
             script: self.script.map(|(phase, since)| (phase, now - since)),
             user_code: self.user_code.read(now),
             load_batch: self.load_batch.read(now),

@@ -204,7 +204,7 @@ impl Host {
 
     /// Call this once for each collective, send or receive, when it is issued.
     ///
-    /// This method and the next four are cheap, and any thread may call them at any time.
+    /// This method and those up to `set_script_phase` are cheap, and any thread may call them at any time.
     fn count_collective(&self) {
         self.progress.count_collective();
     }
@@ -222,6 +222,11 @@ impl Host {
     /// Says whether the device is waiting for another group, which may hold up the pass.
     fn set_waiting_for_lane(&self, is_waiting: bool) {
         self.progress.set_waiting_for_lane(is_waiting);
+    }
+
+    /// Says for how long the exchange has held up the pass that is about to be answered.
+    fn set_held_up(&self, seconds: f64) {
+        self.progress.set_held_up(Duration::try_from_secs_f64(seconds).unwrap_or_default());
     }
 
     /// Says that the script is in `"user_code"` or in `"load_batch"`, or with `None` in neither.

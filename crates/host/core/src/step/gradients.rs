@@ -25,8 +25,9 @@ pub struct Gradients {
     /// The previous step's update waits for a snapshot, and how long that has delayed this step.
     waits_for_snapshot: bool,
     pub snapshot_delay: Duration,
-    /// The time that the trainer has spent in the script's own code and in its data loader.
-    pub script_time: Duration,
+    /// The time that the trainer has spent in the script's own code, in its data loader, and behind
+    /// the exchange with slower groups.
+    pub excused: Duration,
     /// The time that the passes have spent blocked in collectives.
     pub blocked: Duration,
 }
@@ -42,7 +43,7 @@ impl Gradients {
             took: None,
             waits_for_snapshot: false,
             snapshot_delay: Duration::ZERO,
-            script_time: Duration::ZERO,
+            excused: Duration::ZERO,
             blocked: Duration::ZERO,
         }
     }

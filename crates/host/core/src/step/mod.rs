@@ -180,7 +180,7 @@ impl CurrentStep {
         let Some(gradients) = self.gradients.as_mut().filter(|it| it.took.is_none()) else {
             return;
         };
-        gradients.script_time += progress.script_time();
+        gradients.excused += progress.script_time() + progress.held_up;
         if matches!(job, Job::Compute(pass, ..) if pass == gradients.passes.id) {
             gradients.blocked += progress.blocked;
         }
@@ -290,7 +290,7 @@ impl CurrentStep {
             summary: gradients.passes.own_outcome(slot.group).and_then(PassOutcome::summary),
             loss: gradients.loss,
             took,
-            excused: took.min(gradients.snapshot_delay + gradients.script_time),
+            excused: took.min(gradients.snapshot_delay + gradients.excused),
             blocked: took.min(gradients.blocked),
             waited: attempt.straggler(),
             stop_asked_in: gradients.stop_asked_in,
