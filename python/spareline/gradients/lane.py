@@ -22,7 +22,7 @@ from spareline.gradients.schedule import Schedule
 from spareline.parallel.backends import Backends
 from spareline.parallel.communicator import Communicator, PeerLostError
 from spareline.parallel.connections import identify
-from spareline.tcp_store import store_of
+from spareline.tcp_store import forget_store, store_of
 
 # A name can be used only once, so a communicator that was started in advance is kept until its
 # generation has passed, even if the lane changes meanwhile.
@@ -40,7 +40,8 @@ class Lane:
 
     Args:
         name: The same on all hosts, and never used before.
-        store_user: Lanes that may start at the same time need different values.
+        store_user: Names a client of the first host's store that earlier lanes have used. Without
+            it the lane has a client of its own, as it needs if others may start at the same time.
     """
 
     def __init__(
@@ -60,8 +61,10 @@ class Lane:
         self._is_on_gpu = device.type == "cuda"
         self._may_use_nccl = self._is_on_gpu and backends.uses_nccl
         self._unfinished: list[dist.Work] = []
+        self._own_store_user = name, rank
         self._communicator = None
         if self.size > 1:
+            store_user = store_user or self._own_store_user
             backends = replace(backends, own_ip=peers[rank].ip)
             gpu = device if self._is_on_gpu else None
             self._communicator = Communicator(
@@ -145,6 +148,7 @@ class Lane:
         self.is_aborted = True
         if self._communicator is not None:
             self._communicator.abort(reason, wait=False)
+            forget_store(self.peers[0], self._own_store_user)
 
     def _launch(
         self, method: Callable[[Any], Any], arguments: tuple[object, ...], options: Any
@@ -166,8 +170,10 @@ class Lanes:
     def __init__(self, backends: Backends, device: torch.device) -> None:
         self._backends, self._device = backends, device
         self._open: dict[_Key, Lane] = {}
-        #: The clients of the stores that the present generation's communicator uses.
-        self._store_user = ("lane", id(self))
+        #: Names the clients that one generation after another uses, since a new one can be slow.
+        self._store_user = "lane", id(self)
+        #: The peers whose stores those clients are for.
+        self._known: dict[int, Peer] = {}
 
     def follow(self, plan: Plan) -> Lane | None:
         """Returns the lane of this plan's round, if the host takes part in that. It never waits."""
@@ -176,33 +182,39 @@ class Lanes:
         for key in list(self._open):
             if key != current and key[:2] != (restore, generation + 1):
                 self._open.pop(key).abort("its generation has ended")
+        everyone = plan.lane[0] if plan.lane else []
+        for gone in self._known.keys() - {peer.incarnation for peer in everyone}:
+            forget_store(self._known.pop(gone), self._store_user)
+
         if current and plan.participants and current not in self._open:
-            self._start(current, *plan.participants, self._store_user)
+            peers, rank = plan.participants
+            lane = self._start(current, peers, rank, self._store_user)
+            self._known[peers[0].incarnation] = peers[0]
+            # If the first host fails, the others meet at the second.
+            self._open_clients(peers[1:2], lane)
         size = len(plan.participants[0]) if plan.participants else 0
-        if plan.lane and len(plan.lane[0]) > size and len(self._open) < _OPEN_MAX:
-            following = restore, generation + 1, identify(plan.lane[0])
+        if plan.lane and len(everyone) > size and len(self._open) < _OPEN_MAX:
+            following = restore, generation + 1, identify(everyone)
             if following not in self._open:
                 # It may wait for long in the store, so it has a client of its own.
-                self._start(following, *plan.lane, (self._store_user, following))
+                self._open_clients(everyone[:2], self._start(following, *plan.lane, None))
         return self._open[current] if current else None
 
     def close(self) -> None:
         while self._open:
             self._open.popitem()[1].abort("the host has left the run")
 
-    def _start(self, key: _Key, peers: list[Peer], rank: int, store_user: Hashable) -> None:
+    def _start(self, key: _Key, peers: list[Peer], rank: int, store_user: Hashable) -> Lane:
         name = "lane/{}/{}/{}".format(*key)
-        lane = self._open[key] = Lane(name, peers, rank, self._backends, self._device, store_user)
-        if lane.size == 1:
-            return
-        # After a fault the hosts meet at the first survivor, and a new client can be slow to open.
-        first, second = peers[:2]
-        for peer in [second] if store_user == self._store_user else [first, second]:
-            in_background("store client", partial(self._open_client, peer, lane))
+        self._open[key] = Lane(name, peers, rank, self._backends, self._device, store_user)
+        return self._open[key]
 
-    def _open_client(self, peer: Peer, lane: Lane) -> None:
-        with (
-            suppress(dist.DistError),
-            store_of(peer, lambda: not lane.is_aborted, self._store_user),
-        ):
-            pass
+    def _open_clients(self, peers: list[Peer], lane: Lane) -> None:
+        def connect(peer: Peer) -> None:
+            user = self._store_user
+            with suppress(dist.DistError), store_of(peer, lambda: not lane.is_aborted, user):
+                pass
+
+        for peer in peers if lane.size > 1 else []:
+            self._known[peer.incarnation] = peer
+            in_background("store client", partial(connect, peer))

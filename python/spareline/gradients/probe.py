@@ -22,6 +22,7 @@ from spareline.parallel.communicator import PeerLostError
 
 # A pair gets this long to start its communicator, and as long again for its message.
 _PAIR_S = 4.0
+_MEET_S = 10.0
 # Starting a communicator takes most of a round, so this many start at once.
 _AHEAD = 4
 # After a path has failed, each end gets this many more rounds to show whether it is at fault. One
@@ -51,8 +52,8 @@ class Probe:
         self._limit_s = patience * _PAIR_S
         self._testing_until = 0.0
         self._lock = threading.Lock()
-        gloo, cpu, store_user = Backends.named("gloo"), torch.device("cpu"), ("probe", lane.rank)
-        self._everyone = Lane(f"{lane.name}/probe", lane.peers, lane.rank, gloo, cpu, store_user)
+        gloo, cpu = Backends.named("gloo"), torch.device("cpu")
+        self._everyone = Lane(f"{lane.name}/probe", lane.peers, lane.rank, gloo, cpu)
         self._pairs: list[Lane] = []
 
     @property
@@ -117,11 +118,16 @@ class Probe:
         with self._lock:
             self._everyone.check()
             peers, rank = [lane.peers[each] for each in ranks], ranks.index(lane.rank)
-            name, store_user = f"{lane.name}/probe/{ranks}", ("probe", lane.rank, nth % _AHEAD)
-            self._pairs.append(Lane(name, peers, rank, self._backends, self._device, store_user))
+            name = f"{lane.name}/probe/{ranks}"
+            self._pairs.append(Lane(name, peers, rank, self._backends, self._device))
             return self._pairs[-1], time.monotonic()
 
     def _works(self, pair: Lane, started_at: float) -> bool:
+        # To reach the store can take a lookup in the DNS, which says nothing about NCCL.
+        self._testing_until = deadline = time.monotonic() + _MEET_S
+        while not pair.has_met and not pair.is_aborted and time.monotonic() < deadline:
+            time.sleep(_POLL_S)
+            started_at = time.monotonic()
         self._testing_until = time.monotonic() + 2 * self._limit_s
         while not (pair.is_connected or pair.is_aborted):
             if time.monotonic() > started_at + self._limit_s:
