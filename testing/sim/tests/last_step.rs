@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Tier;
-use spareline_protocol::{Command, Ending, Step};
+use spareline_protocol::{Command, Ending, NeedsGroup, Step};
 use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
 
 const LAST: Step = Step(5);
@@ -148,4 +148,25 @@ fn an_update_that_differs_in_every_replay_halts_the_run() {
     }
     let ending = world.run_state().unwrap().ending();
     assert!(matches!(ending, Some(Ending::Failed(_))), "{ending:?}");
+}
+
+/// Hosts of a sharded model name their last step only once they have built it. The leader logs that
+/// after it has heard from all hosts, and the run must not go on before.
+#[test]
+fn a_finished_run_that_is_started_again_commits_no_step_while_a_host_is_awaited() {
+    let (last_step, needs_group) = (Some(LAST), Some(NeedsGroup::ToBuild));
+    let shape = Shape { last_step, needs_group, compute_time: secs(1) / 50, ..Shape::plain(1, 2) };
+    let mut world = World::new(shape, 0, Detail::Nothing);
+    end(&mut world);
+    let crash = |node| Fault::Crash { node, disk: Disk::Kept, loses_power: false };
+    let hosts: Vec<_> = world.host_nodes().collect();
+    for node in world.nodes() {
+        let away = if hosts[..2].contains(&node) { secs(6) } else { secs(1) };
+        world.inflict(crash(node), away);
+    }
+    assert_eq!(world.run_for(secs(5)), Ok(()));
+    world.inflict(crash(hosts[2]), secs(60));
+    world.coordinator_nodes().for_each(|node| world.inflict(crash(node), secs(1)));
+    assert_eq!(world.run_for(secs(20)), Ok(()));
+    assert_eq!(world.committed(), LAST);
 }

@@ -297,6 +297,8 @@ impl Leader {
         if !matches!(run_state.phase(), Phase::Starting | Phase::BelowQuorum | Phase::Loading(_))
             || run_state.must_retry_replay()
             || self.may_choose_again
+            // The run may be at a script's last step already.
+            || !self.built.last_steps.is_empty()
         {
             return None;
         }
