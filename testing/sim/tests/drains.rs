@@ -225,3 +225,27 @@ fn leaving_hosts_stay_for_a_restore_that_needs_their_shards() {
     train(&mut world, 2);
     assert_eq!(world.run_state().unwrap().restored_from(), Step(5));
 }
+
+#[test]
+fn a_drain_still_gets_its_save_after_a_restore_has_saved_an_earlier_step() {
+    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(2, 2) };
+    shape.spec.min_groups = 1;
+    let mut world = World::new(shape, 1, Detail::Log);
+    train(&mut world, 8);
+    let [leaver, lane @ ..] =
+        ["g1r0", "g0r1", "g1r1"].map(|slot| world.holder(slot.parse().unwrap()).unwrap());
+    let limit = Duration::from_secs(60);
+    world.host_nodes().for_each(|node| world.inflict(Fault::DiskFull(node), limit));
+    world.command(Command::Drain { host: world.name(leaver).into() });
+    train(&mut world, 3);
+    for node in lane {
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, limit);
+    }
+    world.heal();
+    let is_loading = |world: &World| world.run_state().is_some_and(|it| it.is_loading());
+    assert_eq!(world.run_until(limit, is_loading), Ok(true));
+    world.command(Command::Save);
+    train(&mut world, 10);
+    let log = world.take_changes();
+    assert!(log.iter().any(|change| matches!(change, Change::Dismissed(_))), "{log:#?}");
+}

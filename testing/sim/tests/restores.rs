@@ -5,7 +5,7 @@ mod staging;
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Change, RunState};
-use spareline_protocol::{Command, PlanChange, Step, StoredSumsMode};
+use spareline_protocol::{Command, Origin, PlanChange, RunId, Step, StoredSumsMode};
 use spareline_sim::{Determinism, Disk, Fault, Node, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 
@@ -200,4 +200,41 @@ fn a_dozen_damaged_checkpoints_all_expire_once_two_sound_ones_follow() {
         train(&mut world, 3);
     }
     assert_eq!(listed(&world).len(), 2);
+}
+
+/// Hosts that are told to load an origin which is gone exit before they can verify any shard.
+#[test]
+fn an_origin_that_is_cleared_during_its_restore_gives_way_to_a_checkpoint() {
+    let origin = Origin { store: "origin".into(), run: RunId(1), step: Step(9) };
+    let mut world = start(0, 12, |shape| {
+        (shape.spec.origin, shape.chunk_time) = (Some(origin), SECOND / 2);
+    });
+    let (holders, newest) = (assigned(&world), listed(&world).pop().unwrap());
+    crash(&mut world, holders, Disk::Kept, FOR_GOOD);
+    until(&mut world, |run| run.restore().0 == 1);
+    world.inflict(Fault::OriginCleared, Duration::ZERO);
+    world.run_for(SECOND).unwrap();
+    world.heal();
+    let hosts = world.host_nodes();
+    crash(&mut world, hosts, Disk::Kept, SECOND);
+    train(&mut world, 1);
+    assert_eq!(recovery(&mut world).0.last(), Some(&newest));
+}
+
+/// A host downloads for the load while too few are alive for the leader to choose anything.
+#[test]
+fn one_wrong_read_before_a_quorum_is_back_costs_no_checkpoint() {
+    let mut world = start(0, 12, |shape| {
+        (shape.spec.store, shape.spec.min_groups) = (Some("store".into()), 2);
+    });
+    let hosts: Vec<_> = world.host_nodes().collect();
+    crash(&mut world, hosts.clone(), Disk::Empty, SECOND);
+    until(&mut world, |run| run.restore().0 == 1);
+    let coordinators = world.coordinator_nodes();
+    crash(&mut world, coordinators.chain([hosts[0]]), Disk::Kept, SECOND);
+    crash(&mut world, [hosts[0]], Disk::Empty, SECOND);
+    crash(&mut world, hosts[1..].to_vec(), Disk::Empty, 7 * SECOND);
+    world.inflict(Fault::BadRead, FOR_GOOD);
+    train(&mut world, 1);
+    assert_eq!(recovery(&mut world).0, [10]);
 }

@@ -76,8 +76,9 @@ pub struct CheckpointManager {
     /// more.
     saves: Vec<Save>,
     save_requested: bool,
-    /// A requested save is satisfied by a checkpoint of this step or a later one.
-    wanted: Option<Step>,
+    /// Each of these steps needs a checkpoint of itself or of a later step. There are several only
+    /// if a restore has put the run behind an earlier request.
+    wanted: BTreeSet<Step>,
     saves_overtaken: u32,
     /// When a paused run may try to save again. A run that trains tries again at its next step.
     retry_at: Now,
@@ -101,6 +102,8 @@ pub struct CheckpointManager {
     store_down_since: Option<Now>,
     /// The shards that the present search has failed to read from the store.
     bad_in_store: BTreeMap<ShardId, BadRead>,
+    /// The shards that one download has found damaged. That counts only if a second one agrees.
+    doubted: BTreeSet<ShardId>,
     /// Since when a change of assignment has been waiting for copies, and when it last asked.
     move_wait: Option<(Now, Now)>,
 
@@ -134,7 +137,7 @@ impl CheckpointManager {
             quorate_since: None,
             saves: Vec::new(),
             save_requested: false,
-            wanted: None,
+            wanted: BTreeSet::new(),
             saves_overtaken: 0,
             retry_at: now,
             unavailable: BTreeSet::new(),
@@ -149,6 +152,7 @@ impl CheckpointManager {
             last_loaded: None,
             store_down_since: None,
             bad_in_store: BTreeMap::new(),
+            doubted: BTreeSet::new(),
             move_wait: None,
             save_trouble: None,
             under_replicated: 0,
@@ -186,6 +190,11 @@ impl CheckpointManager {
     /// Asks for a checkpoint of the present state or a later one.
     pub fn request_save(&mut self) {
         self.save_requested = true;
+    }
+
+    /// Asks for a checkpoint of this step or a later one, however far the run goes back meanwhile.
+    pub fn request_save_from(&mut self, step: Step) {
+        self.wanted.insert(step);
     }
 
     /// Call this right after a step is announced, while hosts still have its state. It begins a

@@ -73,8 +73,6 @@ pub struct Search {
     /// The checkpoint that has been found, or that will be if it proves readable.
     pub candidate: Option<Step>,
     pub wait: Option<ShardWait>,
-    /// The shards that one download has found damaged. That counts only if a second one agrees.
-    pub doubted: BTreeSet<ShardId>,
     /// When a host last looked for the run's origin, and why it cannot be loaded, if it cannot.
     pub origin: Option<(Now, Result<(), String>)>,
 }

@@ -54,8 +54,8 @@ impl CheckpointManager {
     pub fn begin_check(&mut self, step: Step) {
         if let Some(search) = &mut self.search {
             search.verified.remove(&step);
-            search.doubted.retain(|id| id.step != step);
         }
+        self.doubted.retain(|id| id.step != step);
         self.bad_in_store.retain(|id, _| id.step != step);
         self.store_down_since = None;
     }
@@ -115,8 +115,8 @@ impl CheckpointManager {
         // What an earlier search has read may be out of date, and a look ahead has waited for nothing.
         let has_lapsed = self.search.as_ref().is_some_and(|search| has_lapsed(now, search));
         if has_lapsed || purpose == Purpose::Restore && !self.is_restoring(cluster) {
-            (self.search, self.store_down_since) = (None, None);
-            self.bad_in_store.clear();
+            self.search = None;
+            self.forget_reads();
         }
         let search = self.search.get_or_insert_with(|| Search { began: now, ..Search::default() });
         (search.last_asked, search.purpose, search.wait) = (now, purpose, None);
@@ -339,13 +339,12 @@ impl CheckpointManager {
     }
 
     pub(super) fn on_downloaded(&mut self, now: Now, id: ShardId, outcome: &Outcome) {
-        let is_first_doubt = |search: &mut Search| search.doubted.insert(id);
         match outcome {
             Outcome::Done => {
                 self.bad_in_store.remove(&id);
-                self.search.iter_mut().for_each(|search| _ = search.doubted.remove(&id));
+                self.doubted.remove(&id);
             }
-            Outcome::Damaged(_) if self.search.as_mut().is_some_and(is_first_doubt) => {
+            Outcome::Damaged(_) if self.doubted.insert(id) => {
                 self.store_down_since = None;
                 return;
             }
@@ -387,10 +386,15 @@ impl CheckpointManager {
             actions.extend(hosts.map(|host| CheckpointAction::Tell(host, free.clone())));
         }
         if self.search.is_none() {
-            self.store_down_since = None;
-            self.bad_in_store.clear();
+            self.forget_reads();
             self.jobs.cancel(|_, job| matches!(job, Job::Download { .. }));
         }
+    }
+
+    fn forget_reads(&mut self) {
+        self.store_down_since = None;
+        self.bad_in_store.clear();
+        self.doubted.clear();
     }
 }
 

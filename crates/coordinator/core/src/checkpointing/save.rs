@@ -60,7 +60,10 @@ impl CheckpointManager {
             return;
         }
         if std::mem::take(&mut self.save_requested) {
-            self.wanted = Some(step);
+            self.wanted.insert(step);
+        }
+        if let Some(&latest) = self.wanted.range(..=step).next_back() {
+            self.wanted.retain(|&wanted| wanted >= latest);
         }
         // A step has one checkpoint. A diverged one keeps its place, and the next step is saved.
         let is_listed = (cluster.catalog.get(step))
@@ -117,7 +120,8 @@ impl CheckpointManager {
             .max()
             .unwrap_or_default();
         self.wanted
-            .into_iter()
+            .iter()
+            .copied()
             .chain(cluster.save_early)
             .any(|wanted| last < wanted && wanted <= cluster.position)
             || interval_of(cluster, cluster.position) > interval_of(cluster, last)

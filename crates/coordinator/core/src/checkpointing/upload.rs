@@ -157,7 +157,7 @@ impl CheckpointManager {
             }
             Outcome::Occupied => {
                 self.occupied.insert(step);
-                self.wanted = self.wanted.max(Some(step.next()));
+                self.request_save_from(step.next());
                 self.report(now, format!("the store has a checkpoint of step {step} that this log does not know; it is \
                          kept, and a later step is uploaded instead"));
             }

@@ -38,9 +38,7 @@ impl Leader {
                 needs.insert(host, DiskUse::Unknown);
             } else if let Some(step) = self.sum_holders.last_needed_on(view, host) {
                 needs.insert(host, DiskUse::Sums(step));
-                if self.sum_holders.is_new_save(run_state, step) {
-                    self.checkpoint_manager.request_save();
-                }
+                self.checkpoint_manager.request_save_from(step);
             }
         }
         let must_go = |host: &HostId| {

@@ -342,8 +342,8 @@ impl Leader {
             self.poll_at = self.clock + WAKE_GAP_MIN + self.scan_gap();
             let view = self.sessions.view(now, run_state);
             self.leavers.prune(view);
-            if self.sum_holders.wants_save(view) {
-                self.checkpoint_manager.request_save();
+            if let Some(step) = self.sum_holders.step_to_save(view) {
+                self.checkpoint_manager.request_save_from(step);
             }
             let actions = self.with_cluster(now, run_state, |checkpoint_manager, cluster| {
                 checkpoint_manager.poll(now, cluster)

@@ -21,8 +21,6 @@ pub(super) struct SumHolders {
     /// The latest step of which no live host has some stripe, at the last search.
     lost: Option<Step>,
     next_search_at: Now,
-    /// The step at which a save was last asked for.
-    save_requested_at: Step,
 }
 
 impl SumHolders {
@@ -74,24 +72,14 @@ impl SumHolders {
         self.disks.get(&host)?.1.iter().filter_map(last_of).max()
     }
 
-    /// Whether a save must be asked for now, to get a checkpoint that includes `step`.
-    pub fn is_new_save(&mut self, run_state: &RunState, step: Step) -> bool {
-        let is_new = self.save_requested_at < step && step <= run_state.position();
-        if is_new {
-            self.save_requested_at = run_state.position();
-        }
-        is_new
-    }
-
-    /// Whether the run should save now, because every holder of a needed stripe is gone.
-    pub fn wants_save(&mut self, view: View) -> bool {
+    /// A step that a checkpoint should include, because every holder of one of its stripes is gone.
+    pub fn step_to_save(&mut self, view: View) -> Option<Step> {
         if view.now < self.next_search_at {
-            return false;
+            return None;
         }
         self.next_search_at = view.now + SEARCH_GAP;
         self.lost = self.last_lost(view);
-        view.run_state.spec().checkpoint_every_steps > 0
-            && self.lost.is_some_and(|step| self.is_new_save(view.run_state, step))
+        self.lost.filter(|_| view.run_state.spec().checkpoint_every_steps > 0)
     }
 
     pub fn warning(&self, run_state: &RunState) -> Option<String> {

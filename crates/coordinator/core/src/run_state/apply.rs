@@ -299,6 +299,13 @@ impl RunState {
         self.last_step = identity.last_step.or(self.last_step);
         let host = self.assignments.join(identity, self.log_id.index);
         out.push(Change::Joined(host));
+        // Hosts that cannot read the run's origin exit, perhaps before they have verified any shard.
+        // So when one comes back, the leader chooses again what to restore.
+        let loads_origin = self.spec.origin.is_some() && self.restored_from == Step(0);
+        if self.loading && loads_origin && self.catalog.restorable().next().is_some() {
+            self.loading = false;
+            self.set_participants(self.participants.clone(), true, out);
+        }
         // A restarted process has lost its state, so its group cannot stay among the participants.
         let mut participants = self.participants.clone();
         if let Some(slot) = self.assignments.host(host).slot() {
