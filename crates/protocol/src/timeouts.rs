@@ -1,4 +1,6 @@
 //! How long the leader and the hosts wait before they conclude that something has failed.
+//!
+//! A timeout is a setting only if a user can have a reason to change it. The others are constants.
 
 use std::time::Duration;
 
@@ -43,8 +45,6 @@ timeouts! {
     /// The shorter heartbeat timeout for a participant once its step is about to end. It is raised
     /// as soon as two groups have had long gaps between their heartbeats.
     blocking_min, "blocking_min_s" = 350;
-    /// A long gap between heartbeats keeps the timeouts raised for one to two of these windows.
-    noise_window, "noise_window_s" = 15_000;
 
     /// A host may always take this much longer over a phase of a step than its peers did.
     late_min, "late_min_s" = 100;
@@ -63,82 +63,105 @@ timeouts! {
     load_batch, "load_batch_s" = 300_000;
     /// A gradient reduction that makes no progress for this long is started again.
     reduce, "reduce_s" = 4_000;
-    /// A host that is slow in every step is left alone while it is behind by less than this.
-    straggler_min, "straggler_min_s" = 20;
 
     /// A host that no step waits for is replaced after this long, plus three steps, without
     /// progress.
     stall, "stall_s" = 6_000;
     /// The longest that a host may take to build its model and to run its warm-up pass.
     init_max, "init_max_s" = 900_000;
-    /// The shortest quarantine of a host that has failed repeatedly. Further failures double it.
-    quarantine_min, "quarantine_min_s" = 1_000;
-    /// How long the leader remembers a broken link when it looks for the end that is at fault.
-    link_memory, "link_memory_s" = 60_000;
     /// How long a step that fails on every group is retried before its batches are skipped.
     step_retry, "step_retry_s" = 60_000;
 
     /// How long silent hosts are waited for if most hosts are silent, or if they hold the last
     /// copy of a rank's state.
     outage, "outage_s" = 15_000;
-    /// How long a host whose connection has closed is waited for if it holds the last copy.
-    reconnect, "reconnect_s" = 700;
-    /// When a host returns from an outage, the others get this long to follow before any is
-    /// replaced.
-    outage_return, "outage_return_s" = 3_000;
-    /// Hosts that keep returning cannot put off replacements for longer than this.
-    outage_return_max, "outage_return_max_s" = 8_000;
-    /// A run starts without its missing groups once no host has arrived for this long. The wait
-    /// is longer if the first host was slow to start.
-    start_min, "start_min_s" = 3_000;
-    /// The upper bound of that wait.
-    start_max, "start_max_s" = 20_000;
-    /// A restore goes ahead without further hosts once none has arrived for this long.
-    restore_wait, "restore_wait_s" = 1_000;
     /// A clean stop gives up its last checkpoint when that has made no progress for this long.
     final_save, "final_save_s" = 120_000;
     /// Once a recomputed step has given another state than the log has, a replay waits this long
     /// for missing hosts that may have a stored sum.
     sum_holder, "sum_holder_s" = 120_000;
-    /// A new host is refused if another host of its name still sends heartbeats after this long.
-    duplicate_name, "duplicate_name_s" = 8_000;
-    /// A new leader gets this long before hosts that cannot hear it make it hand over. It gets 4
-    /// and then 16 times as long if earlier handovers have not helped.
-    handover, "handover_s" = 1_500;
 
     /// A copy, upload or download of a shard fails after this long, plus the time that its bytes
     /// need.
     shard_transfer, "shard_transfer_s" = 60_000;
-    /// A save no longer delays the next one after this long, plus three times what half of its
-    /// shards took.
-    save_late, "save_late_s" = 2_000;
-    /// How long a host whose disk has failed or was slow is avoided when shards are placed.
-    disk_quarantine, "disk_quarantine_s" = 30_000;
-    /// The shards of a host that has been away for this long are copied again.
-    holder_absence, "holder_absence_s" = 2_000;
     /// A restore waits at least this long for absent shards before it turns to an older checkpoint.
     holder_wait, "holder_wait_s" = 10_000;
     /// A restore waits at least this long for an absent store before it replays the run from step
     /// 0.
     store_wait, "store_wait_s" = 120_000;
 
-    /// A host that has not heard a leader for this long asks the coordinators for another.
-    leader_silence, "leader_silence_s" = 1_000;
-    /// A host repeats a hello that the leader has not answered after this long.
-    hello_retry, "hello_retry_s" = 3_000;
-    /// A relay that has no leader for this long sends its group to the coordinators directly.
-    relay_without_leader, "relay_without_leader_s" = 2_500;
-    /// A resyncing host asks another peer for a chunk that has not come after this long.
-    /// A replay waits as long for a stored sum that may be about to turn up.
-    chunk_reply, "chunk_reply_s" = 3_000;
-    /// A host avoids a peer for this long after the peer has failed to send a reduced gradient.
-    peer_backoff, "peer_backoff_s" = 10_000;
     /// The longest that a vote waits for the host's disk to store a reduced gradient.
     sum_write, "sum_write_s" = 1_000;
+}
+
+/// The timeouts that no model, machine or network gives a reason to change.
+impl Timeouts {
+    /// A long gap between heartbeats keeps the timeouts raised for one to two of these windows.
+    pub const NOISE_WINDOW: Duration = Duration::from_secs(15);
+    /// A host that is slow in every step is left alone while it is behind by less than this.
+    pub const STRAGGLER_MIN: Duration = Duration::from_millis(20);
+    /// The shortest quarantine of a host that has failed repeatedly. Further failures double it.
+    pub const QUARANTINE_MIN: Duration = Duration::from_secs(1);
+    /// How long the leader remembers a broken link when it looks for the end that is at fault.
+    pub const LINK_MEMORY: Duration = Duration::from_secs(60);
+    /// Once failing batches have been skipped, the next ones get this long to succeed.
+    pub const NEXT_BATCHES_GRACE: Duration = Duration::from_secs(30);
+
+    /// How long a host whose connection has closed is waited for if it holds the last copy.
+    pub const RECONNECT: Duration = Duration::from_millis(700);
+    /// When a host returns from an outage, the others get this long to follow before any is
+    /// replaced.
+    pub const OUTAGE_RETURN: Duration = Duration::from_secs(3);
+    /// Hosts that keep returning cannot put off replacements for longer than this.
+    pub const OUTAGE_RETURN_MAX: Duration = Duration::from_secs(8);
+    /// A run starts without its missing groups once no host has arrived for this long. The wait
+    /// is longer if the first host was slow to start.
+    pub const START_MIN: Duration = Duration::from_secs(3);
+    /// The upper bound of that wait.
+    pub const START_MAX: Duration = Duration::from_secs(20);
+    /// A restore goes ahead without further hosts once none has arrived for this long.
+    pub const RESTORE_WAIT: Duration = Duration::from_secs(1);
+    /// A new host is refused if another host of its name still sends heartbeats after this long.
+    pub const DUPLICATE_NAME: Duration = Duration::from_secs(8);
+    /// A new host that is not behind a relay after this long no longer delays the admission of others.
+    pub const RELAY_WAIT_MAX: Duration = Duration::from_secs(2);
+    /// How long a host that has had a SIGTERM is kept for the sake of its disk. Schedulers usually
+    /// kill it after 30 s.
+    pub const SIGTERM_WAIT_MAX: Duration = Duration::from_secs(10);
+    /// How long a slot is kept for a process that starts over in order to fit it.
+    pub const RESTART_WAIT_MAX: Duration = Duration::from_secs(60);
+    /// A new leader gets this long before hosts that cannot hear it make it hand over. It gets 4
+    /// and then 16 times as long if earlier handovers have not helped.
+    pub const HANDOVER: Duration = Duration::from_millis(1_500);
+
+    /// A save no longer delays the next one after this long, plus three times what half of its
+    /// shards took.
+    pub const SAVE_LATE: Duration = Duration::from_secs(2);
+    /// How long a host whose disk has failed or was slow is avoided when shards are placed.
+    pub const DISK_QUARANTINE: Duration = Duration::from_secs(30);
+    /// A host whose request failed is avoided for this long, because it may be the only one that cannot
+    /// reach the store.
+    pub const HOST_AVOIDED_FOR: Duration = Duration::from_secs(5);
+    /// The shards of a host that has been away for this long are copied again.
+    pub const HOLDER_ABSENCE: Duration = Duration::from_secs(2);
+    /// A change of assignment waits at most this long for copies, because a group is out meanwhile.
+    pub const MOVE_WAIT_MAX: Duration = Duration::from_secs(5);
+
+    /// A host that has not heard a leader for this long asks the coordinators for another.
+    pub const LEADER_SILENCE: Duration = Duration::from_secs(1);
+    /// A host repeats a hello that the leader has not answered after this long.
+    pub const HELLO_RETRY: Duration = Duration::from_secs(3);
+    /// A relay that has no leader for this long sends its group to the coordinators directly.
+    pub const RELAY_WITHOUT_LEADER: Duration = Duration::from_millis(2_500);
+    /// A resyncing host asks another peer for a chunk that has not come after this long.
+    /// A replay waits as long for a stored sum that may be about to turn up.
+    pub const CHUNK_REPLY: Duration = Duration::from_secs(3);
+    /// A host avoids a peer for this long after the peer has failed to send a reduced gradient.
+    pub const PEER_BACKOFF: Duration = Duration::from_secs(10);
     /// While the run is paused, each host verifies the checksum of its state this often.
-    idle_checksum, "idle_checksum_s" = 3_000;
+    pub const IDLE_CHECKSUM: Duration = Duration::from_secs(3);
     /// A host that was asked to stop exits by itself after this long without a leader.
-    leave, "leave_s" = 5_000;
+    pub const LEAVE: Duration = Duration::from_secs(5);
 }
 
 impl Timeouts {
@@ -157,7 +180,6 @@ impl Timeouts {
             ("the heartbeat interval", heartbeat_interval, "heartbeat_min_s", self.heartbeat_min),
             ("timeouts.heartbeat_min_s", self.heartbeat_min, "heartbeat_max_s", self.heartbeat_max),
             ("timeouts.late_min_s", self.late_min, "late_max_s", self.late_max),
-            ("timeouts.start_min_s", self.start_min, "start_max_s", self.start_max),
         ];
         match ordered.into_iter().find(|&(_, low, _, high)| low > high) {
             None => Ok(()),

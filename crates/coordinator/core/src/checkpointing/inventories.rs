@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use spareline_protocol::{HostId, Inventory, Now, Shard, ShardId, Step};
+use spareline_protocol::{HostId, Inventory, Now, Shard, ShardId, Step, Timeouts};
 
 use super::ClusterView;
 use crate::run_state::PlacedShard;
@@ -143,8 +143,8 @@ impl Inventories {
         self.failed_at.insert(host, now);
     }
 
-    pub fn is_quarantined(&self, now: Now, cluster: &ClusterView, host: HostId) -> bool {
-        self.failed_at.get(&host).is_some_and(|&at| now < at + cluster.timeouts().disk_quarantine)
+    pub fn is_quarantined(&self, now: Now, host: HostId) -> bool {
+        self.failed_at.get(&host).is_some_and(|&at| now < at + Timeouts::DISK_QUARANTINE)
     }
 }
 

@@ -134,8 +134,8 @@ impl CheckpointManager {
             let best = able.min_by_key(|&(host, view)| {
                 let elsewhere = view.slot.is_none_or(|slot| slot.rank != shard.id.rank);
                 let load = self.jobs.count_on(host) + self.inventories.count_in_memory(host);
-                let is_slow = self.inventories.is_quarantined(now, cluster, host)
-                    && self.inventories.can_write(host);
+                let is_slow =
+                    self.inventories.is_quarantined(now, host) && self.inventories.can_write(host);
                 (self.store.has_failed_lately(now, host), is_slow, elsewhere, load)
             });
             if let Some((host, _)) = best {

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{
-    CheckpointCommand, HostId, Job, Now, Shard, Slot, Source, Step, StorageTask,
+    CheckpointCommand, HostId, Job, Now, Shard, Slot, Source, Step, StorageTask, Timeouts,
 };
 
 use super::{
@@ -62,9 +62,9 @@ impl CheckpointManager {
     /// The holders that have sent no inventory, but will probably do so soon.
     pub(super) fn expected_back(&self, cluster: &ClusterView, placed: &PlacedShard) -> Vec<HostId> {
         let is_expected = |&host: &HostId| {
-            cluster.host(host).is_some_and(|view| {
-                view.alive || view.absent_for < cluster.timeouts().holder_absence
-            })
+            cluster
+                .host(host)
+                .is_some_and(|view| view.alive || view.absent_for < Timeouts::HOLDER_ABSENCE)
         };
         self.inventories.silent(cluster, placed).filter(is_expected).collect()
     }
@@ -133,7 +133,7 @@ impl CheckpointManager {
             return false;
         }
         let hosts = cluster.hosts.iter().map(|view| match view.rank() {
-            _ if !view.alive => u64::from(view.absent_for < cluster.timeouts().holder_absence),
+            _ if !view.alive => u64::from(view.absent_for < Timeouts::HOLDER_ABSENCE),
             None => 2,
             Some(rank) => 3 + u64::from(rank.0),
         });
@@ -231,8 +231,6 @@ impl CheckpointManager {
     }
 }
 
-/// A change of assignment waits at most this long for copies, because a group is out meanwhile.
-const MOVE_WAIT_MAX: Duration = Duration::from_secs(5);
 /// The leader no longer wants a change of assignment if it has not asked for this long.
 const MOVE_LAPSES_AFTER: Duration = Duration::from_secs(1);
 
@@ -247,7 +245,10 @@ impl CheckpointManager {
         let changes_rank = |&(host, slot): &(HostId, Slot)| {
             cluster.host(host).is_some_and(|view| view.rank() != Some(slot.rank))
         };
-        if cluster.paused || now >= since + MOVE_WAIT_MAX || !moves.iter().any(changes_rank) {
+        if cluster.paused
+            || now >= since + Timeouts::MOVE_WAIT_MAX
+            || !moves.iter().any(changes_rank)
+        {
             return true;
         }
         let mut on_disks = cluster.catalog.in_tier(Tier::Disks).rev();

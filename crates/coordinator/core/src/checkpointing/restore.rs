@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{
-    CheckpointCommand, HostId, Job, Now, Outcome, ShardId, Step, StorageTask,
+    CheckpointCommand, HostId, Job, Now, Outcome, ShardId, Step, StorageTask, Timeouts,
 };
 
 use super::{
@@ -256,7 +256,7 @@ impl CheckpointManager {
             }
             // Even a search that does not wait allows a holder the time to reconnect.
             Some(view) => {
-                view.absent_for < patience.unwrap_or(timeouts.holder_absence)
+                view.absent_for < patience.unwrap_or(Timeouts::HOLDER_ABSENCE)
                     || patience.is_some() && self.is_after_blackout(now, cluster)
             }
             None => false,
@@ -272,7 +272,8 @@ impl CheckpointManager {
         patience: Option<Duration>,
     ) -> bool {
         let timeouts = cluster.timeouts();
-        let limit = if patience.is_some() { timeouts.holder_wait } else { timeouts.holder_absence };
+        let limit =
+            if patience.is_some() { timeouts.holder_wait } else { Timeouts::HOLDER_ABSENCE };
         let mut hosts = (0..).map(HostId).zip(cluster.hosts);
         self.search.as_ref().is_some_and(|search| now < search.began + limit)
             && hosts

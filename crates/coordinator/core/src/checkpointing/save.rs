@@ -5,7 +5,9 @@
 //! commit n+1 logs the digests of state n ──► they match, both copies reported ──► Complete
 //! ```
 
-use spareline_protocol::{CheckpointCommand, Chunk, Digest, HostId, Job, Now, Rank, ShardId, Step};
+use spareline_protocol::{
+    CheckpointCommand, Chunk, Digest, HostId, Job, Now, Rank, ShardId, Step, Timeouts,
+};
 
 use super::{
     CheckpointAction, CheckpointManager, ClusterView, HostView,
@@ -19,9 +21,9 @@ use crate::run_state::{CatalogEntry, PlacedShard, Tier};
 const CHUNK_BYTES_MIN: u64 = 256 << 10;
 /// The size of a float32 parameter with Adam's two moments. It only has to be roughly right.
 const BYTES_PER_PARAMETER: u64 = 12;
-/// A save is late after this multiple of the time that half of its shards took, plus `save_late`.
+/// A save is late after this multiple of the time that half of its shards took, plus `SAVE_LATE`.
 const LATE_FACTOR: u32 = 3;
-/// If not even half of its shards arrive, a save is late after this multiple of `save_late`.
+/// If not even half of its shards arrive, a save is late after this multiple of `SAVE_LATE`.
 const STUCK_GRACES: u32 = 30;
 
 enum SaveProgress {
@@ -145,7 +147,7 @@ impl CheckpointManager {
         let mut pieces = Vec::new();
         for (rank, mut lane) in cluster.spec.ranks().zip(lanes) {
             let is_sound = |&(host, _): &(HostId, _)| {
-                !self.inventories.is_quarantined(now, cluster, host) && !cluster.is_leaving(host)
+                !self.inventories.is_quarantined(now, host) && !cluster.is_leaving(host)
             };
             if lane.iter().any(is_sound) {
                 lane.retain(is_sound);
@@ -171,7 +173,7 @@ impl CheckpointManager {
                 SaveProgress::Waiting => self.saves.push(save),
                 SaveProgress::Torn(why) => {
                     self.save_trouble = Some(format!("the save of step {step} failed: {why}"));
-                    self.retry_at = now + cluster.timeouts().save_late / 4;
+                    self.retry_at = now + Timeouts::SAVE_LATE / 4;
                 }
                 // A step that is listed already is listed anew only if that gains something.
                 SaveProgress::Complete(shards)
@@ -229,7 +231,7 @@ impl CheckpointManager {
         }
         self.progress.note(now, Tier::Disks, save.step, placed.len());
         if placed.len() < save.pieces.len() {
-            self.check_lateness(now, cluster, save, placed.len(), &awaited);
+            self.check_lateness(now, save, placed.len(), &awaited);
             let unwritten = save.pieces.iter().any(|piece| piece.shard.is_none());
             if save.late && unwritten && cluster.paused && save.step == cluster.position {
                 // The run is paused, so no later step will replace this save. It is failed so that
@@ -263,19 +265,12 @@ impl CheckpointManager {
 
     /// Marks a save as late, and avoids the hosts that delay it. Hosts are compared with each
     /// other, so there is no timeout to tune.
-    fn check_lateness(
-        &mut self,
-        now: Now,
-        cluster: &ClusterView,
-        save: &mut Save,
-        safe_count: usize,
-        awaited: &[HostId],
-    ) {
+    fn check_lateness(&mut self, now: Now, save: &mut Save, safe_count: usize, awaited: &[HostId]) {
         let elapsed = now.saturating_sub(save.began);
         if save.half_took.is_none() && safe_count * 2 >= save.pieces.len() {
             save.half_took = Some(elapsed);
         }
-        let grace = cluster.timeouts().save_late * (1 << self.saves_overtaken.min(16));
+        let grace = Timeouts::SAVE_LATE * (1 << self.saves_overtaken.min(16));
         let limit = save.half_took.map_or(grace * STUCK_GRACES, |half| half * LATE_FACTOR + grace);
         if save.late || elapsed < limit || awaited.is_empty() {
             return;

@@ -78,7 +78,7 @@ impl RoundRobin {
         while let Some(host) = self.queue.pop_front() {
             let drawbacks = (
                 cluster.is_leaving(host),
-                inventories.is_quarantined(now, cluster, host),
+                inventories.is_quarantined(now, host),
                 !is_assigned(host),
             );
             if fits(host) && best.is_none_or(|(least, _)| drawbacks < least) {

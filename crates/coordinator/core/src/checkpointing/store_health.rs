@@ -2,13 +2,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use spareline_protocol::{HostId, Now, Outcome};
+use spareline_protocol::{HostId, Now, Outcome, Timeouts};
 
 pub const RETRY_AFTER: Duration = Duration::from_millis(500);
-
-/// A host whose request failed is avoided for this long, because it may be the only one that cannot
-/// reach the store.
-const HOST_AVOIDED_FOR: Duration = Duration::from_secs(5);
 
 /// The recent failures of requests to the store.
 #[derive(Default)]
@@ -38,7 +34,7 @@ impl StoreHealth {
     }
 
     pub fn has_failed_lately(&self, now: Now, host: HostId) -> bool {
-        self.failed_at.get(&host).is_some_and(|&at| now < at + HOST_AVOIDED_FOR)
+        self.failed_at.get(&host).is_some_and(|&at| now < at + Timeouts::HOST_AVOIDED_FOR)
     }
 
     pub fn may_try(&self, now: Now) -> bool {

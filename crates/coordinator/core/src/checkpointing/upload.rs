@@ -52,7 +52,7 @@ impl CheckpointManager {
         let (count, bytes_per_s) = self.jobs.allowance(cluster, &waiting);
         for shard in waiting.into_iter().take(count) {
             let load = |&host: &HostId| {
-                (self.inventories.is_quarantined(now, cluster, host), self.jobs.count_on(host))
+                (self.inventories.is_quarantined(now, host), self.jobs.count_on(host))
             };
             let mut holders = self.inventories.holders(cluster, &shard);
             let first = self.store.failure_count % holders.len();

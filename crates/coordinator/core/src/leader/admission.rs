@@ -1,17 +1,15 @@
 //! Admits and dismisses hosts, opens their sessions, and calls groups to their rendezvous.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use spareline_protocol::{
     Down, Ending, Hello, Holding, HostId, Incarnation, NeedsGroup, Notice, Now, Refusal,
-    RefusalKind,
+    RefusalKind, Timeouts,
 };
 
 use super::{Action, Leader, LinkId, Presence, Session, sessions::PendingJoin};
 use crate::run_state::{Entry, Role, RunState};
 
-/// A new host that is not behind a relay after this long no longer delays the admission of others.
-const RELAY_WAIT_MAX: Duration = Duration::from_secs(2);
 const JOINS_PER_ENTRY_MAX: usize = 2048;
 /// Bounds the memory that hellos can take. No real cluster comes near it.
 const HELLOS_MAX: usize = 1 << 22;
@@ -90,8 +88,7 @@ impl Leader {
     /// Whether hosts are still arriving at the start of a run. Those that wait to be admitted hear
     /// no leader, and a change of leader would not help them.
     pub(crate) fn is_receiving(&self, run_state: &RunState) -> bool {
-        run_state.is_starting_up()
-            && self.recovery.has_arrivals(self.now(), &run_state.spec().timeouts)
+        run_state.is_starting_up() && self.recovery.has_arrivals(self.now())
     }
 
     /// How many hosts to admit now. When thousands arrive at once, those already admitted must
@@ -104,7 +101,7 @@ impl Leader {
             return JOINS_PER_ENTRY_MAX;
         }
         let is_connecting =
-            |session: &&Session| !session.relayed && now < session.since + RELAY_WAIT_MAX;
+            |session: &&Session| !session.relayed && now < session.since + Timeouts::RELAY_WAIT_MAX;
         let connecting = self.sessions.all.iter().filter(is_connecting).count();
         if connecting * 2 < JOINS_PER_ENTRY_MAX { JOINS_PER_ENTRY_MAX } else { 0 }
     }
@@ -125,7 +122,7 @@ impl Leader {
                             torch.manual_seed with one seed before building the model";
                 refused.push((identity.peer.incarnation, Refusal::new(difference, hint)));
             } else if same_name.is_some_and(|host| view.is_alive(host)) {
-                if now > *since + view.timeouts().duplicate_name {
+                if now > *since + Timeouts::DUPLICATE_NAME {
                     refused.push((identity.peer.incarnation, name_taken(hello)));
                 }
             } else if let Some(why) =

@@ -169,7 +169,7 @@ impl Leader {
             return Some(Entry::SumsWritten(late));
         }
         let view = self.sessions.view(now, run_state);
-        self.sums.give_up(view, self.recovery.has_arrivals(now, view.timeouts()))
+        self.sums.give_up(view, self.recovery.has_arrivals(now))
     }
 
     /// Aborts the round in flight, if it cannot finish or is not worth waiting for.

@@ -4,19 +4,12 @@
 //! dismissed once no checkpoint needs its shards, and a checkpoint has made its stored sums
 //! needless. A machine that must go now goes anyway, and the status says what it took along.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use spareline_protocol::{HostId, Now, Refusal};
+use spareline_protocol::{HostId, Now, Refusal, Timeouts};
 
 use super::{Leader, Presence, leavers::DiskUse};
 use crate::run_state::{RunState, Tier};
-
-/// How long a host that has had a SIGTERM is kept for the sake of its disk. Schedulers usually
-/// kill it after 30 s.
-const SIGTERM_WAIT_MAX: Duration = Duration::from_secs(10);
 
 impl Leader {
     /// Those of `leavers` that may be dismissed now. It asks for a save if the others need one.
@@ -42,7 +35,7 @@ impl Leader {
             }
         }
         let must_go = |host: &HostId| {
-            let has_waited = |(since, _): &(Now, _)| now >= *since + SIGTERM_WAIT_MAX;
+            let has_waited = |(since, _): &(Now, _)| now >= *since + Timeouts::SIGTERM_WAIT_MAX;
             run_state.assignments().host(*host).is_forced_out
                 || view.session(*host).report.leaving
                     && self.leavers.waiting.get(host).is_some_and(has_waited)

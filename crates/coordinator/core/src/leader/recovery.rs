@@ -30,15 +30,15 @@ impl Recovery {
         // A leader that is elected in a paused run expects returns, because the end of an outage
         // may have caused its election.
         let is_paused = !run_state.phase().is_working() && !run_state.is_starting_up();
-        let returns = is_paused.then(|| now..now + run_state.spec().timeouts.outage_return);
+        let returns = is_paused.then(|| now..now + Timeouts::OUTAGE_RETURN);
         Self { arrival_at: now, start_up: None, ready_count: 0, lost_since: None, returns }
     }
 
     /// Records that a silent host has spoken again while the run is paused.
-    pub fn note_return(&mut self, now: Now, timeouts: &Timeouts) {
-        let earlier = self.returns.take().filter(|it| now < it.end + timeouts.outage_return);
+    pub fn note_return(&mut self, now: Now) {
+        let earlier = self.returns.take().filter(|it| now < it.end + Timeouts::OUTAGE_RETURN);
         let start = earlier.map_or(now, |it| it.start);
-        let end = (now + timeouts.outage_return).min(start + timeouts.outage_return_max);
+        let end = (now + Timeouts::OUTAGE_RETURN).min(start + Timeouts::OUTAGE_RETURN_MAX);
         self.returns = Some(start..end);
     }
 
@@ -57,7 +57,7 @@ impl Recovery {
         if ready_count > std::mem::replace(&mut self.ready_count, ready_count) {
             self.arrival_at = view.now;
         }
-        let is_quiet = view.now > self.arrival_at + view.timeouts().restore_wait;
+        let is_quiet = view.now > self.arrival_at + Timeouts::RESTORE_WAIT;
         let is_lost = !view.run_state.is_loading()
             && (lost_lane(view).is_some() || is_quiet && is_blackout(view));
         self.lost_since = is_lost.then(|| self.lost_since.unwrap_or(view.now));
@@ -70,18 +70,18 @@ impl Recovery {
 
     /// How long to wait for further hosts at the start. Hosts that are slow to start, as when they
     /// import PyTorch, also arrive further apart.
-    fn start_wait(&self, timeouts: &Timeouts) -> Duration {
-        (self.start_up.unwrap_or_default() * 3).max(timeouts.start_min).min(timeouts.start_max)
+    fn start_wait(&self) -> Duration {
+        (self.start_up.unwrap_or_default() * 3).max(Timeouts::START_MIN).min(Timeouts::START_MAX)
     }
 
     /// Whether a run that is being started should wait for more hosts before it fills empty slots.
     pub fn is_starting_up(&self, view: View) -> bool {
         view.run_state.is_starting_up()
-            && (self.has_arrivals(view.now, view.timeouts()) || !view.has_hosts_for_quorum())
+            && (self.has_arrivals(view.now) || !view.has_hosts_for_quorum())
     }
 
-    pub fn has_arrivals(&self, now: Now, timeouts: &Timeouts) -> bool {
-        now < self.arrival_at + self.start_wait(timeouts)
+    pub fn has_arrivals(&self, now: Now) -> bool {
+        now < self.arrival_at + self.start_wait()
     }
 
     /// The groups that a paused run resumes with, or `None` if they are too few or more are worth
@@ -90,9 +90,9 @@ impl Recovery {
         let (spec, ready) = (view.run_state.spec(), ready_groups(view));
         let wait = match (view.run_state.is_starting_up(), view.run_state.is_loading()) {
             _ if ready.len() == spec.groups as usize => Duration::ZERO,
-            (true, _) => self.start_wait(&spec.timeouts),
+            (true, _) => self.start_wait(),
             // A replay takes twice as long if one group misses it.
-            (_, true) => spec.timeouts.restore_wait,
+            (_, true) => Timeouts::RESTORE_WAIT,
             _ => spec.heartbeat(),
         };
         (ready.len() >= view.quorum() && view.now >= self.arrival_at + wait).then_some(ready)
@@ -134,7 +134,7 @@ pub(super) fn lost_lane(view: View) -> Option<Rank> {
         let has_copy = view.copy(host).is_some();
         match view.presence(host) {
             Presence::Alive => has_copy && check_last_copy(view, host).is_none(),
-            Presence::Closed => silent_for < view.timeouts().reconnect && has_copy,
+            Presence::Closed => silent_for < Timeouts::RECONNECT && has_copy,
             Presence::Awaited | Presence::Silent => {
                 let is_unknown = view.session(host).told_assignment.is_none()
                     && assignments.host(host).blamed != Some(Cause::Closed);

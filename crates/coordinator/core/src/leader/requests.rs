@@ -26,7 +26,7 @@ impl Leader {
         let view = self.sessions.view(now, run_state);
         let was_silent = |host| view.session(host).silent_for(now) > view.heartbeat_timeout;
         if host.is_some_and(was_silent) && view.is_paused() {
-            self.recovery.note_return(now, view.timeouts());
+            self.recovery.note_return(now);
         }
         match (request, host.filter(|&host| self.sessions[host].link == Some(link))) {
             (Request::Hello(hello), _) => self.on_hello(now, run_state, link, hello),

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use spareline_protocol::{HostId, HostPhase, NeedsGroup, PlacementHint, Rank, Slot};
+use spareline_protocol::{HostId, HostPhase, NeedsGroup, PlacementHint, Rank, Slot, Timeouts};
 
 use super::{
     Presence, View,
@@ -15,9 +15,6 @@ use crate::{
     placement::{Health, Move, Occupancy, Occupant, Spare},
     run_state::{HostRecord, Membership, Phase, Role},
 };
-
-/// How long a slot is kept for a process that starts over in order to fit it.
-const RESTART_WAIT_MAX: Duration = Duration::from_secs(60);
 
 /// Fills the slots of the groups that are not participating, and chooses replacements for the hosts
 /// of those that are.
@@ -233,7 +230,8 @@ impl Scheduler<'_> {
             // A spare would have to start over too, and the hosts would displace each other without
             // end.
             Presence::Closed
-                if session.report.restarting && session.silent_for(view.now) < RESTART_WAIT_MAX =>
+                if session.report.restarting
+                    && session.silent_for(view.now) < Timeouts::RESTART_WAIT_MAX =>
             {
                 Health::Suspect
             }

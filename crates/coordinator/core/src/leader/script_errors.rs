@@ -9,17 +9,12 @@
 //!
 //! A new leader starts with no reports, which only delays the halt.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use spareline_protocol::{GroupId, Now, Refusal, ScriptActivity, ScriptError, Step};
+use spareline_protocol::{GroupId, Now, Refusal, ScriptActivity, ScriptError, Step, Timeouts};
 
 use crate::run_state::RunState;
 
-/// Once failing batches have been skipped, the next ones get this long to succeed.
-const NEXT_BATCHES_GRACE: Duration = Duration::from_secs(30);
 /// Bounds each of the sets below.
 const KEPT_MAX: usize = 1024;
 
@@ -116,7 +111,7 @@ impl Series {
         let due = self.began + run_state.spec().timeouts.step_retry;
         match self.latest.during {
             ScriptActivity::Pass { is_caught: true, .. } => {
-                self.batches.len() > self.groups() && now >= due + NEXT_BATCHES_GRACE
+                self.batches.len() > self.groups() && now >= due + Timeouts::NEXT_BATCHES_GRACE
             }
             _ => now > due,
         }
@@ -196,7 +191,7 @@ mod tests {
             let (run_state, mut errors) = (Cluster::new().run_state, ScriptErrors::default());
             let has_halted = reports.iter().any(|&(second, host, during)| {
                 let error = error(host, during, *may_be_machine);
-                errors.note(Duration::from_secs(second), &run_state, error).is_some()
+                errors.note(Now::from_secs(second), &run_state, error).is_some()
             });
             assert_eq!(has_halted, *halts, "{name}");
         }
@@ -213,7 +208,7 @@ mod tests {
         assert_eq!(errors.recurring(&cluster.run_state), None);
         for during in [pass(0, 4, false), after(4)] {
             let error = error(1, during, false);
-            assert_eq!(errors.note(Duration::from_secs(99), &cluster.run_state, error), None);
+            assert_eq!(errors.note(Now::from_secs(99), &cluster.run_state, error), None);
         }
     }
 }

@@ -14,7 +14,7 @@ use std::{
 
 use spareline_protocol::{
     Generation, HostId, Notice, Now, Rank, Reduction, Refusal, RestoreId, Step, StoredLane,
-    StoredSumsMode, SumFile, SumPlan, SumReport, SumSource,
+    StoredSumsMode, SumFile, SumPlan, SumReport, SumSource, Timeouts,
 };
 
 use super::View;
@@ -228,7 +228,7 @@ impl SumTracker {
         let is_needed = is_inexact(run_state) && !run_state.spec().accept_divergence;
         match may_pass {
             true if is_needed => timeouts.sum_holder,
-            true if may_pass_soon => timeouts.chunk_reply,
+            true if may_pass_soon => Timeouts::CHUNK_REPLY,
             _ => Duration::ZERO,
         }
     }

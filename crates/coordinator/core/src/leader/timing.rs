@@ -158,7 +158,7 @@ impl TimingStats {
     /// Derives the timeouts from the recent gaps. The worst group is ignored, so that one failing
     /// group does not slow the detection of the next fault.
     pub fn update(&mut self, now: Now, timeouts: &Timeouts, link_count: usize) {
-        if now > self.window_began + timeouts.noise_window {
+        if now > self.window_began + Timeouts::NOISE_WINDOW {
             (self.window_began, self.inherited_gaps) = (now, None);
             self.gaps.iter_mut().for_each(|gaps| *gaps = [Duration::ZERO, gaps[0]]);
         }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use spareline_consensus::{CommitEvidence, Output, Replica, ReplicaId};
 use spareline_protocol::{
     Down, Hello, Incarnation, LastSeen, LogId, Notice, Now, Refusal, RefusalKind, Request, RunId,
-    Up,
+    Timeouts, Up,
 };
 
 pub use self::io::*;
@@ -287,7 +287,7 @@ impl Coordinator {
     /// Hands over to a follower if many hosts reach that follower but hear no leader. A leader that
     /// is cut off from the hosts, but not from its followers, would otherwise evict healthy groups.
     fn on_leaderless(&mut self, now: Now, follower: usize, count: u32) {
-        let grace = self.config.spec.timeouts.handover * self.links.handover_backoff();
+        let grace = Timeouts::HANDOVER * self.links.handover_backoff();
         let is_settled =
             self.leadership.as_ref().is_some_and(|leadership| now > leadership.since + grace);
         let is_receiving =

@@ -53,7 +53,6 @@ impl Dialled {
 
 #[derive(Debug)]
 pub struct Client {
-    pub timeouts: Timeouts,
     /// The open routes, each with the term of the leader that has announced itself on it.
     routes: BTreeMap<Route, Option<u64>>,
     dialled: Dialled,
@@ -76,7 +75,6 @@ pub struct Client {
 impl Client {
     pub fn new() -> Self {
         Self {
-            timeouts: Timeouts::default(),
             routes: BTreeMap::new(),
             dialled: Dialled::Nothing,
             term: 0,
@@ -265,7 +263,7 @@ impl Client {
     /// Returns true if the last `Hello` has gone unanswered for too long and must be sent again.
     pub fn retry_hello(&mut self, now: Now) -> bool {
         match &mut self.session {
-            Session::Opening { hello_at, .. } if now > *hello_at + self.timeouts.hello_retry => {
+            Session::Opening { hello_at, .. } if now > *hello_at + Timeouts::HELLO_RETRY => {
                 *hello_at = now;
                 true
             }
@@ -276,10 +274,9 @@ impl Client {
     /// Tells every coordinator if the host cannot hear the leader, or the leader cannot hear the
     /// host. When enough hosts say so, the coordinators elect another leader.
     pub fn report_lost_leader(&mut self, now: Now, last_seen: &LastSeen, out: &mut Vec<Effect>) {
-        let is_unheard =
-            self.unheard_at.is_some_and(|at| now < at + self.timeouts.leader_silence / 2);
+        let is_unheard = self.unheard_at.is_some_and(|at| now < at + Timeouts::LEADER_SILENCE / 2);
         let is_silent =
-            self.leader_silent_for(now) > self.timeouts.leader_silence.max(self.heartbeat_timeout);
+            self.leader_silent_for(now) > Timeouts::LEADER_SILENCE.max(self.heartbeat_timeout);
         if (is_unheard || is_silent) && now > self.complained_at + LEADER_LOST_REPEAT {
             self.complained_at = now;
             for &route in self.routes.keys().filter(|it| matches!(it, Route::Coordinator(_))) {
@@ -296,7 +293,7 @@ impl Client {
         // The host is about to read `Unheard` notices that its own pause has caused. They are no
         // reason to ask for another leader.
         if pause > self.heartbeat_timeout / 2 {
-            self.complained_at = now + self.timeouts.leader_silence / 2;
+            self.complained_at = now + Timeouts::LEADER_SILENCE / 2;
         }
     }
 }

@@ -54,10 +54,6 @@ impl ControlPlane {
         self.relay.flush_at()
     }
 
-    pub fn set_timeouts(&mut self, timeouts: Timeouts) {
-        self.client.timeouts = timeouts;
-    }
-
     pub fn assign_relay(&mut self, relay: Option<Peer>) {
         self.client.assign_relay(relay.filter(|relay| relay.incarnation != self.me));
     }
@@ -128,10 +124,10 @@ impl ControlPlane {
 
     pub fn on_heartbeat(&mut self, now: Now, last_seen: &LastSeen, out: &mut Vec<Effect>) {
         let timeout = self.heartbeat_timeout();
-        self.relay.disconnect_silent(now, self.client.timeouts.hello_retry + timeout, out);
+        self.relay.disconnect_silent(now, Timeouts::HELLO_RETRY + timeout, out);
         // A relay keeps its members through an election. If it has no leader after that, it may be
         // the one that is cut off, so it falls silent and its members turn to the coordinators.
-        if self.leader_silent_for(now) < self.client.timeouts.relay_without_leader {
+        if self.leader_silent_for(now) < Timeouts::RELAY_WITHOUT_LEADER {
             self.relay.broadcast(|| Down::Heartbeat { heartbeat_timeout: timeout }, out);
         }
         self.client.report_lost_leader(now, last_seen, out);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use spareline_protocol::{
     Activity, Assignment, Blocker, CheckpointCommand, Digest, Ending, Hello, Holding, HostPhase,
     Incarnation, LastSeen, LogId, Notice, Now, PassOutcome, Peer, PeerMessage, Report, Request,
-    Round, StateId, StepRecord, TroubleKind,
+    Round, StateId, StepRecord, Timeouts, TroubleKind,
 };
 
 use super::{
@@ -238,7 +238,6 @@ impl Host {
     fn on_notice(&mut self, now: Now, notice: Notice) {
         match notice {
             Notice::Welcome { run, spec, settings, log_id, .. } => {
-                self.control.set_timeouts(spec.timeouts);
                 self.view.join(run, spec, settings, &mut self.out);
                 // This goes backwards only if an operator has accepted the loss of log entries.
                 self.view.log_id = log_id;
@@ -531,13 +530,13 @@ impl Host {
         }
         self.next_heartbeat = now + view.heartbeat();
         self.control.on_heartbeat(now, &last_seen, out);
-        self.replica.expire(now, view, timeout);
+        self.replica.expire(now, timeout);
         self.stored_sums.loader.expire(now, timeout);
         if self.step.stage().is_some() {
             self.reporter.set_link_trouble(view, self.step.check_links(now, timeout, out));
         }
         self.reporter.on_heartbeat(view);
-        if view.spec().is_none() || self.control.leader_silent_for(now) > view.timeouts().leave {
+        if view.spec().is_none() || self.control.leader_silent_for(now) > Timeouts::LEAVE {
             self.lifecycle.on_leader_missing();
         }
     }

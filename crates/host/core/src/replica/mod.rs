@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Chunk, Digest, Incarnation, Now, Rank, Round, ShardId, Slot, Step, StepRecord,
+    Chunk, Digest, Incarnation, Now, Rank, Round, ShardId, Slot, Step, StepRecord, Timeouts,
 };
 
 use self::{checkpoint::Load, resync::Resync, sums::Sums};
@@ -138,7 +138,7 @@ impl Replica {
 
     /// While the run is paused no step checks the state, but peers and checkpoints still copy it.
     pub fn is_checksum_due(&self, now: Now, view: &ClusterView) -> bool {
-        let is_old = |it: Verified| now > it.verified_at + view.timeouts().idle_checksum;
+        let is_old = |it: Verified| now > it.verified_at + Timeouts::IDLE_CHECKSUM;
         view.is_paused() && self.verified().is_some_and(is_old)
     }
 
@@ -454,10 +454,9 @@ impl Replica {
     }
 
     /// Gives up on the requests that have timed out.
-    pub fn expire(&mut self, now: Now, view: &ClusterView, heartbeat_timeout: Duration) {
-        let timeouts = view.timeouts();
-        self.sums.expire(now, heartbeat_timeout, timeouts.peer_backoff);
-        self.resync_mut().into_iter().for_each(|resync| resync.expire(now, timeouts.chunk_reply));
+    pub fn expire(&mut self, now: Now, heartbeat_timeout: Duration) {
+        self.sums.expire(now, heartbeat_timeout, Timeouts::PEER_BACKOFF);
+        self.resync_mut().into_iter().for_each(|resync| resync.expire(now, Timeouts::CHUNK_REPLY));
     }
 }
 

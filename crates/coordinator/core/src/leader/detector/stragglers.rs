@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use spareline_protocol::{GroupId, Slot};
+use spareline_protocol::{GroupId, Slot, Timeouts};
 
 use super::{Severity, Suspicion};
 use crate::{
@@ -48,8 +48,7 @@ impl Stragglers {
         // Leaving out one of n groups pays once it stretches the step by more than 1/(n-1).
         let step = timing.step.get().saturating_sub(timing.spread.get()).max(peers_took);
         let pays_from = step / (groups.len() as u32 - 1).max(1);
-        let limit =
-            peers_took + pays_from.max(peers_took / 4).max(run_state.spec().timeouts.straggler_min);
+        let limit = peers_took + pays_from.max(peers_took / 4).max(Timeouts::STRAGGLER_MIN);
         let senders: Vec<_> = run_state.spec().ranks().filter_map(|it| votes.laggard(it)).collect();
         let earlier = std::mem::take(&mut self.0);
         for (slot, computed) in groups {
