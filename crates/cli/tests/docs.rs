@@ -179,6 +179,14 @@ fn every_test_that_the_documents_name_exists() {
     assert_none(&names.filter(|name| !code.contains(name)).collect::<Vec<_>>());
 }
 
+/// What hosts and coordinators share knows neither of them, and neither knows the other.
+fn may_use(user: &str, used: &str) -> bool {
+    let is_above_both = ["crates/python", "crates/cli", "crates/plan"].contains(&user)
+        || user.starts_with("testing/");
+    let sides = ["crates/host/", "crates/coordinator/"];
+    is_above_both || sides.iter().all(|side| user.starts_with(side) || !used.starts_with(side))
+}
+
 #[test]
 fn crates_depend_only_on_those_below_them_in_the_architecture() {
     let text = fs::read_to_string(format!("{ROOT}/docs/ARCHITECTURE.md")).unwrap();
@@ -195,7 +203,9 @@ fn crates_depend_only_on_those_below_them_in_the_architecture() {
         let manifest = manifest(folder);
         let dependencies = manifest["dependencies"].as_table().unwrap().keys();
         for ours in dependencies.filter(|it| it.starts_with("spareline-")) {
-            assert!(names[row..].contains(ours), "{folder} depends on {ours}");
+            let below = names[row..].iter().position(|name| name == ours);
+            let used = order[row + below.unwrap_or_else(|| panic!("{folder} depends on {ours}"))];
+            assert!(may_use(folder, used), "{folder} depends on {used}");
             assert_ne!(*folder, "testing/audit", "the audit shares no code with what it checks");
         }
     }

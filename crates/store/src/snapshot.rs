@@ -8,8 +8,7 @@ use safetensors::{
     View,
     tensor::{Metadata, TensorInfo, TensorView},
 };
-use spareline_host_core::Snapshot;
-use spareline_protocol::Digest;
+use spareline_protocol::{Digest, Snapshot};
 
 /// A copy of this size is still in the processor's cache when its digest is taken. It is also the
 /// size of a gradient's blocks, so the two reuse each other's memory.

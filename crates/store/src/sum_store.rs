@@ -17,9 +17,10 @@ use std::{
 };
 
 use bytes::{Buf, Bytes};
-use spareline_host_core::{StoredBlock, SumDiskEvent, SumDiskTask};
 use spareline_node::{Event, History, Hooks};
-use spareline_protocol::{Chunk, Generation, Rank, Step, SumFile};
+use spareline_protocol::{
+    Chunk, Generation, Rank, Step, StoredBlock, SumDiskEvent, SumDiskTask, SumFile,
+};
 
 const HEADER_BYTES: usize = 8;
 /// No block is as large as this. The bound is for sizes that come from a peer.

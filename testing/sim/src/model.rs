@@ -6,8 +6,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, Bytes};
-use spareline_host_core::Snapshot;
-use spareline_protocol::{Chunk, Digest, Part, Rank};
+use spareline_protocol::{Chunk, Digest, Part, Rank, Snapshot};
 
 use crate::shape::Shape;
 

@@ -6,8 +6,7 @@ use anyhow::{Context, ensure};
 use bytemuck::{cast_slice, cast_slice_mut};
 use safetensors::{Dtype, tensor::TensorView};
 use serde_json::{Value, json};
-use spareline_host::Snapshot;
-use spareline_protocol::{Chunk, Origin, Refusal, Shard};
+use spareline_protocol::{Chunk, Origin, Refusal, Shard, Snapshot};
 use spareline_store::{
     PIECES_KEY, pieces, read_origin,
     snapshot::{Label, Sink, in_memory, write_tensors},

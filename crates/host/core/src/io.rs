@@ -1,14 +1,13 @@
 //! The events that go into a host's state machine, and the effects that come out of it.
 
-use std::{ops::Range, time::Duration};
-
 use bytes::Bytes;
 use spareline_protocol::{
     Chunk, Digest, Down, Ending, Identity, Incarnation, Inventory, LogId, Model, Peer, PeerMessage,
-    Rank, RunId, RunSpec, Settings, ShardId, Slot, Source, Step, StorageTask, SumFile, Up,
+    Rank, RunId, RunSpec, SaveBudget, Settings, ShardId, Slot, Snapshot, Source, Step, StorageTask,
+    SumDiskEvent, SumDiskTask, SumFile, Up,
 };
 
-use super::task::{Done, ExchangePlan, Snapshot, Task, TaskProgress};
+use super::task::{Done, ExchangePlan, Task, TaskProgress};
 
 /// What a host knows when its process starts.
 #[derive(Clone, Debug)]
@@ -150,69 +149,6 @@ impl Effect {
     pub(super) fn message(peer: Peer, message: PeerMessage) -> Self {
         Self::ToPeer { peer, message, payload: Bytes::new() }
     }
-}
-
-/// Work on the files that hold this host's stripes of the stored sums. At most one file is open.
-#[derive(Clone, Debug)]
-pub enum SumDiskTask {
-    /// Open a new file for these blocks, each given with its range in the sum. This fails if it would
-    /// leave less than `reserved_bytes` of the disk free.
-    Create {
-        file: SumFile,
-        blocks: Vec<(u32, Range<usize>)>,
-        block_bytes_max: u32,
-        reserved_bytes: u64,
-    },
-    /// Write a block into the open file. It replaces an earlier version of that block.
-    Write {
-        file: SumFile,
-        block: u32,
-        bytes: Bytes,
-    },
-    /// The open file has all of its blocks. Gives `Written` and then `Synced`, or `Failed`.
-    Finish(SumFile),
-    Remove(SumFile),
-    /// Remove the files of all steps up to this one.
-    Retire(Step),
-    /// Read blocks, and check their checksums. Gives `Read`.
-    Read {
-        file: SumFile,
-        block_bytes_max: u32,
-        blocks: Vec<u32>,
-        reader: Peer,
-    },
-}
-
-/// What the disk says about the files of the stored sums.
-#[derive(Clone, Debug)]
-pub enum SumDiskEvent {
-    /// The files that earlier processes have left. This follows [`Effect::Joined`], and comes first.
-    Listed(Vec<SumFile>),
-    /// The operating system has the whole file. The checksums of its blocks add up to `checksum`.
-    Written { file: SumFile, checksum: u32 },
-    /// The file would now survive a loss of power.
-    Synced(SumFile),
-    /// The file could not be written, and has been removed.
-    Failed { file: SumFile, why: String },
-    /// The blocks that `reader` wants, or `None` if the file is missing or damaged.
-    Read { file: SumFile, reader: Peer, blocks: Option<Vec<StoredBlock>> },
-}
-
-/// A block of a stored sum, whose bytes match its checksum.
-#[derive(Clone, Debug)]
-pub struct StoredBlock {
-    pub block: u32,
-    pub checksum: u32,
-    pub bytes: Bytes,
-}
-
-/// The memory and the time that a save may use without slowing training down.
-#[derive(Clone, Copy, Debug)]
-pub struct SaveBudget {
-    /// This much of the snapshot may wait in memory for the disk.
-    pub room_bytes: usize,
-    /// For this long the snapshot waits when that memory is full. After that it takes more.
-    pub time: Duration,
 }
 
 /// A line of the host's history.

@@ -5,12 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use spareline_protocol::{Chunk, Digest, Incarnation, Peer, PeerMessage, ShardId, StateId, Step};
+use spareline_protocol::{
+    Chunk, Digest, Incarnation, Peer, PeerMessage, SaveBudget, ShardId, Snapshot, StateId, Step,
+};
 
 use super::{
-    io::{Effect, SaveBudget, SnapshotId},
+    io::{Effect, SnapshotId},
     replica::pieces,
-    task::Snapshot,
 };
 
 const QUEUED_MAX: usize = 256;

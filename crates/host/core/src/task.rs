@@ -231,15 +231,3 @@ pub struct Sum {
     /// The number of groups in it.
     pub count: u32,
 }
-
-/// An immutable copy of one chunk of the state.
-#[derive(Clone, Debug)]
-pub struct Snapshot {
-    /// A safetensors file that says by itself where its tensors belong.
-    pub bytes: Bytes,
-    /// The parameters in it, as indices into the whole model.
-    pub start: u64,
-    pub stop: u64,
-    /// The checksum of the copy, not of the live state.
-    pub digest: Digest,
-}

@@ -3,7 +3,6 @@
 
 use pyo3::prelude::*;
 use safetensors::tensor::TensorView;
-use spareline_host as host;
 use spareline_protocol::Digest;
 use spareline_store::snapshot::{Label, Sink, in_memory, write_tensors};
 
@@ -62,7 +61,7 @@ impl View {
 
     fn snapshot(&self, py: Python<'_>) -> PyResult<Snapshot> {
         let copy = py.detach(|| in_memory(|sink| self.write(sink))).map_err(failure)?;
-        let host::Snapshot { bytes, start, stop, digest } = copy;
+        let spareline_protocol::Snapshot { bytes, start, stop, digest } = copy;
         Ok(Snapshot { bytes: Bytes(bytes), start, stop, digest: digest.0 })
     }
 }

@@ -13,8 +13,7 @@ use std::{
     time::Instant,
 };
 
-use spareline_host_core::SaveBudget;
-use spareline_protocol::{Shard, ShardId};
+use spareline_protocol::{SaveBudget, Shard, ShardId};
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     task::AbortHandle,

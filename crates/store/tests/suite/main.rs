@@ -6,9 +6,8 @@ mod kills;
 mod shard_store;
 
 use bytes::Bytes;
-use spareline_host_core::Snapshot;
 use spareline_protocol::{
-    Chunk, Digest, LogId, Manifest, Rank, RunId, RunRecord, RunSpec, Shard, ShardId, Step,
+    Chunk, Digest, LogId, Manifest, Rank, RunId, RunRecord, RunSpec, Shard, ShardId, Snapshot, Step,
 };
 
 const RUN: RunId = RunId(0xabc);

@@ -5,12 +5,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use spareline_host_core::SaveBudget;
 use spareline_net::{Network, Role, Security};
 use spareline_node::{History, Hooks};
 use spareline_protocol::{
-    Digest, Incarnation, Inventory, Job, JobId, Origin, Outcome, Peer, Shard, Source, Step,
-    StorageTask,
+    Digest, Incarnation, Inventory, Job, JobId, Origin, Outcome, Peer, SaveBudget, Shard, Source,
+    Step, StorageTask,
 };
 use spareline_store::{
     ShardStore, ShardStoreEvent, Store,

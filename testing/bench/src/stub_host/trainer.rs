@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_coordinator::admin::Span;
-use spareline_host_core::{Done, Layout, Reduced, Snapshot, Task};
-use spareline_protocol::{Digest, Step};
+use spareline_host_core::{Done, Layout, Reduced, Task};
+use spareline_protocol::{Digest, Snapshot, Step};
 
 /// Each step takes longer by a uniform draw up to this fraction.
 pub const JITTER: f64 = 0.05;

@@ -6,8 +6,8 @@ use spareline_coordinator_core::{
     checkpointing::{ModelShardStore, ModelStore},
     run_state::Tier,
 };
-use spareline_host_core::{Event, Snapshot, SnapshotId};
-use spareline_protocol::{Job, JobId, Outcome, Shard, ShardId, Source, StorageTask};
+use spareline_host_core::{Event, SnapshotId};
+use spareline_protocol::{Job, JobId, Outcome, Shard, ShardId, Snapshot, Source, StorageTask};
 
 use crate::{
     state::{

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use spareline_host_core::{Event, StoredBlock, SumDiskEvent, SumDiskTask};
-use spareline_protocol::SumFile;
+use spareline_host_core::Event;
+use spareline_protocol::{StoredBlock, SumDiskEvent, SumDiskTask, SumFile};
 
 use crate::{
     model::mix,

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use spareline_host_core::{Done, Event, Reduced, Snapshot, StepRole, Task, TaskProgress};
-use spareline_protocol::{Chunk, Part, Peer, Settings, Step, Summary};
+use spareline_host_core::{Done, Event, Reduced, StepRole, Task, TaskProgress};
+use spareline_protocol::{Chunk, Part, Peer, Settings, Snapshot, Step, Summary};
 
 use crate::{
     model::Slice,

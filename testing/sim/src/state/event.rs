@@ -1,8 +1,8 @@
 //! The events that the world schedules.
 
 use spareline_coordinator_core::machine;
-use spareline_host_core::{Event, SnapshotId, SumDiskTask};
-use spareline_protocol::{Chunk, JobId, Shard, ShardId, Source, SumFile};
+use spareline_host_core::{Event, SnapshotId};
+use spareline_protocol::{Chunk, JobId, Shard, ShardId, Source, SumDiskTask, SumFile};
 
 use crate::{
     state::{

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use spareline_host_core::StoredBlock;
-use spareline_protocol::SumFile;
+use spareline_protocol::{StoredBlock, SumFile};
 
 #[derive(Clone, Default)]
 pub struct SumFileContent {

@@ -9,14 +9,14 @@ use bytes::Bytes;
 use spareline_protocol::{
     Activity, Assignment, Blocker, CheckpointCommand, Digest, Ending, Hello, Holding, HostPhase,
     Incarnation, LastSeen, LogId, Notice, Now, PassOutcome, Peer, PeerMessage, Report, Request,
-    Round, StateId, StepRecord, Timeouts, TroubleKind,
+    Round, SaveBudget, StateId, StepRecord, StoredBlock, Timeouts, TroubleKind,
 };
 
 use super::{
     activity::{ActivityTracker, Waiting},
     backpressure::Backpressure,
     control::{ControlPlane, NewSession},
-    io::{Config, Effect, Event, SaveBudget, StoredBlock},
+    io::{Config, Effect, Event},
     lifecycle::Lifecycle,
     probe::Probe,
     rendezvous::Rendezvous,

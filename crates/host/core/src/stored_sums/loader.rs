@@ -10,10 +10,10 @@ use std::{
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Incarnation, Now, Peer, RestoreId, Step, SumFile, SumPlan, SumReport, SumSource,
+    Incarnation, Now, Peer, RestoreId, Step, StoredBlock, SumFile, SumPlan, SumReport, SumSource,
 };
 
-use crate::{blocks::Blocks, io::StoredBlock, task::Layout, view::ClusterView};
+use crate::{blocks::Blocks, task::Layout, view::ClusterView};
 
 /// The most blocks that one holder owes this host at a time.
 pub const WINDOW_BLOCKS: usize = 32;

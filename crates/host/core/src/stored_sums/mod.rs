@@ -12,15 +12,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Now, Peer, PeerMessage, RestoreId, Round, Step, SumFile, SumReport, SumSpan,
+    Now, Peer, PeerMessage, RestoreId, Round, Step, StoredBlock, SumDiskEvent, SumDiskTask,
+    SumFile, SumReport, SumSpan,
 };
 
 use self::{loader::Loader, writer::Writer};
-use super::{
-    io::{Effect, StoredBlock, SumDiskEvent, SumDiskTask},
-    task::Layout,
-    view::ClusterView,
-};
+use super::{io::Effect, task::Layout, view::ClusterView};
 
 /// A disk that is stuck gets no more requests to read than this.
 const READS_MAX: usize = 1024;

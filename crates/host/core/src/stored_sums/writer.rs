@@ -10,15 +10,10 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use spareline_protocol::{Now, Round, SumFile, SumPlan, SumReport};
+use spareline_protocol::{Now, Round, SumDiskTask, SumFile, SumPlan, SumReport};
 
 use super::placement::{stripe_of, stripes_wanted};
-use crate::{
-    blocks::Blocks,
-    io::{Effect, SumDiskTask},
-    task::Layout,
-    view::ClusterView,
-};
+use crate::{blocks::Blocks, io::Effect, task::Layout, view::ClusterView};
 
 /// Each unsynced file keeps its blocks in memory, so a host with this many skips the next sum.
 const UNSYNCED_FILES_MAX: usize = 2;

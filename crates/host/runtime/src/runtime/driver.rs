@@ -6,10 +6,10 @@ use std::{
     time::Duration,
 };
 
-use spareline_host_core::{Done, Effect, Event, Host as Machine, Record, SumDiskTask, Task};
+use spareline_host_core::{Done, Effect, Event, Host as Machine, Record, Task};
 use spareline_net::{Connection, Frame};
 use spareline_node::{Folder, History, Moment};
-use spareline_protocol::{Ending, LogId, Now, PeerMessage, RunId, RunSpec};
+use spareline_protocol::{Ending, LogId, Now, PeerMessage, RunId, RunSpec, SumDiskTask};
 use spareline_store::{ShardStore, ShardStoreEvent, SumStore, shard_store, sum_store};
 use tokio::{runtime::Handle, sync::mpsc::UnboundedSender, time::Instant};
 

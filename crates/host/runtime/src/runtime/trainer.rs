@@ -10,8 +10,8 @@ use std::{
 };
 
 use anyhow::{bail, ensure};
-use spareline_host_core::{Event, Snapshot, SnapshotId, Task, TaskProgress};
-use spareline_protocol::{Chunk, Ending, Inspected, StateId};
+use spareline_host_core::{Event, SnapshotId, Task, TaskProgress};
+use spareline_protocol::{Chunk, Ending, Inspected, Snapshot, StateId};
 use spareline_store::{
     shard_store::ShardWriter,
     snapshot::{Label, Sink, in_memory},

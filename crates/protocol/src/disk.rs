@@ -1,0 +1,114 @@
+//! What a host hands to its own disk, and what it gets back. None of it crosses the network.
+
+use std::{ops::Range, time::Duration};
+
+use bytes::Bytes;
+
+use crate::{Digest, Peer, Step, SumFile};
+
+/// An immutable copy of one chunk of the state.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    /// A safetensors file that says by itself where its tensors belong.
+    pub bytes: Bytes,
+    /// The first parameter in it, as an index into the whole model.
+    pub start: u64,
+    /// One past the last.
+    pub stop: u64,
+    /// The checksum of the copy, not of the live state.
+    pub digest: Digest,
+}
+
+/// Work on the files that hold this host's stripes of the stored sums. At most one file is open.
+#[derive(Clone, Debug)]
+pub enum SumDiskTask {
+    /// Open a new file.
+    Create {
+        /// Its name.
+        file: SumFile,
+        /// The blocks that it will have, each with its range in the sum.
+        blocks: Vec<(u32, Range<usize>)>,
+        /// The size of the sum's largest block.
+        block_bytes_max: u32,
+        /// The task fails if it would leave less than this of the disk free.
+        reserved_bytes: u64,
+    },
+    /// Write a block into the open file. It replaces an earlier version of that block.
+    Write {
+        /// The open file.
+        file: SumFile,
+        /// The block's index in the sum.
+        block: u32,
+        /// Its contents.
+        bytes: Bytes,
+    },
+    /// The open file has all of its blocks. Gives `Written` and then `Synced`, or `Failed`.
+    Finish(SumFile),
+    /// Remove one file.
+    Remove(SumFile),
+    /// Remove the files of all steps up to this one.
+    Retire(Step),
+    /// Read blocks, and check their checksums. Gives `Read`.
+    Read {
+        /// The file that has them.
+        file: SumFile,
+        /// As when the file was created.
+        block_bytes_max: u32,
+        /// Their indices in the sum.
+        blocks: Vec<u32>,
+        /// The host that wants them.
+        reader: Peer,
+    },
+}
+
+/// What the disk says about the files of the stored sums.
+#[derive(Clone, Debug)]
+pub enum SumDiskEvent {
+    /// The files that earlier processes have left. This comes first, once the host has joined.
+    Listed(Vec<SumFile>),
+    /// The operating system has the whole file.
+    Written {
+        /// The file that was open.
+        file: SumFile,
+        /// The sum of the checksums of its blocks.
+        checksum: u32,
+    },
+    /// The file would now survive a loss of power.
+    Synced(SumFile),
+    /// The file could not be written, and has been removed.
+    Failed {
+        /// The file that was open.
+        file: SumFile,
+        /// The operating system's error.
+        why: String,
+    },
+    /// The answer to [`SumDiskTask::Read`].
+    Read {
+        /// As in the task.
+        file: SumFile,
+        /// As in the task.
+        reader: Peer,
+        /// `None` if the file is missing or damaged.
+        blocks: Option<Vec<StoredBlock>>,
+    },
+}
+
+/// A block of a stored sum, whose bytes match its checksum.
+#[derive(Clone, Debug)]
+pub struct StoredBlock {
+    /// Its index in the sum.
+    pub block: u32,
+    /// The checksum that was stored with it.
+    pub checksum: u32,
+    /// Its contents.
+    pub bytes: Bytes,
+}
+
+/// The memory and the time that a save may use without slowing training down.
+#[derive(Clone, Copy, Debug)]
+pub struct SaveBudget {
+    /// This much of the snapshot may wait in memory for the disk.
+    pub room_bytes: usize,
+    /// For this long the snapshot waits when that memory is full. After that it takes more.
+    pub time: Duration,
+}
