@@ -8,11 +8,16 @@ warning.
 """
 
 import logging
+from contextlib import suppress
 from enum import StrEnum
 
 from spareline.errors import refusal
 
 _log = logging.getLogger(__name__)
+
+#: The checks read objects that the script may never use, such as a dead proxy or a tensor without
+#: data. A value that raises when it is read is left out of a check, and must not end the run.
+unless_unreadable = suppress(Exception)
 
 
 class Check(StrEnum):

@@ -3,6 +3,7 @@
 import copy
 import gc
 import itertools
+import weakref
 
 import pytest
 import torch
@@ -578,6 +579,31 @@ class ClippingValuesInAHook(Script):
     def set_up(self):
         parameters = list(self.model.parameters())
         self.optimizer.register_step_pre_hook(lambda *_: clip_grad_value_(parameters, 0.01))
+
+
+class Unsized(dict):
+    def __len__(self):
+        raise NotImplementedError
+
+
+@supported
+class ValuesThatTheChecksCannotRead(Script):
+    def change_model(self, model):
+        self.unreadable = {
+            "dead": weakref.proxy(nn.ReLU()),
+            "unsized": Unsized(),
+            "nested": torch.nested.nested_tensor([torch.ones(2), torch.ones(3)]),
+            "lazy": nn.UninitializedBuffer(),
+            "half_built": object.__new__(torch.amp.GradScaler),
+        }
+        vars(model[0]).update(self.unreadable)
+
+    def source(self):
+        return lambda batch_id: (torch.randn(5, 4), self.unreadable)
+
+    def loss(self, batch):
+        self.model.largest = 1e200 * (2 + self.model[0].bias[0].item() + batch[0][0, 0].item())
+        return super().loss(batch[0])
 
 
 @refused("GradScaler")

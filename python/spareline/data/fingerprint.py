@@ -9,6 +9,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from spareline.heuristics import unless_unreadable
 from spareline.tensors import local, memory
 
 # Ends the search in a batch whose objects refer to one another.
@@ -50,7 +51,8 @@ def _leaves(value: object, path: str, depth: int) -> Iterator[tuple[str, Leaf]]:
         yield path, Leaf(None, repr(value))
     elif depth > 0:
         for key, item in _items(value):
-            yield from _leaves(item, f"{path}[{key!r}]", depth - 1)
+            with unless_unreadable:
+                yield from _leaves(item, f"{path}[{key!r}]", depth - 1)
 
 
 def _items(value: object) -> list[tuple[object, object]]:

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from torch import nn
 from torch.optim import Optimizer
@@ -129,4 +129,7 @@ def is_progression(first: object, second: object, third: object) -> bool:
         return False
     if not isinstance(third, int | float) or len({first, second, third}) < 3:
         return False
-    return math.isclose(second - first, third - second) or math.isclose(second**2, first * third)
+    with suppress(OverflowError):
+        is_counter = math.isclose(second - first, third - second)
+        return is_counter or math.isclose(second**2, first * third)
+    return False

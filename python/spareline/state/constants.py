@@ -8,6 +8,7 @@ from torch import Tensor, nn
 
 from spareline import torch_compat
 from spareline.errors import refusal
+from spareline.heuristics import unless_unreadable
 from spareline.state import digest
 from spareline.state.model import Place, buffer_places, modules
 from spareline.tensors import DTYPE_NAMES, is_sharded, storage_address
@@ -98,12 +99,15 @@ class Constants:
 
 def _can_be_state(value: object) -> bool:
     """A tensor with a gradient's history, such as an auxiliary loss, is the result of one pass."""
-    return (
-        isinstance(value, Tensor)
-        and not (value.requires_grad or value.is_meta or value.is_inference() or is_sharded(value))
-        and value.layout == torch.strided
-        and value.dtype in DTYPE_NAMES
-    )
+    with unless_unreadable:
+        return (
+            isinstance(value, Tensor)
+            and not (value.requires_grad or value.is_meta or value.is_inference())
+            and not (value.is_nested or is_sharded(value))
+            and value.layout == torch.strided
+            and value.dtype in DTYPE_NAMES
+        )
+    return False
 
 
 def _form(tensor: Tensor) -> tuple[torch.Size, torch.dtype, torch.device]:

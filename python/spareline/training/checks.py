@@ -81,7 +81,7 @@ class LoopChecks:
     def end_warmup(self) -> None:
         """Looks for objects that the warm-up pass used, and that `Run` knows nothing of."""
         (scalers,) = find_instances(torch.amp.GradScaler)
-        if any(scaler.is_enabled() and torch_compat.has_scaled(scaler) for scaler in scalers):
+        if any(torch_compat.has_scaled(scaler) and scaler.is_enabled() for scaler in scalers):
             raise refusal(
                 "the loop scales its loss with a GradScaler, which Spareline does not support",
                 "use bfloat16 autocast, which needs no scaling, and GradScaler(enabled=False)",

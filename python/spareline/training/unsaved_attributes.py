@@ -10,6 +10,7 @@ from functools import partial
 
 from torch import Tensor, nn
 
+from spareline.heuristics import unless_unreadable
 from spareline.state.attributes import Attributes, Value
 from spareline.training.probes import Suspect
 
@@ -82,9 +83,9 @@ class UnsavedAttributes:
 
 
 def _extents(module: nn.Module) -> list[Hashable]:
-    values = [*vars(module).items(), *module.named_buffers(recurse=False)]
-    return [
-        (key, value.shape if isinstance(value, Tensor) else len(value))
-        for key, value in values
-        if isinstance(value, Tensor | dict | list | tuple) and "hook" not in key
-    ]
+    extents: list[Hashable] = []
+    for key, value in [*vars(module).items(), *module.named_buffers(recurse=False)]:
+        with unless_unreadable:
+            if isinstance(value, Tensor | dict | list | tuple) and "hook" not in key:
+                extents.append((key, value.shape if isinstance(value, Tensor) else len(value)))
+    return extents
