@@ -210,6 +210,7 @@ class Options:
         coordinators: Sequence[str],
         name: str,
         domain: str,
+        machine: str,
         dir: PathLike[str],
         run: str | None,
         slot: str | None,

@@ -51,6 +51,7 @@ class Connection:
             coordinators=required("COORDINATORS").split(","),
             name=host_name(),
             domain=setting("DOMAIN") or socket.gethostname(),
+            machine=setting("MACHINE") or socket.gethostname(),
             dir=host_folder(),
             run=setting("RUN"),
             slot=setting("SLOT"),

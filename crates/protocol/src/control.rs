@@ -113,6 +113,8 @@ pub struct Identity {
     pub name: String,
     /// The name of its failure domain.
     pub domain: String,
+    /// The name of its machine, which it may share with other hosts of that domain.
+    pub machine: String,
     /// The name of the run that the host is meant for, if it was given one.
     pub run_name: Option<String>,
     /// How other hosts reach its process.

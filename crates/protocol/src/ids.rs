@@ -46,12 +46,16 @@ identifier!(
     Rank(u32), "r{}"
 );
 identifier!(
-    /// A machine, numbered in the order in which its name first joined the run.
+    /// A host, numbered in the order in which its name first joined the run.
     HostId(u32), "h{}"
 );
 identifier!(
     /// A failure domain, numbered in the order in which its name first joined the run.
     DomainId(u32), "d{}"
+);
+identifier!(
+    /// A machine, numbered in the order in which its first host joined the run.
+    MachineId(u32), "m{}"
 );
 identifier!(
     /// Identifies one process of a node. It is drawn at random when the process starts.
@@ -101,6 +105,13 @@ impl Rank {
 }
 
 impl HostId {
+    /// The number as an index into a list.
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+impl MachineId {
     /// The number as an index into a list.
     pub fn index(self) -> usize {
         self.0 as usize

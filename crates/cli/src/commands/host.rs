@@ -23,6 +23,9 @@ pub struct Args {
     /// The failure domain that this machine is in [default: one of its own]
     #[arg(long, env = "SPARELINE_DOMAIN")]
     domain: Option<String>,
+    /// The machine that this host shares with others [default: one of its own]
+    #[arg(long, env = "SPARELINE_MACHINE", value_name = "NAME")]
+    machine: Option<String>,
     /// The size of the whole model [default: the file's]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(1..))]
     parameters: Option<u64>,
@@ -73,9 +76,11 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         warmup: Duration::from_secs_f64(args.warmup_s),
     };
     let Node { name, dir, history, hooks } = args.node;
+    let machine = args.machine.unwrap_or_else(|| name.clone());
     let options = Options {
         coordinators: file.coordinators.into_values().collect(),
-        domain: args.domain.unwrap_or_else(|| name.clone()),
+        domain: args.domain.unwrap_or_else(|| machine.clone()),
+        machine,
         name,
         dir,
         run_name: file.run.map(|run| run.name),

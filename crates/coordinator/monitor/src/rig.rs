@@ -29,6 +29,7 @@ impl Rig {
         let hosts = (0..slots + slots / spec.hosts_per_domain).map(|n| Identity {
             name: format!("h{n}"),
             domain: format!("d{}", domain(n)),
+            machine: format!("m{n}"),
             run_name: None,
             peer: Peer {
                 incarnation: Incarnation(n.into()),

@@ -17,10 +17,12 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Options {
     /// Each coordinator's `host:port`.
     pub coordinators: Vec<String>,
-    /// The machine's name, which it keeps across restarts.
+    /// The host's name, which it keeps across restarts.
     pub name: String,
     /// The failure domain that the machine is in.
     pub domain: String,
+    /// The name of the machine that the host runs on.
+    pub machine: String,
     /// The data folder.
     pub dir: PathBuf,
     /// If set, a run of another name refuses this host.

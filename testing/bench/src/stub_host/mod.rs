@@ -50,7 +50,15 @@ pub fn start(
     let listener = network.listen(listen, Role::Host, |_| Ok(()))?;
     let (me, address) = (Incarnation(rand::random()), listener.local_address());
     let peer = Peer { incarnation: me, address, trainer_port: 0 };
-    let identity = Identity { name, domain, run_name: None, peer, placement_hint, last_step: None };
+    let identity = Identity {
+        machine: name.clone(),
+        name,
+        domain,
+        run_name: None,
+        peer,
+        placement_hint,
+        last_step: None,
+    };
     let (inputs, inbox) = mpsc::channel(INBOX_MAX);
     let stub_host = StubHost {
         host: Host::new(Config { identity, model: Model::default(), remembered: None }),

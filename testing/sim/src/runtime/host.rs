@@ -45,6 +45,7 @@ impl World {
         let identity = Identity {
             name: host.name.clone(),
             domain: format!("d{}", host.domain),
+            machine: host.name.clone(),
             run_name: None,
             peer,
             placement_hint: host.placement_hint,

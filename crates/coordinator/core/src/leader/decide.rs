@@ -11,7 +11,7 @@ use super::{
     Leader, View,
     detector::{Suspicion, detect, is_reduction_stalled},
     last_vote,
-    response::{evict, evict_above_quorum, ready_replacements, respond},
+    response::{evict, ready_replacements, respond},
     review::{self, Need, StepResults},
     scheduling::Scheduler,
     stored_sums::{check_replay_is_verifiable, on_divergence},
@@ -138,9 +138,7 @@ impl Leader {
         }));
         membership.moves =
             ready_replacements(view).filter(|replacement| agrees(replacement.host)).collect();
-        for straggler in self.stragglers.suspicions(view) {
-            evict_above_quorum(view, &mut membership, &[straggler.fault]);
-        }
+        self.evict_stragglers(view, &mut membership);
         // If a host wants to leave and has no replacement, its group leaves the participants, as
         // long as a quorum remains.
         for group in self.unreplaced.iter() {
@@ -160,6 +158,43 @@ impl Leader {
             timings: self.sessions.timing.summary(),
         };
         Entry::Commit { vote_result, membership }
+    }
+
+    /// Takes slow groups out of the next step, if the run is faster without them or a faster spare
+    /// can take over. A host whose replacement is ready leaves without its group.
+    fn evict_stragglers(&self, view: View, membership: &mut Membership) {
+        let stragglers = self.stragglers.suspicions(view);
+        if stragglers.is_empty() {
+            return;
+        }
+        let groups = stragglers.iter().filter_map(|it| view.group(it.fault.host)).collect();
+        let (kept, assignments) = (view.groups_to_keep(), view.run_state.assignments());
+        let room = membership.participants.len().saturating_sub(kept);
+        let worth_it = self.stragglers.worth_leaving_out(&groups, room);
+        for Suspicion { fault, .. } in stragglers {
+            let slot = assignments.host(fault.host).slot().expect("a straggler is a participant");
+            let can_swap = || {
+                !assignments.replacements().contains_key(&slot)
+                    && self.scheduler(view, &[]).has_faster_spare(slot)
+            };
+            if membership.moves.iter().any(|to| to.slot == slot) {
+                membership.faults.push(fault);
+            } else if membership.participants.len() > kept
+                && (worth_it.contains(slot.group) || can_swap())
+            {
+                evict(view, membership, fault);
+            }
+        }
+    }
+
+    fn scheduler<'a>(&'a self, view: View<'a>, suspicions: &'a [Suspicion]) -> Scheduler<'a> {
+        Scheduler {
+            view,
+            suspicions,
+            leavers: &self.leavers,
+            starting_up: self.recovery.is_starting_up(view),
+            expects_returns: self.recovery.expects_returns(view.now),
+        }
     }
 
     /// Logs the sums that were written after their commits, or gives up on loading a sum.
@@ -261,15 +296,8 @@ impl Leader {
         suspicions: &[Suspicion],
     ) -> Option<Entry> {
         let view = self.sessions.view(now, run_state);
-        let scheduler = Scheduler {
-            view,
-            suspicions,
-            leavers: &self.leavers,
-            starting_up: self.recovery.is_starting_up(view),
-            expects_returns: self.recovery.expects_returns(now),
-        };
         let mut membership = Membership::of(run_state);
-        scheduler.plan(&mut membership);
+        self.scheduler(view, suspicions).plan(&mut membership);
         let leavers = std::mem::take(&mut membership.dismissed);
         membership.dismissed = self.release_disks(now, run_state, leavers);
         if !membership.dismissed.is_empty() {

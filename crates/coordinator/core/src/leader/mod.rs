@@ -24,6 +24,7 @@ mod scheduling;
 mod script_errors;
 mod sessions;
 mod settings;
+mod slowness;
 mod stored_sums;
 mod sum_holders;
 #[cfg(test)]

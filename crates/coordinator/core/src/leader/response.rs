@@ -86,17 +86,23 @@ fn discount_outages(view: View, suspicions: &mut Vec<Suspicion>) {
     // due count too.
     let nearly_silent =
         view.timing().blocking_timeout.saturating_sub(view.run_state.spec().heartbeat());
-    let is_hiccup = view.quiet_groups(nearly_silent).len() > (participants / 8).max(1);
+    let is_quiet = |&(_, host): &_| view.session(host).silent_for(view.now) > nearly_silent;
+    let quiet = view.workers().filter(is_quiet);
+    // The silence of one machine is one fault, however many groups it has hosts in.
+    let is_hiccup = view.groups_beyond_one_machine(quiet) > (participants / 8).max(1);
     let alive = || view.run_state.assignments().hosts().filter(|&(host, _)| view.is_alive(host));
     let deaf = alive().filter(|&(host, _)| view.session(host).report.deaf);
     let is_leader_mute = deaf.count() * 2 > alive().count();
     let failed_trainers = suspicions.iter().filter(|it| it.fault.cause == Cause::TrainerFailed);
     let failed_trainers: GroupSet =
         failed_trainers.filter_map(|it| view.group(it.fault.host)).collect();
+    let is_worth_waiting_for = view.patience();
     suspicions.retain(|it| match (it.fault.cause, it.severity) {
         // At the quorum, only the full heartbeat timeout counts.
         (Cause::Silent, Severity::Blocking) => !is_hiccup && participants > view.quorum(),
-        (Cause::Late | Cause::Hung, Severity::Blocking) => !is_hiccup,
+        (Cause::Late | Cause::Hung, Severity::Blocking) => {
+            !is_hiccup && !is_worth_waiting_for(it.fault)
+        }
         // If most groups' reductions fail, some may be failing only because of the others. They are
         // excused only for the first attempts.
         (Cause::TrainerFailed, Severity::Blocking) if view.timing().redos < 3 => {
@@ -150,11 +156,7 @@ pub(super) fn evict(view: View, membership: &mut Membership, fault: Fault) {
 }
 
 /// Evicts hosts of one group that could still do their work, unless the run would have to pause.
-pub(super) fn evict_above_quorum(
-    view: View,
-    membership: &mut Membership,
-    faults_of_group: &[Fault],
-) {
+fn evict_above_quorum(view: View, membership: &mut Membership, faults_of_group: &[Fault]) {
     if membership.participants.len() > view.quorum() {
         faults_of_group.iter().for_each(|&fault| evict(view, membership, fault));
     }

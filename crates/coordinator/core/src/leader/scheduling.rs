@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use spareline_protocol::{HostId, HostPhase, NeedsGroup, PlacementHint, Rank, Slot, Timeouts};
+use spareline_protocol::{
+    GroupSet, HostId, HostPhase, NeedsGroup, PlacementHint, Rank, Slot, Timeouts,
+};
 
 use super::{
     Presence, View,
@@ -12,7 +14,7 @@ use super::{
     response::replacement_timeout,
 };
 use crate::{
-    placement::{Health, Move, Occupancy, Occupant, Spare},
+    placement::{FAILURES_TOLERATED_MAX, Health, Move, Occupancy, Occupant, Spare},
     run_state::{HostRecord, Membership, Phase, Role},
 };
 
@@ -48,7 +50,12 @@ impl Scheduler<'_> {
         if !self.review_replacements(&copies, membership) {
             let mut occupancy = self.occupancy(&copies);
             if !is_whole {
-                membership.moves = self.protect_last_copies(&mut copies, occupancy.fill());
+                // Failed hosts are replaced before slow ones, and by any spare.
+                let mut moves = occupancy.fill();
+                if moves.is_empty() {
+                    moves = self.swaps_for_speed(&copies);
+                }
+                membership.moves = self.protect_last_copies(&mut copies, moves);
                 // A refilled slot loses its replacement, which was chosen for the former holder's
                 // domain.
                 let refilled = membership.moves.iter().map(|to| to.slot);
@@ -65,6 +72,39 @@ impl Scheduler<'_> {
                 self.replace_or_dismiss(&occupancy, &leavers, &mut copies, membership);
             }
         }
+    }
+
+    /// Whether a faster host could take this slot if its group left the participants.
+    pub fn has_faster_spare(&self, slot: Slot) -> bool {
+        let mut occupancy = self.without_slow_spares(self.occupancy(&Copies::of(self.view)));
+        occupancy.training = self.view.run_state.spec().group_ids().collect::<GroupSet>();
+        occupancy.training.remove(slot.group);
+        occupancy.fail(slot);
+        !occupancy.fill().is_empty()
+    }
+
+    /// The moves that replace slow hosts of absent groups with faster ones. A paused run has no time
+    /// for that.
+    fn swaps_for_speed(&self, copies: &Copies) -> Vec<Move> {
+        let (view, assignments) = (self.view, self.view.run_state.assignments());
+        let absent = view.absent_groups().flat_map(|group| view.members(group));
+        let slow = absent.filter_map(|host| {
+            let record = assignments.host(host);
+            let may_go = |slot: &Slot| self.is_dispensable(copies, host, slot.rank);
+            record.slot().filter(|_| record.is_blamed_for_slowness()).filter(may_go)
+        });
+        let slow: Vec<_> = slow.collect();
+        if slow.is_empty() || view.is_paused() {
+            return Vec::new();
+        }
+        let mut occupancy = self.without_slow_spares(self.occupancy(copies));
+        slow.into_iter().for_each(|slot| occupancy.fail(slot));
+        occupancy.fill()
+    }
+
+    fn without_slow_spares<'a>(&self, mut occupancy: Occupancy<'a>) -> Occupancy<'a> {
+        occupancy.spares.retain(|spare| !self.view.is_known_slow(spare.host));
+        occupancy
     }
 
     fn is_working(&self, slot: Slot) -> bool {
@@ -124,12 +164,14 @@ impl Scheduler<'_> {
         let (view, assignments) = (self.view, self.view.run_state.assignments());
         // These hosts are slow to start, or would have been evicted if the quorum could spare them.
         let suspects = self.suspicions.iter().filter(|it| it.severity != Severity::Failed);
-        for host in leavers.iter().copied().chain(suspects.map(|it| it.fault.host)) {
+        let suspects = suspects.map(|it| (it.fault.host, it.severity == Severity::Slow));
+        for (host, is_slow) in leavers.iter().map(|&host| (host, false)).chain(suspects) {
             let slot = assignments.host(host).slot();
             if let Some(slot) = slot
                 && view.needs_group(host) == NeedsGroup::ToCompute
                 && !assignments.replacements().contains_key(&slot)
                 && let Some(replacement) = occupancy.replacement(slot)
+                && !(is_slow && view.is_known_slow(replacement))
                 && copies.release(replacement, Some(slot.rank))
             {
                 membership.replacements.push((slot, Some(replacement)));
@@ -198,7 +240,8 @@ impl Scheduler<'_> {
             domain: record.domain,
             placement_hint: record.placement_hint,
             holds: view.holding(host).filter(|h| h.step == run_state.position()).map(|h| h.rank),
-            failure_count: record.weighted_failures(),
+            failure_count: record.weighted_failures()
+                + FAILURES_TOLERATED_MAX * u32::from(view.is_known_slow(host)),
         });
         // Once blocks have been repacked, following a late host's placement hint could put two
         // domains in one block.
@@ -241,7 +284,9 @@ impl Scheduler<'_> {
             // If no spare has replaced an unfit host soon after its quarantine ends, it gets
             // another chance.
             Presence::Alive
-                if record.is_unfit() && view.now < view.quarantined_until(host) + grace =>
+                if record.is_unfit()
+                    && !record.is_blamed_for_slowness()
+                    && view.now < view.quarantined_until(host) + grace =>
             {
                 Health::Failed
             }

@@ -298,7 +298,7 @@ impl<'a> View<'a> {
 
     /// Whether the host is in quarantine. A paused run needs every host, so it has none.
     pub fn is_quarantined(&self, host: HostId) -> bool {
-        self.now < self.quarantined_until(host) && !self.is_paused()
+        (self.now < self.quarantined_until(host) || self.sits_out(host)) && !self.is_paused()
     }
 
     /// Whether the host could compute the next step. It needs the current state, so that no stale

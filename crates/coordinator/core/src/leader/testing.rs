@@ -38,6 +38,7 @@ impl Cluster {
         let identity = |n: usize| Identity {
             name: format!("h{n}"),
             domain: "d".into(),
+            machine: format!("m{n}"),
             run_name: None,
             peer: Peer {
                 incarnation: Incarnation(n as u64),

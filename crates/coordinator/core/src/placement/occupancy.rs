@@ -21,6 +21,13 @@ pub struct Occupancy<'a> {
 }
 
 impl Occupancy<'_> {
+    /// Has the occupant of this slot replaced, if that completes its group.
+    pub fn fail(&mut self, slot: Slot) {
+        if let Some(occupant) = &mut self.assigned_slots[self.spec.slot_index(slot)] {
+            occupant.health = Health::Failed;
+        }
+    }
+
     /// Leaves out the spares that have failed repeatedly, as long as enough others remain. A slot's
     /// own domain is preferred, so two bad hosts of it would otherwise replace each other for ever.
     #[must_use]

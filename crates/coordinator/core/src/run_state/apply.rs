@@ -322,6 +322,7 @@ impl RunState {
             let slot = self.assignments.host(fault.host).slot();
             let group = slot.map(|slot| slot.group);
             self.assignments.blame(fault, self.position);
+            self.assignments.note_if_slow(fault.host, self.committed());
             self.record_fault(fault);
             self.reviews.counts.caught += u64::from(fault.cause.is_wrong_result());
             if let Some(group) = group {
@@ -410,7 +411,7 @@ impl RunState {
         }
         let (left, entered) =
             (self.participants.without(&participants), participants.without(&self.participants));
-        entered.iter().for_each(|group| self.clear_blame(group));
+        entered.iter().for_each(|group| self.assignments.note_at_work(group, self.committed()));
         // A group that leaves proves nothing, and one that returns tries its batch again.
         let is_open = |Check { of, by }| participants.contains(by) && !participants.contains(of);
         self.reviews.deferred.retain(|it| is_open(it.check));
@@ -449,12 +450,6 @@ impl RunState {
         self.generation.0 += 1;
         self.participants = participants.clone();
         out.push(Change::Participants { generation: self.generation, participants, left, entered });
-    }
-
-    fn clear_blame(&mut self, group: GroupId) {
-        for host in self.assignments.members(group).to_vec().into_iter().flatten() {
-            self.assignments.clear_blame(host);
-        }
     }
 
     pub(super) fn restore_from(&mut self, step: Step, out: &mut Vec<Change>) {

@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, HashMap};
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
-    Assignment, DomainId, Generation, GroupId, HostId, Identity, Incarnation, Lane, Peer,
-    PlacementHint, Rank, RunSpec, Slot, Step,
+    Assignment, DomainId, Generation, GroupId, HostId, HostPhase, Identity, Incarnation, Lane,
+    MachineId, Peer, PlacementHint, Rank, RunSpec, Slot, Step,
 };
 
-use super::{Cause, Evidence, Fault};
+use super::{
+    Cause, Evidence, Fault,
+    machines::{Machines, Slowness},
+};
 use crate::placement::FAILURES_TOLERATED_MAX;
 
 /// A host's failure count is reset after this many steps without a fault.
@@ -21,6 +24,8 @@ pub struct HostRecord {
     pub name: String,
     /// The host's failure domain.
     pub domain: DomainId,
+    /// The machine that it runs on.
+    pub machine: MachineId,
     /// How to reach the host's latest process.
     pub peer: Peer,
     /// Where the host asked to start.
@@ -105,6 +110,15 @@ impl HostRecord {
         }
     }
 
+    /// Whether the host's latest fault was that its passes take too long.
+    pub fn is_blamed_for_slowness(&self) -> bool {
+        match (self.blamed, self.evidence) {
+            (Some(Cause::Slow), Evidence::Straggler { .. }) => true,
+            (Some(Cause::Hung), Evidence::Overdue { phase, .. }) => phase == HostPhase::Compute,
+            _ => false,
+        }
+    }
+
     /// Orders spares. A machine that was caught computing wrongly is the last choice.
     pub fn weighted_failures(&self) -> u32 {
         self.failure_count + self.trust.caught * FAILURES_TOLERATED_MAX
@@ -131,6 +145,7 @@ pub struct Assignments {
     #[serde(serialize_with = "in_order")]
     by_incarnation: HashMap<Incarnation, HostId>,
     domains: Vec<String>,
+    machines: Machines,
     /// The holder of each slot, by group and then by rank.
     assigned_slots: Vec<Vec<Option<HostId>>>,
     replacements: BTreeMap<Slot, HostId>,
@@ -154,6 +169,7 @@ impl Assignments {
             by_name: BTreeMap::new(),
             by_incarnation: HashMap::new(),
             domains: Vec::new(),
+            machines: Machines::default(),
             assigned_slots: vec![vec![None; ranks]; groups],
             replacements: BTreeMap::new(),
             group_versions: vec![0; groups],
@@ -184,6 +200,16 @@ impl Assignments {
     /// The name that the domain's hosts gave when they joined.
     pub fn domain_name(&self, domain: DomainId) -> &str {
         &self.domains[domain.0 as usize]
+    }
+
+    /// How many machines hosts have joined from.
+    pub fn machine_count(&self) -> usize {
+        self.machines.count()
+    }
+
+    /// The record of the host's machine, if this host or several others of it have been too slow.
+    pub fn slowness(&self, host: HostId) -> Option<Slowness> {
+        self.machines.slowness(self.host(host).machine, host)
     }
 
     /// The host that holds the slot, or `None` if it is vacant.
@@ -243,7 +269,7 @@ impl Assignments {
     }
 
     pub(super) fn join(&mut self, identity: Identity, index: u64) -> HostId {
-        let Identity { name, domain, peer, placement_hint, .. } = identity;
+        let Identity { name, domain, machine, peer, placement_hint, .. } = identity;
         let known = self.domains.iter().position(|known| *known == domain);
         let domain = DomainId(known.unwrap_or_else(|| {
             self.domains.push(domain);
@@ -253,6 +279,7 @@ impl Assignments {
         let mut record = HostRecord {
             name,
             domain,
+            machine: self.machines.join(domain, machine),
             peer,
             placement_hint,
             role: Role::Spare,
@@ -295,7 +322,7 @@ impl Assignments {
             Role::Replacement(slot) => drop(self.replacements.insert(slot, host)),
             Role::Spare | Role::Dismissed => return,
         }
-        self.clear_blame(host);
+        self.hosts[host.index()].blamed = None;
     }
 
     fn set_holder(&mut self, slot: Slot, host: Option<HostId>, index: u64) {
@@ -336,6 +363,22 @@ impl Assignments {
         (record.blamed, record.evidence) = (Some(cause), evidence);
     }
 
+    /// Call this after `blame`. Unlike the run's position, `committed` never goes back.
+    pub(super) fn note_if_slow(&mut self, host: HostId, committed: Step) {
+        if self.host(host).is_blamed_for_slowness() {
+            self.machines.note_slow(self.host(host).machine, host, committed);
+        }
+    }
+
+    /// The group has become a participant, so its hosts are no longer blamed.
+    pub(super) fn note_at_work(&mut self, group: GroupId, committed: Step) {
+        for host in self.assigned_slots[group.index()].iter().flatten() {
+            let record = &mut self.hosts[host.index()];
+            record.blamed = None;
+            self.machines.note_at_work(record.machine, *host, committed);
+        }
+    }
+
     pub(super) fn note_unchecked(&mut self, host: HostId, step: Step) {
         self.hosts[host.index()].trust.unchecked_since.get_or_insert(step);
     }
@@ -347,10 +390,6 @@ impl Assignments {
             trust.caught = trust.caught.saturating_sub(1);
             trust.unchecked_since = trust.unchecked_since.max(confirmed.map(Step::next));
         }
-    }
-
-    pub(super) fn clear_blame(&mut self, host: HostId) {
-        self.hosts[host.index()].blamed = None;
     }
 
     /// Adds vacant groups, or removes the last ones, which must be vacant.

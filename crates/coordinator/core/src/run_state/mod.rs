@@ -10,6 +10,7 @@ mod entry;
 mod evidence;
 mod failed_update;
 mod hosts;
+mod machines;
 mod plan;
 mod plan_changes;
 mod resizes;
@@ -23,6 +24,7 @@ pub use assignments::*;
 pub use catalog::*;
 pub use entry::*;
 pub use evidence::*;
+pub use machines::Slowness;
 pub use review::*;
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{

@@ -29,6 +29,7 @@ impl Fixture {
         let identity = Identity {
             name,
             domain,
+            machine: "m0".into(),
             run_name: None,
             peer: peer(0),
             placement_hint,

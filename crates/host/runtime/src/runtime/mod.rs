@@ -96,10 +96,19 @@ impl Runtime {
         network.set_hooks(&hooks);
         let log_id_file = LogIdFile::open(folder.path(), hooks.clone())?;
 
-        let Options { name, domain, run_name, placement_hint, last_step, coordinators, .. } =
-            options;
+        let Options {
+            name,
+            domain,
+            machine,
+            run_name,
+            placement_hint,
+            last_step,
+            coordinators,
+            ..
+        } = options;
         tracing::info!(name, domain, %address, "looking for the leader");
-        let identity = Identity { name, domain, run_name, peer, placement_hint, last_step };
+        let identity =
+            Identity { name, domain, machine, run_name, peer, placement_hint, last_step };
         let (inputs, inbox) = mpsc::channel(INBOX_MAX);
         let context = Context { network, hooks, peer, run, shard_store: Arc::default(), inputs };
         let driver = Driver {

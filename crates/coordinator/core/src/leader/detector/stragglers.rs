@@ -1,8 +1,8 @@
 //! Groups that meet every deadline, but slow each step by more than they contribute to it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use spareline_protocol::{GroupId, Slot, Timeouts};
+use spareline_protocol::{GroupId, GroupSet, Slot, Timeouts};
 
 use super::{Severity, Suspicion};
 use crate::{
@@ -17,9 +17,13 @@ use crate::{
 /// A straggler is slow in this many steps in a row.
 const SLOW_STEPS_MIN: u32 = 5;
 
-/// The groups that were slow in the latest step.
 #[derive(Debug, Default)]
-pub struct Stragglers(BTreeMap<GroupId, Streak>);
+pub struct Stragglers {
+    /// The groups that were slow in the latest step.
+    streaks: BTreeMap<GroupId, Streak>,
+    /// For each group of that step, how long the step would have been if no other were slower.
+    step_times: BTreeMap<GroupId, Duration>,
+}
 
 #[derive(Debug)]
 struct Streak {
@@ -50,7 +54,7 @@ impl Stragglers {
         let pays_from = step / (groups.len() as u32 - 1).max(1);
         let limit = peers_took + pays_from.max(peers_took / 4).max(Timeouts::STRAGGLER_MIN);
         let senders: Vec<_> = run_state.spec().ranks().filter_map(|it| votes.laggard(it)).collect();
-        let earlier = std::mem::take(&mut self.0);
+        let earlier = std::mem::take(self).streaks;
         for (slot, computed) in groups {
             // A slow link delays the step as a slow processor does, but only receivers can see it.
             let sent = senders.iter().filter(|(sender, _)| sender.group == slot.group);
@@ -59,21 +63,35 @@ impl Stragglers {
             // Where ranks wait for each other, the slowest rank makes them all send late.
             let slowest = if computed > limit { slot } else { last_sent.0 };
             let took = computed.max(last_sent.1);
+            self.step_times.insert(slot.group, step + took.saturating_sub(peers_took));
             let group_version = run_state.assignments().group_version(slot.group);
             let streak = earlier.get(&slot.group).filter(|it| it.group_version == group_version);
             let steps = 1 + streak.map_or(0, |streak| streak.steps);
             if took > limit {
                 let evidence = Evidence::Straggler { steps, took, limit, peers_took };
-                self.0.insert(slot.group, Streak { group_version, steps, slowest, evidence });
+                self.streaks.insert(slot.group, Streak { group_version, steps, slowest, evidence });
             }
         }
+    }
+
+    /// Those of `suspects`, at most `most`, without which the run commits batches fastest. Leaving
+    /// a slow group out gains nothing while another as slow stays.
+    pub fn worth_leaving_out(&self, suspects: &GroupSet, most: usize) -> GroupSet {
+        let mut groups = Vec::from_iter(self.step_times.iter().map(|(&it, &time)| (time, it)));
+        groups.sort_unstable_by(|a, b| b.cmp(a));
+        let eligible =
+            groups.iter().take(most).take_while(|(_, it)| suspects.contains(*it)).count();
+        let time_per_batch = |&out: &usize| groups[out].0 / (groups.len() - out) as u32;
+        let best = (0..groups.len()).take(eligible + 1).min_by_key(time_per_batch);
+        groups.iter().take(best.unwrap_or(0)).map(|&(_, group)| group).collect()
     }
 
     pub fn suspicions(&self, view: View) -> Vec<Suspicion> {
         let assignments = view.run_state.assignments();
         let is_current =
             |it: &&Streak| it.group_version == assignments.group_version(it.slowest.group);
-        let streaks = self.0.values().filter(is_current).filter(|it| it.steps >= SLOW_STEPS_MIN);
+        let streaks =
+            self.streaks.values().filter(is_current).filter(|it| it.steps >= SLOW_STEPS_MIN);
         let suspect = |streak: &Streak| {
             let host =
                 assignments.holder(streak.slowest).filter(|&host| view.participates(host))?;

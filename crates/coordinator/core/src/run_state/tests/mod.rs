@@ -22,6 +22,7 @@ fn identity(host: u32, incarnation: u64) -> Identity {
     Identity {
         name: format!("h{host}"),
         domain: "d".into(),
+        machine: format!("m{host}"),
         run_name: None,
         peer: Peer { incarnation: Incarnation(incarnation), address, trainer_port: 0 },
         placement_hint: PlacementHint::Any,

@@ -1,0 +1,115 @@
+//! Machines of unequal speed, in simulated time.
+
+mod staging;
+
+use std::time::Duration;
+
+use spareline_coordinator_core::run_state::Change;
+use spareline_sim::{Disk, Fault, Node, Shape, World};
+use staging::{FOR_GOOD, at_step, holder};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Groups of one host with steps of 1 s, each with a spare. The hosts of the first `slow` groups
+/// and all spares are three times as slow.
+fn unequal(groups: u32, min_groups: u32, slow: u32) -> World {
+    let mut shape = Shape::plain(groups, 1);
+    shape.spec.min_groups = min_groups;
+    let mut world = at_step(shape, 0, 12);
+    let fast: Vec<_> = (slow..groups).map(|group| holder(&world, &format!("g{group}r0"))).collect();
+    for node in world.host_nodes().filter(|node| !fast.contains(node)) {
+        world.inflict(Fault::Slow(node, 3), FOR_GOOD);
+    }
+    world
+}
+
+#[derive(Debug, Default)]
+struct Period {
+    evictions: usize,
+    batches: usize,
+    /// The fewest groups in a step, or 0 if the run paused.
+    fewest_groups: usize,
+}
+
+fn watch(world: &mut World, time: Duration) -> Period {
+    assert_eq!(world.run_for(time), Ok(()));
+    let mut period = Period { fewest_groups: usize::MAX, ..Period::default() };
+    for change in world.take_changes() {
+        match change {
+            Change::Fault { .. } => period.evictions += 1,
+            Change::Committed { groups, .. } => {
+                period.batches += groups.len();
+                period.fewest_groups = period.fewest_groups.min(groups.len());
+            }
+            Change::Participants { participants, .. } if participants.is_empty() => {
+                period.fewest_groups = 0;
+            }
+            _ => {}
+        }
+    }
+    period
+}
+
+fn kill(world: &mut World, node: Node) {
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+}
+
+#[test]
+fn evictions_die_out_when_no_spare_is_faster() {
+    let mut world = unequal(8, 4, 2);
+    watch(&mut world, MINUTE * 5);
+    watch(&mut world, MINUTE * 5);
+    let late = watch(&mut world, MINUTE * 10);
+    assert!(late.evictions <= 12, "{late:?}");
+    // The six fast groups alone would commit 3,600 batches, and all eight together 1,600.
+    assert!(late.batches > 3400, "{late:?}");
+}
+
+#[test]
+fn slow_groups_do_not_use_up_the_slack_that_a_fault_needs() {
+    let mut world = unequal(8, 6, 2);
+    watch(&mut world, MINUTE * 5);
+    assert!(watch(&mut world, MINUTE * 5).fewest_groups > 6);
+    let node = holder(&world, "g7r0");
+    kill(&mut world, node);
+    assert!(watch(&mut world, MINUTE).fewest_groups >= 6);
+}
+
+#[test]
+fn a_slow_host_is_swapped_for_the_one_spare_that_is_faster() {
+    let mut shape = Shape::plain(4, 1);
+    shape.spec.min_groups = 3;
+    let mut world = at_step(shape, 0, 12);
+    let nodes: Vec<_> = world.host_nodes().collect();
+    // The first group's host, and the spares of all domains but the last.
+    [0, 1, 3, 5].into_iter().for_each(|nth| world.inflict(Fault::Slow(nodes[nth], 3), FOR_GOOD));
+    watch(&mut world, MINUTE * 2);
+    assert_eq!(holder(&world, "g0r0"), nodes[7]);
+    let late = watch(&mut world, MINUTE);
+    assert_eq!((late.evictions, late.fewest_groups), (0, 4));
+}
+
+#[test]
+fn a_slowdown_that_all_share_evicts_nobody() {
+    let mut shape = Shape::plain(8, 1);
+    shape.spec.min_groups = 4;
+    let mut world = at_step(shape, 0, 12);
+    // It begins, and ends, a step later on one half of the machines than on the other.
+    for half in [0..4, 4..8] {
+        for group in half {
+            let node = holder(&world, &format!("g{group}r0"));
+            world.inflict(Fault::Slow(node, 3), MINUTE / 2);
+        }
+        assert_eq!(world.run_for(Duration::from_millis(1500)), Ok(()));
+    }
+    assert_eq!(watch(&mut world, MINUTE).evictions, 0);
+}
+
+#[test]
+fn a_machine_that_has_recovered_gets_back_to_work() {
+    let mut world = unequal(8, 4, 1);
+    watch(&mut world, MINUTE);
+    world.heal();
+    watch(&mut world, MINUTE * 2);
+    assert_eq!(watch(&mut world, MINUTE).fewest_groups, 8);
+}
