@@ -250,11 +250,12 @@ impl World {
         self.trace_event(|_| "HEALED".into());
         let (mut deadline, healed_at) = (self.now + self.recovery_time(), self.checker.committed());
         self.checker.full_steps = 0;
-        let (mut halts, mut has_stopped) = (0, false);
+        let (mut helped_at, mut has_stopped) = (None, false);
         while self.now < deadline {
             if self.checker.is_halted {
-                halts += 1;
-                self.answer_halt(halts)?;
+                // A rewind that was on its way changes what a replay needs.
+                let rewinds = self.checker.replay.rewinds().len();
+                self.answer_halt(helped_at.replace(rewinds) == Some(rewinds))?;
                 deadline = self.now + self.recovery_time();
             }
             // A stop that was asked for earlier may come only now, and cost a second replay.
@@ -289,8 +290,8 @@ impl World {
 
     /// Brings back every host and resumes the run. The operator accepts another state only if the
     /// faults have destroyed something that an exact replay needs, and the run must not halt again.
-    fn answer_halt(&mut self, nth: u32) -> Result<(), Breach> {
-        if nth > 1 {
+    fn answer_halt(&mut self, is_again: bool) -> Result<(), Breach> {
+        if is_again {
             self.breach(Rule::Progress, "the run halts again after an operator's help".into());
             return self.verdict();
         }

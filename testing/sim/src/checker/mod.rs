@@ -67,6 +67,7 @@ impl World {
         self.trace_summary(|_| "a new leader takes office".into());
         self.trace_event(|world| format!("{} leads", world.name(node)));
         self.checker.counts.elections += 1;
+        self.checker.elected_at = self.now;
         self.checker.moments += 1;
     }
 
@@ -102,7 +103,7 @@ impl World {
                 self.check_listing(by, log_id);
                 self.note_stored_sums(by, log_id, Step(step.0.saturating_sub(LATE_SUMS_MAX)));
                 match change {
-                    Change::Committed { .. } => self.check_sum_is_stored(step.previous()),
+                    Change::Committed { .. } => self.check_sum_is_stored(by, step.previous()),
                     _ => self.check_replayed(step, decided_at),
                 }
             }

@@ -59,10 +59,12 @@ impl World {
     }
 
     /// Whatever was chosen, the run must not go on replaying steps that a checkpoint has. It gets
-    /// the time to verify and to fetch that checkpoint.
+    /// the time to verify and to fetch that checkpoint, for which it needs a leader.
     pub(super) fn check_replayed(&mut self, step: Step, decided_at: Time) {
         let allowance = CALM_MIN + self.shape.checkpoint_transfer_time();
-        if let Some(newer) = self.newer_at_hand(step, decided_at.saturating_sub(allowance)) {
+        let has_had_time = decided_at > self.checker.elected_at + allowance;
+        let newer = self.newer_at_hand(step, decided_at.saturating_sub(allowance));
+        if let Some(newer) = newer.filter(|_| has_had_time) {
             self.breach(Rule::Checkpoint, format!("step {step} is replayed, with {newer} at hand"));
         }
     }

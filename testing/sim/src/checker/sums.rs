@@ -36,7 +36,7 @@ impl World {
     }
 
     /// Once the next step has committed, sound and fast disks hold each part of a step's sum twice.
-    pub(super) fn check_sum_is_stored(&mut self, step: Step) {
+    pub(super) fn check_sum_is_stored(&mut self, by: Node, step: Step) {
         let groups = self.checker.replay.entry(step).map_or(0, |(_, groups)| groups.len());
         let is_due = self.shape.spec.stored_sums != StoredSumsMode::Off
             && self.shape.sum_sync_time * 4 < self.shape.compute_time
@@ -48,7 +48,9 @@ impl World {
         let copies = |file: &SumFile| {
             self.host_nodes().filter(|&node| self.has_sum_file(node, file)).count()
         };
-        let files = self.checker.sums.get(&step).map(|sum| self.files_of(step, sum));
+        // A coordinator that applies several entries at once has had no sum noted.
+        let listed = self.run_state_of(by).and_then(|it| it.stored_sums().get(step));
+        let files = self.checker.sums.get(&step).or(listed).map(|sum| self.files_of(step, sum));
         if !files.is_some_and(|files| files.iter().all(|file| copies(file) >= groups.min(2))) {
             self.breach(Rule::Confirmed, format!("the sum of step {step} lacks a copy"));
         }
@@ -95,6 +97,7 @@ impl World {
         };
         let is_last_copy = |file: &SumFile| {
             self.has_sum_file(node, file)
+                && !self.hosts[node.0].unreported_sums.contains(file)
                 && !self.host_nodes().any(|other| other != node && may_have(other, file))
         };
         let newest = self.checker.ledger.ancestors().next().map_or(Step(0), |it| it.step);

@@ -57,6 +57,7 @@ pub struct Checker {
     /// The latest entry that any coordinator has applied, and the process that applied it first.
     pub latest: (LogId, Option<u64>),
     pub latest_proposer: Option<Node>,
+    pub elected_at: Time,
     /// The step that the hosts' state is at.
     pub position: Step,
     pub restore: RestoreId,
@@ -105,6 +106,8 @@ pub struct Checker {
     /// When a fault last began or ended.
     pub troubled_at: Option<Time>,
     pub store_troubled_at: Option<Time>,
+    /// The shards of which a read from the store has gone wrong.
+    pub misread: BTreeSet<Shard>,
     /// How many steps have had every group since a host died or lost its state to a fault.
     pub steps_since_loss: u64,
     /// How many times a host has begun or ceased to compute wrongly.

@@ -25,6 +25,7 @@ fn checksum(file: SumFile, block: u32, bytes: &[u8]) -> u32 {
 
 impl World {
     pub(super) fn start_sum_store(&mut self, node: Node) {
+        self.hosts[node.0].unreported_sums.clear();
         let files = self.hosts[node.0].disk.sums.files.keys().copied().collect();
         let background_work =
             BackgroundWork::Event(Box::new(Event::SumDisk(SumDiskEvent::Listed(files))));
@@ -47,7 +48,8 @@ impl World {
         if let SumDiskTask::Remove(file) = task {
             self.hosts[node.0].unsynced_sums.retain(|(other, _)| *other != file);
         }
-        let is_idle = self.hosts[node.0].sum_tasks_queued == 0;
+        let host = &self.hosts[node.0];
+        let is_idle = host.sum_tasks_queued == 0 && host.sum_disk_busy_until < self.now;
         match task {
             SumDiskTask::Finish(file) => {
                 self.hosts[node.0].unsynced_sums.push((file, self.now));

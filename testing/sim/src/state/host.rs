@@ -68,6 +68,8 @@ pub struct HostNode {
     pub sum_tasks_queued: u32,
     /// The sums that it has handed to that thread in whole, and when. Oldest first.
     pub unsynced_sums: Vec<(SumFile, Time)>,
+    /// The sums that a backup has brought back since its last process, of which nobody can know.
+    pub unreported_sums: Vec<SumFile>,
 }
 
 impl HostNode {
@@ -108,7 +110,12 @@ impl HostNode {
         match disk {
             Disk::Kept => {}
             Disk::Empty => self.disk = HostDisk::default(),
-            Disk::Old => self.disk = self.backup.clone(),
+            Disk::Old => {
+                let files = self.backup.sums.files.keys();
+                self.unreported_sums
+                    .extend(files.filter(|it| !self.disk.sums.files.contains_key(it)));
+                self.disk = self.backup.clone();
+            }
             Disk::Damaged => self.disk.remembered = self.disk.synced,
         }
     }
