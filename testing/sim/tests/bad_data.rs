@@ -310,3 +310,18 @@ fn two_groups_that_both_give_nans_try_a_spare_before_a_batch_is_skipped() {
         assert!(["g0r1", "g1r0"].iter().all(|slot| !bad.contains(&holder(&world, slot))));
     }
 }
+
+#[test]
+fn a_long_step_in_which_a_batch_was_checked_is_not_sampled_too() {
+    let mut shape = Shape { compute_time: Duration::from_secs(19), ..Shape::plain(3, 1) };
+    (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 0.28);
+    let mut world = World::new(shape, 0, Detail::Log);
+    let limit = Duration::from_secs(600);
+    assert_eq!(world.run_until(limit, |world| world.committed() == Step(2)), Ok(true));
+    world.inflict(Fault::BadBatch(GroupId(0), Flaw::NotFinite), Duration::ZERO);
+    world.take_changes();
+    assert_eq!(world.run_until(limit, |world| world.committed() == Step(4)), Ok(true));
+    let is_sample =
+        |it: &Change| matches!(it, Change::Reviewed { review: Review::Sample { .. }, .. });
+    assert!(!world.take_changes().iter().any(is_sample));
+}

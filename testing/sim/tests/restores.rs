@@ -238,3 +238,24 @@ fn one_wrong_read_before_a_quorum_is_back_costs_no_checkpoint() {
     train(&mut world, 1);
     assert_eq!(recovery(&mut world).0, [10]);
 }
+
+/// A host that has had a state since it started shows that not every machine has lost power.
+#[test]
+fn a_new_leader_waits_for_the_last_copy_if_the_other_hosts_have_discarded_theirs() {
+    let mut world = start(0, 7, |shape| shape.spares_per_domain = 0);
+    world.command(Command::Hold { after: None });
+    world.run_for(3 * SECOND).unwrap();
+    let ([away, flipped], leader) = (assigned(&world), world.leader());
+    let to = world.nodes().filter(|&node| node != away).collect();
+    world.inflict(
+        Fault::Cut { from: vec![away], to, is_one_way: false, severs: false },
+        10 * SECOND,
+    );
+    crash(&mut world, leader, Disk::Kept, SECOND);
+    world.run_for(SECOND / 2).unwrap();
+    world.inflict(Fault::Flip(flipped), Duration::ZERO);
+    world.run_for(15 * SECOND).unwrap();
+    world.command(Command::Resume);
+    train(&mut world, 1);
+    assert_eq!(recovery(&mut world), (vec![], 0));
+}

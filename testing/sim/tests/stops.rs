@@ -92,3 +92,29 @@ fn a_transfer_that_has_timed_out_gets_longer_the_next_time() {
     let is_durable = |world: &World| newest_in(world, Tier::Store).is_some();
     assert_eq!(world.run_until(secs(600), is_durable), Ok(true));
 }
+
+#[test]
+fn a_stop_saves_although_a_standby_is_slow_to_apply_the_last_step() {
+    let mut shape = Shape { spares_per_domain: 0, compute_time: secs(6), ..Shape::plain(3, 1) };
+    (shape.spec.min_groups, shape.has_collectives, shape.meeting_time) = (2, true, secs(30));
+    let mut world = at_step_3(shape);
+    let lagging = world.holder("g2r0".parse().unwrap()).unwrap();
+    world.command(Command::Stop);
+    // It is evicted, and then forms its process group again before it applies the last step.
+    let to = world.coordinator_nodes().collect();
+    world
+        .inflict(Fault::Cut { from: vec![lagging], to, is_one_way: false, severs: false }, secs(3));
+    assert_stops_saved(&mut world, secs(30), Tier::Disks);
+}
+
+/// The leaving host still has the state of its rank, but it will never be given that rank again.
+#[test]
+fn a_host_that_was_replaced_in_the_last_step_can_take_a_copy_of_its_former_rank() {
+    let mut world = at_step_3(Shape { parameters: 1 << 30, ..Shape::plain(2, 2) });
+    let [leaver, full] = ["g1r0", "g1r1"].map(|it| world.holder(it.parse().unwrap()).unwrap());
+    world.inflict(Fault::DiskFull(full), secs(600));
+    world.inflict(Fault::Terminate(leaver), Duration::ZERO);
+    assert_eq!(world.run_for(secs(3) / 4), Ok(()));
+    world.command(Command::Stop);
+    assert_stops_saved(&mut world, secs(30), Tier::Disks);
+}

@@ -173,3 +173,13 @@ fn a_replay_whose_last_step_differs_halts_a_held_run() {
     assert_eq!(world.run_until(SECOND * 30, has_ended), Ok(true));
     assert_eq!(world.run_state().unwrap().restored_from(), Step(3));
 }
+
+#[test]
+fn a_replay_that_may_diverge_waits_for_disks_that_are_slow_to_list_their_sums() {
+    let mut shape = Shape { sum_sync_time: SECOND * 7, compute_time: SECOND * 10, ..shape() };
+    shape.spec.accept_divergence = true;
+    let mut world = trained(shape, 3);
+    black_out(&mut world, |_| (Disk::Kept, SECOND));
+    train(&mut world, 2);
+    assert_eq!(world.counts().divergences, 0);
+}

@@ -86,7 +86,7 @@ impl HostView {
 
     /// The rank that the host has, or is likely to be given.
     pub(super) fn rank(&self) -> Option<Rank> {
-        self.target_slot().map(|slot| slot.rank).or(self.state_rank)
+        self.target_slot().map(|slot| slot.rank).or(self.state_rank.filter(|_| !self.leaving))
     }
 }
 

@@ -5,6 +5,8 @@
 //! - **A rejoin** begins in `schedule`, which gives a spare the slot. It ends in `commit`, which
 //!   adds each group that has the current state to the participants of the next step.
 
+use std::time::Duration;
+
 use spareline_protocol::{Digest, Ending, GroupId, HostId, Now, Rank, Refusal};
 
 use super::{
@@ -24,6 +26,8 @@ use crate::run_state::{
 
 /// A fault during a sampled step must not put off the next sample without end.
 const SAMPLE_COST_MAX: f64 = 200.0;
+/// A step that has been held up for longer is not sampled, or one fault could cost over 30 s.
+const SAMPLE_DELAY_MAX: Duration = Duration::from_secs(10);
 /// A step whose update has no majority is replayed. The run halts once a host has failed this often
 /// and loses that vote again. By then spares have had their turn.
 const LOST_VOTES_MAX: u32 = 4;
@@ -93,8 +97,10 @@ impl Leader {
             DigestCheck::Agreed(digests) => {
                 let (view, norms) = (self.sessions.view(now, run_state), results.norm_range());
                 let figures = Baseline::of_step(norms, self.votes.loss());
+                let usual = view.timing().step.get();
+                let has_time = self.step_began.is_none_or(|at| now < at + usual + SAMPLE_DELAY_MAX);
                 review::skip_spike(view, figures)
-                    .or_else(|| review::sample(view, self.sample_cost))
+                    .or_else(|| review::sample(view, self.sample_cost).filter(|_| has_time))
                     .unwrap_or_else(|| self.commit(now, run_state, digests, norms))
             }
             DigestCheck::Outvoted(hosts) => outvote(self.sessions.view(now, run_state), hosts),
@@ -285,7 +291,9 @@ impl Leader {
             let hosts = run_state.assignments().hosts();
             hosts.for_each(|(host, _)| self.discard_if_outvoted(run_state, host));
         }
-        last_vote::tally(self.sessions.view(now, run_state))
+        let view = self.sessions.view(now, run_state);
+        let is_overdue = |since| now > since + view.heartbeat_timeout + view.timing().step.get();
+        last_vote::tally(view, self.stopping_since.is_some_and(is_overdue))
     }
 
     /// Gives vacant slots to spares, and prepares replacements for hosts that are to leave.

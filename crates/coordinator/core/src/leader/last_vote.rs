@@ -8,20 +8,24 @@ use spareline_protocol::{Digest, GroupId, HostId, Rank};
 
 use super::{Presence, View, votes::DigestCheck};
 
-/// The outcome of the vote, or `None` while a lane has no voter or still waits for one.
-pub(super) fn tally(view: View) -> Option<DigestCheck> {
-    let lanes = view.run_state.spec().ranks().map(|rank| voters(view, rank));
+/// The outcome of the vote, or `None` while a lane has no voter or still waits for one. A vote that
+/// `is_overdue` no longer waits for standbys, which have no part in the vote for a step either.
+pub(super) fn tally(view: View, is_overdue: bool) -> Option<DigestCheck> {
+    let lanes = view.run_state.spec().ranks().map(|rank| voters(view, rank, is_overdue));
     let lanes: Vec<_> = lanes.collect::<Option<_>>()?;
     Some(DigestCheck::of(view.run_state, |rank| lanes[rank.index()].clone()))
 }
 
-fn voters(view: View, rank: Rank) -> Option<Vec<(HostId, Digest)>> {
+fn voters(view: View, rank: Rank, is_overdue: bool) -> Option<Vec<(HostId, Digest)>> {
     let run_state = view.run_state;
     let mut voters = Vec::new();
+    let has_computed =
+        |host| view.group(host).is_some_and(|it| run_state.last_participants().contains(it));
     for host in run_state.assignments().lane_hosts(rank) {
         match view.presence(host) {
             // A new leader must not let the first host that it hears decide alone.
             Presence::Awaited => return None,
+            Presence::Alive if is_overdue && !view.is_current(host) && !has_computed(host) => {}
             Presence::Alive if view.has_copy(host) => {
                 voters.push((host, view.holding(host).filter(|_| view.is_current(host))?.digest));
             }

@@ -123,7 +123,7 @@ fn is_blackout(view: View) -> bool {
         .slots()
         .filter(|&slot| assignments.holder(slot).is_none_or(|host| view.is_alive(host)));
     emptied.count() >= spec.quorum_hosts()
-        && assignments.hosts().all(|(host, _)| view.holding(host).is_none())
+        && assignments.hosts().all(|(host, _)| !view.session(host).has_had_state)
 }
 
 /// A rank whose state no live host has, and no absent host is expected to bring back.

@@ -86,6 +86,7 @@ impl Leader {
             session.finished_at = now;
         }
         let is_urgent = awaits_review || report.trouble != session.report.trouble;
+        session.has_had_state |= report.holding.is_some();
         session.report = report;
         if is_urgent {
             self.wake_now();

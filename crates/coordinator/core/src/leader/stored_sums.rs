@@ -81,6 +81,8 @@ pub(super) struct SumTracker {
     unreadable: Option<(Step, Now)>,
     /// Since when the replay has been unable to load a sum. Consecutive steps share one wait.
     blocked_since: Option<Now>,
+    /// For how much of that wait live hosts were still listing their disks.
+    listed_after: Duration,
 }
 
 /// Logging the sums that hosts write.
@@ -184,16 +186,16 @@ impl SumTracker {
 
     /// A sum has been loaded or the run has restored, so the next obstacle gets a wait of its own.
     pub fn reset_wait(&mut self) {
-        (self.blocked_since, self.unreadable) = (None, None);
+        (self.blocked_since, self.listed_after, self.unreadable) = Default::default();
     }
 
     /// Gives up on the stored sum of the round in flight, if that is not worth waiting for.
     /// `has_arrivals` says whether hosts are still starting, as after a blackout.
     pub fn give_up(&mut self, view: View, has_arrivals: bool) -> Option<Entry> {
         let obstacle = self.obstacle(view)?;
-        let since = *self.blocked_since.get_or_insert(view.now);
+        let waited = view.now.saturating_sub(*self.blocked_since.get_or_insert(view.now));
         let step = view.run_state.position().next();
-        (view.now >= since + self.wait(view, obstacle, has_arrivals))
+        (waited >= self.wait(view, obstacle, waited, has_arrivals))
             .then_some(Entry::Recompute(step))
     }
 
@@ -215,20 +217,30 @@ impl SumTracker {
         view.is_alive(host) && self.inventories.get(&host).is_some_and(|it| it.1.holder == peer)
     }
 
-    fn wait(&self, view: View, obstacle: Obstacle, has_arrivals: bool) -> Duration {
+    fn wait(
+        &mut self,
+        view: View,
+        obstacle: Obstacle,
+        waited: Duration,
+        has_arrivals: bool,
+    ) -> Duration {
         let (run_state, timeouts) = (view.run_state, view.timeouts());
         let hosts = || run_state.assignments().hosts().map(|(host, _)| host);
         let has_reported = |host| {
             self.is_reachable(view, host) && self.inventories[&host].0 == run_state.restore()
         };
         let may_pass = obstacle == Obstacle::Unreadable || !hosts().all(has_reported);
-        let may_pass_soon = obstacle == Obstacle::Unreadable
-            || has_arrivals
-            || hosts().any(|host| view.is_alive(host) && !has_reported(host));
-        let is_needed = is_inexact(run_state) && !run_state.spec().accept_divergence;
+        let is_listing = hosts().any(|host| view.is_alive(host) && !has_reported(host));
+        let may_pass_soon = obstacle == Obstacle::Unreadable || has_arrivals || is_listing;
+        let may_diverge = run_state.spec().accept_divergence;
+        // A replay that may diverge gets no second try. It does not wait for hosts that are away, but
+        // the time that live hosts take to list their disks is not counted.
+        if may_diverge && is_listing {
+            self.listed_after = waited.min(timeouts.sum_holder);
+        }
         match may_pass {
-            true if is_needed => timeouts.sum_holder,
-            true if may_pass_soon => Timeouts::CHUNK_REPLY,
+            true if is_inexact(run_state) && !may_diverge => timeouts.sum_holder,
+            true if may_pass_soon => self.listed_after + Timeouts::CHUNK_REPLY,
             _ => Duration::ZERO,
         }
     }
