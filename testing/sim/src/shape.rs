@@ -258,7 +258,6 @@ impl Shape {
             // Such an update cannot be applied to a part of the state.
             chunks_max: if self.update_needs_group() { 1 } else { self.chunks_max },
             update_may_span_chunks: false,
-            own_exchange: self.own_exchange,
             built: self.needs_group.map(|needs_group| BuiltModel {
                 rank_parameters: self.parameters / u64::from(self.spec.hosts_per_group),
                 last_step: self.last_step,

@@ -33,6 +33,7 @@ pub struct Workload {
 pub fn train(options: Options, workload: Workload) -> anyhow::Result<Ending> {
     let state = Arc::new(State::default());
     let facts = vec![("trainer".into(), "the simulated worker".into())];
+    let options = Options { exchange: Some(spareline_all_reduce::over_tcp), ..options };
     let host =
         Host::start(options, Model { parameters: workload.parameters, facts }, state.clone())?;
     let mut trainer = Trainer::new(workload, state, host.hooks().clone(), host.cancel_token());

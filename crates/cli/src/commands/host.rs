@@ -98,7 +98,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         hooks,
         leave_on_sigterm: true,
         one_heap: true,
-        lane_threads: 0,
+        ..Options::default()
     };
     match spareline_workload::train(options, workload)? {
         Ending::Stopped(step) | Ending::Finished(step) => {

@@ -2,21 +2,12 @@
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Chunk, Digest, Down, Ending, Identity, Incarnation, Inventory, LogId, Model, Peer, PeerMessage,
-    Rank, RunId, RunSpec, SaveBudget, Settings, ShardId, Slot, Snapshot, Source, Step, StorageTask,
+    Chunk, Digest, Down, Ending, Incarnation, Inventory, LogId, Peer, PeerMessage, Rank, RunId,
+    RunSpec, SaveBudget, Settings, ShardId, Slot, Snapshot, Source, Step, StorageTask,
     SumDiskEvent, SumDiskTask, SumFile, Up,
 };
 
 use super::task::{Done, ExchangePlan, Task, TaskProgress};
-
-/// What a host knows when its process starts.
-#[derive(Clone, Debug)]
-pub struct Config {
-    pub identity: Identity,
-    pub model: Model,
-    /// The run and the latest log ID that are stored in the host's data folder.
-    pub remembered: Option<(RunId, LogId)>,
-}
 
 /// A connection towards the leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -54,4 +54,11 @@ mod testing;
 mod trainer;
 mod view;
 
-pub use self::{blocks::Blocks, io::*, machine::Host, task::*};
+pub use self::{
+    blocks::Blocks,
+    io::*,
+    machine::{Config, Host},
+    step::{AllReduce, HostExchange, Participants},
+    task::*,
+    view::ClusterView,
+};

@@ -34,7 +34,7 @@ pub enum Task {
     ///
     /// After a rewind, the state has fewer updates than steps. `unused_steps` is the difference.
     Compute { step: Step, unused_steps: u64, part: Part, purpose: Purpose, members: GroupMembers },
-    /// Only with [`Layout::own_exchange`]: finish the all-reduce of this round, as the plan's
+    /// Unless the host has an exchange of its own: finish the all-reduce of this round, as the plan's
     /// `reduction` says. Gives `Exchanged`, `Overflowed`, `Unreachable` or `Failed`.
     ///
     /// The trainer may have sent buckets already. But it must not let any peer complete the sum
@@ -89,7 +89,7 @@ pub enum Done {
         after: Duration,
     },
     Computed {
-        /// Laid out as the [`Layout`] says. With [`Layout::own_exchange`] the host only hands it
+        /// Laid out as the [`Layout`] says. Without an exchange of its own, the host only hands it
         /// back in `Task::Exchange`, so a trainer that keeps its gradients leaves it empty.
         gradient: Bytes,
         summary: Summary,
@@ -121,7 +121,7 @@ pub enum Done {
     Failed,
 }
 
-/// Who exchanges gradients in the current round, for a trainer with [`Layout::own_exchange`].
+/// Who exchanges gradients in the current round, for a trainer that does that itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ExchangePlan {
     pub round: Round,
@@ -207,8 +207,6 @@ pub struct Layout {
     /// steps to some of the chunks may then fail its digest check each time, so after a failed
     /// resync it asks for the state in one piece.
     pub update_may_span_chunks: bool,
-    /// The trainer moves gradients between groups itself, as over NCCL.
-    pub own_exchange: bool,
     /// For the leader, if the host joined before building its model.
     pub built: Option<BuiltModel>,
 }

@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use spareline_host_core::HostExchange;
 use spareline_protocol::{PlacementHint, Refusal, Step, is_valid_name};
 
 /// A scheduler may publish the coordinators' names only after it has started the hosts.
@@ -53,6 +54,8 @@ pub struct Options {
     pub one_heap: bool,
     /// Threads that move large gradients through their sockets. With none, the network thread does.
     pub lane_threads: usize,
+    /// Makes the all-reduce of a trainer that has none. PyTorch has its own.
+    pub exchange: Option<fn() -> Box<dyn HostExchange>>,
 }
 
 impl Options {

@@ -271,7 +271,6 @@ impl From<Done> for host::Done {
                 state_bytes,
                 chunks_max,
                 update_may_span_chunks,
-                own_exchange: true,
                 built: built.map(|built| built.0),
             }),
             Done::Changed {} => Self::Changed,

@@ -61,7 +61,12 @@ pub fn start(
     };
     let (inputs, inbox) = mpsc::channel(INBOX_MAX);
     let stub_host = StubHost {
-        host: Host::new(Config { identity, model: Model::default(), remembered: None }),
+        host: Host::new(Config {
+            identity,
+            model: Model::default(),
+            remembered: None,
+            exchange: None,
+        }),
         started: Instant::now(),
         pending: VecDeque::new(),
         connections: Connections::new(network, peer, pool_config.clone(), inputs),

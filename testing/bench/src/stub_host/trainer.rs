@@ -27,9 +27,7 @@ impl Trainer {
             _ => Duration::ZERO,
         };
         let done = match task {
-            Task::Prepare { .. } => {
-                Done::Prepared(Layout { own_exchange: true, ..Layout::default() })
-            }
+            Task::Prepare { .. } => Done::Prepared(Layout::default()),
             Task::Seed => self.set(Digest::default()),
             Task::Install(chunks) => match chunks.last().and_then(|chunk| chunk.first_chunk()) {
                 Some(bytes) => self.set(Digest(u64::from_le_bytes(*bytes))),

@@ -59,6 +59,7 @@ impl World {
             identity,
             model,
             remembered: foreign.or(host.disk.remembered),
+            exchange: (!self.shape.own_exchange).then_some(spareline_all_reduce::over_tcp),
         }));
         self.tell_host(node, Event::Wake);
     }

@@ -8,22 +8,23 @@ use std::cmp::Ordering;
 use bytes::Bytes;
 use spareline_protocol::{
     Activity, Assignment, Blocker, CheckpointCommand, Digest, Ending, Hello, Holding, HostPhase,
-    Incarnation, LastSeen, LogId, Notice, Now, PassOutcome, Peer, PeerMessage, Report, Request,
-    Round, SaveBudget, StateId, StepRecord, StoredBlock, Timeouts, TroubleKind,
+    Identity, Incarnation, LastSeen, LogId, Model, Notice, Now, PassOutcome, Peer, PeerMessage,
+    Report, Request, Round, RunId, SaveBudget, StateId, StepRecord, StoredBlock, Timeouts,
+    TroubleKind,
 };
 
 use super::{
     activity::{ActivityTracker, Waiting},
     backpressure::Backpressure,
     control::{ControlPlane, NewSession},
-    io::{Config, Effect, Event},
+    io::{Effect, Event},
     lifecycle::Lifecycle,
     probe::Probe,
     rendezvous::Rendezvous,
     replica::{Discard, ReceivedChunk, Replica, ShardLocations},
     reporter::Reporter,
     snapshots::Snapshots,
-    step::{CurrentStep, Stage},
+    step::{CurrentStep, HostExchange, Stage},
     stored_sums::StoredSums,
     task::{Done, GroupMembers, Layout, Purpose, Task},
     trainer::{InFlight, Job, Order, Status, Trainer},
@@ -32,6 +33,17 @@ use super::{
 
 /// A save may keep this much in memory, however small the gradient is.
 const SAVE_BUFFER_BYTES_MIN: usize = 16 << 20;
+
+/// What a host knows when its process starts.
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub identity: Identity,
+    pub model: Model,
+    /// The run and the latest log ID that are stored in the host's data folder.
+    pub remembered: Option<(RunId, LogId)>,
+    /// Makes the all-reduce of a trainer that has none. PyTorch has its own.
+    pub exchange: Option<fn() -> Box<dyn HostExchange>>,
+}
 
 /// The decisions of one host, as a state machine without I/O.
 pub struct Host {
@@ -73,7 +85,7 @@ impl Host {
             replica: Replica::default(),
             snapshots: Snapshots::default(),
             rendezvous: Rendezvous::default(),
-            step: CurrentStep::default(),
+            step: CurrentStep::new(config.exchange.map(|new| new())),
             stored_sums: StoredSums::default(),
             backpressure: Backpressure::default(),
             next_heartbeat: Now::ZERO,
@@ -499,8 +511,9 @@ impl Host {
                 }
                 self.step.on_outcome(group, purpose, summary.into());
                 if purpose == Purpose::Train && summary.is_finite() {
-                    let fits =
-                        |it: &Layout| it.own_exchange || it.gradient_bytes() == gradient.len();
+                    let fits = |it: &Layout| {
+                        self.config.exchange.is_none() || it.gradient_bytes() == gradient.len()
+                    };
                     assert!(self.replica.layout().is_some_and(fits), "a gradient fits its layout");
                     self.step.on_computed(group, gradient, loss, stop_asked_in);
                 }

@@ -1,12 +1,11 @@
 //! One host, driven through its public interface. The simulator tests hosts together.
 
 use spareline_protocol::{
-    BuiltModel, Chunk, Down, Generation, GroupId, Identity, Model, NeedsGroup, RestoreId, RunId,
-    Step, Up, Vote,
+    BuiltModel, Chunk, Down, Generation, NeedsGroup, RestoreId, Step, Up, Vote,
 };
 
 use super::*;
-use crate::{io::Route, testing::*};
+use crate::{io::Route, task::Reduced, testing::*};
 
 const LEADER: Route = Route::Coordinator(0);
 
@@ -36,7 +35,7 @@ impl Fixture {
             last_step: None,
         };
         let model = Model { parameters: 1, facts: Vec::new() };
-        let host = Host::new(Config { identity, model, remembered: None });
+        let host = Host::new(Config { identity, model, remembered: None, exchange: None });
         let mut it = Self { host, task: None, effects: Vec::new() };
         it.handle(Event::RouteOpened(LEADER));
         it.handle(Event::Down(LEADER, Down::NewLeader { term: 1, coordinators: Vec::new() }));
@@ -134,10 +133,10 @@ impl Fixture {
         );
     }
 
-    fn send_part(&mut self, from: u32, generation: u64, step: u64, value: f32) {
-        let (step, group) = (Step(step), GroupId(from));
-        let part = PeerMessage::Part { generation: Generation(generation), step, block: 0, group };
-        self.send(from.into(), part, value);
+    /// Ends the trainer's exchange with this sum.
+    fn exchange(&mut self, sum: f32) {
+        let done = Done::Exchanged(Reduced { sum: float(sum), ..Reduced::default() });
+        assert!(matches!(self.answer(done), Task::Exchange { .. }));
     }
 
     fn compute(&mut self, value: f32) {
@@ -187,7 +186,7 @@ fn a_step_is_computed_reduced_and_voted_on_and_applied_only_after_its_commit() {
     assert_eq!(it.activity(), (HostPhase::Compute, None));
     it.compute(1.0);
     assert_eq!(it.activity(), (HostPhase::Reduce, Some(Blocker::Peers)));
-    it.send_part(1, 2, 5, 2.0);
+    it.exchange(3.0);
     assert_eq!(it.vote(), Some(vote(2, 5)));
     assert_eq!((it.activity(), it.update()), ((HostPhase::Idle, Some(Blocker::Leader)), None));
 
@@ -201,10 +200,11 @@ fn a_redone_step_has_nothing_of_the_fenced_group() {
     let mut it = Fixture::resynced();
     it.advance(&[], Round { generation: Generation(2), ..round(&[0, 1, 2], 5) });
     it.compute(1.0);
-    it.send_part(2, 2, 5, 100.0);
-    // Group 1 hears of the fence first.
-    it.send_part(1, 3, 5, 2.0);
     it.advance(&[], Round { generation: Generation(3), ..round(&[0, 1], 5) });
+    // The exchange with group 2 in it ends just after the fence.
+    it.exchange(103.0);
+    assert_eq!(it.vote(), None);
+    it.exchange(3.0);
     assert_eq!(it.vote(), Some(vote(3, 5)));
 
     let commit = StepRecord { generation: Generation(3), ..commit(&[0, 1], 5) };
@@ -298,7 +298,7 @@ fn a_refused_host_does_not_wait_for_its_update() {
     let mut it = Fixture::resynced();
     it.advance(&[], Round { generation: Generation(2), ..round(&[0, 1], 5) });
     it.compute(1.0);
-    it.send_part(1, 2, 5, 2.0);
+    it.exchange(3.0);
     let commit = StepRecord { generation: Generation(2), ..commit(&[0, 1], 5) };
     it.advance(&[commit], Round { generation: Generation(2), ..round(&[0, 1], 6) });
     it.tell(Notice::Refused(spareline_protocol::Refusal::new("its log is behind", "restart it")));

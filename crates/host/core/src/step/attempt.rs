@@ -2,7 +2,7 @@
 //!
 //! An attempt is created when the host hears of a round and is dropped when that round ends, so
 //! nothing of an aborted round can leak into the next. This file is the only one that knows who
-//! moves the gradient's bytes: the host's own [`AllReduce`], or the trainer.
+//! moves the gradient's bytes: the trainer, or an [`AllReduce`] inside the host.
 
 use std::time::Duration;
 
@@ -11,7 +11,11 @@ use spareline_protocol::{
     Generation, GroupId, Incarnation, Now, PeerMessage, Slot, Step, TroubleKind, Vote,
 };
 
-use super::{all_reduce::AllReduce, link_monitor::LinkMonitor, participants::Participants};
+use super::{
+    host_exchange::{AllReduce, HostExchange},
+    link_monitor::LinkMonitor,
+    participants::Participants,
+};
 use crate::{
     blocks::Blocks,
     io::Effect,
@@ -21,7 +25,7 @@ use crate::{
 
 #[derive(Debug)]
 enum Exchange {
-    BuiltIn(AllReduce),
+    InHost(Box<dyn AllReduce>),
     /// The trainer has its own means, such as NCCL, and finishes the exchange as a task.
     ByTrainer(Blocks, TrainerExchange),
     /// A replay loads the stored sum, and nothing is exchanged.
@@ -81,16 +85,20 @@ pub struct Attempt {
 
 impl Attempt {
     /// Returns `None` if the host takes no part in the current round.
-    pub fn new(view: &ClusterView, layout: &Layout) -> Option<Self> {
+    pub fn new(
+        view: &ClusterView,
+        layout: &Layout,
+        in_host: Option<&dyn HostExchange>,
+    ) -> Option<Self> {
         let (slot, round) = (view.active_slot()?, &view.round);
         let hosts = Participants::new(view, slot.group)?;
         let blocks = view.blocks(layout, slot.rank, hosts.count())?;
         let exchange = if round.sum.is_load() {
             Exchange::Stored(blocks, Load { ready_at: None, sum: None })
-        } else if layout.own_exchange {
-            Exchange::ByTrainer(blocks, TrainerExchange::NotStarted)
+        } else if let Some(exchange) = in_host {
+            Exchange::InHost(exchange.begin(round, &hosts, blocks))
         } else {
-            Exchange::BuiltIn(AllReduce::new(round, &hosts, blocks))
+            Exchange::ByTrainer(blocks, TrainerExchange::NotStarted)
         };
         Some(Self {
             round: (round.generation, round.step),
@@ -105,9 +113,9 @@ impl Attempt {
     pub fn stage(&self) -> Stage {
         match &self.exchange {
             _ if self.vote.is_some() => Stage::Voted,
-            Exchange::BuiltIn(all_reduce) if all_reduce.is_complete() => Stage::Reduced,
-            Exchange::BuiltIn(all_reduce) if all_reduce.sent_at().is_some() => Stage::Reducing,
-            Exchange::BuiltIn(_) => Stage::Computing,
+            Exchange::InHost(all_reduce) if all_reduce.is_complete() => Stage::Reduced,
+            Exchange::InHost(all_reduce) if all_reduce.sent_at().is_some() => Stage::Reducing,
+            Exchange::InHost(_) => Stage::Computing,
             Exchange::ByTrainer(_, TrainerExchange::NotStarted) => Stage::Computing,
             Exchange::ByTrainer(_, TrainerExchange::Done(_)) => Stage::Reduced,
             Exchange::ByTrainer(..) => Stage::Reducing,
@@ -120,7 +128,7 @@ impl Attempt {
     /// The staged sum. It shares its bytes with the exchange.
     pub fn sum(&self) -> Option<Sum> {
         let blocks = match &self.exchange {
-            Exchange::BuiltIn(all_reduce) => all_reduce.sum()?,
+            Exchange::InHost(all_reduce) => all_reduce.sum()?,
             // Standbys fetch a sum by blocks, whoever has added it up.
             Exchange::ByTrainer(blocks, TrainerExchange::Done(Reduced { sum, .. })) => {
                 (0..blocks.count()).map(|block| sum.slice(blocks.range(block))).collect()
@@ -135,14 +143,14 @@ impl Attempt {
     pub fn reduced(&self) -> Option<&Reduced> {
         match &self.exchange {
             Exchange::ByTrainer(_, TrainerExchange::Done(reduced)) => Some(reduced),
-            Exchange::ByTrainer(..) | Exchange::BuiltIn(_) | Exchange::Stored(..) => None,
+            Exchange::ByTrainer(..) | Exchange::InHost(_) | Exchange::Stored(..) => None,
         }
     }
 
     /// A block of the sum that this round computes, as soon as it is final.
     pub fn block(&self, block: usize) -> Option<Bytes> {
         match &self.exchange {
-            Exchange::BuiltIn(all_reduce) => all_reduce.block(block),
+            Exchange::InHost(all_reduce) => all_reduce.block(block),
             Exchange::ByTrainer(blocks, TrainerExchange::Done(reduced)) => {
                 Some(reduced.sum.slice(blocks.range(block)))
             }
@@ -171,7 +179,7 @@ impl Attempt {
 
     pub fn needs_link(&self, now: Now, lull: Duration) -> bool {
         match &self.exchange {
-            Exchange::BuiltIn(all_reduce) => all_reduce.needs_link(now, lull),
+            Exchange::InHost(all_reduce) => all_reduce.needs_link(now, lull),
             // Only the last buckets are left, and every group is waiting for them.
             Exchange::ByTrainer(_, TrainerExchange::Running { since }) => now < *since + lull,
             Exchange::ByTrainer(..) | Exchange::Stored(..) => false,
@@ -182,14 +190,14 @@ impl Attempt {
         self.all_reduce()?.straggler()
     }
 
-    fn all_reduce(&self) -> Option<&AllReduce> {
-        if let Exchange::BuiltIn(all_reduce) = &self.exchange { Some(all_reduce) } else { None }
+    fn all_reduce(&self) -> Option<&dyn AllReduce> {
+        if let Exchange::InHost(all_reduce) = &self.exchange { Some(&**all_reduce) } else { None }
     }
 
-    /// Starts the built-in exchange, if that is the one in use.
+    /// Starts the all-reduce inside the host, if that is the one in use.
     pub fn send(&mut self, now: Now, gradients: Vec<(GroupId, Bytes)>, out: &mut Vec<Effect>) {
         match &mut self.exchange {
-            Exchange::BuiltIn(all_reduce) => all_reduce.start(now, &self.hosts, gradients, out),
+            Exchange::InHost(all_reduce) => all_reduce.start(now, &self.hosts, gradients, out),
             Exchange::Stored(_, load) => load.ready_at = Some(now),
             Exchange::ByTrainer(..) => {}
         }
@@ -224,7 +232,7 @@ impl Attempt {
         payload: Bytes,
         out: &mut Vec<Effect>,
     ) -> bool {
-        let (Exchange::BuiltIn(all_reduce), Some(from)) =
+        let (Exchange::InHost(all_reduce), Some(from)) =
             (&mut self.exchange, self.hosts.index_of(from))
         else {
             return false;
@@ -243,7 +251,7 @@ impl Attempt {
     }
 
     pub fn on_connection_lost(&mut self, peer: Incarnation) {
-        if let (Exchange::BuiltIn(all_reduce), Some(host)) =
+        if let (Exchange::InHost(all_reduce), Some(host)) =
             (&mut self.exchange, self.hosts.index_of(peer))
         {
             all_reduce.on_connection_lost(host);
@@ -263,8 +271,8 @@ impl Attempt {
     ) -> Option<TroubleKind> {
         let Self { hosts, links, .. } = self;
         match &mut self.exchange {
-            Exchange::BuiltIn(all_reduce) if all_reduce.has_overflowed() => None,
-            Exchange::BuiltIn(all_reduce) => {
+            Exchange::InHost(all_reduce) if all_reduce.has_overflowed() => None,
+            Exchange::InHost(all_reduce) => {
                 let sent_at = all_reduce.sent_at()?;
                 all_reduce.resend(hosts, out);
                 if all_reduce.is_complete() || now < sent_at + timeout / 3 {
@@ -305,16 +313,16 @@ mod tests {
     use crate::testing::{TIMEOUT, layout, ms, peer, view};
 
     fn by_trainer() -> Attempt {
-        Attempt::new(&view(&[0, 1], 5), &Layout { own_exchange: true, ..layout() }).unwrap()
+        Attempt::new(&view(&[0, 1], 5), &layout(), None).unwrap()
     }
 
     #[test]
     fn a_standby_makes_no_attempt() {
-        assert!(Attempt::new(&view(&[1, 2], 5), &layout()).is_none());
+        assert!(Attempt::new(&view(&[1, 2], 5), &layout(), None).is_none());
     }
 
     #[test]
-    fn the_sum_of_a_trainer_is_staged_like_the_built_in_one() {
+    fn the_sum_of_a_trainer_is_staged() {
         let mut attempt = by_trainer();
         assert_eq!(attempt.stage(), Stage::Computing);
         assert!(attempt.hand_to_trainer(ms(0)));

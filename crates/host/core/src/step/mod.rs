@@ -3,15 +3,13 @@
 //! Two things have different lifetimes here. [`Gradients`] last as long as the step does. An
 //! [`Attempt`] lasts for one round, and a step takes a new round whenever the participants change.
 
-mod adder;
-mod all_reduce;
 mod attempt;
 mod early_frames;
 mod gradients;
+mod host_exchange;
 mod link_monitor;
 mod participants;
 mod plan;
-mod preconnect;
 
 use std::time::Duration;
 
@@ -21,16 +19,19 @@ use spareline_protocol::{
     Slot, Step, StepRecord, TroubleKind, Vote,
 };
 
-pub use self::attempt::Stage;
+pub use self::{
+    attempt::Stage,
+    host_exchange::{AllReduce, HostExchange},
+    participants::Participants,
+};
 use self::{
     attempt::{Attempt, CastVote},
     early_frames::{EarlyFrames, Frame},
     gradients::Gradients,
     plan::{PlanAnnouncer, plan},
-    preconnect::Preconnect,
 };
 use super::{
-    io::{Effect, Record},
+    io::Effect,
     task::{Layout, Purpose, Reduced, Sum, Task, TaskProgress},
     trainer::{Job, Order},
     view::ClusterView,
@@ -41,15 +42,18 @@ pub struct CurrentStep {
     gradients: Option<Gradients>,
     attempt: Option<Attempt>,
     early_frames: EarlyFrames,
-    preconnect: Preconnect,
+    /// `None` if the trainer exchanges gradients itself, as PyTorch does.
+    host_exchange: Option<Box<dyn HostExchange>>,
     plans: PlanAnnouncer,
     /// What the runtime was last told with [`Effect::Exchanging`].
     holds_link: bool,
-    /// A gradient is many frames, and its rejection needs only one line in the history.
-    last_rejected: Option<(Incarnation, Generation, Step)>,
 }
 
 impl CurrentStep {
+    pub fn new(host_exchange: Option<Box<dyn HostExchange>>) -> Self {
+        Self { host_exchange, ..Self::default() }
+    }
+
     /// How far the host has come in the current round, or `None` if it has no part in it.
     pub fn stage(&self) -> Option<Stage> {
         self.attempt.as_ref().map(Attempt::stage)
@@ -96,7 +100,8 @@ impl CurrentStep {
     ///
     /// Returns the frames that were deferred, for the caller to handle again.
     pub fn begin_round(&mut self, view: &ClusterView, layout: Option<&Layout>) -> Vec<Frame> {
-        self.attempt = layout.and_then(|layout| Attempt::new(view, layout));
+        let host_exchange = self.host_exchange.as_deref();
+        self.attempt = layout.and_then(|layout| Attempt::new(view, layout, host_exchange));
         self.early_frames.take()
     }
 
@@ -119,8 +124,8 @@ impl CurrentStep {
         layout: Option<&Layout>,
         out: &mut Vec<Effect>,
     ) {
-        if let Some(layout) = layout {
-            self.preconnect.update(view, layout, out);
+        if let (Some(exchange), Some(layout)) = (&mut self.host_exchange, layout) {
+            exchange.connect(view, layout, out);
         }
     }
 
@@ -130,7 +135,7 @@ impl CurrentStep {
         layout: Option<&Layout>,
         out: &mut Vec<Effect>,
     ) {
-        if layout.is_some_and(|layout| layout.own_exchange) {
+        if layout.is_some() && self.host_exchange.is_none() {
             // A round of checks exchanges nothing.
             self.plans.update(view, self.attempt.is_some() && view.round.checks.is_empty(), out);
         }
@@ -318,21 +323,15 @@ impl CurrentStep {
         Ok(())
     }
 
-    /// Records that a gradient frame was dropped because its sender has been fenced. A frame from
-    /// a host that still takes part has merely crossed the abort, and is not worth recording.
+    /// Drops a gradient frame that must not get into any sum.
     pub fn reject(
         &mut self,
         view: &ClusterView,
         peer: Peer,
-        (generation, step): (Generation, Step),
+        round: (Generation, Step),
         out: &mut Vec<Effect>,
     ) {
-        let is_survivor = view.participants().any(|participant| participant == peer);
-        let gradient = (peer.incarnation, generation, step);
-        if !is_survivor && self.last_rejected.replace(gradient) != Some(gradient) {
-            let why = "its gradient is from a generation that has ended";
-            view.record(Record::Rejected { from: peer.incarnation, step, why }, out);
-        }
+        self.host_exchange.iter_mut().for_each(|it| it.on_dropped(view, peer, round, out));
     }
 
     pub fn on_heard(
@@ -367,19 +366,24 @@ impl CurrentStep {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{DIGEST, SLOT, commit, layout, ms, peer, round, view};
+    use crate::testing::{DIGEST, SLOT, commit, layout, ms, round, view};
 
     /// Begins the view's round, and computes if the step needs that. Returns whether it did.
     fn work(step: &mut CurrentStep, view: &ClusterView) -> bool {
         step.begin_round(view, Some(&layout()));
         step.update_gradients(ms(0), view);
-        let computes = step.compute_task(ms(0), view).is_some();
+        let computes = step.computed().is_none() && step.compute_task(ms(0), view).is_some();
         if computes {
             step.on_outcome(SLOT.group, Purpose::Train, PassOutcome::Finite(Default::default()));
             step.on_computed(SLOT.group, Bytes::from_static(&[0; 4]), None, None);
         }
         step.send_gradients(ms(0), view, &mut Vec::new()).unwrap();
+        assert!(matches!(step.compute_task(ms(0), view), Some((_, Task::Exchange { .. }))));
         computes
+    }
+
+    fn finish_exchange(step: &mut CurrentStep) {
+        step.on_exchanged(Ok(Reduced { sum: Bytes::from_static(&[0; 4]), ..Reduced::default() }));
     }
 
     #[test]
@@ -391,6 +395,7 @@ mod tests {
 
         view.round = spareline_protocol::Round { generation: Generation(2), ..round(&[0], 5) };
         assert!(!work(&mut step, &view));
+        finish_exchange(&mut step);
         assert_eq!(step.stage(), Some(Stage::Reduced));
     }
 
@@ -398,6 +403,7 @@ mod tests {
     fn a_staged_sum_is_released_only_by_the_commit_of_its_own_round() {
         let (mut step, commit) = (CurrentStep::default(), commit(&[0], 5));
         work(&mut step, &view(&[0], 5));
+        finish_exchange(&mut step);
         assert!(step.take_committed(&commit).is_none());
         step.cast_vote(SLOT, DIGEST).unwrap();
         assert!(
@@ -405,17 +411,5 @@ mod tests {
                 .is_none()
         );
         assert!(step.take_committed(&commit).is_some());
-    }
-
-    #[test]
-    fn only_a_fenced_sender_is_recorded_and_only_once() {
-        let (mut step, view, mut out) = (CurrentStep::default(), view(&[0, 1], 5), Vec::new());
-        for sender in [1, 2, 2] {
-            step.reject(&view, peer(sender), (Generation(0), Step(5)), &mut out);
-        }
-        assert!(matches!(
-            out[..],
-            [Effect::Record(_, Record::Rejected { from: Incarnation(2), .. })]
-        ));
     }
 }

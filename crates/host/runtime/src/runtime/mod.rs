@@ -112,7 +112,12 @@ impl Runtime {
         let (inputs, inbox) = mpsc::channel(INBOX_MAX);
         let context = Context { network, hooks, peer, run, shard_store: Arc::default(), inputs };
         let driver = Driver {
-            machine: Machine::new(Config { identity, model, remembered: log_id_file.remembered() }),
+            machine: Machine::new(Config {
+                identity,
+                model,
+                remembered: log_id_file.remembered(),
+                exchange: options.exchange,
+            }),
             started: Instant::now(),
             pending: VecDeque::new(),
             routes: Routes::new(context.clone(), coordinators),

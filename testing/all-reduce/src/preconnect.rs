@@ -1,13 +1,12 @@
-//! Opens connections to the lane before the built-in exchange needs them.
+//! Opens connections to the lane before the exchange needs them.
 //!
 //! A reducer has two connections with every host of its lane. If the first frames opened them,
 //! their handshakes would fall into the exchange, and the whole run would wait for them.
 
 use std::collections::BTreeSet;
 
+use spareline_host_core::{Blocks, ClusterView, Effect, Layout};
 use spareline_protocol::{Generation, GroupId, GroupSet, RunSpec, Slot};
-
-use crate::{blocks::Blocks, io::Effect, task::Layout, view::ClusterView};
 
 #[derive(Debug, Default)]
 pub struct Preconnect {
@@ -22,7 +21,7 @@ impl Preconnect {
             return;
         };
         let current = Some((view.round.generation, lane.version, slot));
-        if self.done_for != current && lane.rank == slot.rank && !layout.own_exchange {
+        if self.done_for != current && lane.rank == slot.rank {
             let partners = partners(slot, &view.round.participants, lane.peers.len(), layout, spec)
                 .into_iter();
             out.push(Effect::Connect(partners.filter_map(|it| view.lane_peer(it)).collect()));
