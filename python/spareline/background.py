@@ -11,11 +11,10 @@ from concurrent.futures import Future
 from typing import TypeVar
 from weakref import WeakSet
 
-from spareline import _native
+from spareline import _native, timeouts
 
 T = TypeVar("T")
 
-_EXIT_PATIENCE_S = 6.0  # Just longer than a lookup in the DNS that gets no answer.
 
 #: Set when the interpreter begins to shut down. Every loop on such a thread must then end.
 exiting = threading.Event()
@@ -41,7 +40,7 @@ def in_background(name: str, function: Callable[[], T]) -> "Future[T]":
 def _join_all() -> None:
     """Lets the threads end. One that is blocked inside PyTorch is left behind."""
     exiting.set()
-    deadline = time.monotonic() + _EXIT_PATIENCE_S
+    deadline = time.monotonic() + timeouts.THREADS_EXIT_S
     for thread in list(_threads):
         thread.join(max(0, deadline - time.monotonic()))
         if thread.is_alive():

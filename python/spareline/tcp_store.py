@@ -4,17 +4,14 @@ import socket
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from datetime import timedelta
 
 import torch.distributed as dist
 
+from spareline import timeouts
 from spareline._native import Peer
 from spareline.background import exiting
 
 _RETRY_S = 0.05
-_CONNECT_TIMEOUT = timedelta(seconds=10)
-# NCCL waits in the store for the slowest rank, which may still be loading weights.
-_WAIT_TIMEOUT = timedelta(minutes=30)
 _CLIENTS_MAX = 64
 
 # Each new TCPStore client looks up its address in the DNS, which can take seconds.
@@ -78,7 +75,7 @@ def _connect(peer: Peer, is_wanted: Callable[[], bool]) -> dist.Store:
         except OSError:
             exiting.wait(_RETRY_S)
         else:
-            client = dist.TCPStore(peer.ip, peer.trainer_port, timeout=_CONNECT_TIMEOUT)
-            client.set_timeout(_WAIT_TIMEOUT)
+            client = dist.TCPStore(peer.ip, peer.trainer_port, timeout=timeouts.STORE_CONNECT)
+            client.set_timeout(timeouts.STORE_WAIT)
             return client
     raise dist.DistNetworkError(f"{peer.ip}:{peer.trainer_port} does not answer")

@@ -123,7 +123,7 @@ def test_a_start_that_hangs_holds_nobody_and_leaks_nothing(connect, tmp_path, mo
     if ends_by == "its deadline":
         if not backends.REVOKES_NCCL:
             pytest.skip("this PyTorch takes that deadline from its environment")
-        monkeypatch.setattr(backends, "_NCCL_START_MAX", timedelta(seconds=1))
+        monkeypatch.setattr("spareline.timeouts.NCCL_START", timedelta(seconds=1))
     before, hang = fakegpu.resources().communicators, tmp_path / f"connect-hang-{os.getpid()}"
     hang.touch()
     time.sleep(0.02)

@@ -92,7 +92,7 @@ def test_an_abort_frees_a_wait_for_gloo_in_a_group_that_also_has_nccl(monkeypatc
 _WAKES_DURING_SHUTDOWN = """
 import os, sys, time
 import torch.distributed as dist
-from spareline import background
+from spareline import timeouts
 from spareline._native import Peer
 from spareline.parallel.communicator import Backends, Communicator
 from spareline.tcp_store import StoreServer
@@ -102,7 +102,7 @@ class WakesTheConnect:
         self.store.set("test/gloo/0/1", "not an address")
         sleep(0.5)
 
-background._EXIT_PATIENCE_S = 0.1
+timeouts.THREADS_EXIT_S = 0.1
 server = StoreServer("127.0.0.1")
 # Rank 1 has announced itself, and then given up. So rank 0 waits in Gloo's constructor.
 server.store.add("test/arrived", 1)

@@ -10,6 +10,7 @@ from typing import Any
 
 from torch import Tensor
 
+from spareline import timeouts
 from spareline.data.batch import BatchId
 from spareline.data.fingerprint import checksum, fingerprint
 from spareline.data.resume_points import ResumePoint, ResumePoints
@@ -20,7 +21,6 @@ from spareline.errors import refusal
 
 #: A group makes a resume point at most once in this many batches.
 POINT_EVERY_BATCHES = 16
-_COUNT_UNREAD_S = 2.0
 
 _MAKE_IT_REPEAT = (
     "give every shuffle a fixed seed, sort lists of files, do not read from a queue or from data "
@@ -164,7 +164,8 @@ class StreamSource(Source):
         """Logs how much of a stream with an end the group has not trained on."""
         if self._stream.epochs is None or next_batch.group not in self._shards:
             return
-        reader, deadline = self._shards[next_batch.group].reader, time.monotonic() + _COUNT_UNREAD_S
+        reader = self._shards[next_batch.group].reader
+        deadline = time.monotonic() + timeouts.COUNT_UNREAD_S
         bound = "at least "
         try:
             while time.monotonic() < deadline:

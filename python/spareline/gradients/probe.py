@@ -14,15 +14,13 @@ from typing import NamedTuple
 
 import torch
 
+from spareline import timeouts
 from spareline._native import Peer
 from spareline.gradients.lane import Lane
 from spareline.gradients.stream import Stream, wait_for_device
 from spareline.parallel.backends import Backends
 from spareline.parallel.communicator import PeerLostError
 
-# A pair gets this long to start its communicator, and as long again for its message.
-_PAIR_S = 4.0
-_MEET_S = 10.0
 # Starting a communicator takes most of a round, so this many start at once.
 _AHEAD = 4
 # After a path has failed, each end gets this many more rounds to show whether it is at fault. One
@@ -49,7 +47,7 @@ class Probe:
         self, lane: Lane, backends: Backends, device: torch.device, stream: Stream, patience: int
     ) -> None:
         self._lane, self._backends, self._device, self._stream = lane, backends, device, stream
-        self._limit_s = patience * _PAIR_S
+        self._limit_s = patience * timeouts.PROBE_PAIR_S
         self._testing_until = 0.0
         self._lock = threading.Lock()
         gloo, cpu = Backends.named("gloo"), torch.device("cpu")
@@ -124,7 +122,7 @@ class Probe:
 
     def _works(self, pair: Lane, started_at: float) -> bool:
         # To reach the store can take a lookup in the DNS, which says nothing about NCCL.
-        self._testing_until = deadline = time.monotonic() + _MEET_S
+        self._testing_until = deadline = time.monotonic() + timeouts.PROBE_MEET_S
         while not pair.has_met and not pair.is_aborted and time.monotonic() < deadline:
             time.sleep(_POLL_S)
             started_at = time.monotonic()

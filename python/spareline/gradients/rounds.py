@@ -16,7 +16,7 @@ from typing import Protocol
 import numpy as np
 import torch
 
-from spareline import torch_compat
+from spareline import timeouts, torch_compat
 from spareline._native import Done, Plan
 from spareline.background import exiting, in_background
 from spareline.gradients.gradient import Gradient, Offer
@@ -29,14 +29,6 @@ from spareline.gradients.stream import Worker
 from spareline.parallel.backends import Backends
 from spareline.parallel.communicator import PeerLostError
 
-# Every survivor sees a peer's death as a broken collective. To report that at once would have them
-# all evicted, so they first give the leader time to find the culprit.
-_VERDICT_WAIT_S = 10.0
-# A new NCCL communicator is probed if it takes this long to connect, or then moves nothing for this
-# long. Both double after each probe that finds no broken path.
-_CONNECT_S, _STALL_S = 10.0, 3.0
-# An abort frees a healthy GPU within this time.
-_ABORT_S = 5.0
 _POLL_S = 0.02
 
 
@@ -278,7 +270,7 @@ class Rounds:
             self._worker.put(drain)
 
     def _wait_for_verdict(self, round: Round, unless: Callable[[], bool] = bool) -> None:
-        deadline = time.monotonic() + _VERDICT_WAIT_S
+        deadline = time.monotonic() + timeouts.VERDICT_S
         with self._changed:
             while round.called_off_at is None and not unless() and time.monotonic() < deadline:
                 self._changed.wait(_POLL_S)
@@ -341,7 +333,7 @@ class Rounds:
             has_moved, latest = latest != (round, passed), (round, passed)
             moved_at = now if has_moved else moved_at
             # A GPU that an abort does not free is hung, and has only itself to blame.
-            is_excused = round.called_off_at is None or now < round.called_off_at + _ABORT_S
+            is_excused = round.called_off_at is None or now < round.called_off_at + timeouts.ABORT_S
             self.host.set_waiting_for_lane(passed % 2 == 1 and not has_moved and is_excused)
             if round.called_off_at is None:
                 round.show_final()
@@ -352,7 +344,8 @@ class Rounds:
         """Tells the leader of progress, and has a new communicator probed that makes none."""
         lane, probe, is_connecting = round.lane, self._probe, not round.has_launched_all
         is_new = round.is_first and lane.has_nccl_peers and lane.has_met
-        is_in_time = still_for_s < self._patience * (_CONNECT_S if is_connecting else _STALL_S)
+        limit_s = timeouts.LANE_CONNECT_S if is_connecting else timeouts.LANE_STALL_S
+        is_in_time = still_for_s < self._patience * limit_s
         # Connecting and probing have deadlines of their own. The leader's would cut them short.
         is_busy = probe.is_testing if probe else is_new and is_connecting and is_in_time
         if has_moved or is_busy:

@@ -15,11 +15,9 @@ from typing import IO
 
 import torch.distributed as dist
 
+from spareline import timeouts
 from spareline.errors import ExitReason, RunExit
 from spareline.run import Run
-
-# The main process takes the lock right after the last commit, and must not lose that race.
-_HEAD_START_S = 2.0
 
 _log = logging.getLogger(__name__)
 
@@ -48,7 +46,7 @@ class Finish:
 
     def _lock(self, step: int) -> bool:
         if not self._run.is_main_group:
-            time.sleep(_HEAD_START_S)
+            time.sleep(timeouts.MAIN_HEAD_START_S)
         try:
             file = self._open()
             fcntl.lockf(file, fcntl.LOCK_EX)

@@ -19,17 +19,12 @@ import torch
 import torch.distributed as dist
 from torch.distributed import distributed_c10d as c10d
 
-from spareline import torch_compat
+from spareline import timeouts, torch_compat
 from spareline.errors import refusal
 
-#: The leader decides which host is late, so PyTorch's own timeout is only a last resort.
-TIMEOUT_MIN = timedelta(minutes=30)
 #: Whether this PyTorch revokes NCCL communicators by itself, as 2.16 does.
 REVOKES_NCCL = hasattr(c10d, "ProcessGroupNCCL2") and hasattr(dist.ProcessGroup, "reconfigure")
 
-# PyTorch cannot interrupt the start of a communicator, but gives it up after this time. All ranks
-# have met by then, and nobody waits for a start that was aborted.
-_NCCL_START_MAX = timedelta(minutes=5)
 # By default PyTorch's NCCL watchdog ends a process whose peer has died. Spareline aborts instead.
 _NCCL_ENVIRONMENT = {
     "TORCH_NCCL_ASYNC_ERROR_HANDLING": "0",
@@ -54,7 +49,7 @@ class Backends:
 
     #: The backend for each type of device, as in `{"cpu": "gloo", "cuda": "nccl"}`.
     by_device: Mapping[str, str]
-    timeout: timedelta = TIMEOUT_MIN
+    timeout: timedelta = timeouts.BACKEND_MIN
     #: A `ProcessGroupNCCL.Options`, if the script gave one.
     nccl_options: Any = None
     #: The address that Gloo listens on, unless GLOO_SOCKET_IFNAME is set. By default Gloo looks up
@@ -67,7 +62,7 @@ class Backends:
     def named(cls, name: str, timeout: timedelta | None = None, options: Any = None) -> "Backends":
         """From a name that torch.distributed takes, such as "gloo" or "cpu:gloo,cuda:nccl"."""
         by_device = dist.BackendConfig(dist.Backend(name)).get_device_backend_map()
-        timeout = max(timeout or TIMEOUT_MIN, TIMEOUT_MIN)
+        timeout = max(timeout or timeouts.BACKEND_MIN, timeouts.BACKEND_MIN)
         return cls({device: str(each) for device, each in by_device.items()}, timeout, options)
 
     @property
@@ -160,10 +155,10 @@ class Nccl(Backend):
         self.native = c10d.ProcessGroupNCCL2(store, rank, size, options, None)
         keys = [f"handle/{each}" for each in range(size)]
         store.set(keys[rank], self.native.get_reconfigure_handle())
-        store.wait(keys, _NCCL_START_MAX)
+        store.wait(keys, timeouts.NCCL_START)
         members = c10d.ReconfigureOptions()
         members.handles = [handle.decode() for handle in store.multi_get(keys)]
-        members.timeout = _NCCL_START_MAX
+        members.timeout = timeouts.NCCL_START
         self.native.reconfigure(members).wait()
 
 

@@ -15,7 +15,7 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from spareline import launcher, torch_compat
+from spareline import launcher, timeouts, torch_compat
 from spareline._native import GroupMembers, Task
 from spareline.background import in_background
 from spareline.connection import Connection
@@ -28,9 +28,6 @@ from spareline.parallel.setup import GroupSetup, session_to_keep
 from spareline.tcp_store import store_of
 
 _AGREED_VALUES_MAX = 4
-# For a message to leave. If it is lost, a spare takes the slot, as after any other exit.
-_ANNOUNCEMENT_S = 0.2
-_UNWATCHED_WAIT_S = 30.0
 
 _current: "ReplicaGroup | None" = None
 
@@ -111,7 +108,7 @@ def _take_rank(connection: Connection, slot: Task.Prepare, is_rank_unread: bool)
         )
     if wrong and not is_rank_unread:
         connection.host.announce_restart()
-        time.sleep(_ANNOUNCEMENT_S)
+        time.sleep(timeouts.ANNOUNCEMENT_S)
         raise RestartRequired(
             f"it is now rank {slot.rank}, and has read RANK={os.environ['RANK']} before "
             "spareline.init_process_group(); read it afterwards to keep spares warm"
@@ -280,7 +277,7 @@ class ReplicaGroup:
     @contextmanager
     def waiting_briefly(self, reason: str) -> Iterator[None]:
         """For collectives that other ranks may never reach, when the leader would not step in."""
-        timer = threading.Timer(_UNWATCHED_WAIT_S, self.router.abort, [reason])
+        timer = threading.Timer(timeouts.UNWATCHED_COLLECTIVE_S, self.router.abort, [reason])
         timer.daemon = True
         timer.start()
         try:

@@ -17,10 +17,8 @@ from spareline.errors import GroupBroken, refusal
 from spareline.parallel.communicator import Communicator, PeerLostError
 from spareline.parallel.connections import Connections, identify
 from spareline.parallel.process_group import Call, Flow, GuardedWork, Subgroup
+from spareline.timeouts import STANDSTILL_S
 
-# The leader's word reaches a group's ranks at different moments. A group that still gets through
-# its collectives is left to finish, so that a loop which cannot catch an abort is not restarted.
-_STANDSTILL_S = 0.5
 _WATCH_S = 0.02
 
 _log = logging.getLogger(__name__)
@@ -207,7 +205,7 @@ class Router:
             reason = None if connections is None else self._why_unwanted(connections)
             if connections is None or reason is None:
                 wanted_at = now
-            elif self._may_be_blocked() and now > max(wanted_at, self._moved_at) + _STANDSTILL_S:
+            elif self._may_be_blocked() and now > max(wanted_at, self._moved_at) + STANDSTILL_S:
                 _log.warning("the group's collectives are aborted, because %s", reason)
                 connections.abort(reason)
 

@@ -23,7 +23,7 @@ from typing import Any, NoReturn, TypeVar
 
 import torch.distributed as dist
 
-from spareline import torch_compat
+from spareline import timeouts, torch_compat
 from spareline._native import Assignment, Host, Peer
 from spareline.background import exiting, in_background
 from spareline.errors import ExitReason, GroupBroken, RestartRequired, RunExit
@@ -36,8 +36,6 @@ from spareline.tcp_store import store_of
 T = TypeVar("T")
 
 _POLL_S = 0.05
-# If a connection fails and no process is replaced, the network is at fault. Starting over retries.
-_REPLACEMENT_WAIT_S = 60.0
 # Keys in a host's own store.
 _DONE = "setup-done"
 _ENTERED = "setup-entered/{}"
@@ -163,7 +161,7 @@ class GroupSetup:
             self._router.wait_until_connected([self._whole_group])
         except GroupBroken:
             # No collective has run yet, so this process can just as well begin with other ranks.
-            deadline = time.monotonic() + _REPLACEMENT_WAIT_S
+            deadline = time.monotonic() + timeouts.REPLACEMENT_S
             while identify(self._assignment().peers) == members:
                 if time.monotonic() > deadline:
                     raise

@@ -11,6 +11,7 @@ import torch
 from torch import nn
 from torch.utils.data import DistributedSampler
 
+from spareline import timeouts
 from spareline._native import BuiltModel, Done, GroupMembers, SparelineError, Task
 from spareline.errors import GroupBroken, RestartRequired
 from spareline.parallel import topology
@@ -30,7 +31,6 @@ from spareline.torch_compat import (
 )
 
 _WARMUP_ATTEMPTS_MAX = 2
-_LOCKSTEP_PATIENCE_MIN_S = 0.3
 _UPDATE_BEGINS, _UPDATE_ENDS = -2, -3
 
 
@@ -116,7 +116,7 @@ class Sharding:
             with self.group.updating_alone():
                 return update()
         # Ranks that began their resyncs together finish them within about one pass of each other.
-        patience_s = max(self._task_s, _LOCKSTEP_PATIENCE_MIN_S)
+        patience_s = max(self._task_s, timeouts.LOCKSTEP_MIN_S)
         try:
             is_due = task.is_participant or self.group.all_wait_at(task.step, patience_s)
         except GroupBroken:

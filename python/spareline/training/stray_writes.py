@@ -13,6 +13,7 @@ from contextlib import suppress
 from functools import partial
 from uuid import uuid4
 
+from spareline import timeouts
 from spareline._native import Peer, Plan
 from spareline.background import in_background
 from spareline.heuristics import Check
@@ -24,7 +25,6 @@ _CHANGES_MAX = 3
 _WITHIN_DIGESTS = 16
 # The hosts of a lane compare their findings in the stores of its first hosts.
 _STORES = 2
-_PATIENCE_S = 1.0
 
 
 class StrayWrites:
@@ -67,7 +67,7 @@ class StrayWrites:
         """Of the hosts that have found the same change, all but the first learn of another."""
         asked = [in_background("witness", partial(self._ask, it, key)) for it in peers[:_STORES]]
         with suppress(TimeoutError):
-            answers = as_completed(asked, _PATIENCE_S)
+            answers = as_completed(asked, timeouts.WITNESS_S)
             return any(each.exception() is None and each.result() for each in answers)
         return False
 

@@ -1,0 +1,61 @@
+"""How long the package waits before it gives something up. None of these decides a result.
+
+The timeouts that a user may have a reason to change are in `[run.timeouts]`. The intervals at which
+a loop polls are not timeouts, and stay with their loops.
+"""
+
+from datetime import timedelta
+
+# The exchange between groups
+
+#: Every survivor sees a peer's death as a broken collective. To report that at once would have them
+#: all evicted, so they first give the leader time to find the culprit.
+VERDICT_S = 10.0
+#: A new NCCL communicator is probed if it takes this long to connect, or then moves nothing for
+#: this long. Both double after each probe that finds no broken path.
+LANE_CONNECT_S, LANE_STALL_S = 10.0, 3.0
+#: An abort frees a healthy GPU within this time.
+ABORT_S = 5.0
+#: In a probe, a pair gets this long to start its communicator, and as long again for its message.
+PROBE_PAIR_S = 4.0
+#: The hosts of a probe wait this long for one another.
+PROBE_MEET_S = 10.0
+
+# The ranks of a group
+
+#: The leader's word reaches a group's ranks at different moments. A group that still gets through
+#: its collectives is left to finish, so that a loop which cannot catch an abort is not restarted.
+STANDSTILL_S = 0.5
+#: If a connection fails and no process is replaced, the network is at fault. Starting over retries.
+REPLACEMENT_S = 60.0
+#: A rank that catches up waits at least this long for the others, if they must update together.
+LOCKSTEP_MIN_S = 0.3
+#: A collective that the leader does not watch is aborted after this long.
+UNWATCHED_COLLECTIVE_S = 30.0
+#: A process that starts over waits this long for its message to leave. If that is lost, a spare
+#: takes the slot, as after any other exit.
+ANNOUNCEMENT_S = 0.2
+
+# PyTorch's backends and stores
+
+#: The leader decides which host is late, so PyTorch's own timeout is only a last resort.
+BACKEND_MIN = timedelta(minutes=30)
+#: PyTorch cannot interrupt the start of a communicator, but gives it up after this time. All ranks
+#: have met by then, and nobody waits for a start that was aborted.
+NCCL_START = timedelta(minutes=5)
+#: A store whose port is open gets this long to answer.
+STORE_CONNECT = timedelta(seconds=10)
+#: NCCL waits in the store for the slowest rank, which may still be loading weights.
+STORE_WAIT = timedelta(minutes=30)
+
+# Checks, and the end of the process
+
+#: A host whose state has changed waits this long to hear whether another's has too.
+WITNESS_S = 1.0
+#: At the end of a run, the batches that are left in a stream are counted for this long.
+COUNT_UNREAD_S = 2.0
+#: After a trainer's last commit, the other processes give the main one this long to take the lock
+#: that says who saves the model.
+MAIN_HEAD_START_S = 2.0
+#: Threads get this long to end, which is just longer than a DNS lookup without an answer.
+THREADS_EXIT_S = 6.0
