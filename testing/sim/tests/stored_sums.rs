@@ -183,3 +183,21 @@ fn a_replay_that_may_diverge_waits_for_disks_that_are_slow_to_list_their_sums() 
     train(&mut world, 2);
     assert_eq!(world.counts().divergences, 0);
 }
+
+#[test]
+fn a_held_run_whose_recomputed_last_step_differs_restores_again_and_waits_for_the_holders() {
+    let mut world = trained(shape(), 2);
+    let hold = |after| Command::Hold { after: Some(Step(after)) };
+    for command in [hold(3), Command::Save, hold(4)] {
+        world.command(command);
+        assert_eq!(world.run_for(SECOND * 4), Ok(()));
+    }
+    let late = holders(&world);
+    black_out(&mut world, |node| {
+        (Disk::Kept, if late.contains(&node) { SECOND * 60 } else { SECOND })
+    });
+    assert_eq!(world.run_for(SECOND * 70), Ok(()));
+    world.command(Command::Resume);
+    train(&mut world, 2);
+    assert_eq!(restores(&mut world), 2);
+}

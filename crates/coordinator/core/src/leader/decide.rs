@@ -286,6 +286,10 @@ impl Leader {
     }
 
     fn last_vote(&mut self, now: Now, run_state: &RunState) -> Option<DigestCheck> {
+        // The hosts' state is known to be wrong, and a restore is due.
+        if run_state.must_retry_replay() {
+            return None;
+        }
         // A report from before its host heard of a tie could otherwise win the next vote alone.
         if run_state.steps().digests(run_state.position()).is_none() {
             let hosts = run_state.assignments().hosts();
