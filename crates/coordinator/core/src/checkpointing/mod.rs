@@ -345,7 +345,9 @@ impl CheckpointManager {
     }
 
     fn on_ended(&mut self, now: Now, Ended { host, job, outcome }: Ended) {
-        let Some(outcome) = outcome else { return };
+        let Some(outcome) = outcome else {
+            return self.forget_verified(|(step, by)| by == host && job == Job::Verify(step));
+        };
         if matches!(outcome, Outcome::Failed(_)) {
             self.inventories.quarantine(now, host);
         }

@@ -68,8 +68,8 @@ pub struct Search {
     pub began: Now,
     pub last_asked: Now,
     pub purpose: Purpose,
-    /// The checkpoints whose holders have been told to verify them.
-    pub verified: BTreeSet<Step>,
+    /// The holders that have verified a checkpoint, or are doing so.
+    pub verified: BTreeSet<(Step, HostId)>,
     /// The checkpoint that has been found, or that will be if it proves readable.
     pub candidate: Option<Step>,
     pub wait: Option<ShardWait>,

@@ -52,9 +52,7 @@ impl CheckpointManager {
 
     /// Forgets what earlier reads have shown, so that [`Self::check_target`] reads every shard anew.
     pub fn begin_check(&mut self, step: Step) {
-        if let Some(search) = &mut self.search {
-            search.verified.remove(&step);
-        }
+        self.forget_verified(|(it, _)| it == step);
         self.doubted.retain(|id| id.step != step);
         self.bad_in_store.retain(|id, _| id.step != step);
         self.store_down_since = None;
@@ -135,7 +133,7 @@ impl CheckpointManager {
                 Choice::Nothing => {}
                 choice => return choice,
             }
-            self.search.iter_mut().for_each(|search| _ = search.verified.remove(&step));
+            self.forget_verified(|(it, _)| it == step);
             if self.is_choosing() {
                 self.report(now, format!("checkpoint {step} was not available for a restore"));
             }
@@ -319,14 +317,11 @@ impl CheckpointManager {
     /// would otherwise show only halfway through loading. Reading also fills their page caches.
     fn verify(&mut self, now: Now, cluster: &ClusterView, checkpoint: &Checkpoint) -> Choice {
         let step = checkpoint.step;
-        if self.search.as_mut().is_some_and(|search| search.verified.insert(step)) {
-            let holders = checkpoint.shards.iter();
-            let holders: BTreeSet<_> = holders
-                .flat_map(|placed| self.inventories.holders(cluster, &placed.shard))
-                .collect();
-            holders
-                .into_iter()
-                .for_each(|host| self.jobs.assign(now, cluster, host, Job::Verify(step)));
+        let shards = checkpoint.shards.iter();
+        for host in shards.flat_map(|placed| self.inventories.holders(cluster, &placed.shard)) {
+            if self.search.as_mut().is_some_and(|search| search.verified.insert((step, host))) {
+                self.jobs.assign(now, cluster, host, Job::Verify(step));
+            }
         }
         // One verified copy of each shard is enough, so that a host with a stuck disk cannot hold
         // up the run.
@@ -337,6 +332,10 @@ impl CheckpointManager {
             !holders.is_empty() && holders.iter().all(|host| reading.contains(host))
         });
         if in_doubt { Choice::Undecided } else { Choice::Usable(step) }
+    }
+
+    pub(super) fn forget_verified(&mut self, is_meant: impl Fn((Step, HostId)) -> bool) {
+        self.search.iter_mut().for_each(|search| search.verified.retain(|&it| !is_meant(it)));
     }
 
     pub(super) fn on_downloaded(&mut self, now: Now, id: ShardId, outcome: &Outcome) {

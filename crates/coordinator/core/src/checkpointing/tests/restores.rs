@@ -600,3 +600,27 @@ fn an_upload_of_the_former_files_does_not_make_those_that_replace_them_durable()
     assert!(saved.is_durable());
     assert!(saved.shards.iter().all(|placed| rig.store.shards.contains(&placed.shard)));
 }
+
+#[test]
+fn a_holder_that_returns_during_the_check_of_a_target_verifies_its_copy_too() {
+    // It is away when the check begins, or goes away before it has finished reading.
+    for is_asked_first in [false, true] {
+        let mut rig = rig();
+        rig.spec.checkpoint_every_steps = 0;
+        let (shard, holders) = (rig.first_shard(20).shard, holders_of_first_shard(&rig, 20));
+        holders.iter().for_each(|&host| _ = rig.shard_stores[host].rotten.insert(shard));
+        let check = |rig: &mut Rig| {
+            rig.tick();
+            rig.ask(|manager, now, cluster| manager.check_target(now, cluster, Step(20)))
+        };
+        rig.stuck = holders.clone();
+        rig.hosts[holders[0]].alive = is_asked_first;
+        assert_eq!(check(&mut rig), Choice::Undecided);
+        rig.hosts[holders[0]].alive = false;
+        assert_eq!(check(&mut rig), Choice::Undecided);
+        rig.hosts[holders[0]].alive = true;
+        assert_eq!(check(&mut rig), Choice::Undecided);
+        rig.stuck.clear();
+        assert_eq!((0..9).map(|_| check(&mut rig)).last(), Some(Choice::Nothing));
+    }
+}
