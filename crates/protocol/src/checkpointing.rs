@@ -264,8 +264,11 @@ pub struct RunRecord {
     pub has_begun: bool,
     /// They show which checkpoints have abandoned weights.
     pub rewinds: Rewinds,
-    /// The end of the log that has those rewinds, if a leader has written the record. A coordinator whose log lacks
-    /// this entry does not lead, and a record never replaces one with a later entry.
+    /// They show which checkpoints have weights that the run's log no longer leads to.
+    #[serde(default)]
+    pub divergences: Vec<Divergence>,
+    /// The end of the log that has those, if a leader has written the record. A coordinator whose
+    /// log lacks this entry does not lead, and a record never replaces one with a later entry.
     pub log_id: Option<LogId>,
 }
 
@@ -279,13 +282,34 @@ impl RunRecord {
             origin,
             has_begun: true,
             rewinds: Rewinds::default(),
+            divergences: Vec::new(),
             log_id: None,
         }
     }
 
-    /// This record with the rewinds that the log has up to the entry `log_id`.
+    /// This record with the rewinds and the divergences that the log has up to the entry `log_id`.
     #[must_use]
-    pub fn with_rewinds(self, rewinds: &Rewinds, log_id: LogId) -> Self {
-        Self { rewinds: rewinds.clone(), log_id: Some(log_id), ..self }
+    pub fn revised(self, rewinds: &Rewinds, divergences: &[Divergence], log_id: LogId) -> Self {
+        let (rewinds, divergences) = (rewinds.clone(), divergences.to_vec());
+        Self { rewinds, divergences, log_id: Some(log_id), ..self }
     }
+
+    /// How often the record has had to change: once for each rewind and each divergence.
+    pub fn revision(&self) -> usize {
+        self.rewinds.0.len() + self.divergences.len()
+    }
+
+    /// Whether a replay has gone on from other weights than this checkpoint has.
+    pub fn is_diverged(&self, manifest: &Manifest) -> bool {
+        self.divergences.iter().any(|it| it.step <= manifest.step && manifest.log_id < it.log_id)
+    }
+}
+
+/// A replay reached another state than the log had, and went on from it under `accept_divergence`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Divergence {
+    /// The first step that was found to differ.
+    pub step: Step,
+    /// The entry that accepted it. Checkpoints that were completed later have the new weights.
+    pub log_id: LogId,
 }

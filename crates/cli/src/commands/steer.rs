@@ -233,10 +233,10 @@ pub async fn rewind(cluster: &Cluster, to: u64, waits: bool) -> anyhow::Result<S
 /// `must_know`, and otherwise a warning: the hosts of a live run go on trying.
 async fn wait_until_store_knows(client: &Client, must_know: bool) -> anyhow::Result<()> {
     let deadline = Instant::now() + if must_know { RECORD_WAIT_MAX } else { POLL_GAP * 10 };
-    let knows = |status: Status| status.current && !status.checkpoints.store_lacks_rewind;
+    let knows = |status: Status| status.current && !status.checkpoints.is_store_outdated;
     while !client.status(Detail::Summary).await.is_ok_and(knows) {
         if Instant::now() >= deadline {
-            let what = format!("the rewind is logged, but {}", Checkpoints::UNRECORDED_REWIND);
+            let what = format!("the rewind is logged, but {}", Checkpoints::STORE_OUTDATED);
             let hint = "keep the coordinators running, and let them or a host write to the store; \
                         `spareline status` warns until then";
             anyhow::ensure!(!must_know, "{what}\n\nhint: {hint}");

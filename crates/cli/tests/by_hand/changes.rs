@@ -186,3 +186,23 @@ fn the_store_knows_of_a_rewind_without_hosts_and_vetoes_a_log_that_lacks_it() {
         (!cluster.run("checkpoint list --store store").contains("abandoned")).then_some(())
     });
 }
+
+#[test]
+fn export_does_not_guess_which_checkpoints_are_abandoned() {
+    let mut cluster = Cluster::new();
+    let config = fs::read_to_string(cluster.path("run.toml")).unwrap();
+    fs::write(cluster.path("run.toml"), config.replace("steps = 20", "steps = 0\nstore = 'store'"))
+        .unwrap();
+    cluster.start(&["c0", "c1", "c2", "h0", "h1", "h2"]);
+    cluster.run("init");
+    let run = cluster.until_whole().run_id.unwrap();
+    let good = cluster.run("checkpoint save --durable").trim().to_owned();
+    cluster.until_whole();
+    cluster.run("stop --wait");
+    cluster.run(&format!("rewind --to {good}"));
+    cluster.kill(&COORDINATORS);
+
+    fs::write(cluster.path(&format!("store/{run}/run.json")), "{").unwrap();
+    assert!(cluster.refusal("checkpoint export out --store store").contains("run.json"));
+    cluster.run(&format!("checkpoint export out --store store --step {good}"));
+}

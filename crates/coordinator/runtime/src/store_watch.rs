@@ -260,7 +260,7 @@ mod tests {
             origin: origin.map(RunId),
             step: Some(Step(5)),
             log_ids: [LogId::default()].into(),
-            rewinds: None,
+            record: None,
         };
         let runs = [stored(1, "gpt", None), stored(2, "gpt", Some(1)), stored(3, "other", Some(2))];
         let in_the_way = |origin: Option<u64>| {

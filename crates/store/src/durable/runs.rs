@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use object_store::ObjectStoreExt;
-use spareline_protocol::{LogId, Rewinds, RunId, RunRecord, Step};
+use spareline_protocol::{LogId, RunId, RunRecord, Step};
 
 use super::store::{Store, StoreError, record_path, unavailable};
 use crate::blocking::blocking;
@@ -22,8 +22,8 @@ pub struct StoredRun {
     /// The log entries that its manifests and its record prove to be committed. All are needed, not
     /// only the latest: a log that lost entries and continued has newer entries than those it lost.
     pub log_ids: BTreeSet<LogId>,
-    /// The rewinds in its record, if that can be read.
-    pub rewinds: Option<Rewinds>,
+    /// Its record, if that can be read.
+    pub record: Option<RunRecord>,
 }
 
 /// The manifests that have been read so far, so that each is downloaded only once.
@@ -50,7 +50,7 @@ impl RunIndex {
                     let origin = manifest.origin.map(|origin| origin.run);
                     let (name, log_ids) = (manifest.run_name, [manifest.log_id].into());
                     let run =
-                        StoredRun { id, name, origin, step: Some(step), log_ids, rewinds: None };
+                        StoredRun { id, name, origin, step: Some(step), log_ids, record: None };
                     self.0.insert((id, step), run);
                 }
                 Err(error @ StoreError::Unavailable(_)) => return Err(error),
@@ -66,13 +66,12 @@ impl RunIndex {
         };
         let log_ids = manifests.flat_map(|run| run.log_ids.iter().copied());
         let log_ids = log_ids.chain(record.as_ref().and_then(|it| it.log_id)).collect();
-        let rewinds = record.as_ref().map(|record| record.rewinds.clone());
         match (latest, damage) {
             (None, Some(error)) => Err(error),
-            (Some(latest), _) => Ok(Some(StoredRun { log_ids, rewinds, ..latest.clone() })),
+            (Some(latest), _) => Ok(Some(StoredRun { log_ids, record, ..latest.clone() })),
             (None, None) => Ok(record.filter(|record| record.has_begun).map(|record| {
-                let RunRecord { run_name: name, origin, .. } = record;
-                StoredRun { id, name, origin, step: None, log_ids, rewinds }
+                let (name, origin) = (record.run_name.clone(), record.origin);
+                StoredRun { id, name, origin, step: None, log_ids, record: Some(record) }
             })),
         }
     }

@@ -9,6 +9,7 @@ impl World {
     pub(crate) fn check_store_job(&mut self, node: Node, job: &Job, is_done: bool) {
         if let (Job::Record { record, .. }, true) = (job, is_done) {
             self.checker.store.rewinds = record.rewinds.0.len();
+            self.checker.store.divergence = record.divergences.last().map(|it| it.step);
         }
         let (record, log) = (&mut self.checker.store, &self.checker.log);
         let heard = self.hosts[node.0].disk.log_id().unwrap_or_default();
@@ -29,10 +30,11 @@ impl World {
         }
     }
 
-    /// Whether the store tells `export` and `--from-store` of every rewind.
+    /// Whether the store tells `export` and `--from-store` of every rewind and divergence.
     pub(crate) fn are_rewinds_recorded(&self) -> bool {
         self.shape.spec.store.is_none()
             || self.checker.store.rewinds == self.checker.replay.rewinds().len()
+                && self.checker.store.divergence == self.checker.diverged.map(|(step, _)| step)
     }
 
     pub(super) fn check_durable(&mut self, step: Step) {

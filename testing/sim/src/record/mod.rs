@@ -223,6 +223,8 @@ pub struct StoreRecord {
     pub manifests: BTreeMap<Step, LogId>,
     /// How many rewinds the run's record has. `export` knows of no others.
     pub rewinds: usize,
+    /// The step of the latest divergence in that record.
+    pub divergence: Option<Step>,
     /// The manifests that a fault has deleted.
     pub deleted: BTreeSet<Step>,
 }

@@ -31,6 +31,8 @@ pub struct Locator {
     pub checkpoints: Vec<Found>,
     /// Manifests that are there, but cannot be read.
     pub unreadable: Vec<String>,
+    /// The runs whose records cannot be read, so that it is not known which weights they have left.
+    without_record: Vec<RunId>,
     pub store: Option<Store>,
     /// Set for a live run.
     pub network: Option<Network>,
@@ -48,7 +50,7 @@ pub struct Found {
     pub is_pinned: bool,
     /// Whether a rewind has abandoned this step.
     pub is_abandoned: bool,
-    /// Whether a replay has gone on from other weights. Only a live run knows.
+    /// Whether a replay has gone on from other weights.
     pub is_diverged: bool,
     /// Whether a host has failed to read a shard from the store. Only a live run knows.
     pub has_failed_read: bool,
@@ -110,16 +112,18 @@ impl Locator {
         let (store, mut locator) = (Store::open(location)?, Self::default());
         let context = || format!("cannot read the store {location}");
         for run in store.runs().await.with_context(context)? {
-            let rewinds = match store.record(run).await {
-                Ok(record) => record.map(|record| record.rewinds).unwrap_or_default(),
-                Err(error) => {
-                    locator.unreadable.push(error.to_string());
-                    Default::default()
-                }
-            };
+            let record = store.record(run).await.unwrap_or_else(|error| {
+                locator.unreadable.push(error.to_string());
+                locator.without_record.push(run);
+                None
+            });
             for step in store.steps(run).await.with_context(context)? {
                 match store.manifest(run, step).await {
                     Ok(manifest) => locator.checkpoints.push(Found {
+                        is_abandoned: record
+                            .as_ref()
+                            .is_some_and(|it| it.rewinds.is_abandoned(step)),
+                        is_diverged: record.as_ref().is_some_and(|it| it.is_diverged(&manifest)),
                         run,
                         run_name: manifest.run_name,
                         origin: manifest.origin,
@@ -128,8 +132,6 @@ impl Locator {
                         on_disks: false,
                         in_store: true,
                         is_pinned: false,
-                        is_abandoned: rewinds.is_abandoned(step),
-                        is_diverged: false,
                         has_failed_read: false,
                         shards: manifest.shards.into_iter().map(|shard| (shard, vec![])).collect(),
                     }),
@@ -197,6 +199,13 @@ impl Locator {
         if runs.len() > 1 {
             let cause = format!("the store has checkpoints of several runs: {}", runs.join(", "));
             return Err(Refusal::new(cause, format!("choose one with {run_flag} ID")));
+        }
+        if step.is_none() && self.checkpoints.iter().any(|it| self.without_record.contains(&it.run))
+        {
+            return Err(Refusal::new(
+                "without its run.json, the store does not show which checkpoints the run has left behind",
+                "name the checkpoint's step, or start the coordinators, which write that file again",
+            ));
         }
         let is_current = |found: &Found| !found.is_abandoned && !found.is_diverged;
         let mut newest_first = self.checkpoints.iter().rev();

@@ -359,7 +359,7 @@ impl CheckpointManager {
             (Job::Publish { manifest, .. }, _) => self.on_published(now, manifest.step, &outcome),
             (Job::Sweep { keep, .. }, Outcome::Done) => self.swept.clone_from(keep),
             (Job::Record { record, .. }, Outcome::Done) => {
-                self.proposals.add(CatalogEntry::Recorded { rewinds: record.rewinds.0.len() });
+                self.proposals.add(CatalogEntry::Recorded { revision: record.revision() });
             }
             (Job::FindOrigin(_), _) => self.on_origin_sought(now, &outcome),
             (Job::Download { shard, .. }, _) => self.on_downloaded(now, shard.id, &outcome),

@@ -35,8 +35,8 @@ impl Proposals {
             }
             CatalogEntry::Durable { step } => catalog.get(step).is_some_and(|c| !c.is_durable()),
             CatalogEntry::Incomplete { step } => catalog.get(step).is_some_and(|c| c.is_durable()),
-            CatalogEntry::Recorded { rewinds } => {
-                catalog.record() != RecordState::Written && rewinds == cluster.rewinds.0.len()
+            CatalogEntry::Recorded { revision } => {
+                catalog.record() != RecordState::Written && revision == catalog.record_revision()
             }
             CatalogEntry::Expire { step, tier } => catalog.may_expire(step, tier),
             CatalogEntry::Moved { step, ref holders } => catalog.get(step).is_some_and(|c| {

@@ -68,8 +68,15 @@ impl CheckpointManager {
             self.wanted.retain(|&wanted| wanted >= latest);
         }
         // A step has one checkpoint. A diverged one keeps its place, and the next step is saved.
-        let is_listed = (cluster.catalog.get(step))
-            .is_some_and(|listed| listed.is_diverged || !self.unavailable.contains(&step));
+        if cluster.catalog.get(step).is_some_and(|listed| listed.is_diverged) {
+            if cluster.paused && self.is_save_due(cluster) {
+                self.save_trouble = Some(format!(
+                    "step {step} keeps its checkpoint from before a replay diverged, so only a later step can be saved"
+                ));
+            }
+            return;
+        }
+        let is_listed = cluster.catalog.get(step).is_some() && !self.unavailable.contains(&step);
         let taken = is_listed || self.is_saving(step);
         // A replay from far back passes steps whose digests the log no longer has. A save of such a
         // step could never be checked, and would block every later save.

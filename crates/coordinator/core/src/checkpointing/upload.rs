@@ -67,7 +67,8 @@ impl CheckpointManager {
         let is_writing = self.jobs.iter().any(|(_, job)| matches!(job, Job::Record { .. }));
         if !is_writing && !self.proposals.is_recording() {
             let record = RunRecord::new(cluster.run, cluster.spec);
-            let record = Box::new(record.with_rewinds(cluster.rewinds, cluster.log_id));
+            let divergences = cluster.catalog.divergences();
+            let record = Box::new(record.revised(cluster.rewinds, divergences, cluster.log_id));
             self.assign_store_job(now, cluster, Job::Record { record, is_new_store });
         }
     }

@@ -56,10 +56,10 @@ pub enum Event {
     /// A manifest in the store proves that an entry was committed. A coordinator whose log lacks it
     /// does not lead.
     CommitEvidence(CommitEvidence),
-    /// The run's record in the store has the log's rewinds.
+    /// The run's record in the store has the log's rewinds and divergences.
     Recorded {
-        /// How many rewinds those are.
-        rewinds: usize,
+        /// The revision of that record.
+        revision: usize,
     },
     /// An operator accepts that the log may have lost its end.
     AcceptLoss,

@@ -142,8 +142,8 @@ impl Coordinator {
                 self.effects.extend(self.announcement().map(Effect::Broadcast));
             }
             Event::CommitEvidence(evidence) => self.replica.note_evidence(evidence),
-            Event::Recorded { rewinds } => {
-                self.propose(now, Entry::Catalog(CatalogEntry::Recorded { rewinds }))
+            Event::Recorded { revision } => {
+                self.propose(now, Entry::Catalog(CatalogEntry::Recorded { revision }))
             }
             // The runtime has asked the replica beforehand whether it would decline these.
             Event::Init(run) => _ = self.replica.init(run),

@@ -1,8 +1,8 @@
 //! How each entry changes the run state.
 
 use spareline_protocol::{
-    Check, Digest, Ending, FinalState, GroupId, GroupSet, HostId, Identity, LogId, Slot, Step,
-    StepRecord,
+    Check, Digest, Divergence, Ending, FinalState, GroupId, GroupSet, HostId, Identity, LogId,
+    Slot, Step, StepRecord,
 };
 
 use super::{
@@ -172,8 +172,7 @@ impl RunState {
             // the run no longer has.
             self.steps.forget_digests_from(self.position);
             self.stored_sums.forget_from(self.position);
-            self.catalog.note_divergence(self.position);
-            self.diverged.push(self.position);
+            self.catalog.note_divergence(Divergence { step: self.position, log_id: self.log_id });
             out.push(Change::Diverged { step: self.position });
         }
         self.steps.note_digests(self.position, digests);

@@ -11,7 +11,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
-    CheckpointId, Digest, DomainId, HostId, LogId, Rank, Rewinds, Shard, ShardId, Step,
+    CheckpointId, Digest, Divergence, DomainId, HostId, LogId, Rank, Rewinds, Shard, ShardId, Step,
 };
 
 /// How many retired checkpoints are remembered for the sweep that removes them from the store. One
@@ -26,8 +26,9 @@ pub struct Catalog {
     retired: VecDeque<CheckpointId>,
     /// Whether a host must write the run's record to the store.
     record: RecordState,
-    /// How many rewinds the record must have.
-    rewind_count: usize,
+    /// The [revision](spareline_protocol::RunRecord::revision) that the record must have.
+    record_revision: usize,
+    divergences: Vec<Divergence>,
     /// The latest checkpoint that was pinned for its step number.
     last_auto_pinned: Step,
 }
@@ -40,7 +41,7 @@ pub enum RecordState {
     Written,
     /// An operator has declared the store new, so a host writes the record to whatever is there.
     NewStore,
-    /// It lacks the latest rewind.
+    /// It lacks the latest rewind or divergence.
     Outdated,
 }
 
@@ -122,8 +123,8 @@ pub enum CatalogEntry {
     },
     /// A host or the leader has written the run's record to the store.
     Recorded {
-        /// How many rewinds that record has.
-        rewinds: usize,
+        /// The revision of that record.
+        revision: usize,
     },
     /// A checkpoint that newer ones have replaced leaves a tier, unless a pin or a rewind has come
     /// first. Its files are removed only after this has committed, so the catalog never lists
@@ -194,8 +195,8 @@ impl Catalog {
                 }
                 None
             }
-            CatalogEntry::Recorded { rewinds } => {
-                if rewinds == self.rewind_count {
+            CatalogEntry::Recorded { revision } => {
+                if revision == self.record_revision {
                     self.record = RecordState::Written;
                 }
                 None
@@ -248,9 +249,16 @@ impl Catalog {
         swept.into_iter().for_each(|id| self.note_retired(id));
     }
 
-    /// Labels the checkpoints from `step` on, because a replay has reached another state there.
-    pub(crate) fn note_divergence(&mut self, step: Step) {
-        self.checkpoints.range_mut(step..).for_each(|(_, it)| it.is_diverged = true);
+    /// Labels the checkpoints from that step on, because a replay has reached another state there.
+    pub(crate) fn note_divergence(&mut self, divergence: Divergence) {
+        self.checkpoints.range_mut(divergence.step..).for_each(|(_, it)| it.is_diverged = true);
+        self.divergences.push(divergence);
+        self.revise_record();
+    }
+
+    /// Where replays have produced another state than the log had, oldest first.
+    pub fn divergences(&self) -> &[Divergence] {
+        &self.divergences
     }
 
     /// Whether a checkpoint is in a tier, and may leave it for a newer one. So the target of a rewind
@@ -279,8 +287,12 @@ impl Catalog {
         for checkpoint in self.checkpoints.values_mut() {
             checkpoint.is_abandoned = rewinds.is_abandoned(checkpoint.step);
         }
-        (self.rewind_count, self.last_auto_pinned) =
-            (rewinds.0.len(), self.last_auto_pinned.min(to));
+        self.last_auto_pinned = self.last_auto_pinned.min(to);
+        self.revise_record();
+    }
+
+    fn revise_record(&mut self) {
+        self.record_revision += 1;
         if self.record == RecordState::Written {
             self.record = RecordState::Outdated;
         }
@@ -334,6 +346,11 @@ impl Catalog {
     /// Whether a host must write the run's record to the store.
     pub fn record(&self) -> RecordState {
         self.record
+    }
+
+    /// The revision that the run's record in the store must have.
+    pub fn record_revision(&self) -> usize {
+        self.record_revision
     }
 
     /// The checkpoint of this step, in whichever tier.

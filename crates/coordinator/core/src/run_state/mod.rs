@@ -69,7 +69,6 @@ pub struct RunState {
     recent: VecDeque<StepRecord>,
     /// The latest faults, oldest first.
     faults: VecDeque<FaultRecord>,
-    diverged: Vec<Step>,
     failed_update: Option<FailedUpdate>,
     loss: Option<f32>,
     timings: Timings,
@@ -150,7 +149,6 @@ impl RunState {
             reviews: Reviews::default(),
             recent: VecDeque::new(),
             faults: VecDeque::new(),
-            diverged: Vec::new(),
             failed_update: None,
             loss: None,
             timings: Timings::default(),
@@ -276,12 +274,6 @@ impl RunState {
     /// committed or replayed since the start or the last restore.
     pub fn is_loading(&self) -> bool {
         self.loading
-    }
-
-    /// The steps at which a replay produced another state than the log had, under
-    /// `accept_divergence`.
-    pub fn diverged(&self) -> &[Step] {
-        &self.diverged
     }
 
     /// The step after which the hosts' training script ends.

@@ -251,11 +251,11 @@ impl StatusBuilder<'_> {
         }
         warnings.extend(self.view(run_state).and_then(|view| overdue_step(status, view)));
         warnings.extend(data_warnings(status, run_state));
-        if status.checkpoints.store_lacks_rewind {
-            warnings.push(Checkpoints::UNRECORDED_REWIND.into());
+        if status.checkpoints.is_store_outdated {
+            warnings.push(Checkpoints::STORE_OUTDATED.into());
         }
         warnings.extend(status.script_error.clone());
-        if let Some(step) = run_state.diverged().last() {
+        if let Some(step) = run_state.catalog().divergences().last().map(|it| it.step) {
             warnings.push(format!("a replay diverged from the logged state at step {step}"));
         }
         if let Some(groups) = run_state.wanted_groups() {
@@ -318,7 +318,7 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
         every_steps: run_state.spec().checkpoint_every_steps,
         pinned: run_state.catalog().iter().filter(|it| it.is_pinned).map(|it| it.step).collect(),
         steps_without_stored_sum: run_state.steps_without_stored_sum(),
-        store_lacks_rewind: run_state.spec().store.is_some()
+        is_store_outdated: run_state.spec().store.is_some()
             && run_state.catalog().record() == RecordState::Outdated,
         disks: tier(run_state::Tier::Disks),
         store: run_state.spec().store.is_some().then(|| tier(run_state::Tier::Store)),

@@ -363,20 +363,20 @@ pub struct Checkpoints {
     /// How many steps since the newest checkpoint have no stored sum. A restore would have to
     /// compute them again, which needs deterministic kernels.
     pub steps_without_stored_sum: u64,
-    /// The store has not been told of the latest rewind, so its newest checkpoint may be an
-    /// abandoned one that nothing there marks.
-    pub store_lacks_rewind: bool,
+    /// The store has not been told of the latest rewind or divergence, so its newest checkpoint
+    /// may have weights that the run has left behind, and nothing there marks it.
+    pub is_store_outdated: bool,
 }
 
 impl Checkpoints {
-    /// What [`Self::store_lacks_rewind`] means for an operator.
-    pub const UNRECORDED_REWIND: &str = "the store does not know of the latest rewind, so `export` \
-        and `--from-store` would take abandoned weights from it";
+    /// What [`Self::is_store_outdated`] means for an operator.
+    pub const STORE_OUTDATED: &str = "the store does not know of the latest rewind or divergence, \
+        so `export` and `--from-store` would take weights from it that the run has left behind";
 
     /// Says which tier lacks `step`, if one does. A checkpoint reaches the store from the disks.
     pub fn shortfall(&self, step: Step) -> Option<String> {
-        if self.store_lacks_rewind {
-            return Some(Self::UNRECORDED_REWIND.into());
+        if self.is_store_outdated {
+            return Some(Self::STORE_OUTDATED.into());
         }
         let (name, tier) =
             self.store.map_or(("the hosts' disks", self.disks), |it| ("the store", it));

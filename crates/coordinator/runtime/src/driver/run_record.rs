@@ -1,6 +1,6 @@
-//! Keeps the run's record in the store up to date with the log's rewinds.
+//! Keeps the run's record in the store up to date with the log's rewinds and divergences.
 //!
-//! `export` and `--from-store` learn from that record which checkpoints are abandoned. Hosts write
+//! `export` and `--from-store` learn from that record which checkpoints to pass over. Hosts write
 //! it too, since coordinators may not see the store. But a run that has stopped has no hosts.
 
 use std::time::Duration;
@@ -14,29 +14,31 @@ use super::Driver;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 impl Driver {
-    /// Has the record written if this coordinator leads, and the store's lacks a rewind or has one
+    /// Has the record written if this coordinator leads, and the store's lacks a revision or has one
     /// that `accept-loss` gave up. Once a read shows the right record, the log is told.
     pub(super) async fn update_run_record(&mut self) {
         let Ok(instance) = &self.instance else { return };
         let leading = instance.coordinator.leader().and(instance.coordinator.run_state());
         let (Some(run_state), Some(store)) = (leading, &self.startup.store) else { return };
         let stored = self.startup.stored.iter().find(|it| it.id == run_state.run());
-        let rewinds = run_state.steps().rewinds();
-        let is_right = stored.and_then(|it| it.rewinds.as_ref()).map(|it| it == rewinds);
+        let (rewinds, divergences) =
+            (run_state.steps().rewinds(), run_state.catalog().divergences());
+        let has_both = |it: &RunRecord| it.rewinds == *rewinds && it.divergences == divergences;
+        let is_right = stored.map(|it| it.record.as_ref().is_some_and(has_both));
         let is_outdated = run_state.catalog().record() == RecordState::Outdated;
-        let task = (is_right, rewinds.0.len());
+        let task = (is_right, run_state.catalog().record_revision());
         let is_repeated = |(last, at)| last == task && Instant::now() < at + RETRY_AFTER;
         if !is_outdated && is_right != Some(false) || self.record_task.is_some_and(is_repeated) {
             return;
         }
         self.record_task = Some((task, Instant::now()));
         if is_right == Some(true) {
-            self.feed(Event::Recorded { rewinds: task.1 }).await;
+            self.feed(Event::Recorded { revision: task.1 }).await;
         } else {
             let record = RunRecord::new(run_state.run(), run_state.spec());
             // This entry is of the leader's own term, and so later than any that was given up.
             let log_id = instance.coordinator.replica().status().commit;
-            store.amend(record.with_rewinds(rewinds, log_id));
+            store.amend(record.revised(rewinds, divergences, log_id));
         }
     }
 }

@@ -139,6 +139,8 @@ fn an_accepted_divergence_is_recorded() {
     append(&mut run_state, Entry::Restore { step: Step(0) });
     reconfigure(&mut run_state, &[0, 1, 2]);
     [10, 21, 22].into_iter().for_each(|digest| drop(step(&mut run_state, digest)));
-    assert_eq!(run_state.diverged(), [Step(1)]);
+    let steps: Vec<_> = run_state.catalog().divergences().iter().map(|it| it.step).collect();
+    assert_eq!(steps, [Step(1)]);
+    assert_eq!(run_state.catalog().record(), RecordState::Outdated);
     assert_eq!(run_state.steps().digests(Step(2)), Some(&[Digest(22)][..]));
 }

@@ -91,7 +91,7 @@ fn the_stores_record_is_out_of_date_until_it_has_the_latest_rewind() {
     save(&mut run_state);
     append(&mut run_state, Entry::Plan(PlanChange::Rewind { to: Step(1), earlier_rewinds: 0 }));
     for (rewinds, expected) in [(0, RecordState::Outdated), (1, RecordState::Written)] {
-        append(&mut run_state, Entry::Catalog(CatalogEntry::Recorded { rewinds }));
+        append(&mut run_state, Entry::Catalog(CatalogEntry::Recorded { revision: rewinds }));
         assert_eq!(run_state.catalog().record(), expected);
     }
 }
