@@ -155,6 +155,16 @@ fn the_holders_of_the_stored_sums_leave_only_after_a_save() {
 }
 
 #[test]
+fn a_replay_from_the_second_newest_checkpoint_has_its_sums_after_a_drain() {
+    let (mut world, _) = pinned(0);
+    let gone = sum_holders(&world);
+    gone.iter().for_each(|&node| world.inflict(Fault::Drain(node), Duration::ZERO));
+    take_when_dismissed(&mut world, &gone);
+    let run_state = world.run_state().unwrap();
+    assert!(run_state.fallback_replay_start() >= Step(10), "they have stored ten sums");
+}
+
+#[test]
 fn holders_of_stored_sums_that_a_new_leader_has_never_heard_leave_only_after_a_save() {
     let (mut world, step) = pinned(1);
     let (gone, leader) = (sum_holders(&world), world.leader().unwrap());

@@ -259,6 +259,7 @@ mod tests {
                 domain: "d2".into(),
                 slot: None,
                 condition: Condition::Down,
+                is_draining: false,
                 fault: Some("no heartbeat for 0.8 s, limit 0.7 s".into()),
                 address: None,
                 incarnation: None,

@@ -22,7 +22,7 @@ pub enum Command {
     /// Hand a host's slot to a spare without redoing a step, then let the host go
     ///
     /// The host goes only when nothing needs its disk: its shards are copied to other hosts first,
-    /// and a checkpoint replaces its stored sums.
+    /// and checkpoints replace its stored sums.
     #[command(after_help = "Example:\n  spareline drain gpu-17 --config run.toml --wait")]
     Drain {
         /// The host's name, as `spareline status --hosts` lists it
@@ -107,27 +107,11 @@ pub struct Options {
 }
 
 pub fn run(command: Command) -> anyhow::Result<Exit> {
-    use spareline_protocol::Command::{Drain, ForceOut, Hold, Plan, Resume, Stop};
+    use spareline_protocol::Command::{Hold, Plan, Resume, Stop};
 
     runtime::block_on(async {
         match command {
-            Command::Drain { host, force, options } => {
-                let has_left = |status: &Status| {
-                    let record = status.hosts.iter().find(|record| record.name == host);
-                    record.is_none_or(|host| host.condition == Condition::Left)
-                };
-                let message = format!("{host} leaves as soon as the run can do without it");
-                let host = host.clone();
-                let command = if force { ForceOut { host } } else { Drain { host } };
-                options.send(command.clone(), &message, has_left).await?;
-                // The end of the run dismisses hosts whose disks are needed. It then refuses this.
-                let client = options.cluster.client()?;
-                let has_ended = |it: Status| matches!(it.state, State::Stopped | State::Halted);
-                if options.wait && client.status(Detail::Summary).await.is_ok_and(has_ended) {
-                    client.command(command).await?;
-                }
-                Ok(())
-            }
+            Command::Drain { host, force, options } => drain(&options, host, force).await,
             Command::Hold { after, options } => {
                 let is_held =
                     |status: &Status| matches!(status.state, State::Held | State::Stopped);
@@ -191,14 +175,18 @@ impl Options {
         if !self.wait {
             return Ok(());
         }
+        let status = self.watch(has_taken_effect).await?;
+        check(&status)?;
+        eprintln!("{}: {}", status.state, status.summary);
+        Ok(())
+    }
+
+    /// Returns the first status from a leader that meets the condition. Fails if the run halts.
+    async fn watch(&self, holds: impl Fn(&Status) -> bool) -> anyhow::Result<Status> {
         let (client, mut answered_at) = (self.cluster.client()?, Instant::now());
         loop {
             match client.status(Detail::Hosts).await {
-                Ok(status) if status.current && has_taken_effect(&status) => {
-                    check(&status)?;
-                    eprintln!("{}: {}", status.state, status.summary);
-                    return Ok(());
-                }
+                Ok(status) if status.current && holds(&status) => return Ok(status),
                 Ok(status) if status.state == State::Halted => {
                     let cause = format!("the run has halted: {}", status.summary);
                     return Err(Refusal::halted(cause, status.hint.unwrap_or_default()).into());
@@ -208,6 +196,33 @@ impl Options {
                 Err(error) => return Err(error.into()),
             }
             tokio::time::sleep(POLL_GAP).await;
+        }
+    }
+}
+
+/// With `--wait` the drain is repeated until it is accepted for a host that has left. A restart of
+/// the host cancels a drain, and the end of the run dismisses even a host whose disk is needed.
+async fn drain(options: &Options, host: String, force: bool) -> anyhow::Result<()> {
+    use spareline_protocol::Command::{Drain, ForceOut};
+
+    let client = options.cluster.client()?;
+    let command =
+        if force { ForceOut { host: host.clone() } } else { Drain { host: host.clone() } };
+    client.command(command.clone()).await?;
+    eprintln!("{host} leaves as soon as the run can do without it");
+    let is_over = |status: &Status| {
+        let record = status.hosts.iter().find(|record| record.name == host);
+        record.is_none_or(|it| it.condition == Condition::Left || !it.is_draining)
+    };
+    if !options.wait {
+        return Ok(());
+    }
+    loop {
+        let status = options.watch(is_over).await?;
+        client.command(command.clone()).await?;
+        if status.hosts.iter().all(|it| it.name != host || it.condition == Condition::Left) {
+            eprintln!("{}: {}", status.state, status.summary);
+            return Ok(());
         }
     }
 }

@@ -6,6 +6,7 @@ mod changes;
 mod checkpoints;
 mod cluster;
 mod command;
+mod drains;
 mod hosts;
 mod init;
 mod monitoring;

@@ -100,9 +100,9 @@ impl World {
                 && !self.hosts[node.0].unreported_sums.contains(file)
                 && !self.host_nodes().any(|other| other != node && may_have(other, file))
         };
-        let newest = self.checker.ledger.ancestors().next().map_or(Step(0), |it| it.step);
+        let fallback = self.checker.ledger.ancestors().nth(1).map_or(Step(0), |it| it.step);
         let hosts: Vec<_> = self.host_nodes().collect();
-        let mut later = self.checker.replay.ancestors().into_iter().filter(|&it| it > newest);
+        let mut later = self.checker.replay.ancestors().into_iter().filter(|&it| it > fallback);
         later.find(|&step| {
             self.have_sum(&hosts, step)
                 && self.files_of(step, &self.checker.sums[&step]).iter().any(is_last_copy)

@@ -1,7 +1,7 @@
 //! When a host that training no longer needs may take its disk away.
 //!
 //! The scheduler finds the leaving hosts whose *state* the run can do without. Such a host is
-//! dismissed once no checkpoint needs its shards, and a checkpoint has made its stored sums
+//! dismissed once no checkpoint needs its shards, and checkpoints have made its stored sums
 //! needless. A machine that must go now goes anyway, and the status says what it took along.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use spareline_protocol::{HostId, Now, Refusal, Timeouts};
 
 use super::{Leader, Presence, leavers::DiskUse};
-use crate::run_state::{RunState, Tier};
+use crate::run_state::RunState;
 
 impl Leader {
     /// Those of `leavers` that may be dismissed now. It asks for a save if the others need one.
@@ -33,6 +33,11 @@ impl Leader {
                 needs.insert(host, DiskUse::Sums(step));
                 self.checkpoint_manager.request_save_from(step);
             }
+        }
+        let others = leavers.iter().copied().filter(|host| !needs.contains_key(host)).collect();
+        for host in self.sum_holders.last_holders_for_fallback(view, others) {
+            needs.insert(host, DiskUse::FallbackSums);
+            self.checkpoint_manager.request_save_from(run_state.replay_start().next());
         }
         let must_go = |host: &HostId| {
             let has_waited = |(since, _): &(Now, _)| now >= *since + Timeouts::SIGTERM_WAIT_MAX;
@@ -60,19 +65,33 @@ impl Leader {
         }
         going
     }
-}
 
-/// A run that has ended copies nothing, so it refuses to give up a disk that a checkpoint needs.
-pub(super) fn check_drain(run_state: &RunState, host: HostId) -> Result<(), Refusal> {
-    let mut at_risk = run_state.catalog().in_tier(Tier::Disks).filter(|checkpoint| {
-        !checkpoint.is_durable() && checkpoint.shards.iter().any(|it| it.holders.contains(&host))
-    });
-    let Some(checkpoint) = at_risk.next_back().filter(|_| run_state.ending().is_some()) else {
-        return Ok(());
-    };
-    let name = &run_state.assignments().host(host).name;
-    Err(Refusal::new(
-        format!("the run has ended, and the checkpoint of step {} needs {name}", checkpoint.step),
-        "keep that host's folder, or resume the run and drain the host then",
-    ))
+    /// The end of a run dismisses every host, whatever is on its disk. Nothing can be copied from
+    /// such a host, so its drain is refused for as long as the run needs that disk.
+    pub(super) fn check_drain(
+        &mut self,
+        run_state: &RunState,
+        host: HostId,
+    ) -> Result<(), Refusal> {
+        let now = self.now();
+        let view = self.sessions.view(now, run_state);
+        if !view.is_dismissed(host) {
+            return Ok(());
+        }
+        // Once the run trains again, it saves by itself if no live host has a part of a sum.
+        let may_replay = run_state.is_starting_up() || run_state.position() < run_state.committed();
+        let sum = may_replay.then(|| self.sum_holders.last_needed_on(view, host)).flatten();
+        let shards = self
+            .with_cluster(now, run_state, |it, cluster| it.needed_disks(cluster, &[host].into()));
+        let what = match (shards.first(), sum) {
+            (Some((_, step)), _) => format!("the checkpoint of step {step}"),
+            (None, Some(step)) => format!("the stored sum of step {step}"),
+            (None, None) => return Ok(()),
+        };
+        let name = &run_state.assignments().host(host).name;
+        Err(Refusal::new(
+            format!("{name} has exited, and {what} needs its disk"),
+            "keep that host's folder, or start the host again and drain it while the run trains",
+        ))
+    }
 }

@@ -22,6 +22,8 @@ pub(super) enum DiskUse {
     Shards(Step),
     /// It has stored sums up to this step, which the newest checkpoint does not include.
     Sums(Step),
+    /// It has the last copy of a sum that a replay needs if the newest checkpoint is lost.
+    FallbackSums,
 }
 
 #[derive(Debug, Default)]
@@ -56,6 +58,9 @@ impl Leavers {
                 DiskUse::Sums(step) => {
                     format!("a checkpoint replaces its stored sums, which go up to step {step}")
                 }
+                DiskUse::FallbackSums => {
+                    "a second checkpoint replaces its stored sums, which needs another step".into()
+                }
             };
             format!("{} stays until {until}; `spareline drain --force` lets it go", name(host))
         });
@@ -64,6 +69,7 @@ impl Leavers {
                 DiskUse::Unknown => "whatever was on its disk".into(),
                 DiskUse::Shards(step) => format!("shards of step {step} that were not yet copied"),
                 DiskUse::Sums(step) => format!("a copy of the stored sums up to step {step}"),
+                DiskUse::FallbackSums => "stored sums from before the newest checkpoint".into(),
             };
             format!("{} had to go at once, and took {what}", name(host))
         });

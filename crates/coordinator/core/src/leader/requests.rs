@@ -6,9 +6,7 @@ use spareline_protocol::{
     Refusal, Report, Request, Vote,
 };
 
-use super::{
-    Action, CommandId, Leader, LinkId, departures::check_drain, settings::check_new_settings,
-};
+use super::{Action, CommandId, Leader, LinkId, settings::check_new_settings};
 use crate::run_state::{Entry, FailedUpdate, Role, RunState, Tier};
 
 const COMMANDS_WAITING_MAX: usize = 4096;
@@ -179,7 +177,7 @@ impl Leader {
             }
             Command::Drain { host } => run_state
                 .host_named(&host)
-                .and_then(|host| check_drain(run_state, host).map(|()| Entry::Drain(host))),
+                .and_then(|host| self.check_drain(run_state, host).map(|()| Entry::Drain(host))),
             Command::ForceOut { host } => run_state.host_named(&host).map(Entry::ForceOut),
         };
         match entry {

@@ -1,8 +1,11 @@
-//! Which hosts have the stored sums that a replay from the newest checkpoint would need.
+//! Which hosts have the stored sums that a replay would need.
 //!
 //! Sums are never copied. When their holders leave or die, a new checkpoint makes them needless.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use spareline_protocol::{HostId, Now, Peer, Step, SumFile, SumReport, SumSpan};
 
@@ -72,6 +75,54 @@ impl SumHolders {
         self.disks.get(&host)?.1.iter().filter_map(last_of).max()
     }
 
+    /// Those of `leavers` that must stay, so that a replay from the second newest checkpoint keeps a
+    /// copy of each stripe. All the others may go at once.
+    pub fn last_holders_for_fallback(&self, view: View, leavers: Vec<HostId>) -> Vec<HostId> {
+        let (run_state, saved) = (view.run_state, view.run_state.replay_start());
+        let sums = run_state.stored_sums().after(run_state.fallback_replay_start());
+        let mut steps_of = BTreeMap::new();
+        for (step, sum) in sums.take_while(|&(step, _)| step <= saved) {
+            steps_of.entry(sum.generation).or_insert((step, step)).1 = step;
+        }
+        if leavers.is_empty() || steps_of.is_empty() {
+            return Vec::new();
+        }
+        let (at_hand, mut going) = (self.stripes_at_hand(view), BTreeSet::new());
+        let must_stay = |&host: &HostId| {
+            going.insert(host);
+            let is_last_copy = |span: &SumSpan| {
+                let Some(&(first, last)) = steps_of.get(&span.first.generation) else {
+                    return false;
+                };
+                let (first, last) = (first.max(span.first.step), last.min(span.last));
+                let copies = at_hand.get(&stripe_of(span.first)).into_iter().flatten();
+                let others = copies.filter(|(holder, _)| !going.contains(holder));
+                first <= last && last_gap(others.map(|it| it.1), first, last).is_some()
+            };
+            let is_needed = match self.disks.get(&host) {
+                Some((Some(_), spans)) => spans.iter().any(is_last_copy),
+                _ => self
+                    .unheard_until
+                    .get(&host)
+                    .is_none_or(|&until| until > run_state.fallback_replay_start()),
+            };
+            is_needed && going.remove(&host)
+        };
+        leavers.into_iter().filter(must_stay).collect()
+    }
+
+    /// The files of the live hosts that the run has not dismissed, by stripe.
+    fn stripes_at_hand(&self, view: View) -> BTreeMap<SumFile, Vec<(HostId, &SumSpan)>> {
+        let mut at_hand = BTreeMap::<_, Vec<_>>::new();
+        let live = self.disks.iter().filter(|it| view.is_alive(*it.0) && !view.is_dismissed(*it.0));
+        for (&host, (_, spans)) in live {
+            for span in spans {
+                at_hand.entry(stripe_of(span.first)).or_default().push((host, span));
+            }
+        }
+        at_hand
+    }
+
     /// A step that a checkpoint should include, because every holder of one of its stripes is gone.
     pub fn step_to_save(&mut self, view: View) -> Option<Step> {
         if view.now < self.next_search_at {
@@ -104,12 +155,7 @@ impl SumHolders {
         {
             return None;
         }
-        let stripe_of = |file: SumFile| SumFile { step: Step(0), ..file };
-        let mut at_hand = BTreeMap::<_, Vec<_>>::new();
-        let live = self.disks.iter().filter(|(host, _)| view.is_alive(**host));
-        for span in live.filter(|(host, _)| !view.is_dismissed(**host)).flat_map(|it| &it.1.1) {
-            at_hand.entry(stripe_of(span.first)).or_default().push(span);
-        }
+        let at_hand = self.stripes_at_hand(view);
         // Consecutive steps of one generation have the same stripes, and are checked together.
         let needed: Vec<_> = run_state.stored_sums().after(run_state.replay_start()).collect();
         let alike = needed
@@ -117,15 +163,23 @@ impl SumHolders {
         alike.rev().find_map(|steps| {
             let ((first, sum), (last, _)) = (steps[0], steps[steps.len() - 1]);
             let files = run_state.spec().ranks().flat_map(|rank| sum.files(first, rank));
-            let spans = |file| at_hand.get(&stripe_of(file)).map_or(&[][..], Vec::as_slice);
+            let spans = |file| at_hand.get(&stripe_of(file)).into_iter().flatten().map(|it| it.1);
             files.filter_map(|file| last_gap(spans(file), first, last)).max()
         })
     }
 }
 
+fn stripe_of(file: SumFile) -> SumFile {
+    SumFile { step: Step(0), ..file }
+}
+
 /// The latest of the steps from `first` to `last` that none of `spans` has.
-fn last_gap(spans: &[&SumSpan], first: Step, mut last: Step) -> Option<Step> {
-    while let Some(span) = spans.iter().find(|span| span.file(last).is_some()) {
+fn last_gap<'a>(
+    spans: impl Iterator<Item = &'a SumSpan> + Clone,
+    first: Step,
+    mut last: Step,
+) -> Option<Step> {
+    while let Some(span) = spans.clone().find(|span| span.file(last).is_some()) {
         if span.first.step <= first {
             return None;
         }

@@ -226,11 +226,7 @@ impl RunState {
         };
         self.recent.push_back(record);
         self.list_sums(written_sums);
-        // A restore falls back to the second newest checkpoint if the newest is damaged.
-        // A replay from there skips the steps that a rewind has abandoned.
-        let whole = self.catalog.restorable().rev().filter(|it| it.on_disks || it.is_durable());
-        let fallback = whole.map(|it| it.step).nth(1).unwrap_or_default();
-        self.stored_sums.retire(self.steps.rewinds().resumes_at(fallback), step);
+        self.stored_sums.retire(self.fallback_replay_start(), step);
 
         let proven: Vec<_> = self.reviews.deferred.extract_if(.., |it| it.step < step).collect();
         proven.into_iter().for_each(|it| self.skip_next_batch(it.check.of, it.reason, out));

@@ -410,6 +410,12 @@ impl RunState {
         self.steps.rewinds().resumes_at(newest)
     }
 
+    /// The step after which a replay would begin if the newest checkpoint were lost.
+    pub fn fallback_replay_start(&self) -> Step {
+        let whole = self.catalog.restorable().rev().filter(|it| it.on_disks || it.is_durable());
+        self.steps.rewinds().resumes_at(whole.map(|it| it.step).nth(1).unwrap_or_default())
+    }
+
     /// How many steps a replay from the newest checkpoint would have to compute again, although the
     /// run stores its sums. The last step does not count, because its sum may still be on its way.
     pub fn steps_without_stored_sum(&self) -> u64 {

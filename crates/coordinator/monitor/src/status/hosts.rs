@@ -47,6 +47,7 @@ pub fn count_hosts(status: &mut Status, run_state: &RunState, view: Option<View>
                 domain: assignments.domain_name(record.domain).to_owned(),
                 slot: record.slot(),
                 condition,
+                is_draining: record.draining,
                 fault: record.blamed.map(|cause| record.evidence.explain(cause)),
                 address: Some(record.peer.address),
                 incarnation: Some(record.peer.incarnation.to_string()),

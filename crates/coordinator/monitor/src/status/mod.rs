@@ -277,6 +277,8 @@ pub struct HostStatus {
     pub slot: Option<Slot>,
     /// What it is doing.
     pub condition: Condition,
+    /// Whether an operator has drained this process. A restart of the host ends that.
+    pub is_draining: bool,
     /// The fault that it was last blamed for, until it trains again.
     pub fault: Option<String>,
     /// Where its peers reach it.
