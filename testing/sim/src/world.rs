@@ -188,6 +188,12 @@ impl World {
         run_states.max_by_key(|run_state| run_state.log_id())
     }
 
+    /// What the leader says about checkpoints.
+    pub fn checkpoint_warnings(&self) -> Vec<String> {
+        let leaders = self.running_coordinators().filter_map(|(_, machine)| machine.leader());
+        leaders.flat_map(|it| it.checkpoint_manager().warnings(|host| host.to_string())).collect()
+    }
+
     pub(crate) fn run_state_of(&self, node: Node) -> Option<&RunState> {
         self.coordinators[node.0 - self.hosts.len()].machine.as_ref()?.run_state()
     }

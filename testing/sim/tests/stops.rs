@@ -44,6 +44,19 @@ fn with_slow_links(link_mbit: u64) -> Shape {
 }
 
 #[test]
+fn every_group_has_a_share_in_the_save_of_a_clean_stop_and_nothing_warns() {
+    let mut world = at_step_3(Shape { parameters: 1 << 30, chunks_max: 4, ..Shape::plain(4, 1) });
+    world.command(Command::Stop);
+    let ended = world.run_until(secs(30), |world| {
+        assert_eq!(world.checkpoint_warnings(), [""; 0]);
+        has_ended(world)
+    });
+    assert_eq!(ended, Ok(true));
+    let saved = world.run_state().unwrap().catalog().get(world.committed()).unwrap();
+    assert_eq!(saved.shards.len(), 4);
+}
+
+#[test]
 fn a_stop_waits_for_a_second_disk() {
     let mut world = at_step_3(Shape::plain(1, 1));
     let drained = world.holder("g0r0".parse().unwrap()).unwrap();

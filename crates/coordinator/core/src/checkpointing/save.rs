@@ -80,7 +80,10 @@ impl CheckpointManager {
         let taken = is_listed || self.is_saving(step);
         // A replay from far back passes steps whose digests the log no longer has. A save of such a
         // step could never be checked, and would block every later save.
-        let is_checkable = (cluster.digests)(step).or((cluster.digests)(step.previous())).is_some();
+        // In a pause, hosts may still be applying the step until its digests are logged, and the
+        // first to finish would have to write the whole checkpoint.
+        let is_logged = |step| (cluster.digests)(step).is_some();
+        let is_checkable = is_logged(step) || !cluster.paused && is_logged(step.previous());
         if taken
             || !is_checkable
             || !self.is_save_due(cluster)
