@@ -230,13 +230,15 @@ impl RunState {
         }
         // A version that no update has used is replaced. The first is also part of the initial
         // state, whose digest the first commit has logged.
-        let is_initial = self.plan.settings.len() == 1 && self.committed() > Step(0);
-        let is_replaced =
-            self.plan.settings.pop_if(|last| last.after == after && !is_initial).is_some();
+        let used = self.plan.settings.iter().filter(|it| it.after < after).count();
+        let version = used.max(usize::from(self.committed() > Step(0)));
+        self.plan.settings.truncate(version);
         self.plan.settings.push(SettingsVersion { after, by_rank: Vec::new() });
-        if !is_replaced {
-            let kind = PlanEventKind::SettingsVersion(self.plan.settings.len() - 1);
-            self.note_event(after.next(), kind, out);
+        let event = PlanEvent { step: after.next(), kind: PlanEventKind::SettingsVersion(version) };
+        let is_replaced = |it: &PlanEvent| matches!(it.kind, PlanEventKind::SettingsVersion(other) if other >= version);
+        self.plan.events.retain(|it| *it == event || !is_replaced(it));
+        if version > 0 && !self.plan.events.contains(&event) {
+            self.note_event(event.step, event.kind, out);
         }
     }
 

@@ -1,4 +1,4 @@
-use spareline_protocol::{Check, Chunk, PlanChange, Shard, ShardId};
+use spareline_protocol::{Check, Chunk, PlanChange, PlanEvent, PlanEventKind, Shard, ShardId};
 
 use super::*;
 
@@ -82,6 +82,23 @@ fn an_update_that_fails_again_after_a_restore_halts_the_run_and_takes_new_settin
     assert!(matches!(run_state.ending(), Some(Ending::Failed(_))));
     append(&mut run_state, Entry::Plan(PlanChange::NewSettings));
     assert_eq!(run_state.plan_events()[0].step, Step(2));
+}
+
+/// The hosts die in the update of step 2 and report nothing, so the first new settings begin after it.
+#[test]
+fn settings_for_a_failed_update_replace_those_that_were_to_follow_it() {
+    let mut run_state = training(false);
+    (0..2).for_each(|_| drop(step(&mut run_state, 0)));
+    reconfigure(&mut run_state, &[]);
+    append(&mut run_state, Entry::Plan(PlanChange::NewSettings));
+    append(&mut run_state, Entry::Resume);
+    let (restore, step, why) = (run_state.restore(), Step(2), String::new());
+    append(&mut run_state, Entry::UpdateFailed(FailedUpdate { restore, step, why }));
+    append(&mut run_state, Entry::Plan(PlanChange::NewSettings));
+    let starts: Vec<_> = run_state.settings_versions().iter().map(|it| it.after).collect();
+    assert_eq!(starts, [Step(0), Step(1)]);
+    let kind = PlanEventKind::SettingsVersion(1);
+    assert_eq!(run_state.plan_events(), [PlanEvent { step, kind }]);
 }
 
 #[test]
