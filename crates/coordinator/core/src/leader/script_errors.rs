@@ -29,8 +29,9 @@ struct Series {
     latest_at: Now,
     /// The step after which it was last raised.
     step: Step,
-    /// How many steps that was after the report before, or after the start of the run.
-    interval: u64,
+    /// The fewest steps that have passed between two reports, also of earlier series. Its code runs
+    /// at least that often.
+    interval: Option<u64>,
     /// The most steps that have passed between two reports of this series.
     gap: u64,
     hosts: BTreeSet<String>,
@@ -56,7 +57,10 @@ impl ScriptErrors {
         };
         let key = (error.origin.clone(), batch.is_some());
         let earlier = self.0.remove(&key);
-        let interval = step.0.saturating_sub(earlier.as_ref().map_or(0, |it| it.step.0));
+        let interval = earlier.as_ref().and_then(|it| {
+            let since = step.0.checked_sub(it.step.0).filter(|&steps| steps > 0);
+            since.into_iter().chain(it.interval).min()
+        });
         let series = earlier.filter(|it| it.goes_on(now, step, run_state)).unwrap_or(Series {
             latest: error.clone(),
             began: now,
@@ -70,9 +74,7 @@ impl ScriptErrors {
         });
         let series = self.0.entry(key).or_insert(series);
         series.gap = series.gap.max(step.0.saturating_sub(series.step.0));
-        if step > series.step {
-            (series.interval, series.step) = (step.0 - series.step.0, step);
-        }
+        (series.interval, series.step) = (interval, series.step.max(step));
         if series.hosts.len().max(series.batches.len()) < KEPT_MAX {
             series.hosts.insert(error.host.clone());
             series.machines.insert(error.machine.clone());
@@ -99,7 +101,7 @@ impl Series {
     fn goes_on(&self, now: Now, step: Step, run_state: &RunState) -> bool {
         // Steps commit whether or not an evaluation works, and nobody reports that it has. But
         // evaluations keep a schedule, and unrelated outages do not.
-        let is_on_schedule = step.0 == self.step.0 + self.interval;
+        let is_on_schedule = step.0 == self.step.0 + self.interval.unwrap_or(self.step.0);
         let is_soon = now <= self.latest_at + run_state.spec().timeouts.step_retry / 2;
         match self.latest.during {
             ScriptActivity::Pass { .. } => step <= self.step,
@@ -183,6 +185,7 @@ mod tests {
             ("two outages a week apart", true, vec![(0, 0, after(100)), (600_000, 1, after(120_100))], false),
             ("or three", false, vec![(0, 0, after(100)), (600_000, 1, after(120_100)), (700_000, 2, after(140_100))], false),
             ("a bug that begins late", true, vec![(0, 0, after(900)), (500, 1, after(1000)), (1000, 0, after(1100))], true),
+            ("a flaky upload, at equal intervals by chance", true, [700, 2500, 3100, 4000, 4900].map(|step| (step * 5, step as u32, after(step))).into(), false),
             ("a bug in every step's logging", true, (0..8).map(|n| (n * 10, n as u32, after(50 + n * n))).collect(), true),
             ("one machine fails in evaluation", true, vec![(0, 0, after(20)), (61, 0, after(40))], false),
             ("but none raises a KeyError", false, vec![(0, 0, after(20)), (61, 0, after(40))], true),
