@@ -29,7 +29,7 @@ pub use crate::{
     export::{Contents, Export},
     origin::read_origin,
     piece::{PIECES_KEY, Piece, pieces},
-    shard_store::{ShardStore, ShardStoreEvent},
+    shard_store::{ShardStore, ShardStoreEvent, check_local},
     sum_store::SumStore,
     transfer::{check_remote, fetch_remote},
 };

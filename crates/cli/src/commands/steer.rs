@@ -4,10 +4,11 @@ use std::time::{Duration, Instant};
 
 use spareline_coordinator::{
     admin::{Client, Error},
-    status::{Checkpoints, Condition, Detail, State, Status},
+    status::{Checkpoints, Condition, Detail, HostStatus, State, Status},
 };
 use spareline_protocol::{PlanChange, PlanEvent, PlanEventKind, Refusal, Step};
 
+use super::checkpoint::verify_without_hosts;
 use crate::{exit::Exit, options::Cluster, runtime};
 
 const POLL_GAP: Duration = Duration::from_millis(200);
@@ -55,6 +56,7 @@ pub enum Command {
     /// Go back to the state of a checkpoint, and train on with batches that no step has used yet
     ///
     /// Hosts first read the checkpoint, while training goes on. If they cannot, nothing changes.
+    /// If no host is running, this command reads it from the store.
     /// The rewind takes the next step number, so step numbers still only rise. It deletes no
     /// checkpoint, and a later rewind can undo it.
     #[command(after_help = "Example:\n  spareline rewind --to 5000 --config run.toml --wait")]
@@ -62,6 +64,10 @@ pub enum Command {
         /// The checkpoint's step, as `spareline checkpoint list` shows it
         #[arg(long, value_name = "STEP")]
         to: u64,
+        /// If no host is running, do not read the checkpoint from the store first. Should it be lost,
+        /// the run replays up to it from an older one
+        #[arg(long)]
+        unverified: bool,
         #[command(flatten)]
         options: Options,
     },
@@ -117,7 +123,13 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                     |status: &Status| matches!(status.state, State::Held | State::Stopped);
                 options.send(Hold { after: after.map(Step) }, "the run will hold", is_held).await
             }
-            Command::Rewind { to, options } => {
+            Command::Rewind { to, unverified, options } => {
+                let status = options.cluster.client()?.status(Detail::Hosts).await?;
+                let is_gone =
+                    |it: &HostStatus| matches!(it.condition, Condition::Down | Condition::Left);
+                if !unverified && status.hosts.iter().all(is_gone) {
+                    verify_without_hosts(&options.cluster, to, None).await?;
+                }
                 // A run that has ended loads the checkpoint only when it resumes.
                 let was_halted = rewind(&options.cluster, to, options.wait).await? == State::Halted;
                 let is_loaded = |status: &Status| match status.state {
@@ -232,9 +244,6 @@ pub async fn rewind(cluster: &Cluster, to: u64, waits: bool) -> anyhow::Result<S
     let client = cluster.client()?;
     let Status { state, plan_events, .. } = client.status(Detail::Summary).await?;
     let has_ended = matches!(state, State::Stopped | State::Halted);
-    if has_ended {
-        super::checkpoint::verify_without_hosts(cluster, to).await?;
-    }
     let is_rewind = |it: &&PlanEvent| matches!(it.kind, PlanEventKind::RewoundTo(_));
     let earlier_rewinds = plan_events.iter().filter(is_rewind).count();
     let change = PlanChange::Rewind { to: Step(to), earlier_rewinds };

@@ -206,3 +206,20 @@ fn export_does_not_guess_which_checkpoints_are_abandoned() {
     assert!(cluster.refusal("checkpoint export out --store store").contains("run.json"));
     cluster.run(&format!("checkpoint export out --store store --step {good}"));
 }
+
+#[test]
+fn a_rewind_that_nobody_can_verify_needs_the_operators_word() {
+    let (mut cluster, hosts) = (Cluster::training(), ["h0", "h1", "h2"]);
+    cluster.run("stop --wait");
+    hosts.iter().for_each(|name| _ = cluster.exit_code(name));
+    let step = cluster.until("it has stopped", |status| status.current).step;
+    let rewind = format!("rewind --to {step}");
+    assert!(cluster.refusal(&rewind).contains("cannot be read without a host"));
+    cluster.run("resume");
+    assert!(cluster.refusal(&rewind).contains("cannot be read without a host"));
+    assert_eq!(cluster.until("it answers", |status| status.current).plan_events, []);
+
+    cluster.run(&format!("{rewind} --unverified"));
+    cluster.start(&hosts);
+    assert_eq!(cluster.until_whole().plan_events.len(), 1);
+}

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use spareline_node::{Event, Moment, write_atomically};
-use spareline_protocol::{Shard, ShardId};
+use spareline_protocol::{RunId, Shard, ShardId};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -43,6 +43,14 @@ pub(super) enum CheckMode {
     /// The check at start-up. It skips a shard that a load has verified in the meantime.
     Start,
     Scrub,
+}
+
+/// Whether the folder of a host that is not running has a sound copy of the shard.
+pub async fn check_local(dir: &Path, run: RunId, shard: &Shard) -> bool {
+    let (path, checksum) = (name::folder_in(dir, run).join(name::file_name(shard)), shard.checksum);
+    let hash =
+        move || io::Result::Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize());
+    blocking(hash).await.is_ok_and(|hash| hash == checksum)
 }
 
 impl ShardStore {

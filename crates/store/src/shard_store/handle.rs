@@ -22,6 +22,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
+use super::name::folder_in;
 use crate::{RunIndex, Store};
 
 /// The most shards that a host fetches at once.
@@ -129,7 +130,7 @@ impl ShardStore {
         on_event: impl Fn(ShardStoreEvent) + Send + Sync + 'static,
     ) -> Self {
         let shard_store = Self(Arc::new(Shared {
-            folder: config.dir.join("shards").join(config.run.to_string()),
+            folder: folder_in(&config.dir, config.run),
             config,
             on_event: Box::new(on_event),
             state: Mutex::default(),

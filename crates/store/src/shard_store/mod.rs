@@ -19,6 +19,7 @@ mod shard_writer;
 mod stream;
 
 pub use self::{
+    disk::check_local,
     handle::{Config, ShardStore, ShardStoreEvent},
     shard_writer::ShardWriter,
 };

@@ -3,7 +3,14 @@
 //! One rename therefore makes a shard and its checksum durable together, and there is no index that
 //! a crash could leave inconsistent with the files.
 
-use spareline_protocol::{Chunk, Digest, Rank, Shard, ShardId, Step};
+use std::path::{Path, PathBuf};
+
+use spareline_protocol::{Chunk, Digest, Rank, RunId, Shard, ShardId, Step};
+
+/// The folder of a run's shards, in a host's folder.
+pub fn folder_in(dir: &Path, run: RunId) -> PathBuf {
+    dir.join("shards").join(run.to_string())
+}
 
 pub fn file_name(shard: &Shard) -> String {
     let Shard { id: ShardId { step, rank, chunk }, start, stop, size_bytes, digest, .. } = shard;

@@ -1,8 +1,11 @@
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    path::Path,
+};
 
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use spareline_protocol::{Refusal, Shard};
-use spareline_store::{RateLimit, check_remote};
+use spareline_store::{RateLimit, check_local, check_remote};
 
 use super::{
     locator::{Found, Holder, Location, Locator, describe},
@@ -60,24 +63,44 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     Ok(Exit::from_verdict(all_sound))
 }
 
-/// Checks the target of a rewind of a run that has ended, which has no host that could do that. It
-/// fails if the store has the only copy, and that is bad.
-pub async fn verify_without_hosts(cluster: &Cluster, step: u64) -> anyhow::Result<()> {
+/// Refuses the target of a rewind unless this process can read every shard, because no host is
+/// running that could. It reads the store, and the hosts' folders if those are in `hosts_dir`.
+pub async fn verify_without_hosts(
+    cluster: &Cluster,
+    step: u64,
+    hosts_dir: Option<&Path>,
+) -> anyhow::Result<()> {
     let locator = Location::of_run(cluster.clone()).search().await?;
     // The leader refuses a step that it does not list.
     let Some(found) = locator.checkpoints.iter().find(|found| found.step.0 == step) else {
         return Ok(());
     };
-    if found.on_disks || locator.store.is_none() {
-        eprintln!(
-            "warning: no host is running, so checkpoint {step} is read only when the run resumes"
-        );
-    } else if let Some(problem) = verify(&locator, found).await.first() {
-        let cause =
-            format!("checkpoint {step} cannot be read, so the run stays as it is: {problem}");
-        anyhow::bail!(Refusal::new(cause, "repair the store, or choose another checkpoint"));
-    }
-    Ok(())
+    let checks = stream::iter(&found.shards).map(|(shard, holders)| async {
+        for dir in hosts_dir.into_iter().flat_map(|dir| holders.iter().map(|it| dir.join(&it.name)))
+        {
+            if check_local(&dir, found.run, shard).await {
+                return Ok(());
+            }
+        }
+        let problem = match locator.store.as_ref().filter(|_| found.in_store) {
+            Some(store) => match store.download(found.run, shard, &RateLimit::unlimited()).await {
+                Ok(_) => return Ok(()),
+                Err(error) => error.to_string(),
+            },
+            None if found.in_store => "this command cannot open the store".into(),
+            None => "the store does not have it".into(),
+        };
+        Err(format!("{}: {problem}", describe(shard)))
+    });
+    let Err(problem) = checks.buffered(SHARDS_AT_ONCE).try_collect::<()>().await else {
+        return Ok(());
+    };
+    let cause = format!(
+        "checkpoint {step} cannot be read without a host, so the run stays as it is: {problem}"
+    );
+    let hint = "repair the store, choose another checkpoint, or rewind while the hosts run; if the \
+                hosts' disks have it, `spareline rewind --unverified` takes your word for that";
+    Err(Refusal::new(cause, hint).into())
 }
 
 fn scope(locator: &Locator, found: &Found) -> &'static str {

@@ -22,7 +22,7 @@ use super::{
     progress::{Progress, is_stuck},
 };
 use crate::{
-    commands::{init, steer},
+    commands::{checkpoint::verify_without_hosts, init, steer},
     exit::Exit,
     machine::{HOSTS_MAX, Machine, Node, Script, TICK, check_script, give_up},
     options::Cluster,
@@ -93,8 +93,12 @@ impl<'a> Supervisor<'a> {
         } else if self.folder.is_new() {
             self.initialize().await?;
         } else if self.args.new_settings || self.args.rewind_to.is_some() {
-            let change =
-                change_plan(self.folder.config(), self.args.rewind_to, self.args.new_settings);
+            let change = change_plan(
+                self.folder.config(),
+                self.folder.nodes(),
+                self.args.rewind_to,
+                self.args.new_settings,
+            );
             self.without_hosts(change).await??;
         }
         let outcome = self.supervise().await;
@@ -284,6 +288,7 @@ impl<'a> Supervisor<'a> {
 /// Rewinds a run whose hosts have not started yet, or lets them bring new settings, and resumes it.
 async fn change_plan(
     config: PathBuf,
+    hosts_dir: PathBuf,
     rewind_to: Option<u64>,
     new_settings: bool,
 ) -> anyhow::Result<()> {
@@ -296,6 +301,7 @@ async fn change_plan(
         {
             tokio::time::sleep(TICK).await;
         }
+        verify_without_hosts(&cluster, to, Some(&hosts_dir)).await?;
         steer::rewind(&cluster, to, false).await?;
     }
     if new_settings {

@@ -7,7 +7,7 @@
 use spareline_protocol::{Now, PlanChange, Refusal, Step};
 
 use super::{
-    Action, CommandId, Leader, PendingRewind,
+    Action, CommandId, Leader, PendingRewind, Presence,
     recovery::{lost_lane, ready_groups},
 };
 use crate::{
@@ -77,8 +77,10 @@ impl Leader {
         run_state.check_plan_change(change)?;
         let view = self.sessions.view(self.now(), run_state);
         let mut hosts = run_state.assignments().hosts();
-        let has_hosts = hosts.any(|(host, it)| it.role != Role::Dismissed && view.is_alive(host));
-        // A run that has ended has no host that could read the target, and no state to lose.
+        let may_run = |host| matches!(view.presence(host), Presence::Alive | Presence::Awaited);
+        let has_hosts = hosts.any(|(host, it)| it.role != Role::Dismissed && may_run(host));
+        // A run that has ended has no host that could read the target, and no state to lose. The
+        // operator's command has read it.
         let has_ended = run_state.is_starting_up() && !has_hosts;
         if has_ended || earlier_rewinds < run_state.steps().rewinds().0.len() {
             return Ok(Some(Entry::Plan(change)));
