@@ -75,7 +75,9 @@ fn sigkill_never_costs_a_shard_that_was_reported() {
         victim.kill().unwrap();
         victim.wait().unwrap();
         let last = reported.last().unwrap_or(seen);
-        assert!(restart(dir.path()).shards.iter().any(|shard| shard.id.step.0 == last));
+        let inventory = restart(dir.path());
+        assert!(inventory.shards.iter().any(|shard| shard.id.step.0 == last));
+        assert_eq!(inventory.damaged, [], "a kill leaves no torn file under a shard's name");
     }
 }
 
