@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Check, Digest, Generation, GroupId, GroupSet, RestoreId, Step, SumPlan};
+use crate::{Digest, Generation, GroupId, GroupSet, RestoreId, Step, SumPlan};
 
 /// One attempt at one step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,8 +25,9 @@ pub struct Round {
     pub skips: Vec<u64>,
     /// Rises whenever all passes of this step must be done again, as after a skip.
     pub retry: u32,
-    /// If there are any, the round is only for these. Nobody exchanges gradients or votes in it.
-    pub checks: Vec<Check>,
+    /// The batches that are checked, each with the group that computes it again. If there are any,
+    /// the round is only for these. Nobody exchanges gradients or votes in it.
+    pub checks: Vec<(Part, GroupId)>,
     /// Set until the first step after a start or a restore. Hosts then get their state from the
     /// seed (step 0) or from a checkpoint, and not from peers.
     pub loading: bool,

@@ -298,6 +298,24 @@ fn a_hang_and_a_bad_batch_in_one_long_step_cost_no_more_than_one_failure_may() {
     }
 }
 
+/// The checkers have their own gradients already, and must not have to compute those again.
+#[test]
+fn a_group_that_fails_while_its_batch_is_checked_costs_the_others_no_further_pass() {
+    let pass = Duration::from_secs(18);
+    for delay_s in [19, 35] {
+        let mut world = start(Shape { compute_time: pass, ..shape() });
+        world.inflict(Fault::BadBatch(GroupId(1), Flaw::NotFinite), Duration::ZERO);
+        commit(&mut world, 1);
+        let (step, delay) = (world.committed(), Duration::from_secs(delay_s));
+        assert_eq!(world.run_for(delay), Ok(()));
+        let node = holder(&world, "g1r0");
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+        let rest = pass * 2 + Duration::from_secs(3) - delay;
+        assert_eq!(world.run_until(rest, |it| it.committed() > step), Ok(true), "{delay_s} s");
+        assert_eq!(skips(&commit(&mut world, 5)), [(1, SkipReason::NotFinite)]);
+    }
+}
+
 #[test]
 fn two_groups_that_both_give_nans_try_a_spare_before_a_batch_is_skipped() {
     for min_groups in [1, 2] {

@@ -410,12 +410,11 @@ impl RunState {
         // A group that leaves proves nothing, and one that returns tries its batch again.
         let is_open = |Check { of, by }| participants.contains(by) && !participants.contains(of);
         self.reviews.deferred.retain(|it| is_open(it.check));
-        // A check goes on while both of its groups do, except in a replay, which deals the batches
-        // anew. Some ranks may have begun a check that ends here and others not, so its group restarts.
+        // Some ranks may have begun a check that ends here and others not, so its group restarts and
+        // loses its own gradient. A check therefore goes on for as long as its checker does, even if
+        // nobody needs the result, except in a replay, which deals the batches anew.
         let is_replay = self.position < self.committed();
-        let ends = |check: &mut Check| {
-            is_replay || !participants.contains(check.of) || !participants.contains(check.by)
-        };
+        let ends = |check: &mut Check| is_replay || !participants.contains(check.by);
         for check in self.reviews.checks.extract_if(.., ends) {
             self.assignments.bump_group_version(check.by, self.log_id.index);
         }

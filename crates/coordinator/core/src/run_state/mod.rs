@@ -350,6 +350,10 @@ impl RunState {
         let rewinds = self.steps.rewinds();
         let is_at_rewind = self.position != self.restored_from
             && self.position == rewinds.resumes_at(self.restored_from);
+        let part_of = |group| {
+            let batch = self.next_batch(group);
+            Part { group, batch, dealt: self.plan.resizes.deal(step, group, batch) }
+        };
         let mut round = Round {
             restore: self.restore,
             generation: self.generation,
@@ -358,7 +362,7 @@ impl RunState {
             absences: groups.iter().map(|group| self.absences[group.index()]).collect(),
             skips: groups.iter().map(|group| self.steps.skips_until(step, group)).collect(),
             retry: self.reviews.retry,
-            checks: self.reviews.checks.clone(),
+            checks: self.reviews.checks.iter().map(|it| (part_of(it.of), it.by)).collect(),
             groups,
             loading: self.loading,
             sum: self.sum_plan(),

@@ -72,9 +72,9 @@ impl Gradients {
         let own = own_batches(view).find(|batch| self.passes.own_outcome(batch.group).is_none());
         own.map(|part| (part, Purpose::Train)).or_else(|| {
             let me = view.active_slot()?.group;
-            let mut checks = view.round.checks.iter().filter(|check| check.by == me);
-            let check = checks.find(|check| self.passes.check_outcome(check.of).is_none())?;
-            let (part, _) = view.round.parts().find(|(part, _)| part.group == check.of)?;
+            let mut checks = view.round.checks.iter().filter(|(_, by)| *by == me);
+            let &(part, _) =
+                checks.find(|(part, _)| self.passes.check_outcome(part.group).is_none())?;
             Some((part, Purpose::Check))
         })
     }

@@ -32,7 +32,8 @@ impl StepResults {
     pub fn gather(view: View) -> Option<Self> {
         let round = view.run_state.round();
         let batches = round.parts().map(|part| own_pass(view, part)).collect::<Option<_>>()?;
-        let is_checked = round.checks.iter().all(|&check| checked(view, check).is_some());
+        let is_checked =
+            view.run_state.reviews().checks.iter().all(|&check| checked(view, check).is_some());
         is_checked.then(|| Self::with_checks(view, batches))
     }
 
