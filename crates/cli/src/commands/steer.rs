@@ -124,7 +124,7 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                 options.send(Hold { after: after.map(Step) }, "the run will hold", is_held).await
             }
             Command::Rewind { to, unverified, options } => {
-                let status = options.cluster.client()?.status(Detail::Hosts).await?;
+                let status = options.cluster.client()?.current_status(Detail::Hosts).await?;
                 let is_gone =
                     |it: &HostStatus| matches!(it.condition, Condition::Down | Condition::Left);
                 if !unverified && status.hosts.iter().all(is_gone) {
@@ -242,7 +242,8 @@ async fn drain(options: &Options, host: String, force: bool) -> anyhow::Result<(
 /// Logs a rewind, and sees that the store records it. Returns the state that the run was in.
 pub async fn rewind(cluster: &Cluster, to: u64, waits: bool) -> anyhow::Result<State> {
     let client = cluster.client()?;
-    let Status { state, plan_events, .. } = client.status(Detail::Summary).await?;
+    // With an old count of rewinds, the leader would take this one for a repeat, and do nothing.
+    let Status { state, plan_events, .. } = client.current_status(Detail::Summary).await?;
     let has_ended = matches!(state, State::Stopped | State::Halted);
     let is_rewind = |it: &&PlanEvent| matches!(it.kind, PlanEventKind::RewoundTo(_));
     let earlier_rewinds = plan_events.iter().filter(is_rewind).count();

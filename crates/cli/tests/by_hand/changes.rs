@@ -1,6 +1,6 @@
 //! Rewinding, resizing and pinning, with real processes.
 
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, thread, time::Duration};
 
 use spareline_protocol::Step;
 
@@ -222,4 +222,24 @@ fn a_rewind_that_nobody_can_verify_needs_the_operators_word() {
     cluster.run(&format!("{rewind} --unverified"));
     cluster.start(&hosts);
     assert_eq!(cluster.until_whole().plan_events.len(), 1);
+}
+
+#[test]
+fn a_second_rewind_is_not_dropped_on_the_word_of_a_coordinator_that_missed_the_first() {
+    let mut cluster = Cluster::training();
+    cluster.run("hold --wait");
+    let rewind = format!("rewind --to {}", cluster.run("checkpoint save").trim());
+    cluster.kill(&["c2"]);
+    cluster.until("there is a leader", |status| status.current);
+    cluster.run(&format!("{rewind} --wait"));
+    cluster.kill(&["c0", "c1"]);
+    cluster.start(&["c2"]);
+    cluster.until("c2 answers", |_| true);
+
+    let mut second = cluster.command(&rewind).spawn().unwrap();
+    thread::sleep(Duration::from_millis(300));
+    cluster.start(&["c0", "c1"]);
+    let has_succeeded = second.wait().unwrap().success();
+    let events = cluster.until("a leader is back", |status| status.current).plan_events;
+    assert!(!has_succeeded || events.len() == 2, "{events:?}");
 }

@@ -297,8 +297,10 @@ async fn change_plan(
     if let Some(to) = rewind_to {
         // A run that was killed has not ended, and only one that has can be rewound without hosts.
         client.command(Command::Stop).await?;
-        while !matches!(client.status(Detail::Summary).await?.state, State::Stopped | State::Halted)
-        {
+        while !matches!(
+            client.current_status(Detail::Summary).await?.state,
+            State::Stopped | State::Halted
+        ) {
             tokio::time::sleep(TICK).await;
         }
         verify_without_hosts(&cluster, to, Some(&hosts_dir)).await?;

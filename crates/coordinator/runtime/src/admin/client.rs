@@ -82,6 +82,15 @@ impl Client {
         Ok(self.best_status(detail, Instant::now() + self.timeout).await?.1)
     }
 
+    /// The leader's status, for a caller that must not act on an old one.
+    pub async fn current_status(&self, detail: Detail) -> Result<Status, Error> {
+        match self.ask_leader(AdminRequest::Status(detail)).await? {
+            Reply::Status(status) if status.current => Ok(Arc::unwrap_or_clone(status)),
+            Reply::Status(status) => Err(Error::Unavailable(status.summary.clone())),
+            _ => Err(unexpected()),
+        }
+    }
+
     /// Every step that had committed when this was called.
     pub async fn log(&self) -> Result<Vec<Span>, Error> {
         match self.ask_leader(AdminRequest::Log).await? {
