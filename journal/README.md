@@ -19,6 +19,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [A host's memory](host-memory.md) | Where the budget of four gradients went. |
 | [One rule for a lane's last copy](the-last-copy.md) | Four guards became one, once spares could lend. |
 | [Check, then commit](check-then-commit.md) | Drains, new settings and rewinds that are true once they succeed. |
+| [Attacking the new rules](attacking-the-new-rules.md) | Commands that exited 0 and were not true, found by reading. |
 | [A host made of components](a-host-made-of-components.md) | From 44 fields to 14, with the simulator's traces as the proof. |
 | [Borrow spares by default](spare-policy.md) | What decides six weeks. |
 | [What the planner lacked](what-the-planner-lacked.md) | Why it was up to 8 points off a drill. |
