@@ -42,6 +42,9 @@ These were reasoned, and only the chosen one was built.
 | Copy them | After a few steps they are larger than a checkpoint. |
 | **Wait for a second save only if the host has a last copy** | Chosen. One host of a pair goes after one save, as before. |
 
+Our first version counted the sums of a drained host that had come back with an empty disk, until it listed that disk. The simulator's
+checker, which now demands these sums too, showed that in 6 of 6,000 seeds.
+
 | A rewind without hosts | Verdict |
 |---|---|
 | Keep it pending in the log until hosts have read the target | `export` would give the abandoned weights meanwhile, and a refusal would come days after the command. |

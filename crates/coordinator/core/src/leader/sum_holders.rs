@@ -111,11 +111,13 @@ impl SumHolders {
         leavers.into_iter().filter(must_stay).collect()
     }
 
-    /// The files of the live hosts that the run has not dismissed, by stripe.
+    /// The files of the live hosts that the run has not dismissed, by stripe. What an earlier process
+    /// of a host has listed does not count, because the host may have come back with another disk.
     fn stripes_at_hand(&self, view: View) -> BTreeMap<SumFile, Vec<(HostId, &SumSpan)>> {
         let mut at_hand = BTreeMap::<_, Vec<_>>::new();
-        let live = self.disks.iter().filter(|it| view.is_alive(*it.0) && !view.is_dismissed(*it.0));
-        for (&host, (_, spans)) in live {
+        let counts =
+            |host| view.is_alive(host) && !view.is_dismissed(host) && self.has_reported(view, host);
+        for (&host, (_, spans)) in self.disks.iter().filter(|(host, _)| counts(**host)) {
             for span in spans {
                 at_hand.entry(stripe_of(span.first)).or_default().push((host, span));
             }
