@@ -85,10 +85,12 @@ impl World {
         let is_spoilt = is_read && self.has(|fault| *fault == Fault::BadRead);
         if is_spoilt {
             self.heal_all_but(|fault| *fault != Fault::BadRead);
-            // Nobody can tell a shard that is read wrongly twice from a damaged one.
+            // Nobody can tell a shard that is read wrongly twice in a row from a damaged one.
             if !self.checker.misread.insert(*shard) {
                 self.checker.store_troubled_at = Some(self.now);
             }
+        } else if is_read {
+            self.checker.misread.remove(shard);
         }
         is_spoilt
     }
