@@ -37,7 +37,7 @@ def drill(spareline: str, scenario: Path, seed: int) -> dict:
 def project(spareline: str, scenario: Path, seed: int, overhead_ms: float) -> float:
     command = [spareline, "plan", "--json", "--scenario", scenario, "--seed", str(seed)]
     command += ["--step-overhead-ms", str(overhead_ms)]
-    return json.loads(subprocess.check_output(command))["goodput_of_ideal"]
+    return json.loads(subprocess.check_output(command))["share_of_plain"]
 
 
 def compare(spareline: str, scenario: Path, seeds: list[int]) -> str:

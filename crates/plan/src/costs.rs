@@ -1,4 +1,4 @@
-//! What a fault costs. Every figure that the planner takes from Spareline itself is here.
+//! What a step and a fault cost under Spareline. `inputs.rs` says where each default comes from.
 
 use serde::{Deserialize, Serialize};
 
@@ -23,37 +23,85 @@ pub struct Costs {
     pub failover_s: f64,
     /// The time from the restart of a coordinator that restores the majority until the next commit.
     pub gate_s: f64,
+    /// The time in which the remaining groups abort their communicators and connect new ones.
+    pub reconnect_s: f64,
+    /// The time in which a group with a new host connects its own communicators.
+    pub rendezvous_s: f64,
     /// The steps that a group misses on top of its resync, the one in flight included.
     pub rejoin_steps: f64,
     /// The fraction of a link's or a disk's bandwidth that a resync or a restore achieves.
     pub bulk_fraction: f64,
-    /// The most state that one host takes in, in GB/s, however fast its link.
+    /// The most state that one host takes in over TCP, in GB/s, however fast its link.
     pub bulk_gb_s: f64,
-    /// What Spareline adds to a step without faults. Unset: from drills of a similar size.
-    pub step_overhead_s: Option<f64>,
 }
 
-/// The defaults, each with its source. Refresh them here when the source changes.
+/// The `[overhead]` table of a plan: what Spareline adds to a step without faults.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Overhead {
+    /// The exchange, beyond the all-reduce that plain PyTorch needs.
+    pub exchange_s: f64,
+    /// Python, between the last gradient and the next forward pass, while the device is idle.
+    pub host_s: f64,
+    /// The device's time for digests and for packing buckets.
+    pub device_s: f64,
+    /// The wait until the step's sum is on disk.
+    pub stored_sum_s: f64,
+    /// The time from the last vote until the last host has heard of the commit.
+    pub commit_s: f64,
+    /// The sampled checks, spread over all steps.
+    pub checks_s: f64,
+}
+
+impl Overhead {
+    /// An overhead of which only the total is known.
+    pub fn of(total_s: f64) -> Self {
+        Self {
+            exchange_s: total_s,
+            host_s: 0.0,
+            device_s: 0.0,
+            stored_sum_s: 0.0,
+            commit_s: 0.0,
+            checks_s: 0.0,
+        }
+    }
+
+    /// The sum of the parts.
+    pub fn total_s(&self) -> f64 {
+        let Self { exchange_s, host_s, device_s, stored_sum_s, commit_s, checks_s } = self;
+        exchange_s + host_s + device_s + stored_sum_s + commit_s + checks_s
+    }
+}
+
 impl Default for Costs {
     fn default() -> Self {
         Self {
-            // The leader's rules on a quiet cluster: see `journal/how-long-to-wait.md`.
             silence_s: 0.35,
             grace_s: 1.4,
             hang_s: 0.15,
             hang_steps: 0.125,
             link_timeout_s: 0.7,
             slow_steps: 5.0,
-            // Measured: `scenarios/pauses.toml`.
             failover_s: 0.4,
             gate_s: 1.4,
-            // Measured: in `scenarios/one-group.toml` a killed host's group misses one step.
+            reconnect_s: 4.0,
+            rendezvous_s: 30.0,
             rejoin_steps: 1.0,
-            // Measured: 65 to 91% for a resync, and 49 to 80% for a restore.
             bulk_fraction: 0.7,
-            // Measured: 1.3 to 2.4 GB/s for a slice of 8 GB on loopback, without TLS.
             bulk_gb_s: 1.9,
-            step_overhead_s: None,
+        }
+    }
+}
+
+impl Default for Overhead {
+    fn default() -> Self {
+        Self {
+            exchange_s: 0.025,
+            host_s: 0.075,
+            device_s: 0.015,
+            stored_sum_s: 0.02,
+            commit_s: 0.025,
+            checks_s: 0.01,
         }
     }
 }

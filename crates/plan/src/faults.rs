@@ -2,7 +2,7 @@
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use spareline_protocol::{DomainId, GroupId, HostId, Rank, Refusal, Slot};
+use spareline_protocol::{DomainId, GroupId, Rank, Refusal, Slot};
 
 use crate::{
     Plan, Rates,
@@ -49,8 +49,8 @@ pub enum Kind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Target {
     /// One machine. They are numbered domain by domain, with each domain's spares last.
-    Machine(HostId),
-    /// The host that holds this slot.
+    Machine(u32),
+    /// The host that holds this slot. Ranks count blocks.
     Slot(Slot),
     /// All hosts of a group.
     Group(GroupId),
@@ -60,6 +60,8 @@ pub enum Target {
     Domain(DomainId),
     /// A random working host that holds a slot.
     AnySlot,
+    /// The whole machine of such a host.
+    AnyMachine,
     /// The host whose resync will end last.
     Joiner,
     /// A random idle spare.
@@ -107,6 +109,7 @@ impl Rates {
     /// For a plan whose faults are listed, not drawn.
     pub const NONE: Self = Self {
         hosts_per_day: 0.0,
+        machine_fraction: 0.0,
         silent_fraction: 0.0,
         hung_fraction: 0.0,
         domains_per_day: 0.0,
@@ -126,12 +129,14 @@ impl Rates {
 }
 
 impl Plan {
-    /// Draws faults at the plan's rates. A fault of a single host always hits one that has a slot.
+    /// Draws faults at the plan's rates. A fault of a host or a machine always hits one with a slot.
     pub fn draw_faults(&self) -> Result<Vec<Fault>, Refusal> {
         self.validate()?;
         let rates = &self.faults;
+        let machines_per_day = rates.hosts_per_day * rates.machine_fraction;
         let streams = [
-            (Target::AnySlot, rates.hosts_per_day, rates.repair_hours),
+            (Target::AnySlot, rates.hosts_per_day - machines_per_day, rates.repair_hours),
+            (Target::AnyMachine, machines_per_day, rates.repair_hours),
             (Target::AnyDomain, rates.domains_per_day, rates.repair_hours),
             (Target::Leader, rates.leaders_per_day, rates.coordinator_repair_hours),
             (Target::Blackout, rates.blackouts_per_day, 0.0),
@@ -145,7 +150,7 @@ impl Plan {
             faults.extend(times.take_while(|&at_s| at_s < self.days * DAY_S).map(|at_s| Fault {
                 at_s,
                 // A domain loses its power or its switch, so its sockets stay open.
-                kind: if target == Target::AnySlot {
+                kind: if matches!(target, Target::AnySlot | Target::AnyMachine) {
                     rates.draw_kind(&mut rng)
                 } else {
                     Kind::Silence

@@ -1,13 +1,14 @@
-//! Projects the goodput of a run that is too large or too long to try.
+//! Projects the share of plain PyTorch's throughput that a run keeps, if it is too large to try.
 //!
-//! Faults are simulated against the coordinator's real placement code. What each one costs comes
-//! from a table of [`Costs`], so the result is a projection and not a measurement.
+//! Faults are simulated against the coordinator's real placement code. What a step and a fault cost
+//! comes from a table of [`Input`]s, so the result is a projection and not a measurement.
 //! `docs/PLANNING.md` describes the model and how it compares with drills.
 
 #![warn(missing_docs)]
 
 mod costs;
 mod faults;
+mod inputs;
 mod losses;
 mod plan;
 mod policy;
@@ -20,10 +21,11 @@ mod timing;
 mod trace;
 mod units;
 
-pub use costs::Costs;
+pub use costs::{Costs, Overhead};
 pub use faults::{Fault, Kind, Target};
+pub use inputs::{Input, Source};
 pub use losses::Loss;
-pub use plan::{Cluster, Plan, Rates, Rollback};
+pub use plan::{Cluster, Plan, Rates, Rival};
 pub use policy::Policy;
 pub use projection::{Breakdown, Outcome, Projection};
 pub use saves::{Restore, Restores};

@@ -8,6 +8,10 @@ use serde::Serialize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Loss {
+    /// Every step takes longer than plain PyTorch's.
+    Overhead,
+    /// Every step waits for a block that is outside its domain.
+    BorrowedLink,
     /// All groups wait for a host or a leader.
     Stalls,
     /// A group is resyncing.
@@ -18,9 +22,9 @@ pub enum Loss {
     Paused,
     /// The run is restarting from a checkpoint.
     Restores,
-    /// Training is blocked by a save. Only rollback has this loss.
+    /// Training is blocked by a save. Only a rival has this loss.
     Saves,
-    /// The work since the last save is lost. Only rollback has this loss.
+    /// The work since the last save is lost. Only a rival has this loss.
     LostWork,
 }
 
@@ -28,6 +32,8 @@ impl Loss {
     /// The cause in words, for a table.
     pub fn describe(self) -> &'static str {
         match self {
+            Self::Overhead => "the overhead of every step",
+            Self::BorrowedLink => "a borrowed block's slower link",
             Self::Stalls => "all groups wait for a host or a leader",
             Self::Rejoining => "a group resyncs and rejoins",
             Self::NoSpare => "a group has no spare to use",
@@ -66,7 +72,7 @@ impl Series {
     }
 }
 
-/// Adds up lost throughput, as fractions of a run without faults.
+/// Adds up lost throughput, as fractions of plain PyTorch's without faults.
 pub(crate) struct Meter {
     run_s: f64,
     pub losses: BTreeMap<Loss, f64>,
@@ -78,6 +84,17 @@ impl Meter {
         let mut goodput = Series::new(run_s);
         goodput.add(0.0, run_s, 1.0);
         Self { run_s, losses: BTreeMap::new(), goodput }
+    }
+
+    /// The fraction that has not been lost.
+    pub fn kept(&self) -> f64 {
+        (1.0 - self.losses.values().sum::<f64>()).max(0.0)
+    }
+
+    /// Records that a fraction of what has been kept so far is lost as well.
+    pub fn lose_throughout(&mut self, loss: Loss, fraction: f64) {
+        self.losses.insert(loss, self.kept() * fraction);
+        self.goodput.means.iter_mut().for_each(|mean| *mean *= 1.0 - fraction);
     }
 
     /// Records that a fraction of the throughput was lost between two times.

@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{Refusal, RunSpec};
 
-use crate::Costs;
+use crate::{Costs, Overhead};
 
-/// A plan file. Omitted keys default to the reference cluster, Kestrel, which has 3,456 hosts.
+/// A plan file. Omitted keys default to the reference cluster, Kestrel, which has 27,648
+/// accelerators.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Plan {
@@ -15,17 +16,23 @@ pub struct Plan {
     pub seed: u64,
     /// The length of the run.
     pub days: f64,
+    /// The keys whose values you have measured. Any other that you set counts as assumed.
+    pub measured: Vec<String>,
     /// The machines and the model.
     pub cluster: Cluster,
     /// How often they fail.
     pub faults: Rates,
+    /// What each step costs under Spareline.
+    pub overhead: Overhead,
     /// What each fault costs under Spareline.
     pub costs: Costs,
-    /// What each fault costs under checkpoint-restart.
-    pub rollback: Rollback,
+    /// Checkpoint-restart with saves that block.
+    pub rollback: Rival,
+    /// Checkpoint-restart with asynchronous saves and a quick restart.
+    pub quick_restart: Rival,
 }
 
-/// The `[cluster]` table of a plan.
+/// The `[cluster]` table of a plan. A host is one process with one accelerator.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Cluster {
@@ -39,23 +46,32 @@ pub struct Cluster {
     pub hosts_per_domain: u32,
     /// The idle hosts of a failure domain.
     pub spares_per_domain: u32,
+    /// The hosts of a machine, which fail together and share its disk and its Ethernet.
+    pub hosts_per_machine: u32,
+    /// The ranks that must share a machine, such as a tensor-parallel group. If one of them fails,
+    /// all of them move.
+    pub hosts_per_block: u32,
     /// Training pauses below this many groups.
     pub min_groups: u32,
-    /// Whether a spare may replace a host of another domain.
+    /// Whether a block may move to another domain.
     pub borrow_spares: bool,
+    /// What a step grows by while any block is outside its domain, and so on a slower link.
+    pub borrowed_link_s: f64,
     /// Parameters and optimizer state of the whole model. A gradient is a third of this.
     pub state_gb: f64,
-    /// A step without Spareline's overhead.
+    /// A step of plain PyTorch.
     pub step_s: f64,
     /// The steps between checkpoints, or 0 for no periodic ones.
     pub checkpoint_every_steps: u64,
     /// The time from power-on or a crash until the trainers' processes are up.
     pub start_s: f64,
-    /// How long a host needs before it can compute in a new slot.
+    /// How long a host needs to build and compile its model in a new slot.
     pub spare_warmup_s: f64,
-    /// One host's link, in Gbit/s.
+    /// One accelerator's own link, which carries gradients, in Gbit/s.
     pub link_gbit: f64,
-    /// One host's disk, in GB/s.
+    /// One machine's Ethernet, which carries checkpoints, in Gbit/s.
+    pub ethernet_gbit: f64,
+    /// One machine's disks, in GB/s.
     pub disk_gb_s: f64,
     /// The object store, for all hosts together, in GB/s.
     pub store_gb_s: f64,
@@ -65,8 +81,10 @@ pub struct Cluster {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Rates {
-    /// Faults of single hosts, in the whole cluster.
+    /// Faults of one accelerator or one machine, in the whole cluster.
     pub hosts_per_day: f64,
+    /// The fraction of these that take a whole machine.
+    pub machine_fraction: f64,
     /// The fraction of host faults that are silences.
     pub silent_fraction: f64,
     /// The fraction of host faults that are hangs. The rest are crashes.
@@ -83,12 +101,15 @@ pub struct Rates {
     pub coordinator_repair_hours: f64,
 }
 
-/// The alternative: every fault restarts the whole run from its last checkpoint.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Rollback {
+/// An alternative in which every fault restarts the whole run from its last checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rival {
     /// How long training stands still for a save.
     pub save_s: f64,
+    /// How long the save then goes on in the background, before a restart can use it.
+    #[serde(default)]
+    pub write_s: f64,
     /// The time from a fault until training has restarted from the checkpoint.
     pub restart_s: f64,
 }
@@ -99,10 +120,13 @@ impl Default for Plan {
             name: "Kestrel".into(),
             seed: 7,
             days: 42.0,
+            measured: Vec::new(),
             cluster: Cluster::default(),
             faults: Rates::default(),
+            overhead: Overhead::default(),
             costs: Costs::default(),
-            rollback: Rollback::default(),
+            rollback: Rival { save_s: 120.0, write_s: 0.0, restart_s: 600.0 },
+            quick_restart: Rival { save_s: 0.5, write_s: 10.0, restart_s: 120.0 },
         }
     }
 }
@@ -112,18 +136,21 @@ impl Default for Cluster {
         Self {
             coordinators: 3,
             groups: 48,
-            hosts_per_group: 64,
-            hosts_per_domain: 8,
-            spares_per_domain: 1,
+            hosts_per_group: 512,
+            hosts_per_domain: 64,
+            spares_per_domain: 8,
+            hosts_per_machine: 8,
+            hosts_per_block: 8,
             min_groups: 32,
             borrow_spares: true,
+            borrowed_link_s: 0.02,
             state_gb: 6000.0,
             step_s: 5.0,
             checkpoint_every_steps: 10,
-            // The following values are assumptions.
             start_s: 60.0,
-            spare_warmup_s: 0.0,
+            spare_warmup_s: 90.0,
             link_gbit: 400.0,
+            ethernet_gbit: 200.0,
             disk_gb_s: 2.0,
             store_gb_s: 50.0,
         }
@@ -135,8 +162,7 @@ impl Default for Rates {
         Self {
             hosts_per_day: 40.0,
             repair_hours: 24.0,
-            // Assumptions: the mix of the main benchmark, a domain and a leader about once a week,
-            // and about one blackout in six weeks.
+            machine_fraction: 0.4,
             silent_fraction: 0.3,
             hung_fraction: 0.15,
             domains_per_day: 0.15,
@@ -147,33 +173,26 @@ impl Default for Rates {
     }
 }
 
-impl Default for Rollback {
-    fn default() -> Self {
-        Self { save_s: 120.0, restart_s: 600.0 }
-    }
-}
-
 impl Cluster {
-    /// The run's settings, as placement needs them.
-    pub fn spec(&self) -> RunSpec {
+    const HOSTS_MAX: usize = 1 << 21;
+    const COORDINATORS: std::ops::RangeInclusive<u32> = 1..=1000;
+
+    /// The run's settings, as placement needs them. A block fails and moves as one, so placement
+    /// is given each block as one host.
+    pub(crate) fn spec(&self) -> RunSpec {
         RunSpec {
             groups: self.groups,
-            hosts_per_group: self.hosts_per_group,
-            hosts_per_domain: self.hosts_per_domain,
+            hosts_per_group: self.hosts_per_group / self.hosts_per_block,
+            hosts_per_domain: self.hosts_per_domain / self.hosts_per_block,
             min_groups: self.min_groups,
             borrow_spares: self.borrow_spares,
             ..RunSpec::default()
         }
     }
 
-    /// The number of hosts that train when all groups are whole.
-    pub fn slots(&self) -> usize {
-        self.groups as usize * self.hosts_per_group as usize
-    }
-
     /// The number of failure domains.
     pub fn domains(&self) -> usize {
-        self.slots() / self.hosts_per_domain as usize
+        self.groups as usize * self.hosts_per_group as usize / self.hosts_per_domain as usize
     }
 
     /// The number of spares in the whole cluster.
@@ -182,22 +201,48 @@ impl Cluster {
     }
 
     /// The number of hosts, spares included.
+    pub fn hosts(&self) -> usize {
+        self.domains() * self.hosts_per_domain as usize + self.spares()
+    }
+
+    /// The number of machines, those of spares included.
     pub fn machines(&self) -> usize {
-        self.slots() + self.spares()
+        self.hosts() / self.hosts_per_machine as usize
     }
 
     /// The size of one host's part of the state.
     pub fn slice_gb(&self) -> f64 {
         self.state_gb / f64::from(self.hosts_per_group)
     }
+
+    fn validate(&self) -> Result<(), Refusal> {
+        let machine = ("hosts_per_machine", self.hosts_per_machine);
+        for ((whole_key, whole), (part_key, part)) in [
+            (machine, ("hosts_per_block", self.hosts_per_block)),
+            (("hosts_per_domain", self.hosts_per_domain), machine),
+            (("spares_per_domain", self.spares_per_domain), machine),
+            (("hosts_per_group", self.hosts_per_group), machine),
+        ] {
+            if part == 0 || !whole.is_multiple_of(part) {
+                let cause = format!("{whole_key} is {whole}, but {part_key} is {part}");
+                let hint = format!("make {whole_key} a multiple of {part_key}");
+                return Err(Refusal::new(cause, hint));
+            }
+        }
+        self.spec().validate()?;
+        if self.hosts() > Self::HOSTS_MAX {
+            let cause = format!("the cluster has {} hosts", self.hosts());
+            return Err(Refusal::new(cause, format!("plan at most {}", Self::HOSTS_MAX)));
+        }
+        if !Self::COORDINATORS.contains(&self.coordinators) {
+            let cause = format!("coordinators is {}", self.coordinators);
+            return Err(Refusal::new(cause, "a run has 3 or 5 as a rule, and at least 1"));
+        }
+        Ok(())
+    }
 }
 
 impl Plan {
-    const MACHINES_MAX: usize = 1 << 21;
-    const COORDINATORS: std::ops::RangeInclusive<u32> = 1..=1000;
-    /// Keeps every time that is worked out from a plan finite.
-    const FIGURES: std::ops::RangeInclusive<f64> = 1e-12..=1e12;
-
     /// Parses and validates the text of a plan file.
     pub fn parse(text: &str) -> Result<Self, Refusal> {
         let plan: Self = toml::from_str(text).map_err(|error| {
@@ -223,57 +268,9 @@ impl Plan {
 
     /// Refuses a plan whose cluster is impossible, or whose numbers are out of range.
     pub fn validate(&self) -> Result<(), Refusal> {
-        let Self { cluster, faults, costs, rollback, .. } = self;
-        cluster.spec().validate()?;
-        if cluster.machines() > Self::MACHINES_MAX {
-            let cause = format!("the cluster has {} machines", cluster.machines());
-            return Err(Refusal::new(cause, format!("plan at most {}", Self::MACHINES_MAX)));
-        }
-        if !Self::COORDINATORS.contains(&cluster.coordinators) {
-            let cause = format!("coordinators is {}", cluster.coordinators);
-            return Err(Refusal::new(cause, "a run has 3 or 5 as a rule, and at least 1"));
-        }
-        let positive = [
-            ("days", self.days),
-            ("state_gb", cluster.state_gb),
-            ("step_s", cluster.step_s),
-            ("link_gbit", cluster.link_gbit),
-            ("disk_gb_s", cluster.disk_gb_s),
-            ("store_gb_s", cluster.store_gb_s),
-            ("bulk_gb_s", costs.bulk_gb_s),
-            ("bulk_fraction", costs.bulk_fraction),
-            ("save_s", rollback.save_s),
-        ];
-        let zero_or_positive = [
-            ("start_s", cluster.start_s),
-            ("spare_warmup_s", cluster.spare_warmup_s),
-            ("hosts_per_day", faults.hosts_per_day),
-            ("silent_fraction", faults.silent_fraction),
-            ("hung_fraction", faults.hung_fraction),
-            ("domains_per_day", faults.domains_per_day),
-            ("leaders_per_day", faults.leaders_per_day),
-            ("blackouts_per_day", faults.blackouts_per_day),
-            ("repair_hours", faults.repair_hours),
-            ("coordinator_repair_hours", faults.coordinator_repair_hours),
-            ("silence_s", costs.silence_s),
-            ("grace_s", costs.grace_s),
-            ("hang_s", costs.hang_s),
-            ("hang_steps", costs.hang_steps),
-            ("link_timeout_s", costs.link_timeout_s),
-            ("slow_steps", costs.slow_steps),
-            ("failover_s", costs.failover_s),
-            ("gate_s", costs.gate_s),
-            ("rejoin_steps", costs.rejoin_steps),
-            ("step_overhead_s", costs.step_overhead_s.unwrap_or_default()),
-            ("restart_s", rollback.restart_s),
-        ];
-        let nonzero = zero_or_positive.into_iter().filter(|&(_, value)| value != 0.0);
-        let mut figures = positive.into_iter().chain(nonzero);
-        if let Some((key, value)) = figures.find(|(_, value)| !Self::FIGURES.contains(value)) {
-            let hint = format!("set {key} to a positive number below {:e}", Self::FIGURES.end());
-            return Err(Refusal::new(format!("{key} is {value}"), hint));
-        }
-        if faults.silent_fraction + faults.hung_fraction > 1.0 {
+        self.cluster.validate()?;
+        crate::inputs::validate(self)?;
+        if self.faults.silent_fraction + self.faults.hung_fraction > 1.0 {
             let cause = "silent_fraction and hung_fraction add up to more than 1";
             return Err(Refusal::new(cause, "lower them; the rest of the faults are crashes"));
         }

@@ -6,7 +6,7 @@ use serde::Serialize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Policy {
-    /// A spare of any domain, as with `borrow_spares = true`.
+    /// A whole block of spares in any domain, as with `borrow_spares = true`.
     Borrow,
     /// A domain's own spares, and repacking of broken groups, as with `borrow_spares = false`.
     Repack,
@@ -21,7 +21,7 @@ impl Policy {
     /// The policy in words, for a table's heading.
     pub fn describe(self) -> &'static str {
         match self {
-            Self::Borrow => "any domain's spares",
+            Self::Borrow => "any domain's blocks",
             Self::Repack => "own spares, repacked",
             Self::OwnDomain => "own spares only",
         }

@@ -8,19 +8,19 @@ use spareline_protocol::Refusal;
 use crate::faults::check_count;
 use crate::losses::Meter;
 use crate::saves::Saves;
-use crate::{Fault, Loss, Plan, Policy, Restores, rollback, run};
+use crate::{Fault, Input, Loss, Plan, Policy, Restores, inputs, rollback, run};
 
 /// The projected goodput of a plan.
 #[derive(Clone, Debug, Serialize)]
 pub struct Projection {
     /// Always true, so that no reader of the JSON takes it for a measurement.
     pub projection: bool,
-    /// The fraction of fault-free throughput that is kept, under the plan's own policy.
-    pub goodput: f64,
-    /// What Spareline adds to a step without faults. It is not part of `goodput`.
+    /// The share of plain PyTorch's fault-free throughput that is kept, under the plan's own policy.
+    pub share_of_plain: f64,
+    /// The same, with every uncertain input at its worst and then at its best.
+    pub share_of_plain_range: [f64; 2],
+    /// What Spareline adds to a step without faults.
     pub step_overhead_s: f64,
-    /// The goodput if that overhead counts as lost too, as it does in a drill.
-    pub goodput_of_ideal: f64,
     /// The plan's own policy.
     pub policy: Policy,
     /// The number of faults in the run.
@@ -31,6 +31,8 @@ pub struct Projection {
     pub restore: Restores,
     /// The result under each of [`Policy::ALL`].
     pub outcomes: Vec<Outcome>,
+    /// Where each figure of the plan comes from.
+    pub inputs: Vec<Input>,
     /// The plan that was projected.
     pub plan: Plan,
 }
@@ -42,8 +44,10 @@ pub struct Outcome {
     pub policy: Policy,
     /// The throughput under Spareline.
     pub spareline: Breakdown,
-    /// The throughput under checkpoint-restart, with the same faults.
+    /// The throughput under checkpoint-restart with saves that block, for the same faults.
     pub rollback: Breakdown,
+    /// The same with asynchronous saves and a quick restart.
+    pub quick_restart: Breakdown,
     /// The number of groups that train when the run ends.
     pub groups_at_end: usize,
     /// The fewest idle spares at any time.
@@ -52,7 +56,7 @@ pub struct Outcome {
     pub spares_over_time: Vec<f64>,
 }
 
-/// Fractions of fault-free throughput. The goodput and the losses add up to one.
+/// Fractions of plain PyTorch's fault-free throughput. The goodput and the losses add up to one.
 #[derive(Clone, Debug, Serialize)]
 pub struct Breakdown {
     /// The fraction that is kept.
@@ -64,33 +68,41 @@ pub struct Breakdown {
 }
 
 impl From<Meter> for Breakdown {
-    fn from(Meter { losses, goodput, .. }: Meter) -> Self {
-        let kept = (1.0 - losses.values().sum::<f64>()).max(0.0);
-        Self { goodput: kept, losses, goodput_over_time: goodput.into_means() }
+    fn from(meter: Meter) -> Self {
+        let goodput = meter.kept();
+        Self { goodput, losses: meter.losses, goodput_over_time: meter.goodput.into_means() }
     }
 }
 
 impl Projection {
-    /// Simulates the same faults under every policy.
+    /// Simulates the same faults under every policy, and at both ends of the inputs' ranges.
     pub fn new(plan: Plan, faults: &[Fault]) -> Result<Self, Refusal> {
         plan.validate()?;
         check_count(faults.len() as f64)?;
-        let outcomes = std::thread::scope(|scope| {
-            let plan = &plan;
-            let runs = Policy::ALL.map(|policy| scope.spawn(move || outcome(plan, policy, faults)));
-            runs.map(|run| run.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        let policy = if plan.cluster.borrow_spares { Policy::Borrow } else { Policy::Repack };
+        let [worst, best] = inputs::extremes(&plan);
+        let [borrow, repack, own_domain] = Policy::ALL.map(|policy| (&plan, policy));
+        let [worst, best, outcomes @ ..] = std::thread::scope(|scope| {
+            [(&worst, policy), (&best, policy), borrow, repack, own_domain]
+                .map(|(plan, policy)| scope.spawn(move || outcome(plan, policy, faults)))
+                .map(|run| run.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
         });
-        let own = &outcomes[usize::from(!plan.cluster.borrow_spares)];
+        let kept = outcomes[usize::from(policy == Policy::Repack)].spareline.goodput;
         Ok(Self {
             projection: true,
-            goodput: own.spareline.goodput,
-            step_overhead_s: plan.step_overhead_s(),
-            goodput_of_ideal: own.spareline.goodput * plan.cluster.step_s / plan.period_s(),
-            policy: own.policy,
+            share_of_plain: kept,
+            // Other timings give other placements, which can outweigh a narrow range.
+            share_of_plain_range: [
+                worst.spareline.goodput.min(kept),
+                best.spareline.goodput.max(kept),
+            ],
+            step_overhead_s: plan.overhead.total_s(),
+            policy,
             faults: faults.len(),
             resync_s: plan.resync_s(),
             restore: Saves::new(&plan).worst_restores(),
             outcomes: outcomes.into(),
+            inputs: inputs::describe(&plan),
             plan,
         })
     }
@@ -107,7 +119,8 @@ fn outcome(plan: &Plan, policy: Policy, faults: &[Fault]) -> Outcome {
     Outcome {
         policy,
         spareline: record.meter.into(),
-        rollback: rollback::meter(plan, &record.interruptions).into(),
+        rollback: rollback::meter(plan, plan.rollback, &record.interruptions).into(),
+        quick_restart: rollback::meter(plan, plan.quick_restart, &record.interruptions).into(),
         groups_at_end: record.groups_at_end,
         spares_min: record.spares_min,
         spares_over_time: record.spares.into_means(),

@@ -1,10 +1,11 @@
 //! The same faults, for a run that answers each by restarting from its last checkpoint.
 //!
-//! The comparison favours rollback: it saves at the best interval for the faults that it will meet,
-//! and it restarts without the groups that lack a host instead of waiting for them.
+//! The comparison favours such a rival. It saves at the best interval for the faults that it will
+//! meet, notices a fault at once, pays nothing for borrowed spares, and restarts without the groups
+//! that lack a host instead of waiting for them.
 
 use crate::losses::Meter;
-use crate::{Loss, Plan, Rollback, units::DAY_S};
+use crate::{Loss, Plan, Rival, units::DAY_S};
 
 /// A fault that stops the run, and the groups that are whole once spares are placed.
 #[derive(Clone, Copy, Debug)]
@@ -13,11 +14,11 @@ pub(crate) struct Interruption {
     pub whole_groups: u32,
 }
 
-pub(crate) fn meter(plan: &Plan, interruptions: &[Interruption]) -> Meter {
-    let Rollback { save_s, restart_s } = plan.rollback;
+pub(crate) fn meter(plan: &Plan, rival: Rival, interruptions: &[Interruption]) -> Meter {
+    let Rival { save_s, write_s, restart_s } = rival;
     let run_s = plan.days * DAY_S;
     // Young's interval, which balances the saves against the work that a fault destroys.
-    let work_s = (2.0 * save_s * run_s / interruptions.len().max(1) as f64).sqrt();
+    let work_s = (2.0 * save_s * run_s / interruptions.len().max(1) as f64).sqrt().max(write_s);
     let start = Interruption { at_s: 0.0, whole_groups: plan.cluster.groups };
 
     let mut meter = Meter::new(run_s);
@@ -32,7 +33,8 @@ pub(crate) fn meter(plan: &Plan, interruptions: &[Interruption]) -> Meter {
         meter.lose(Loss::Restores, from_s, up_s, 1.0);
 
         let strength = f64::from(stretch.whole_groups) / f64::from(plan.cluster.groups);
-        let saved_s = to_s - (to_s - up_s) % (work_s + save_s);
+        let written_s = (to_s - write_s).max(up_s);
+        let saved_s = written_s - (written_s - up_s) % (work_s + save_s);
         meter.lose(Loss::NoSpare, up_s, to_s, 1.0 - strength);
         meter.lose(Loss::Saves, up_s, saved_s, strength * save_s / (work_s + save_s));
         if next_fault_s.is_some() {

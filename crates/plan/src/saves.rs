@@ -41,7 +41,9 @@ pub(crate) struct Saves {
 
 impl Saves {
     pub fn new(plan: &Plan) -> Self {
-        let Cluster { groups, disk_gb_s, checkpoint_every_steps, .. } = plan.cluster;
+        let Cluster { groups, disk_gb_s, hosts_per_machine, checkpoint_every_steps, .. } =
+            plan.cluster;
+        let disk_gb_s = disk_gb_s / f64::from(hosts_per_machine);
         // A host reads its chunk once and serves it to the lane. It writes two chunks in each save.
         let chunk_s =
             plan.cluster.slice_gb() / f64::from(groups) / (plan.costs.bulk_fraction * disk_gb_s);
@@ -53,8 +55,8 @@ impl Saves {
             gap_s: gap_s.max(2.0 * chunk_s),
             write_s: 2.0 * chunk_s,
             transfer_s: plan.cluster.state_gb / plan.cluster.store_gb_s,
-            start_s: plan.cluster.start_s + plan.cluster.spare_warmup_s,
-            load_s: chunk_s + plan.resync_s(),
+            start_s: plan.cluster.start_s + plan.warmup_s(),
+            load_s: chunk_s + plan.slice_over_tcp_s(),
         }
     }
 

@@ -5,31 +5,16 @@ use crate::{Costs, Kind, Plan};
 /// A host that lengthens the step by less than this fraction is never evicted as a straggler.
 const TOLERATED_STEPS: f64 = 0.25;
 
-/// Slots, and the seconds that a step took beyond the ideal one. Measured with every host on one
-/// 32-core machine: `scenarios/one-group.toml`, `scenarios/steady.toml`, `scenarios/kestrel.toml`.
-const STEP_OVERHEADS_S: [(usize, f64); 3] = [(32, 0.009), (384, 0.03), (3072, 0.11)];
-
 impl Plan {
-    /// Interpolates between the measured sizes, and keeps to the nearest beyond them.
-    pub(crate) fn step_overhead_s(&self) -> f64 {
-        self.costs.step_overhead_s.unwrap_or_else(|| {
-            let rises = STEP_OVERHEADS_S.array_windows().map(|&[(from, low), (to, high)]| {
-                let part = self.cluster.slots().clamp(from, to) - from;
-                (high - low) * part as f64 / (to - from) as f64
-            });
-            STEP_OVERHEADS_S[0].1 + rises.sum::<f64>()
-        })
-    }
-
     /// The time from one commit to the next.
     pub(crate) fn period_s(&self) -> f64 {
-        self.cluster.step_s + self.step_overhead_s()
+        self.cluster.step_s + self.overhead.total_s()
     }
 
     fn exchange_s(&self) -> f64 {
         let groups = f64::from(self.cluster.groups);
         let sent_gb = 2.0 * (groups - 1.0) / groups * self.cluster.slice_gb() / 3.0;
-        sent_gb * 8.0 / self.cluster.link_gbit + self.step_overhead_s()
+        sent_gb * 8.0 / self.cluster.link_gbit + self.overhead.total_s()
     }
 
     /// How late a host may be before its group is fenced, which loses about two of its steps.
@@ -76,15 +61,27 @@ impl Plan {
         self.detection_s(kind, left_s).max(grace_s)
     }
 
-    /// The time that every other group loses. The exchange restarts at the fence, which costs
-    /// nothing if it had not yet begun.
+    /// The time that every other group loses. They connect anew at the fence and then restart the
+    /// exchange, which costs nothing if enough of the pass is left.
     pub(crate) fn stall_s(&self, kind: Kind, left_s: f64) -> f64 {
-        (self.detection_s(kind, left_s) + self.exchange_s() - left_s).max(0.0)
+        let redone_s = self.costs.reconnect_s + self.exchange_s();
+        (self.detection_s(kind, left_s) + redone_s - left_s).max(0.0)
     }
 
-    /// How long a host takes to receive its slice.
+    /// The time from when a host is given a slot until its group can compute.
+    pub(crate) fn warmup_s(&self) -> f64 {
+        self.cluster.spare_warmup_s + self.costs.rendezvous_s
+    }
+
+    /// How long a host takes to receive its slice over its part of the machine's Ethernet.
+    pub(crate) fn slice_over_tcp_s(&self) -> f64 {
+        let link_gb_s =
+            self.cluster.ethernet_gbit / 8.0 / f64::from(self.cluster.hosts_per_machine);
+        self.cluster.slice_gb() / (self.costs.bulk_fraction * link_gb_s).min(self.costs.bulk_gb_s)
+    }
+
+    /// How long a host takes to receive its slice from its peers.
     pub(crate) fn resync_s(&self) -> f64 {
-        let link_gb_s = self.costs.bulk_fraction * self.cluster.link_gbit / 8.0;
-        self.cluster.slice_gb() / link_gb_s.min(self.costs.bulk_gb_s)
+        self.slice_over_tcp_s()
     }
 }

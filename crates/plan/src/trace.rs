@@ -6,7 +6,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use serde::Deserialize;
-use spareline_protocol::{HostId, Refusal};
+use spareline_protocol::Refusal;
 
 use crate::faults::check_count;
 use crate::{Fault, Plan, Target, units::DAY_S};
@@ -90,19 +90,19 @@ impl Trace {
         faults as f64 / self.days * machines as f64 / self.servers as f64
     }
 
-    /// The plan's faults, with those of hosts and their repairs taken from this trace.
+    /// The plan's faults, with those of machines and their repairs taken from this trace.
     ///
     /// Machines are assigned at random to copies of the traced cluster, and each copy starts on a
     /// random day of the trace, which repeats. That keeps the trace's bursts and its servers that
     /// fail repeatedly. To reach `hosts_per_day`, a machine may be in several copies, or in none.
     pub fn draw_faults(&self, plan: &Plan) -> Result<Vec<Fault>, Refusal> {
         let mut faults = plan.draw_faults()?;
-        faults.retain(|fault| fault.targets != [Target::AnySlot]);
+        faults.retain(|fault| !matches!(fault.targets[..], [Target::AnySlot | Target::AnyMachine]));
         let roles = (plan.faults.hosts_per_day / self.faults_per_day(1)).round();
         check_count(roles * (plan.days / self.days).ceil() / 16.0)?;
 
         let mut rng = StdRng::seed_from_u64(!plan.seed);
-        let mut machines: Vec<_> = (0..plan.cluster.machines() as u32).map(HostId).collect();
+        let mut machines: Vec<_> = (0..plan.cluster.machines() as u32).collect();
         machines.shuffle(&mut rng);
         let mut machines = machines.into_iter().cycle();
         for dealt in (0..roles as usize).step_by(self.servers) {

@@ -1,7 +1,9 @@
 //! The planner against sums that can be done by hand, and against bad input.
 
 use proptest::prelude::*;
-use spareline_plan::{Fault, Kind, Loss, Plan, Policy, Projection, Target, Trace};
+use spareline_plan::{
+    Fault, Kind, Loss, Overhead, Plan, Policy, Projection, Source, Target, Trace,
+};
 use spareline_protocol::{DomainId, Rank};
 
 const DAY_S: f64 = 86_400.0;
@@ -10,9 +12,10 @@ const DAY_S: f64 = 86_400.0;
 fn small() -> Plan {
     let text = "
         cluster = { groups = 4, hosts_per_group = 4, hosts_per_domain = 2, min_groups = 2, \
-                    state_gb = 1e-9, step_s = 1 }
-        costs = { step_overhead_s = 0, rejoin_steps = 2 }";
-    Plan { days: 1000.0 / DAY_S, ..Plan::parse(text).unwrap() }
+                    spares_per_domain = 1, hosts_per_machine = 1, hosts_per_block = 1, \
+                    state_gb = 1e-9, step_s = 1, spare_warmup_s = 0, borrowed_link_s = 0 }
+        costs = { rejoin_steps = 2, reconnect_s = 0, rendezvous_s = 0 }";
+    Plan { days: 1000.0 / DAY_S, overhead: Overhead::of(0.0), ..Plan::parse(text).unwrap() }
 }
 
 fn crash(at_s: f64, target: Target, for_s: f64) -> Fault {
@@ -38,7 +41,7 @@ fn trace_json(events: &[(&str, f64, &str)]) -> Vec<u8> {
 fn a_crash_with_a_spare_costs_its_group_the_steps_to_rejoin() {
     let faults = [crash(10.0, Target::Slot("g1r2".parse().unwrap()), 100.0)];
     let projection = Projection::new(small(), &faults).unwrap();
-    assert_near(projection.goodput, 1.0 - 2.0 / 4.0 / 1000.0, 1e-8);
+    assert_near(projection.share_of_plain, 1.0 - 2.0 / 4.0 / 1000.0, 1e-8);
     assert_eq!(projection.outcome(Policy::Borrow).spares_min, 7);
 }
 
@@ -62,7 +65,7 @@ fn the_run_pauses_below_quorum_and_restores_a_lost_lane() {
 
 /// The seconds of the small run that these faults cost, all groups counted.
 fn lost_s(faults: &[Fault]) -> f64 {
-    (1.0 - Projection::new(small(), faults).unwrap().goodput) * 1000.0
+    (1.0 - Projection::new(small(), faults).unwrap().share_of_plain) * 1000.0
 }
 
 #[test]
@@ -83,7 +86,7 @@ fn a_torn_save_is_replayed_in_full_and_lost_disks_go_back_to_the_store() {
     plan.cluster.store_gb_s = plan.cluster.state_gb / 25.0;
     let targets = vec![Target::AllDisks, Target::Blackout];
     let faults = [Fault { targets, ..crash(55.0, Target::Blackout, 0.0) }];
-    let goodput = Projection::new(plan, &faults).unwrap().goodput;
+    let goodput = Projection::new(plan, &faults).unwrap().share_of_plain;
     assert_near((1.0 - goodput) * 1000.0, 60.0 + 25.0 + 45.0, 1e-3);
 }
 
@@ -99,7 +102,7 @@ fn a_slow_host_is_borne_with_only_while_that_is_cheaper_than_losing_its_group() 
 
 #[test]
 fn kestrel_agrees_with_queueing_theory_and_with_young() {
-    let mut plan = Plan { days: 400.0, ..Plan::default() };
+    let mut plan = Plan { days: 400.0, overhead: Overhead::of(0.0), ..Plan::default() };
     plan.faults.domains_per_day = 0.0;
     let projection = project(plan);
 
@@ -110,10 +113,55 @@ fn kestrel_agrees_with_queueing_theory_and_with_young() {
     // Little's law: 40 faults a day that last a day each keep 40 machines out of the pool.
     let borrow = projection.outcome(Policy::Borrow);
     let spares = borrow.spares_over_time.iter().sum::<f64>() / borrow.spares_over_time.len() as f64;
-    assert_near(spares, 384.0 - 40.0, 1.5);
+    assert_near(spares / 8.0, 384.0 - 40.0, 1.5);
     // Cycles of 720 s of work and 120 s of saving, after a restart of 600 s, every 2,160 s.
     let cycles = f64::exp(-600.0 / 2160.0) / f64::exp_m1(840.0 / 2160.0);
     assert_near(borrow.rollback.goodput, cycles * 720.0 / 2160.0, 0.01);
+    // A restart of 120 s, the 10 s of a write and half of 46 s between saves, which cost 0.5 s each.
+    let kept = f64::exp(-(120.0 + 10.0 + 23.0) / 2160.0) * (1.0 - 0.5 / 46.5);
+    assert_near(borrow.quick_restart.goodput, kept, 0.003);
+}
+
+#[test]
+fn a_step_pays_its_overhead_and_the_link_of_a_borrowed_block() {
+    let mut plan = Plan { overhead: Overhead::of(0.25), ..small() };
+    (plan.cluster.borrowed_link_s, plan.costs.rejoin_steps) = (0.75, 0.0);
+    assert_near(Projection::new(plan.clone(), &[]).unwrap().share_of_plain, 1.0 / 1.25, 1e-9);
+
+    // The second host that a domain loses is replaced from another domain.
+    let faults = [0, 1].map(|nth| crash(500.0, Target::Machine(nth), f64::INFINITY));
+    let kept = Projection::new(plan, &faults).unwrap().share_of_plain;
+    assert_near(kept, 0.5 / 1.25 + 0.5 / 2.0, 1e-3);
+}
+
+#[test]
+fn one_accelerator_takes_its_whole_block_out_of_use_and_a_machine_all_of_its_blocks() {
+    let spares_used = |hosts_per_block, target| {
+        let mut plan = Plan { days: 0.1, ..Plan::default() };
+        plan.cluster.hosts_per_block = hosts_per_block;
+        let projection = Projection::new(plan, &[crash(1.0, target, f64::INFINITY)]).unwrap();
+        projection.plan.cluster.spares() - projection.outcome(Policy::Borrow).spares_min
+    };
+    assert_eq!([1, 4, 8].map(|block| spares_used(block, Target::AnySlot)), [1, 4, 8]);
+    assert_eq!([1, 4, 8].map(|block| spares_used(block, Target::AnyMachine)), [8, 8, 8]);
+}
+
+#[test]
+fn every_figure_of_a_plan_is_marked_and_one_that_the_user_gives_has_no_range() {
+    let text = "days = 1\nmeasured = ['costs.reconnect_s']\n[costs]\nreconnect_s = 2\ngate_s = 9";
+    let projection = project(Plan::parse(text).unwrap());
+    let input = |key: &str| projection.inputs.iter().find(|input| input.key == key);
+    let marks = |key| input(key).map(|input| (input.source, input.range.is_some())).unwrap();
+    assert_eq!(marks("costs.reconnect_s"), (Source::Measured, false));
+    assert_eq!(marks("costs.gate_s"), (Source::Assumed, false));
+    assert_eq!(marks("costs.rendezvous_s"), (Source::Assumed, true));
+
+    let tables = toml::Table::try_from(&projection.plan).unwrap();
+    for (name, table) in tables.iter().filter_map(|(name, it)| Some((name, it.as_table()?))) {
+        for (key, _) in table.iter().filter(|(_, value)| value.is_float()) {
+            assert!(input(&format!("{name}.{key}")).is_some(), "{name}.{key} is not marked");
+        }
+    }
 }
 
 #[test]
@@ -147,6 +195,9 @@ fn bad_input_is_refused_by_name() {
         ("[cluster]\nstep_s = nan", "step_s"),
         ("[faults]\nrepair_hours = -1", "repair_hours"),
         ("days = 1e9", "faults"),
+        ("[cluster]\nhosts_per_block = 3", "hosts_per_block"),
+        ("[faults]\nmachine_fraction = 2", "machine_fraction"),
+        ("measured = ['step']", "step"),
     ] {
         let refusal = Plan::parse(text).and_then(|plan| plan.draw_faults()).unwrap_err();
         assert!(refusal.cause.contains(name), "{refusal}");
@@ -171,7 +222,7 @@ proptest! {
         (plan.faults.hosts_per_day, plan.faults.domains_per_day) = (faults_per_day, 300.0);
         plan.faults.repair_hours = 0.01;
         let projection = project(plan);
-        for breakdown in projection.outcomes.iter().flat_map(|o| [&o.spareline, &o.rollback]) {
+        for breakdown in projection.outcomes.iter().flat_map(|o| [&o.spareline, &o.rollback, &o.quick_restart]) {
             let over_time = &breakdown.goodput_over_time;
             assert_near(over_time.iter().sum::<f64>() / over_time.len() as f64, breakdown.goodput, 1e-6);
             prop_assert!(over_time.iter().all(|fraction| (-1e-6..1.0 + 1e-6).contains(fraction)));

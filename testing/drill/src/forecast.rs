@@ -1,7 +1,7 @@
 //! Converts a scenario to a plan, so that the planner's projection can be compared with the drill.
 
 use spareline_node::Moment;
-use spareline_plan::{Cluster, Fault, Kind, Plan, Rates, Target as Aim};
+use spareline_plan::{Cluster, Costs, Fault, Kind, Overhead, Plan, Rates, Target as Aim};
 use spareline_protocol::DomainId;
 
 use crate::scenario::{Action, Disk, Scenario, Target};
@@ -11,6 +11,9 @@ use crate::schedule::{ScheduledFault, scheduled_faults};
 const LOOPBACK_GBIT: f64 = 100.0;
 /// A simulated host starts at once. This is how long the leader takes to decide on a restore.
 const START_S: f64 = 1.2;
+/// Slots, and the seconds that a step took beyond the ideal one. Measured with every host on one
+/// 32-core machine: `scenarios/one-group.toml`, `scenarios/steady.toml`, `scenarios/kestrel.toml`.
+const STEP_OVERHEADS_S: [(usize, f64); 3] = [(32, 0.009), (384, 0.03), (3072, 0.11)];
 
 impl Scenario {
     /// The scenario's cluster, and its faults at the times at which a drill would inject them.
@@ -21,31 +24,54 @@ impl Scenario {
         let (spec, base) = (self.spec(), Plan::default());
         let step_s = self.description().ideal_step_s().unwrap_or_default().max(1e-6);
         let capped = |mbit: u64, per_unit: f64| (mbit > 0).then(|| mbit as f64 / per_unit);
+        let link_gbit = capped(spec.link_mbit, 1e3).unwrap_or(LOOPBACK_GBIT);
         let cluster = Cluster {
             coordinators: self.cluster.coordinators,
             groups: spec.groups,
             hosts_per_group: spec.hosts_per_group,
             hosts_per_domain: spec.hosts_per_domain,
             spares_per_domain: self.cluster.spares_per_domain,
+            hosts_per_machine: 1,
+            hosts_per_block: 1,
             min_groups: spec.min_groups,
             borrow_spares: spec.borrow_spares,
+            borrowed_link_s: 0.0,
             state_gb: self.model.parameters as f64 * 12e-9,
             step_s,
             checkpoint_every_steps: spec.checkpoint_every_steps,
             start_s: START_S,
             spare_warmup_s: self.cluster.spare_warmup_s,
-            link_gbit: capped(spec.link_mbit, 1e3).unwrap_or(LOOPBACK_GBIT),
+            link_gbit,
+            ethernet_gbit: link_gbit,
             store_gb_s: capped(spec.store_mbit, 8e3).unwrap_or(base.cluster.disk_gb_s),
             ..base.cluster
         };
-        let mut costs = base.costs;
+        // Simulated hosts keep their connections open.
+        let mut costs = Costs { reconnect_s: 0.0, rendezvous_s: 0.0, ..base.costs };
         costs.bulk_gb_s = costs.bulk_gb_s.min(capped(spec.resync_mbit, 8e3).unwrap_or(f64::MAX));
         let seconds = self.run.seconds.or(self.run.steps.map(|steps| steps as f64 * step_s));
         let (name, days) = (self.name.clone(), seconds.unwrap_or_default() / 86_400.0);
-        let plan =
-            Plan { name, seed: self.seed, days, cluster, costs, faults: Rates::NONE, ..base };
+        let overhead = Overhead::of(step_overhead_s(spec.slot_count()));
+        let plan = Plan {
+            name,
+            seed: self.seed,
+            days,
+            cluster,
+            overhead,
+            costs,
+            faults: Rates::NONE,
+            ..base
+        };
         (plan, scheduled_faults(self).iter().filter_map(fault).collect())
     }
+}
+
+/// Interpolates between the measured sizes, and keeps to the nearest beyond them.
+fn step_overhead_s(slots: usize) -> f64 {
+    let rises = STEP_OVERHEADS_S.array_windows().map(|&[(from, low), (to, high)]| {
+        (high - low) * (slots.clamp(from, to) - from) as f64 / (to - from) as f64
+    });
+    STEP_OVERHEADS_S[0].1 + rises.sum::<f64>()
 }
 
 /// `None` for what is meant to cost no throughput.

@@ -6,16 +6,16 @@ use std::{
 
 use anyhow::Context;
 use spareline_drill::Scenario;
-use spareline_plan::{Fault, Plan, Projection, Trace};
+use spareline_plan::{Fault, Overhead, Plan, Projection, Trace};
 use spareline_protocol::Refusal;
 
 use crate::exit::Exit;
 
-/// Project the goodput of a long run under each spare policy, and against rollback
+/// Project the share of plain PyTorch's throughput that a long run keeps
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
-  spareline plan                          The reference cluster: 3,456 hosts for six weeks
+  spareline plan                          The reference cluster: 27,648 accelerators for six weeks
   spareline plan --scale 10 --html plan.html
   spareline plan --print-plan > ours.toml && $EDITOR ours.toml && spareline plan ours.toml
   spareline plan --trace faults.json --trace-servers 400 --faults-per-day 40
@@ -35,7 +35,7 @@ pub struct Args {
     /// The length of the run
     #[arg(long)]
     days: Option<f64>,
-    /// Faults of single hosts, before --scale. With --trace, the default is the trace's own rate
+    /// Faults of hosts and machines, before --scale. With --trace, the default is the trace's own rate
     #[arg(long, value_name = "N")]
     faults_per_day: Option<f64>,
     /// The mean time to repair a host or a domain
@@ -44,7 +44,7 @@ pub struct Args {
     /// Idle hosts in each failure domain
     #[arg(long, value_name = "N")]
     spares_per_domain: Option<u32>,
-    /// What a step without faults takes beyond the ideal one, if you have measured it
+    /// What a step without faults takes beyond plain PyTorch's, if you have measured it
     #[arg(long, value_name = "MS")]
     step_overhead_ms: Option<f64>,
     /// Fixes every random draw
@@ -69,8 +69,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
     let (mut plan, faults) = args.load_plan()?;
-    let measured_s = args.step_overhead_ms.map(|ms| ms / 1000.0);
-    plan.costs.step_overhead_s = measured_s.or(plan.costs.step_overhead_s);
+    if let Some(ms) = args.step_overhead_ms {
+        plan.overhead = Overhead::of(ms / 1000.0);
+        plan.measured.push("overhead".into());
+    }
     let mut out = io::stdout().lock();
     if args.print_plan {
         write!(out, "{}", plan.to_toml())?;

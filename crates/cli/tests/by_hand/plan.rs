@@ -13,7 +13,11 @@ fn a_printed_plan_gives_the_same_projection_as_no_plan() {
 
     let json: serde_json::Value = serde_json::from_str(&text).unwrap();
     assert_eq!(json["projection"], true);
-    assert!(json["goodput"].as_f64() > json["outcomes"][0]["rollback"]["goodput"].as_f64());
+    let (kept, range) = (json["share_of_plain"].as_f64(), &json["share_of_plain_range"]);
+    assert!(range[0].as_f64() < kept && kept < range[1].as_f64());
+    let rivals =
+        ["rollback", "quick_restart"].map(|it| json["outcomes"][0][it]["goodput"].as_f64());
+    assert!(rivals[0] < rivals[1] && rivals[1] < kept);
     assert!(json["step_overhead_s"].as_f64() > Some(0.0));
 }
 

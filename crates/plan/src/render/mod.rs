@@ -6,12 +6,12 @@ mod terminal;
 use std::collections::BTreeSet;
 
 use crate::{
-    Breakdown, Loss, Outcome, Projection,
+    Breakdown, Input, Loss, Outcome, Projection, Source,
     units::{DAY_S, HOUR_S},
 };
 
 const CAVEAT: &str = "This is a projection, not a measurement: the placement of spares is the \
-                      real one,\nbut each fault's cost comes from a table (see --print-plan).";
+                      real one,\nbut every cost is an input (see --print-plan).";
 
 /// A title, and rows with a label and a figure for each policy.
 struct Table {
@@ -23,9 +23,10 @@ impl Projection {
     fn setting(&self) -> String {
         let cluster = &self.plan.cluster;
         format!(
-            "{} groups of {} hosts, {} spares in {} domains; {} faults in {}",
+            "{} groups of {} hosts in blocks of {}, {} spares in {} domains; {} faults in {}",
             cluster.groups,
             cluster.hosts_per_group,
+            cluster.hosts_per_block,
             cluster.spares(),
             cluster.domains(),
             self.faults,
@@ -39,22 +40,41 @@ impl Projection {
                 [restore.total_s, restore.start_s, restore.load_s, restore.replay_s].map(time);
             format!("{total} at worst: start {start}, load {load}, replay {replay}")
         };
-        let (goodput, of_ideal) = (percent(self.goodput), percent(self.goodput_of_ideal));
+        let (kept, [worst, best]) =
+            (percent(self.share_of_plain), self.share_of_plain_range.map(percent));
+        let policy = self.policy.describe();
         let (overhead, step) = (time(self.step_overhead_s), time(self.plan.cluster.step_s));
         [
-            ("Goodput", format!("{goodput} of fault-free, with {}", self.policy.describe())),
-            ("Overhead", format!("{overhead} on a step of {step}; counting that too, {of_ideal}")),
+            (
+                "Goodput",
+                format!(
+                    "{kept} ({worst} to {best}) of plain PyTorch without faults, with {policy}"
+                ),
+            ),
+            ("Overhead", format!("{overhead} on a step of {step}")),
             ("Resync", time(self.resync_s)),
             ("Restore, disks", restore(self.restore.from_disks)),
             ("Restore, store", restore(self.restore.from_store)),
         ]
     }
 
-    fn tables(&self) -> [Table; 2] {
+    fn tables(&self) -> [Table; 3] {
         [
             self.table("With Spareline", |outcome| &outcome.spareline),
-            self.table("With rollback to checkpoints", |outcome| &outcome.rollback),
+            self.table("With saves that block, and a restart", |outcome| &outcome.rollback),
+            self.table("With asynchronous saves, a quick restart", |outcome| {
+                &outcome.quick_restart
+            }),
         ]
+    }
+
+    /// For each input: its key, its value with its range, and where that comes from.
+    fn input_rows(&self) -> impl Iterator<Item = [String; 3]> {
+        self.inputs.iter().map(|Input { key, value, source, range, basis }| {
+            let range = range.map(|[low, high]| format!(" ({low} to {high})")).unwrap_or_default();
+            let source = if *source == Source::Measured { "measured" } else { "assumed" };
+            [key.to_string(), format!("{value}{range}"), format!("{source}: {basis}")]
+        })
     }
 
     fn table(&self, title: &'static str, breakdown: fn(&Outcome) -> &Breakdown) -> Table {
@@ -73,7 +93,7 @@ impl Projection {
 }
 
 fn percent(fraction: f64) -> String {
-    format!("{:.3}%", fraction * 100.0)
+    format!("{:.2}%", fraction * 100.0)
 }
 
 fn time(seconds: f64) -> String {

@@ -23,8 +23,11 @@ impl fmt::Display for Projection {
             }
         }
         self.plot(f, "Goodput over time, in percent", 100.0, |o| &o.spareline.goodput_over_time)?;
-        self.plot(f, "The same with rollback", 100.0, |o| &o.rollback.goodput_over_time)?;
         self.plot(f, "Idle spares over time", 1.0, |o| &o.spares_over_time)?;
+        writeln!(f, "\nInputs")?;
+        for [key, value, source] in self.input_rows() {
+            writeln!(f, "  {key:<34}{value:<24}{source}")?;
+        }
         writeln!(f, "\n{CAVEAT}")
     }
 }

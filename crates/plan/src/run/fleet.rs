@@ -1,4 +1,4 @@
-//! The machines, and the occupancy through which the real placement sees them.
+//! The blocks of hosts, and the occupancy through which the real placement sees each as one host.
 
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -8,7 +8,7 @@ use spareline_protocol::{DomainId, GroupId, HostId, PlacementHint, Rank, RunSpec
 use crate::{Cluster, Policy, Target};
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct Machine {
+pub(super) struct Block {
     pub assignment: Option<Slot>,
     /// The number of its faults that are not yet repaired.
     pub faults: u32,
@@ -20,8 +20,9 @@ pub(super) struct Machine {
 pub(super) struct Fleet<'a> {
     /// Its spares are kept in the order of their ids.
     pub occupancy: Occupancy<'a>,
-    pub machines: Vec<Machine>,
-    machines_per_domain: u32,
+    pub blocks: Vec<Block>,
+    blocks_per_machine: u32,
+    blocks_per_domain: u32,
     /// What placement is told about a working host.
     working: Health,
 }
@@ -37,19 +38,21 @@ impl<'a> Fleet<'a> {
                 training: spec.group_ids().collect(),
                 starting_up: false,
             },
-            machines: vec![Machine::default(); cluster.machines()],
-            machines_per_domain: cluster.hosts_per_domain + cluster.spares_per_domain,
+            blocks: vec![Block::default(); cluster.hosts() / cluster.hosts_per_block as usize],
+            blocks_per_machine: cluster.hosts_per_machine / cluster.hosts_per_block,
+            blocks_per_domain: (cluster.hosts_per_domain + cluster.spares_per_domain)
+                / cluster.hosts_per_block,
             // Placement never moves a suspect host, so marking every host as suspect turns
             // repacking off.
             working: if policy == Policy::OwnDomain { Health::Suspect } else { Health::Healthy },
         };
         let mut slots = spec.slots();
         for host in fleet.hosts() {
-            let active = host.0 % fleet.machines_per_domain < spec.hosts_per_domain;
+            let active = host.0 % fleet.blocks_per_domain < spec.hosts_per_domain;
             match active.then(|| slots.next()).flatten() {
                 Some(slot) => {
                     fleet.assign(host, slot);
-                    fleet.machines[host.index()].holds = Some(slot.rank);
+                    fleet.blocks[host.index()].holds = Some(slot.rank);
                 }
                 None => fleet.pool(host),
             }
@@ -67,8 +70,9 @@ impl<'a> Fleet<'a> {
             slots.filter(|&slot| spec.has_slot(slot)).filter_map(host).collect()
         };
         match target {
-            Target::Machine(host) => {
-                self.machines.get(host.index()).map(|_| host).into_iter().collect()
+            Target::Machine(nth) => {
+                let first = nth as usize * self.blocks_per_machine as usize;
+                self.hosts().skip(first).take(self.blocks_per_machine as usize).collect()
             }
             Target::Slot(slot) => assigned(&mut std::iter::once(slot)),
             Target::Group(group) => assigned(&mut spec.members(group)),
@@ -79,10 +83,14 @@ impl<'a> Fleet<'a> {
                 let draws = (0..64).map(|_| rng.random_range(0..spec.slot_count()));
                 let drawn =
                     draws.filter_map(|slot| Some(self.occupancy.assigned_slots[slot]?.host));
-                drawn.filter(|host| self.machines[host.index()].faults == 0).take(1).collect()
+                drawn.filter(|host| self.blocks[host.index()].faults == 0).take(1).collect()
             }
+            Target::AnyMachine => match self.resolve(Target::AnySlot, rng)[..] {
+                [host] => self.resolve(Target::Machine(host.0 / self.blocks_per_machine), rng),
+                _ => Vec::new(),
+            },
             Target::Joiner => {
-                let ready_s = |host: &HostId| self.machines[host.index()].ready_s;
+                let ready_s = |host: &HostId| self.blocks[host.index()].ready_s;
                 let last = assigned(&mut spec.slots()).into_iter();
                 last.max_by(|a, b| ready_s(a).total_cmp(&ready_s(b))).into_iter().collect()
             }
@@ -90,7 +98,7 @@ impl<'a> Fleet<'a> {
                 vec![self.occupancy.spares[rng.random_range(0..self.occupancy.spares.len())].host]
             }
             Target::AnyDomain => {
-                let member = HostId(rng.random_range(0..self.machines.len() as u32));
+                let member = HostId(rng.random_range(0..self.blocks.len() as u32));
                 self.resolve(Target::Domain(self.domain(member)), rng)
             }
             Target::AllHosts => self.hosts().collect(),
@@ -100,25 +108,25 @@ impl<'a> Fleet<'a> {
 
     /// Returns the slot that the host had, unless it was down already.
     pub fn inject(&mut self, host: HostId) -> Option<Slot> {
-        let machine = &mut self.machines[host.index()];
-        machine.faults += 1;
-        let slot = machine.assignment.filter(|_| machine.faults == 1);
+        let block = &mut self.blocks[host.index()];
+        block.faults += 1;
+        let slot = block.assignment.filter(|_| block.faults == 1);
         self.unpool(host);
         slot.inspect(|_| self.set_health(host, Health::Suspect))
     }
 
     /// The leader has noticed the host's fault.
     pub fn mark_failed(&mut self, host: HostId) {
-        if self.machines[host.index()].faults > 0 {
+        if self.blocks[host.index()].faults > 0 {
             self.set_health(host, Health::Failed);
         }
     }
 
     /// Ends one fault of a host. Returns its slot if it works again and has not been replaced.
     pub fn repair(&mut self, host: HostId) -> Option<Slot> {
-        let machine = &mut self.machines[host.index()];
-        machine.faults -= 1;
-        let Machine { assignment, faults: 0, .. } = *machine else { return None };
+        let block = &mut self.blocks[host.index()];
+        block.faults -= 1;
+        let Block { assignment, faults: 0, .. } = *block else { return None };
         match assignment {
             Some(_) => self.set_health(host, self.working),
             None => self.pool(host),
@@ -129,15 +137,15 @@ impl<'a> Fleet<'a> {
     /// Makes a move, and returns the slot that falls vacant by it.
     pub fn apply(&mut self, Move { host, slot }: Move) -> Option<Slot> {
         let spec = self.occupancy.spec;
-        let vacated = self.machines[host.index()].assignment;
+        let vacated = self.blocks[host.index()].assignment;
         match vacated {
             Some(vacated) => self.occupancy.assigned_slots[spec.slot_index(vacated)] = None,
             None => self.unpool(host),
         }
         if let Some(former) = self.occupancy.assigned_slots[spec.slot_index(slot)] {
-            let machine = &mut self.machines[former.host.index()];
-            (machine.assignment, machine.holds) = (None, None);
-            if machine.faults == 0 {
+            let block = &mut self.blocks[former.host.index()];
+            (block.assignment, block.holds) = (None, None);
+            if block.faults == 0 {
                 self.pool(former.host);
             }
         }
@@ -152,11 +160,19 @@ impl<'a> Fleet<'a> {
             .any(|assignment| assignment.is_none_or(|assigned| assigned.health == Health::Failed))
     }
 
+    /// Whether ranks of a group that would normally share a domain are in different ones.
+    pub fn has_borrowed(&self, group: GroupId) -> bool {
+        let spec = self.occupancy.spec;
+        let domains: Vec<_> =
+            spec.members(group).map(|slot| Some(self.occupant(slot)?.domain)).collect();
+        domains.chunks(spec.hosts_per_domain as usize).any(|all| all.iter().any(|d| *d != all[0]))
+    }
+
     /// When the last host of a group has its state, if all its hosts work.
     pub fn ready_s(&self, group: GroupId) -> Option<f64> {
         self.occupancy.spec.members(group).try_fold(0.0, |latest: f64, slot| {
-            let machine = self.machines[self.occupant(slot)?.host.index()];
-            (machine.faults == 0).then_some(latest.max(machine.ready_s))
+            let block = self.blocks[self.occupant(slot)?.host.index()];
+            (block.faults == 0).then_some(latest.max(block.ready_s))
         })
     }
 
@@ -164,18 +180,18 @@ impl<'a> Fleet<'a> {
     pub fn lacks_a_slice(&self, now_s: f64) -> bool {
         let spec = self.occupancy.spec;
         let has_state = |slot: Slot| {
-            let machine = self.occupant(slot).map(|assigned| self.machines[assigned.host.index()]);
-            machine.is_some_and(|host| host.holds == Some(slot.rank) && host.ready_s <= now_s)
+            let block = self.occupant(slot).map(|assigned| self.blocks[assigned.host.index()]);
+            block.is_some_and(|host| host.holds == Some(slot.rank) && host.ready_s <= now_s)
         };
         spec.ranks().any(|rank| !spec.lane(rank).any(has_state))
     }
 
     fn hosts(&self) -> impl Iterator<Item = HostId> + use<> {
-        (0..self.machines.len() as u32).map(HostId)
+        (0..self.blocks.len() as u32).map(HostId)
     }
 
     fn domain(&self, host: HostId) -> DomainId {
-        DomainId(host.0 / self.machines_per_domain)
+        DomainId(host.0 / self.blocks_per_domain)
     }
 
     fn occupant(&self, slot: Slot) -> Option<Occupant> {
@@ -183,12 +199,12 @@ impl<'a> Fleet<'a> {
     }
 
     fn assign(&mut self, host: HostId, slot: Slot) {
-        self.machines[host.index()].assignment = Some(slot);
+        self.blocks[host.index()].assignment = Some(slot);
         self.set_health(host, self.working);
     }
 
     fn set_health(&mut self, host: HostId, health: Health) {
-        if let Some(slot) = self.machines[host.index()].assignment {
+        if let Some(slot) = self.blocks[host.index()].assignment {
             let occupant = Occupant { host, domain: self.domain(host), health };
             self.occupancy.assigned_slots[self.occupancy.spec.slot_index(slot)] = Some(occupant);
         }

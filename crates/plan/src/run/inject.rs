@@ -65,7 +65,7 @@ impl Run<'_> {
                 self.rejoining.remove(&slot.group);
             }
             if fault.kind == Kind::Crash {
-                self.fleet.machines[host.index()].holds = None;
+                self.fleet.blocks[host.index()].holds = None;
             }
         }
         if self.fleet.occupancy.training.len() < training {

@@ -54,6 +54,8 @@ struct Run<'a> {
     event_queue: BTreeMap<(u64, u64), Event<'a>>,
     scheduled: u64,
     broken: GroupSet,
+    /// The groups with a block outside its domain.
+    borrowers: GroupSet,
     /// The groups that are whole but not yet among the participants, and when they will be.
     rejoining: BTreeMap<GroupId, f64>,
     /// Until when all groups stand still, for each reason.
@@ -79,6 +81,7 @@ pub(crate) fn simulate(plan: &Plan, policy: Policy, faults: &[Fault]) -> Record 
         event_queue: BTreeMap::new(),
         scheduled: 0,
         broken: GroupSet::default(),
+        borrowers: GroupSet::default(),
         rejoining: BTreeMap::new(),
         stalls: BTreeMap::new(),
         slowdowns: Vec::new(),
@@ -103,6 +106,7 @@ pub(crate) fn simulate(plan: &Plan, policy: Policy, faults: &[Fault]) -> Record 
         run.handle(event);
     }
     run.advance(run_s);
+    run.record.meter.lose_throughout(Loss::Overhead, plan.overhead.total_s() / plan.period_s());
     Record { groups_at_end: run.fleet.occupancy.training.len(), ..run.record }
 }
 
@@ -129,15 +133,21 @@ impl<'a> Run<'a> {
             meter.lose(Loss::Rejoining, from_s, to_s, (out - broken) as f64 / groups as f64);
             self.slowdowns.retain(|&(until_s, _)| until_s > from_s);
             let slowdown_s = self.slowdowns.iter().map(|&(_, by_s)| by_s).fold(0.0, f64::max);
-            let waiting = slowdown_s / (self.plan.period_s() + slowdown_s);
-            meter.lose(Loss::Stalls, from_s, to_s, waiting * training as f64 / groups as f64);
+            let is_borrowing =
+                self.borrowers.iter().any(|group| occupancy.training.contains(group));
+            let link_s = if is_borrowing { self.plan.cluster.borrowed_link_s } else { 0.0 };
+            let step_s = self.plan.period_s() + slowdown_s + link_s;
+            for (loss, by_s) in [(Loss::Stalls, slowdown_s), (Loss::BorrowedLink, link_s)] {
+                meter.lose(loss, from_s, to_s, by_s / step_s * training as f64 / groups as f64);
+            }
             if to_s > from_s {
-                self.trained_s += (to_s - from_s) * (1.0 - waiting);
+                self.trained_s += (to_s - from_s) * self.plan.period_s() / step_s;
                 self.logged_groups = training;
             }
         }
-        spares.add(from_s, to_s, occupancy.spares.len() as f64);
-        *spares_min = occupancy.spares.len().min(*spares_min);
+        let idle = occupancy.spares.len() * self.plan.cluster.hosts_per_block as usize;
+        spares.add(from_s, to_s, idle as f64);
+        *spares_min = idle.min(*spares_min);
         self.now_s = to_s;
     }
 
@@ -151,7 +161,7 @@ impl<'a> Run<'a> {
             Event::Notice(hosts) => {
                 hosts.iter().for_each(|&host| self.fleet.mark_failed(host));
                 let assigned_slots =
-                    hosts.iter().filter_map(|host| self.fleet.machines[host.index()].assignment);
+                    hosts.iter().filter_map(|host| self.fleet.blocks[host.index()].assignment);
                 self.place(assigned_slots.map(|slot| slot.group).collect());
             }
             Event::RepairHosts(hosts) => self.repair_hosts(hosts),
@@ -184,17 +194,18 @@ impl<'a> Run<'a> {
         for to in self.fleet.occupancy.fill() {
             touched.extend(self.fleet.apply(to).map(|vacated| vacated.group));
             touched.insert(to.slot.group);
-            let machine = &mut self.fleet.machines[to.host.index()];
-            if machine.holds != Some(to.slot.rank) {
+            let block = &mut self.fleet.blocks[to.host.index()];
+            if block.holds != Some(to.slot.rank) {
                 self.resync(to.host);
             }
-            let ready_s = &mut self.fleet.machines[to.host.index()].ready_s;
-            *ready_s = ready_s.max(self.now_s + self.plan.cluster.spare_warmup_s);
+            let ready_s = &mut self.fleet.blocks[to.host.index()].ready_s;
+            *ready_s = ready_s.max(self.now_s + self.plan.warmup_s());
         }
         touched.into_iter().for_each(|group| self.review(group));
         self.restore_if_due();
 
-        // A run that rolls back starts with the groups that are whole when its restart ends.
+        // A rival starts with the groups that are whole when its restart ends. The slower one's
+        // restart is taken for both, which favours the quicker.
         let whole_groups = self.whole_groups();
         if let Some(last) = self.record.interruptions.last_mut() {
             if self.now_s <= last.at_s + self.plan.rollback.restart_s {
@@ -207,16 +218,21 @@ impl<'a> Run<'a> {
     }
 
     fn resync(&mut self, host: HostId) {
-        let machine = &mut self.fleet.machines[host.index()];
-        machine.holds = machine.assignment.map(|slot| slot.rank);
-        machine.ready_s = self.now_s + self.plan.resync_s();
+        let block = &mut self.fleet.blocks[host.index()];
+        block.holds = block.assignment.map(|slot| slot.rank);
+        block.ready_s = self.now_s + self.plan.resync_s();
     }
 
     fn review(&mut self, group: GroupId) {
-        if self.fleet.is_broken(group) {
-            self.broken.insert(group);
-        } else {
-            self.broken.remove(group);
+        for (set, is_member) in [
+            (&mut self.broken, self.fleet.is_broken(group)),
+            (&mut self.borrowers, self.fleet.has_borrowed(group)),
+        ] {
+            if is_member {
+                set.insert(group);
+            } else {
+                set.remove(group);
+            }
         }
         match self.fleet.ready_s(group) {
             _ if self.fleet.occupancy.training.contains(group) => {}

@@ -1,0 +1,163 @@
+//! Where each figure of a plan comes from, and how far off it may be.
+
+use serde::Serialize;
+use spareline_protocol::Refusal;
+
+use self::Source::{Assumed, Measured};
+use crate::Plan;
+
+/// Keeps every time that is worked out from a plan finite.
+const FIGURES: std::ops::RangeInclusive<f64> = 1e-12..=1e12;
+
+/// One figure of a plan.
+#[derive(Clone, Debug, Serialize)]
+pub struct Input {
+    /// Its table and its key in a plan file.
+    pub key: &'static str,
+    /// Its value in this plan.
+    pub value: f64,
+    /// Whether anybody has measured it.
+    pub source: Source,
+    /// Its values at the best and at the worst end of the projection's range, if it is uncertain.
+    pub range: Option<[f64; 2]>,
+    /// What was measured, or what the assumption rests on.
+    pub basis: &'static str,
+}
+
+/// Whether anybody has measured a figure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Source {
+    /// It was measured, or is a constant of the code. The basis says on what.
+    Measured,
+    /// It is an estimate.
+    Assumed,
+}
+
+/// What is known about a figure's default.
+struct Row {
+    key: &'static str,
+    field: fn(&mut Plan) -> &mut f64,
+    source: Source,
+    range: Option<[f64; 2]>,
+    basis: &'static str,
+}
+
+macro_rules! rows {
+    ($($table:ident.$key:ident: $source:expr, $range:expr, $basis:literal;)*) => {
+        &[$(Row {
+            key: concat!(stringify!($table), ".", stringify!($key)),
+            field: |plan| &mut plan.$table.$key,
+            source: $source,
+            range: $range,
+            basis: $basis,
+        }),*]
+    };
+}
+
+/// The ranges are the best case and then the worst.
+const ROWS: &[Row] = rows! {
+    cluster.state_gb: Assumed, None, "400 billion parameters with Adam";
+    cluster.step_s: Assumed, None, "a step of plain PyTorch";
+    cluster.borrowed_link_s: Assumed, Some([0.0, 0.1]), "one layer's FSDP traffic leaves NVLink";
+    cluster.start_s: Assumed, Some([30.0, 180.0]), "scheduling and imports";
+    cluster.spare_warmup_s: Assumed, Some([30.0, 240.0]), "building and compiling a model";
+    cluster.link_gbit: Assumed, None, "one RDMA link for each accelerator";
+    cluster.ethernet_gbit: Assumed, None, "one front-end link for each machine";
+    cluster.disk_gb_s: Assumed, None, "one SSD for each machine";
+    cluster.store_gb_s: Assumed, None, "an object store";
+    faults.hosts_per_day: Assumed, None, "the reference cluster's rate";
+    faults.machine_fraction: Assumed, None, "the others take one accelerator";
+    faults.silent_fraction: Assumed, None, "the mix of scenarios/main.toml";
+    faults.hung_fraction: Assumed, None, "the mix of scenarios/main.toml";
+    faults.domains_per_day: Assumed, None, "one a week";
+    faults.leaders_per_day: Assumed, None, "one a week";
+    faults.blackouts_per_day: Assumed, None, "one in six weeks";
+    faults.repair_hours: Assumed, None, "a public trace's median is 20 hours";
+    faults.coordinator_repair_hours: Assumed, None, "any machine will do";
+    overhead.exchange_s: Assumed, Some([0.002, 0.08]), "a pipeline exposes the exchange";
+    overhead.host_s: Assumed, Some([0.01, 0.13]), "1,134 tensors on a model of a GPU";
+    overhead.device_s: Assumed, Some([0.01, 0.025]), "about 40 GB read at 2.5 TB/s";
+    overhead.stored_sum_s: Assumed, Some([0.0, 0.05]), "`auto` allows 1% of a step";
+    overhead.commit_s: Assumed, Some([0.015, 0.05]), "groups of 64 took 15 ms";
+    overhead.checks_s: Measured, None, "0.2% of a step, on CPUs";
+    costs.silence_s: Measured, None, "the leader's rule on a quiet cluster";
+    costs.grace_s: Measured, None, "the leader's rule on a quiet cluster";
+    costs.hang_s: Measured, None, "the leader's rule on a quiet cluster";
+    costs.hang_steps: Measured, None, "the leader's rule on a quiet cluster";
+    costs.link_timeout_s: Measured, None, "the leader's rule on a quiet cluster";
+    costs.slow_steps: Measured, None, "the leader's rule on a quiet cluster";
+    costs.failover_s: Measured, None, "scenarios/pauses.toml";
+    costs.gate_s: Measured, None, "scenarios/pauses.toml";
+    costs.reconnect_s: Assumed, Some([1.0, 12.0]), "NCCL, with 47 peers for each rank";
+    costs.rendezvous_s: Assumed, Some([15.0, 45.0]), "NCCL, with 512 ranks";
+    costs.rejoin_steps: Measured, None, "scenarios/one-group.toml";
+    costs.bulk_fraction: Measured, Some([0.9, 0.5]), "resyncs and restores over TCP";
+    costs.bulk_gb_s: Measured, Some([2.4, 1.3]), "a slice of 8 GB on loopback";
+    rollback.save_s: Assumed, None, "6 TB at 50 GB/s";
+    rollback.write_s: Assumed, None, "the save has ended when training goes on";
+    rollback.restart_s: Assumed, None, "a new job that loads from the store";
+    quick_restart.save_s: Assumed, None, "a copy to the hosts' memory";
+    quick_restart.write_s: Assumed, None, "to the hosts' disks";
+    quick_restart.restart_s: Assumed, None, "a restart in place";
+};
+
+/// How the keys end of the figures that the model divides by.
+const NEVER_ZERO: [&str; 7] =
+    ["days", "step_s", "save_s", "_gb", "_gbit", "_gb_s", "bulk_fraction"];
+
+impl Row {
+    fn value(&self, plan: &Plan) -> f64 {
+        *(self.field)(&mut plan.clone())
+    }
+
+    /// `measured` may name a key or its whole table.
+    fn is_named(&self, name: &str) -> bool {
+        self.key == name || self.key.split_once('.').is_some_and(|(table, _)| table == name)
+    }
+
+    /// What is known about a default says nothing about a value that the user has set.
+    fn describe(&self, plan: &Plan) -> Input {
+        let (key, value) = (self.key, self.value(plan));
+        let given = |source| Input { key, value, source, range: None, basis: "set by the plan" };
+        if plan.measured.iter().any(|name| self.is_named(name)) {
+            given(Measured)
+        } else if value == self.value(&Plan::default()) {
+            Input { key, value, source: self.source, range: self.range, basis: self.basis }
+        } else {
+            given(Assumed)
+        }
+    }
+}
+
+pub(crate) fn describe(plan: &Plan) -> Vec<Input> {
+    ROWS.iter().map(|row| row.describe(plan)).collect()
+}
+
+/// The plan with every uncertain figure at its worst, and at its best.
+pub(crate) fn extremes(plan: &Plan) -> [Plan; 2] {
+    let (mut worst, mut best) = (plan.clone(), plan.clone());
+    for row in ROWS {
+        if let Some(range) = row.describe(plan).range {
+            [*(row.field)(&mut best), *(row.field)(&mut worst)] = range;
+        }
+    }
+    [worst, best]
+}
+
+pub(crate) fn validate(plan: &Plan) -> Result<(), Refusal> {
+    if let Some(name) = plan.measured.iter().find(|name| !ROWS.iter().any(|r| r.is_named(name))) {
+        let cause = format!("measured names {name}, which is no figure of a plan");
+        return Err(Refusal::new(cause, "name a table, or a key such as cluster.step_s"));
+    }
+    let figures = ROWS.iter().map(|row| (row.key, row.value(plan)));
+    for (key, value) in figures.chain([("days", plan.days)]) {
+        let may_be_zero = !NEVER_ZERO.iter().any(|end| key.ends_with(end));
+        let most = if key.ends_with("_fraction") { 1.0 } else { *FIGURES.end() };
+        if !(FIGURES.contains(&value) && value <= most || value == 0.0 && may_be_zero) {
+            let hint = format!("set {key} to a positive number of at most {most:e}");
+            return Err(Refusal::new(format!("{key} is {value}"), hint));
+        }
+    }
+    Ok(())
+}
