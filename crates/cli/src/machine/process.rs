@@ -149,7 +149,7 @@ impl Node {
         self.state = ProcessState::Due(Instant::now() + delay);
     }
 
-    /// Asks a host to hand over its slot and leave the run, and does not start it again.
+    /// Asks the node to leave, and does not start it again. A host hands over its slot first.
     pub fn retire(&mut self) {
         self.is_leaving = true;
         match &self.state {

@@ -13,3 +13,4 @@ mod monitoring;
 mod operating;
 mod plan;
 mod recovery;
+mod upgrade;

@@ -16,7 +16,7 @@ use spareline_protocol::{Refusal, RunId, RunSpec};
 /// entry or of the run state.
 const FORMAT_VERSION: u32 = 25;
 
-const FILE: &str = "log.redb";
+pub const FILE: &str = "log.redb";
 const ROOM_FILE: &str = "room";
 const ROOM_BYTES: usize = 1 << 20;
 /// The cache can be small, because the log is read only once, at the start.
@@ -200,7 +200,8 @@ fn other_format(path: &Path, format: u32) -> Refusal {
             "{} has format {format}, but this Spareline reads format {FORMAT_VERSION}",
             path.display()
         ),
-        "use the version of Spareline that wrote it, or start a new run with --from-store",
+        "start the release that wrote it, stop the run, and end that coordinator with SIGTERM; \
+         docs/RUNBOOK.md describes an upgrade",
     )
 }
 
@@ -225,7 +226,7 @@ fn commit(database: &Database, transaction: redb::WriteTransaction) -> Result<()
 }
 
 /// A name for a log that is set aside, which overwrites no earlier one.
-fn unused_name(folder: &Path, why: &str) -> PathBuf {
+pub fn unused_name(folder: &Path, why: &str) -> PathBuf {
     let numbered = (2..).map(|nth| format!("{FILE}.{why}.{nth}"));
     let mut names = [format!("{FILE}.{why}")].into_iter().chain(numbered);
     names.find_map(|name| Some(folder.join(name)).filter(|path| !path.exists())).expect("endless")

@@ -25,6 +25,7 @@ mod peers;
 mod recorder;
 mod server;
 mod store_watch;
+mod upgrade;
 
 #[cfg(fuzzing)]
 pub use disk::Disk;

@@ -29,6 +29,7 @@ use crate::{
 };
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 const INIT_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct Supervisor<'a> {
@@ -109,7 +110,19 @@ impl<'a> Supervisor<'a> {
             Ok(log) => self.folder.write_steps(&log)?,
             Err(error) => tracing::debug!(%error, "steps.jsonl is not written"),
         }
+        self.end_coordinators().await;
         outcome
+    }
+
+    /// A coordinator that is killed leaves nothing from which a later release could go on.
+    async fn end_coordinators(&mut self) {
+        let deadline = Instant::now() + EXIT_TIMEOUT;
+        let is_running = |node: &Node| !node.is_host() && !node.has_ended();
+        self.machine.nodes.iter_mut().filter(|node| is_running(node)).for_each(Node::retire);
+        while self.machine.nodes.iter().any(is_running) && Instant::now() < deadline {
+            tokio::time::sleep(TICK).await;
+            self.machine.reap();
+        }
     }
 
     /// Begins the run. Hosts start only afterwards, so a folder that is still marked as new cannot

@@ -123,11 +123,26 @@ impl Replica {
     pub fn compact(&mut self, index: u64, data: Vec<u8>) {
         self.settle();
         if index > self.image().snapshot.log_id.index && index <= self.node.raft.raft_log.applied {
-            let log_id = self.log_id_at(index);
-            let term_ends = LogSummary::of(self.image()).ends_before(log_id);
-            let snapshot = Some(Snapshot { log_id, data, term_ends });
-            self.persist(Write { state: self.hard_state(), snapshot, ..Write::default() });
+            self.persist(self.compaction(index, data));
         }
+    }
+
+    /// What the disk would hold if every entry that has been emitted were replaced by a snapshot.
+    /// That snapshot's data is left to the caller.
+    pub fn compacted_image(&self) -> Image {
+        let (mut image, applied) = (self.image().clone(), self.node.raft.raft_log.applied);
+        if applied > image.snapshot.log_id.index {
+            image.apply(&self.compaction(applied, Vec::new()));
+        }
+        image.snapshot.data.clear();
+        image
+    }
+
+    fn compaction(&self, index: u64, data: Vec<u8>) -> Write {
+        let log_id = self.log_id_at(index);
+        let term_ends = LogSummary::of(self.image()).ends_before(log_id);
+        let snapshot = Some(Snapshot { log_id, data, term_ends });
+        Write { state: self.hard_state(), snapshot, ..Write::default() }
     }
 
     /// Transfers leadership to `to`, or to the replica with the longest log, and returns the

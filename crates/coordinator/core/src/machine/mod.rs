@@ -95,6 +95,11 @@ impl Coordinator {
         &self.replica
     }
 
+    /// The result of applying every entry that the replica has emitted.
+    pub fn state(&self) -> &ReplicatedState {
+        &self.state
+    }
+
     /// The run state, or `None` until the log's first entry has been applied.
     pub fn run_state(&self) -> Option<&RunState> {
         self.state.run_state.as_ref()

@@ -31,6 +31,7 @@ use crate::{
     peers::Peers,
     recorder::Recorder,
     store_watch::StoreWatch,
+    upgrade,
 };
 
 const SNAPSHOT_EVERY_ENTRIES: u64 = 4096;
@@ -150,6 +151,11 @@ impl Driver {
         // The last messages are still in their outboxes.
         yield_now().await;
         self.links.flush().await;
+        if let Ok(Instance { coordinator, .. }) = &self.instance
+            && let Err(error) = upgrade::prepare(&self.dir, coordinator, &self.peers.names)
+        {
+            tracing::warn!("a later release could not go on from this folder: {error}");
+        }
         Ok(())
     }
 
@@ -231,8 +237,12 @@ impl Driver {
             }
             Input::Stop => {
                 self.is_stopping = true;
-                if self.leader() == Some(self.peers.me) && self.peer_links.iter().any(Result::is_ok)
-                {
+                let run_state =
+                    self.instance.as_ref().ok().and_then(|it| it.coordinator.run_state());
+                // Nobody waits for a leader of a run that has ended.
+                let is_needed = run_state.is_none_or(|run_state| run_state.ending().is_none());
+                let has_peers = self.peer_links.iter().any(Result::is_ok);
+                if is_needed && has_peers && self.leader() == Some(self.peers.me) {
                     self.hand_over_by.get_or_insert(Instant::now() + HAND_OVER_MAX);
                     self.feed(Event::HandOver).await;
                 }
@@ -267,7 +277,7 @@ impl Driver {
     }
 
     fn start_instance(&mut self) -> Result<(), Refusal> {
-        let (disk, SavedLog { image, label }) = match Disk::open(&self.dir, &self.hooks) {
+        let (disk, SavedLog { image, label }) = match upgrade::open(&self.dir, &self.hooks) {
             Ok(opened) => opened,
             Err(OpenError::OtherFormat(refusal)) => return Err(refusal),
             Err(OpenError::Disk(error)) => {

@@ -1,0 +1,99 @@
+//! Carries a run that has ended over to a release whose log has another format.
+//!
+//! The log's encoding is compact and does not describe itself, and another release might apply its
+//! entries differently. So a coordinator that exits after the end of its run also writes the result
+//! of the whole log, with the names of all fields. The next start removes that file before it writes
+//! to the log. While the file exists, it is therefore as new as the log.
+
+use std::{fs, io, path::Path};
+
+use serde::{Deserialize, Serialize};
+use spareline_consensus::{Image, Write};
+use spareline_coordinator_core::machine::{Coordinator, ReplicatedState};
+use spareline_node::{Hooks, write_atomically};
+use spareline_protocol::Refusal;
+
+use crate::disk::{self, Disk, OpenError, RunLabel, SavedLog};
+
+/// The BLAKE3 of the rest of the file, and then a [`StoppedRun`] as CBOR.
+const FILE: &str = "stopped.cbor";
+const SCRATCH_FOLDER: &str = "upgrade";
+
+#[derive(Serialize, Deserialize)]
+struct StoppedRun<State> {
+    label: RunLabel,
+    /// Its snapshot has no data, and neither have its entries.
+    image: Image,
+    state: State,
+}
+
+/// Writes the file, if the run has ended. Call this after the coordinator's last write.
+pub fn prepare(folder: &Path, coordinator: &Coordinator, names: &[String]) -> io::Result<()> {
+    let Some(run_state) = coordinator.run_state().filter(|it| it.ending().is_some()) else {
+        return Ok(());
+    };
+    let image = coordinator.replica().compacted_image();
+    if image.entries.iter().any(|entry| !entry.data.is_empty()) {
+        return Err(io::Error::other("its last entries are not known to have committed"));
+    }
+    let (run, spec) = (run_state.run(), run_state.spec().clone());
+    let label = RunLabel { run, spec, coordinators: names.to_vec() };
+    let mut body = Vec::new();
+    ciborium::into_writer(&StoppedRun { label, image, state: coordinator.state() }, &mut body)
+        .map_err(io::Error::other)?;
+    write_atomically(&folder.join(FILE), &[blake3::hash(&body).as_bytes(), &body[..]].concat())
+}
+
+/// Opens the log. One that is missing or has another format is first rebuilt from the file.
+pub fn open(folder: &Path, hooks: &Hooks) -> Result<(Disk, SavedLog), OpenError> {
+    let path = folder.join(FILE);
+    if path.try_exists()? {
+        let is_readable = folder.join(disk::FILE).try_exists()?
+            && !matches!(Disk::open(folder, hooks), Err(OpenError::OtherFormat(_)));
+        if !is_readable {
+            rebuild(folder, read(&path)?, hooks)?;
+            tracing::info!("rebuilt the log from {}", path.display());
+        }
+        fs::remove_file(path)?;
+    }
+    // This syncs the folder, and so the removal.
+    Disk::open(folder, hooks)
+}
+
+fn read(path: &Path) -> Result<StoppedRun<ReplicatedState>, OpenError> {
+    let refuse = |why: String| {
+        let hint = "start the release that wrote it, and end it with SIGTERM to write it again";
+        OpenError::OtherFormat(Refusal::new(format!("cannot use {}: {why}", path.display()), hint))
+    };
+    match fs::read(path)?.split_first_chunk() {
+        Some((checksum, body)) if blake3::hash(body) == *checksum => {
+            ciborium::from_reader(body).map_err(|error| refuse(error.to_string()))
+        }
+        _ => Err(refuse("its checksum is wrong".into())),
+    }
+}
+
+/// The new log takes the old one's place only when it is complete and durable.
+fn rebuild(
+    folder: &Path,
+    run: StoppedRun<ReplicatedState>,
+    hooks: &Hooks,
+) -> Result<(), OpenError> {
+    let StoppedRun { label, image: Image { state, mut snapshot, entries }, state: applied } = run;
+    snapshot.data = postcard::to_stdvec(&applied).expect("the run state always encodes");
+    let (scratch, log) = (folder.join(SCRATCH_FOLDER), folder.join(disk::FILE));
+    if scratch.try_exists()? {
+        fs::remove_dir_all(&scratch)?;
+    }
+    fs::create_dir(&scratch)?;
+    let (disk, _) = Disk::open(&scratch, hooks)?;
+    disk.persist(&Write { state, snapshot: Some(snapshot), entries, ..Write::default() })?;
+    disk.label(&label)?;
+    drop(disk);
+    if log.try_exists()? {
+        fs::rename(&log, disk::unused_name(folder, "upgraded"))?;
+    }
+    fs::rename(scratch.join(disk::FILE), log)?;
+    fs::File::open(folder)?.sync_all()?;
+    Ok(fs::remove_dir(scratch)?)
+}
