@@ -4,6 +4,7 @@ import copy
 from pathlib import Path
 from signal import SIGKILL
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
@@ -381,6 +382,39 @@ class AverageInADictOfTheState(AverageInAPlainDict):
 
     def result(self):
         return super().result(), self.average
+
+
+@supported
+class TensorsOfTheStateThatTheScriptKnowsByOtherNames(Stepped):
+    def set_up(self):
+        self.averages = copy.deepcopy(list(self.model.parameters()))
+        self.counts, self.losses = np.zeros(2), []
+        entry = {"averages": tuple(self.averages), "log": {"a": self.counts, "b": self.losses}}
+        self.options = {"state": {"entry": entry}, "on_step": self.follow}
+
+    def follow(self, commit):
+        for average, parameter in zip(self.averages, self.model.parameters(), strict=True):
+            average.detach().lerp_(parameter.detach(), 0.1)
+        self.counts[commit.step % 2] += 1
+        self.losses.append(commit.step)
+
+    def result(self):
+        return super().result(), self.averages, self.counts, self.losses
+
+
+@supported
+class EntriesOfTheStateThatBeginAsOneTensor(Stepped):
+    def set_up(self):
+        weight, zeros = self.model[0].weight.detach(), torch.zeros(4, 4)
+        self.entry = {"previous": weight, "sum": zeros, "squares": zeros}
+        self.options = {"state": {"entry": self.entry}, "on_step": self.follow}
+
+    def follow(self, _):
+        weight, entry = self.model[0].weight.detach(), self.entry
+        entry.update(previous=weight / 2, sum=entry["sum"] + 1, squares=entry["squares"] + 2)
+
+    def result(self):
+        return super().result(), self.entry
 
 
 @supported

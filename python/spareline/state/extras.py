@@ -1,10 +1,13 @@
 """The state beside the model's tensors: hyperparameters, schedulers and the user's own objects."""
 
 import json
+from collections import Counter
 from collections.abc import Callable, Collection, Mapping, MutableMapping, Sequence
 from functools import partial
+from itertools import chain, repeat
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
@@ -14,7 +17,7 @@ from spareline.errors import refusal
 from spareline.state.attributes import Attributes
 from spareline.state.model import modules
 from spareline.state.shard import Content, Shard
-from spareline.tensors import is_sharded
+from spareline.tensors import is_sharded, local
 
 # Every host sends its settings to the leader, and the log keeps each version of them.
 _SETTINGS_CHARACTERS_MAX = 64_000
@@ -33,8 +36,8 @@ class Extras:
         state: Mapping[str, object],
         attributes: Attributes,
     ) -> None:
-        self._holders = {name: _holder(name, value) for name, value in state.items()}
-        self._holders["model.attributes"] = _holder("model.attributes", attributes)
+        self._holders = {name: _holder(name, value, model) for name, value in state.items()}
+        self._holders["model.attributes"] = _holder("model.attributes", attributes, model)
         self.param_groups = [f"optimizer[{index}].param_groups" for index in range(len(optimizers))]
         for name, optimizer in zip(self.param_groups, optimizers, strict=True):
             self._holders[name] = _Holder(
@@ -146,7 +149,7 @@ def _path(name: str) -> str:
     return f"spareline.{name}"
 
 
-def _holder(name: str, value: Any) -> _Holder:
+def _holder(name: str, value: Any, model: nn.Module) -> _Holder:
     if isinstance(value, Optimizer):
         raise refusal(
             f"state[{name!r}] is an optimizer, which nothing would step",
@@ -155,11 +158,50 @@ def _holder(name: str, value: Any) -> _Holder:
     if hasattr(value, "state_dict") and hasattr(value, "load_state_dict"):
         return _Holder(value.state_dict, value.load_state_dict)
     if isinstance(value, MutableMapping):
-        return _Holder(lambda: value, partial(_refill, value))
+        return _Holder(lambda: value, partial(_load_dict, value, model))
     raise refusal(
         f"state[{name!r}] is a {type(value).__qualname__}, which cannot be saved and restored",
         "give it state_dict() and load_state_dict(), or keep the values in a dict",
     )
+
+
+def _load_dict(mapping: MutableMapping[Any, Any], model: nn.Module, saved: dict[Any, Any]) -> None:
+    taken = {local(each).data_ptr() for each in chain(model.parameters(), model.buffers())}
+    _refill(mapping, {k: _overwrite(mapping.get(k), v, taken) for k, v in saved.items()})
+
+
+def _overwrite(old: Any, new: Any, taken: set[int]) -> Any:
+    """`old` with the content of `new` if that fits, as the script may know `old` by another name.
+
+    `taken` has the addresses of the objects that must keep the content they have by now.
+    """
+    is_tensor = isinstance(old, Tensor)
+    address = old.data_ptr() if is_tensor else id(old)
+    if isinstance(old, tuple) and isinstance(new, tuple):
+        return tuple(_overwrite_items(old, new, taken))
+    if address in taken:
+        return new
+    if is_tensor and isinstance(new, Tensor):
+        fits = (old.shape, old.dtype, old.device) == (new.shape, new.dtype, new.device)
+        if not fits or old.is_inference() or 0 in old.stride():
+            return new
+        old.detach().copy_(new)
+    elif isinstance(old, np.ndarray) and isinstance(new, np.ndarray):
+        if (old.shape, old.dtype) != (new.shape, new.dtype) or not old.flags.writeable:
+            return new
+        old[...] = new
+    elif isinstance(old, list) and isinstance(new, list):
+        old[:] = _overwrite_items(old, new, taken)
+    elif isinstance(old, dict) and type(new) is (Counter if isinstance(old, Counter) else dict):
+        _refill(old, {k: _overwrite(old.get(k), v, taken) for k, v in new.items()})
+    else:
+        return new
+    taken.add(address)
+    return old
+
+
+def _overwrite_items(old: Sequence[Any], new: Sequence[Any], taken: set[int]) -> list[Any]:
+    return [_overwrite(*pair, taken) for pair in zip(chain(old, repeat(None)), new, strict=False)]
 
 
 def _refill(mapping: MutableMapping[Any, Any], saved: Mapping[Any, Any]) -> None:
