@@ -26,6 +26,7 @@ class Check(StrEnum):
     PROCESS_GROUP = "process-group"
     SAMPLER = "sampler"
     SAME_DATA = "same-data"
+    REPEATABLE_DATA = "repeatable-data"
     COLLECTIVES = "collectives"
     CONTEXT_PARALLEL = "context-parallel"
     OPTIMIZER_STEP = "optimizer-step"

@@ -17,7 +17,7 @@ from spareline import launcher, world
 from spareline._native import Done, SparelineError, Task
 from spareline.connection import Connection, host_folder
 from spareline.data.batch import BatchId, seed_everything
-from spareline.data.loader import BatchFunction, open_source
+from spareline.data.loader import BatchFunction, open_source, without_batch_sampler
 from spareline.data.source import EndOfStream, Source
 from spareline.data.stream import Stream
 from spareline.data.stream_source import StreamSource
@@ -227,6 +227,7 @@ class Run:
             if number is not None and number < 1:
                 raise refusal(f"{name} is {number}", "ask for one or more, or leave it out")
         self._started = True
+        source = without_batch_sampler(source)
         sharding = self._trainer.sharding
         try:
             load = self._source = open_source(source, self._trainer.state.resume_points, epochs)
@@ -467,16 +468,16 @@ class Run:
         return shared
 
     def _probe_world(self, load: Source) -> Iterator[Any]:
-        trainer, groups = self._trainer, world.known_groups()
+        trainer, model, groups = self._trainer, self._setup.model, world.known_groups()
         if groups is None or groups == 1 or trainer.findings is None:
             return
         if Check.SAME_DATA.is_on and isinstance(load, BatchFunction):
             first, offer = replace(self._warmup_id, groups=groups), partial(self._offer_as, load)
-            yield from world_probes.check_data_differs(trainer.probes, load, offer, first)
+            yield from world_probes.check_data_differs(trainer.probes, model, load, offer, first)
         if Check.COLLECTIVES.is_on:
             has_divisor = trainer.findings["metrics"]["has_divisor"]
             yield from world_probes.check_collectives(
-                trainer.probes, self._setup.model, trainer.sharding, has_divisor=has_divisor
+                trainer.probes, model, trainer.sharding, groups, has_divisor=has_divisor
             )
 
     def _offer_as(self, load: Source, batch_id: BatchId) -> Iterator[Any]:

@@ -12,6 +12,7 @@ import gc
 import inspect
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from copy import copy
 from datetime import timedelta
 from importlib import import_module
@@ -61,14 +62,14 @@ def _check() -> None:
     _require(dist.ProcessGroup, "_register_backend _set_default_backend")
     _require(dist.ProcessGroupGloo, "_Options")
     _require(dist.ProcessGroupGloo._Options, "_devices _timeout")  # type: ignore[attr-defined]
+    _require(c10d, "_new_process_group_helper _world")
+    _require(c10d._world, "pg_map pg_backend_config pg_coalesce_state")
+    _require(torch._C._distributed_c10d, "_create_work_from_future")
 
 
 def check_sharding() -> None:
     """Also imports what takes seconds to import, which a spare should do before it is needed."""
     import_module("torch._dynamo")
-    _require(c10d, "_new_process_group_helper _world")
-    _require(c10d._world, "pg_map pg_backend_config pg_coalesce_state")
-    _module("torch._C._distributed_c10d", "_create_work_from_future")
     _require(dist.ProcessGroup, "_start_coalescing _end_coalescing _device_types _get_backend")
     _require(dist.Work, "_source_rank")
 
@@ -236,6 +237,18 @@ def finished_work(result: list[Tensor]) -> dist.Work:
     future: torch.futures.Future[Any] = torch.futures.Future()
     future.set_result(result)
     return torch._C._distributed_c10d._create_work_from_future(future)
+
+
+@contextmanager
+def as_default_group(group: ProcessGroup) -> Iterator[None]:
+    """torch.distributed counts as initialized meanwhile, even if it is not."""
+    earlier = dist.group.WORLD
+    dist.group.WORLD, c10d._world.pg_map[group] = group, (group.name(), dist.HashStore())
+    try:
+        yield
+    finally:
+        dist.group.WORLD = earlier
+        del c10d._world.pg_map[group]
 
 
 def redirect_new_groups(backend: str, on_request: Callable[[str, Any, Any], None]) -> None:

@@ -653,6 +653,22 @@ class DatasetThatReadsAnIterator(Script):
         return data.DataLoader(self.Stream(range(99)), 5)
 
 
+@refused("keeps a counter or a random generator")
+class CollatorThatSeedsItselfByACounter(Script):
+    calls = 0
+
+    def source(self):
+        return data.DataLoader(torch.randn(99, 4), 5, collate_fn=self.collate)
+
+    def collate(self, samples):
+        self.calls += 1
+        generator = torch.Generator().manual_seed(self.calls)
+        return torch.stack(samples), torch.rand(4, generator=generator)
+
+    def loss(self, batch):
+        return super().loss(batch[0] * batch[1])
+
+
 @pytest.mark.parametrize("script", SUPPORTED)
 def test_it_trains_as_in_plain_pytorch_across_a_change_of_host(script):
     script().train(STEPS // 2)

@@ -1,16 +1,17 @@
 """A script that believes in DDP's world trains what it would there, or is refused."""
 
+import copy
+import os
 import subprocess
 import sys
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 import torch
 import torch.distributed as dist
 from accelerate import Accelerator
 from accelerate.state import AcceleratorState, GradientState
-from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
+from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, IterableDataset
 
 import spareline
 import trainer_faults
@@ -21,6 +22,8 @@ from spareline.data.loader import BatchLoader
 from world_script import DATA
 
 PORTING = Path(__file__).parents[2] / "examples/porting"
+TORCHRUN = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=2"]
+TORCHRUN += ["--standalone", "--local-addr=127.0.0.1"]
 
 
 @pytest.fixture
@@ -70,9 +73,7 @@ def test_the_batch_the_rate_and_the_epochs_are_ddps(cluster: Cluster, groups: in
 def test_the_guides_port_trains_what_ddp_does_through_a_blackout(cluster: Cluster):
     """The replay runs the optimizer's hook, which reads the step, without the step function."""
     common = ["--epochs=8", "--batch-size=4", "--no-shuffle", "--output"]
-    torchrun = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=2"]
-    torchrun += ["--standalone", "--local-addr=127.0.0.1"]
-    plain = [*torchrun, PORTING / "before.py", *common, cluster.out / "ddp.pt"]
+    plain = [*TORCHRUN, PORTING / "before.py", *common, cluster.out / "ddp.pt"]
     subprocess.run(plain, check=True, timeout=PATIENCE_S)
 
     options = "--groups 2 --min-groups 2 --coordinators 1 --checkpoint-every 0 --stored-sums sync"
@@ -93,6 +94,21 @@ def test_an_epoch_is_as_long_as_ddps_loader(samples: int, sampler_drops: bool, l
     sampler = DistributedSampler(DATA[:samples], 3, 0, drop_last=sampler_drops)
     loader = DataLoader(DATA[:samples], 4, sampler=sampler, drop_last=loader_drops)
     assert BatchLoader(loader).steps_in_epoch(3) == len(loader)
+
+
+def test_a_plain_batch_sampler_trains_what_its_loader_gives(stub):
+    sampler = DistributedSampler(DATA[:30], num_replicas=1, rank=0, shuffle=False)
+    loader = DataLoader(DATA[:30], batch_sampler=BatchSampler(sampler, 8, drop_last=True))
+    model = torch.nn.Linear(4, 1)
+    plain = copy.deepcopy(model)
+    optimizer = torch.optim.SGD(plain.parameters(), lr=0.1)
+    for batch in loader:
+        optimizer.zero_grad()
+        plain(batch).square().mean().backward()
+        optimizer.step()
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=0.1))
+    run.train(lambda batch: run.step(model(batch).square().mean().backward()), loader, epochs=1)
+    torch.testing.assert_close(model.state_dict(), plain.state_dict(), atol=0, rtol=0)
 
 
 class Rows(IterableDataset):
@@ -134,11 +150,17 @@ def test_a_size_that_turns_out_wrong_is_refused(two_groups, monkeypatch):
         spareline.data_parallel_size()
 
 
-def test_a_default_process_group_over_several_hosts_is_refused(stub, monkeypatch):
-    of_torchrun = SimpleNamespace(is_initialized=lambda: True, get_world_size=lambda: 3)
-    monkeypatch.setattr("spareline.world.dist", of_torchrun)
-    with pytest.raises(BadInputError, match="default process group has 3 ranks"):
-        train(DataLoader(DATA, 32), steps=1)
+def test_a_default_process_group_over_several_hosts_is_refused(tmp_path):
+    variables = {"SPARELINE_GROUPS": "2", "SPARELINE_DIR": str(tmp_path)}
+    ended = subprocess.run(
+        [*TORCHRUN, world_script.__file__, "torchrun"],
+        env=os.environ | variables,
+        capture_output=True,
+        text=True,
+        timeout=PATIENCE_S,
+    )
+    assert ended.returncode != 0
+    assert "default process group has 2 ranks" in ended.stderr
 
 
 @pytest.fixture(params=[2, 4])
@@ -215,6 +237,17 @@ def test_data_that_the_body_chooses_by_the_rank_is_refused(two_groups):
         train_on(lambda _: None, lambda run, _: samples(10 * run.current_step + run.batch_id.rank))
 
 
+def test_dropout_does_not_hide_data_that_the_body_chooses_by_the_rank(two_groups):
+    with pytest.raises(BadInputError, match="all groups would train on the same data"):
+        train_on(lambda _: None, lambda run, _: samples(run.current_step), dropout=0.5)
+
+
+def test_noise_does_not_hide_data_that_the_body_chooses_by_the_rank(two_groups):
+    with pytest.raises(BadInputError, match="all groups would train on the same data"):
+        train_on(lambda _: None, lambda run, _: samples(run.current_step) + torch.randn(8, 4))
+
+
+@pytest.mark.parametrize("dropout", [0.0, 0.5])
 @pytest.mark.parametrize(
     ("function", "choose"),
     [
@@ -225,8 +258,10 @@ def test_data_that_the_body_chooses_by_the_rank_is_refused(two_groups):
     ],
     ids=["indices", "the global generator", "the batch's seed", "one batch for a benchmark"],
 )
-def test_data_that_differs_between_groups_or_never_is_accepted(two_groups, function, choose):
-    train_on(function, choose)
+def test_data_that_differs_between_groups_or_never_is_accepted(
+    two_groups, function, choose, dropout: float
+):
+    train_on(function, choose, dropout=dropout)
     assert two_groups.step == 2
 
 
@@ -308,6 +343,72 @@ def test_a_collective_that_changes_nothing_is_accepted(world_of_one, body):
     train_with(body)
 
 
+def among_several_ranks(body):
+    """Runs `body` as scripts do that also work without torch.distributed."""
+
+    def guarded(model, batch):
+        if dist.is_initialized() and dist.get_world_size() > 1:
+            body(model, batch)
+        else:
+            model(batch).square().mean().backward()
+
+    return guarded
+
+
+def gathers_from_all_ranks(model, batch):
+    features = model(batch)
+    gathered = features.new_empty(dist.get_world_size() * len(batch), 2)
+    dist.all_gather_into_tensor(gathered, features.detach())
+    (features @ gathered.T).logsumexp(1).mean().backward()
+
+
+def reports_to_all_ranks(model, batch):
+    (loss := model(batch).square().mean()).backward()
+    dist.all_reduce(loss.detach())
+    dist.barrier()
+    dist.all_gather_object([None] * dist.get_world_size(), dist.get_backend())
+    dist.broadcast_object_list(["go on"], src=0)
+    dist.broadcast(torch.zeros(1), src=0)
+    dist.reduce(torch.ones(1), dst=0)
+    dist.gather(torch.ones(1), [torch.zeros(1) for _ in range(dist.get_world_size())], dst=0)
+    dist.all_reduce(torch.tensor(False), async_op=True).wait()
+
+
+@pytest.fixture(params=["without a process group", "in a world of one"])
+def alone(request, two_groups):
+    if request.param == "in a world of one":
+        request.getfixturevalue("world_of_one")
+    world = dist.group.WORLD
+    yield
+    assert dist.group.WORLD is world
+
+
+@pytest.mark.parametrize("body", [divides_by_all_tokens, gathers_from_all_ranks, keeps_a_centre])
+def test_a_collective_that_one_rank_skips_is_refused(alone, body):
+    with pytest.raises(BadInputError, match="depends on a collective in the loop"):
+        train_with(among_several_ranks(body))
+
+
+@pytest.mark.parametrize("body", [reports_to_all_ranks, averages_its_gradients])
+def test_a_collective_that_one_rank_may_skip_is_accepted(alone, body, caplog):
+    train_with(among_several_ranks(body))
+    assert "void" not in caplog.text
+
+
+@pytest.mark.parametrize("divided", ["the gradient", "the loss", "nothing"])
+def test_a_sum_of_gradients_that_is_no_average_is_refused(world_of_one, divided: str):
+    size = spareline.data_parallel_size()
+
+    def body(model, batch):
+        (model(batch).square().mean() / (size if divided == "the loss" else 1)).backward()
+        for parameter in model.parameters():
+            dist.all_reduce(parameter.grad.data)
+            parameter.grad.data /= size if divided == "the gradient" else 1
+
+    with pytest.raises(BadInputError, match="sums its gradients with all_reduce"):
+        train_with(body)
+
+
 def test_a_loop_that_asserts_a_collectives_result_is_accepted(world_of_one, caplog):
     model = torch.nn.Linear(4, 2)
     run = spareline.Run(model, torch.optim.SGD(model.parameters()))
@@ -333,3 +434,18 @@ def test_a_count_of_tokens_over_one_sharded_group_is_refused(cluster: Cluster):
     cluster.launch(options, world_script.__file__, "sharded", "counts")
     assert cluster.launcher.wait(PATIENCE_S) != 0
     assert "the gradient depends on a collective in the loop" in cluster.output()
+
+
+@pytest.mark.parametrize("use", ["negatives", "own-rows"])
+def test_a_sharded_model_may_gather_only_what_leaves_its_output_alone(cluster: Cluster, use: str):
+    options = "--groups 2 --min-groups 2 --hosts-per-group 2 --coordinators 1"
+    cluster.launch(options, world_script.__file__, "sharded", "gathers", use)
+    assert (cluster.launcher.wait(PATIENCE_S) != 0) == (use == "negatives")
+    assert ("depends on the batches of other ranks" in cluster.output()) == (use == "negatives")
+
+
+def test_a_sum_over_one_group_that_is_divided_by_all_ranks_is_refused(cluster: Cluster):
+    options = "--groups 2 --hosts-per-group 2 --coordinators 1"
+    cluster.launch(options, world_script.__file__, "replicated")
+    assert cluster.launcher.wait(PATIENCE_S) != 0
+    assert "sums its gradients with all_reduce" in cluster.output()

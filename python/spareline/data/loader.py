@@ -1,11 +1,10 @@
 """Batches from the user's DataLoader, in the order that the step log asks for."""
 
 import copy
-import logging
 import math
 from collections.abc import Callable, Iterator
 from functools import partial
-from typing import Any, cast
+from typing import Any, TypeVar, cast
 
 from torch.utils import data
 
@@ -18,6 +17,7 @@ from spareline.data.stream_source import StreamSource
 from spareline.data.timeout import LoaderTimeout
 from spareline.data.workers import die_with_parent
 from spareline.errors import refusal
+from spareline.heuristics import Check
 
 # torchdata's loader differs from torch's only in that it can save its position.
 _PLAIN_LOADERS = ("torch.", "torchdata.")
@@ -31,7 +31,22 @@ _USE_A_FUNCTION = (
     "build(shard) returns a new loader of any kind over part `shard.index` of `shard.count`"
 )
 
-_log = logging.getLogger(__name__)
+_T = TypeVar("_T")
+
+
+def without_batch_sampler(source: _T) -> _T:
+    """A loader with a plain `BatchSampler` is the same as one that was given its arguments."""
+    batches = getattr(source, "batch_sampler", None)
+    if not isinstance(source, data.DataLoader) or type(batches) is not data.BatchSampler:
+        return source
+    if source.batch_size is not None:
+        return source
+    loader = copy.copy(source)
+    # A DataLoader refuses assignments to these attributes.
+    vars(loader).update(
+        sampler=batches.sampler, batch_size=batches.batch_size, drop_last=batches.drop_last
+    )
+    return loader
 
 
 def open_source(source: object, resume_points: ResumePoints, epochs: int | None = None) -> Source:
@@ -117,7 +132,12 @@ class BatchLoader(Source):
                     "choose each sample by its index, and draw random numbers from the global "
                     "generators of torch, random or numpy.random",
                 )
-            _log.warning("the dataset has a random generator of its own: a replay will differ")
+            Check.REPEATABLE_DATA.refuse(
+                "the loader gave two different batches for the same indices, so its dataset or its "
+                "collate_fn keeps a counter or a random generator, which a new host would reset",
+                "draw from the global generators of torch, random or numpy.random, or seed yours "
+                "from them in each call: Spareline seeds them for each batch",
+            )
         return batch, [
             ("len(dataset)", str(self._batches.samples)),
             ("batch_size", str(self._batches.size)),

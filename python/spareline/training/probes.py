@@ -107,7 +107,7 @@ class Probes:
         if is_first_warmup:
             self._tested_edits |= self._edits.take_edits()
         if step is None:
-            self._latest = self._sample()
+            self._latest = self.sample_gradient()
             self.buffer_changes = self._sample_buffer_changes()
 
     def check_warmup(self) -> Passes[None]:
@@ -235,7 +235,8 @@ class Probes:
     def _of_all_ranks(self, ours: Sequence[_T]) -> list[_T]:
         return [item for items in self.gather(ours) for item in items]
 
-    def _sample(self) -> Tensor:
+    def sample_gradient(self) -> Tensor:
+        """Some elements of each parameter's gradient, as it is now."""
         pieces = []
         for parameter in self._trained.values():
             # A partial sum on one rank can have another shape than the rank's shard.

@@ -6,8 +6,9 @@ run over all ranks into its gradient. Neither does any harm in a run of one grou
 All ranks of a group run these passes together, so each decision rests on what `gather` returns.
 """
 
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+import math
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import replace
 from functools import partial
 from typing import TYPE_CHECKING, Any
@@ -17,7 +18,7 @@ import torch.distributed as dist
 from torch import Tensor, nn
 from torch.utils.module_tracker import ModuleTracker
 
-from spareline.data.batch import BatchId
+from spareline.data.batch import BatchId, seed_everything
 from spareline.data.fingerprint import Leaf, fingerprint
 from spareline.heuristics import Check
 from spareline.parallel.process_group import (
@@ -27,17 +28,24 @@ from spareline.parallel.process_group import (
     share_memory,
     tensors_in,
 )
-from spareline.tensors import local, storage_address
+from spareline.tensors import local, spread, storage_address
+from spareline.training.fake_process_group import fake_process_group
 from spareline.training.probes import TOLERANCE, Passes, Probes
 
 if TYPE_CHECKING:
     from spareline.parallel.sharding import Sharding
 
+#: Samples of a pass's gradient, and of what it added to the buffers.
+_Observed = tuple[Tensor, Tensor]
+#: Surrounds a pass with the default process group that it is to see.
+_World = Callable[[], AbstractContextManager[None]]
+
 # Gradients that are closer than this share of their norm differ only by rounding.
 _SAME = 1e-5
+_SAMPLED_OUTPUTS = 1024
 _RAISED_IF_SKEWED = (
-    "the loop raised an exception in the warm-up pass that scales the results of collectives, to "
-    "test whether the gradient depends on them"
+    "the loop raised an exception in a warm-up pass that pretends to have more ranks, to test "
+    "whether the gradient depends on collectives"
 )
 _SPAN_ALL_GROUPS = (
     "for a count of tokens, sum the loss and pass run.step(loss, divide_by=own_count); for a "
@@ -48,6 +56,7 @@ _SPAN_ALL_GROUPS = (
 
 def check_data_differs(
     probes: Probes,
+    model: nn.Module,
     load: Callable[[BatchId], Any],
     offer: Callable[[BatchId], Iterator[Any]],
     first: BatchId,
@@ -64,10 +73,16 @@ def check_data_differs(
     if not is_shared:
         # The batches are all alike, so the body may choose the data itself.
         sample = yield from probes.sample_of(offer(first))
-        other = yield from probes.sample_of(offer(of_other_group))
-        if probes.distance(sample, other) <= _SAME:
+        if probes.distance(sample, (yield from probes.sample_of(offer(of_other_group)))) <= _SAME:
             following = yield from probes.sample_of(offer(of_next_step))
             is_shared = probes.distance(sample, following) > _SAME
+        else:
+            # The groups may differ only by dropout or noise, which one seed for all takes away.
+            inputs = yield from _inputs_of(model, offer(first), first.seed)
+            theirs = yield from _inputs_of(model, offer(of_other_group), first.seed)
+            if all(probes.gather(inputs == theirs)):
+                later = yield from _inputs_of(model, offer(of_next_step), first.seed)
+                is_shared = any(probes.gather(inputs != later))
     if is_shared:
         Check.SAME_DATA.refuse(
             "all groups would train on the same data, as they do if it is chosen by RANK or "
@@ -77,16 +92,43 @@ def check_data_differs(
         )
 
 
+def _inputs_of(model: nn.Module, warmup_pass: Iterator[Any], seed: int) -> Passes[dict[str, Leaf]]:
+    """The tensors of the pass's first call into the model, if it begins with this seed."""
+    inputs: dict[str, Leaf] = {}
+
+    def note(_: nn.Module, *arguments: object) -> None:
+        if not torch.compiler.is_compiling() and not inputs:
+            inputs.update(_tensors(arguments))
+
+    with ExitStack() as hooks:
+        for module in model.modules():
+            if not isinstance(module, torch.jit.ScriptModule):
+                hooks.enter_context(module.register_forward_pre_hook(note, with_kwargs=True))
+        for batch in warmup_pass:
+            seed_everything(seed)
+            yield batch
+    return inputs
+
+
+def _tensors(value: object) -> dict[str, Leaf]:
+    return {path: leaf for path, leaf in fingerprint(value).items() if leaf.shape}
+
+
 def _tensors_of(load: Callable[[BatchId], Any], batch_id: BatchId) -> dict[str, Leaf] | None:
     """`None` for a bad batch, which the run deals with when it gets there."""
     try:
-        return {path: leaf for path, leaf in fingerprint(load(batch_id)).items() if leaf.shape}
+        return _tensors(load(batch_id))
     except Exception:
         return None
 
 
 def check_collectives(
-    probes: Probes, model: nn.Module, sharding: "Sharding | None", *, has_divisor: bool
+    probes: Probes,
+    model: nn.Module,
+    sharding: "Sharding | None",
+    groups: int,
+    *,
+    has_divisor: bool,
 ) -> Passes[None]:
     """Refuses a gradient or a buffer that would change if other groups joined a collective."""
     for name, module in model.named_modules():
@@ -95,45 +137,137 @@ def check_collectives(
                 f"`{name}` is a SyncBatchNorm, whose statistics would cover only one group",
                 "use plain batch norms, if one group's batch is large enough for them",
             )
-    if not dist.is_initialized():
-        return
-    skew = _Skew(model, sharding, has_divisor=has_divisor)
+    if dist.is_initialized():
+        skew = _Skew(probes, model, sharding, has_divisor=has_divisor)
+        skewed = yield from _try_pass(probes, sharding, nullcontext, skew)
+        if skewed is not None:
+            _check_divisor(probes, skew, skewed[0], groups)
+            yield from _check_skewed(probes, skew, skewed, nullcontext)
+            if sharding is not None and any(probes.gather(skew.has_passed_over)):
+                yield from _check_batches_apart(probes, model, sharding)
+    if sharding is None:
+        of_ddp = partial(fake_process_group, groups)
+        skew = _Skew(probes, model, None, has_divisor=has_divisor)
+        skewed = yield from _try_pass(probes, None, of_ddp, skew)
+        if skewed is not None:
+            yield from _check_skewed(probes, skew, skewed, of_ddp)
+            if skew.total_before_sum is not None:
+                yield from _check_sum_by_hand(probes, of_ddp)
+
+
+def _try_pass(
+    probes: Probes, sharding: "Sharding | None", world: _World, skew: "_Skew"
+) -> Passes[_Observed | None]:
+    """`None` if the loop cannot bear that pass."""
     errors: list[Exception] = []
     probes.provoked_errors = errors
     try:
-        with skew.applied():
+        with world(), skew.applied():
             skewed = yield from _observe(probes)
     except GeneratorExit:  # The body of a `for` loop has raised.
         Check.COLLECTIVES.warn(_RAISED_IF_SKEWED, "use run.train, which can go on after that")
         raise
     probes.provoked_errors = None
-    tell = partial(probes.gather, [skew.calls, bool(errors)])
+    tell = partial(probes.gather, bool(errors))
     if errors and sharding is not None:
         errors[0].add_note(f'{_RAISED_IF_SKEWED}: call spareline.skip_checks("collectives")')
-        outcomes = sharding.leave_pass_together(errors[0], tell)
+        have_raised = sharding.leave_pass_together(errors[0], tell)
     else:
-        outcomes = tell()
-    if any(has_raised for _, has_raised in outcomes):
+        have_raised = tell()
+    if any(have_raised):
         Check.COLLECTIVES.warn(f"{_RAISED_IF_SKEWED}, so that test is void", _SPAN_ALL_GROUPS)
+        return None
+    return skewed
+
+
+def _check_skewed(probes: Probes, skew: "_Skew", skewed: _Observed, world: _World) -> Passes[None]:
+    if not (calls := [call for of_rank in probes.gather(skew.calls) for call in of_rank]):
         return
-    if not (calls := [call for of_rank, _ in outcomes for call in of_rank]):
-        return
+    with world():
+        what = yield from _find_change(probes, skewed)
+    if what is not None:
+        Check.COLLECTIVES.refuse(
+            f"{what} depends on a collective in the loop ({', '.join(dict.fromkeys(calls))}), "
+            "which under DDP would span all ranks, but here spans one group or is skipped",
+            _SPAN_ALL_GROUPS,
+        )
+
+
+def _check_batches_apart(probes: Probes, model: nn.Module, sharding: "Sharding") -> Passes[None]:
+    """Experts and sharded tables serve other ranks too, but each output follows from its own batch.
+
+    Negatives and batch statistics do not, so the first rank sees it when the others change theirs.
+    """
+    is_first = sharding.data.rank == 0
+    plain = yield from _outputs_of(model, probes.offer())
+    other = yield from _outputs_of(model, probes.offer(is_other_batch=not is_first))
+    if not is_first or plain.shape != other.shape:
+        plain = other = torch.zeros(0, device="cpu")
+    if probes.distance(plain, other) > TOLERANCE:
+        Check.COLLECTIVES.refuse(
+            "the model's output depends on the batches of other ranks, through a collective that "
+            "under DDP would span all ranks, but here spans one group",
+            _SPAN_ALL_GROUPS,
+        )
+
+
+def _outputs_of(model: nn.Module, warmup_pass: Iterator[Any]) -> Passes[Tensor]:
+    """A sample of what the model, or each of a list of models, returns in the pass."""
+    samples = [torch.zeros(0, device="cpu")]
+
+    def note(_: nn.Module, __: object, output: object) -> None:
+        if not torch.compiler.is_compiling():
+            values = list(output.values()) if isinstance(output, Mapping) else output
+            floats = filter(Tensor.is_floating_point, tensors_in(values))
+            samples.extend(spread(local(each), _SAMPLED_OUTPUTS).cpu() for each in floats)
+
+    with ExitStack() as hooks:
+        for module in model.children() if isinstance(model, nn.ModuleList) else [model]:
+            hooks.enter_context(module.register_forward_hook(note))
+        yield from warmup_pass
+    return torch.cat([each.double() for each in samples]).nan_to_num(0, 0, 0)
+
+
+def _check_sum_by_hand(probes: Probes, of_ddp: _World) -> Passes[None]:
+    """With identical ranks, a loop that averages its gradients must end with what it has alone."""
+    with of_ddp():
+        summed = yield from _observe(probes)
+    if (yield from _find_change(probes, summed)):
+        _refuse_sum_by_hand()
+
+
+def _check_divisor(probes: Probes, skew: "_Skew", gradient: Tensor, groups: int) -> None:
+    """Averaging among a group's ranks keeps the total of their gradients."""
+    ours = [skew.total_before_sum or 0.0, float(gradient.sum())]
+    before, after = map(math.fsum, zip(*probes.gather(ours), strict=True))
+    if before and math.isclose(after * groups, before, rel_tol=TOLERANCE):
+        _refuse_sum_by_hand()
+
+
+def _refuse_sum_by_hand() -> None:
+    Check.COLLECTIVES.refuse(
+        "the loop sums its gradients with all_reduce, which spans only this group, and does not "
+        "divide them by that group's dist.get_world_size()",
+        "Spareline averages between groups, so remove the all_reduce and its division; in a "
+        "sharded model, divide by the size of the process group and not by data_parallel_size()",
+    )
+
+
+def _find_change(probes: Probes, other: _Observed) -> Passes[str | None]:
+    """Names what a plain pass computes differently, unless noise explains the difference."""
     plain = yield from _observe(probes)
-    changes = list(map(probes.distance, skewed, plain))
+    changes = list(map(probes.distance, other, plain))
     if max(changes) <= _SAME:
-        return
+        return None
     again = yield from _observe(probes)
     noises = map(probes.distance, plain, again)
     for what, change, noise in zip(("the gradient", "a buffer"), changes, noises, strict=True):
         if change > (max(TOLERANCE, 3 * noise) if noise else _SAME):
-            Check.COLLECTIVES.refuse(
-                f"{what} depends on a collective in the loop ({', '.join(dict.fromkeys(calls))}), "
-                "which spans only this group, whereas under DDP it would span all ranks",
-                _SPAN_ALL_GROUPS,
-            )
+            return what
+    return None
 
 
-def _observe(probes: Probes) -> Passes[tuple[Tensor, Tensor]]:
+def _observe(probes: Probes) -> Passes[_Observed]:
     gradient = yield from probes.run_pass()
     return gradient, probes.buffer_changes
 
@@ -146,11 +280,18 @@ class _Skew:
     sharding are left alone.
     """
 
-    def __init__(self, model: nn.Module, sharding: "Sharding | None", *, has_divisor: bool) -> None:
+    def __init__(
+        self, probes: Probes, model: nn.Module, sharding: "Sharding | None", *, has_divisor: bool
+    ) -> None:
+        self._sample_gradient = probes.sample_gradient
         self._model, self._sharding, self._has_divisor = model, sharding, has_divisor
         self._data_ranks = [0] if sharding is None else sharding.group.gather(sharding.data.rank)
         #: A description of each call that was changed.
         self.calls: list[str] = []
+        #: The total of the gradient's sample when the loop began to reduce it by hand, if it did.
+        self.total_before_sum: float | None = None
+        #: Whether a sharded model's forward pass made a call that may belong to its sharding.
+        self.has_passed_over = False
 
     @contextmanager
     def applied(self) -> Iterator[None]:
@@ -177,8 +318,12 @@ class _Skew:
         operation = getattr(options, "reduceOp", None)
         if operation is not None and operation.op in (dist.ReduceOp.SUM, dist.ReduceOp.AVG):
             for tensor in tensors_in(args[0]):
-                if self._is_scripts_own(tensor, is_reduced=True) and not self._is_gradient(tensor):
+                if not self._is_scripts_own(tensor, is_reduced=True):
+                    continue
+                if not self._is_gradient(tensor):
                     self._scale("all_reduce", tensor)
+                elif self.total_before_sum is None:
+                    self.total_before_sum = float(self._sample_gradient().sum())
         return args
 
     def _gather(self, args: tuple[Any, ...], _: object) -> tuple[Any, ...]:
@@ -213,6 +358,8 @@ class _Skew:
             return True
         phases = self._sharding.fsdp_phases()
         is_statistic = is_reduced and tensor.numel() <= STATISTICS_MAX
+        is_forward = "FORWARD" in phases and phases <= {"IDLE", "FORWARD"}
+        self.has_passed_over |= is_forward and tensor.is_floating_point() and not is_statistic
         return phases == {"IDLE"} or (is_statistic and phases <= {"IDLE", "FORWARD"})
 
     def _is_gradient(self, tensor: Tensor) -> bool:
