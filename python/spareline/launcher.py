@@ -48,7 +48,9 @@ def after_step(step: int) -> Activity:
     return {"after": step}
 
 
-def report_error(error: BaseException, during: Activity, *, is_caught: bool) -> None:
+def report_error(
+    error: BaseException, during: Activity, *, is_caught: bool, is_in_evaluation: bool = False
+) -> None:
     if not is_present():
         return
     name, frames = type(error).__name__, traceback.extract_tb(error.__traceback__)
@@ -59,7 +61,8 @@ def report_error(error: BaseException, during: Activity, *, is_caught: bool) -> 
         "origin": origin,
         "message": message,
         "traceback": "".join(traceback.format_exception(error)) if frames else "",
-        "may_be_machine": isinstance(error, _MAY_BE_MACHINE),
+        # The same machine may evaluate every time, so waiting for a second would lose them all.
+        "may_be_machine": isinstance(error, _MAY_BE_MACHINE) and not is_in_evaluation,
         "during": None if _is_not_the_scripts(error) else during,
         "is_caught": is_caught,
     }
@@ -79,6 +82,8 @@ class CrashReporter:
         self._activity = activity
         #: An exception on its way up. Libraries such as Hydra catch it and call `sys.exit(1)`.
         self.escaping: BaseException | None = None
+        #: Whether an exception has left the main group's `run.evaluating()` since the last pass.
+        self.has_evaluation_failed = False
         if is_present():
             atexit.register(self._report)
 
@@ -87,7 +92,9 @@ class CrashReporter:
         if error is None and during is not None and "pass" in during:
             error = RuntimeError("the script exited in the middle of a step")
         if isinstance(error, Exception):
-            report_error(error, during, is_caught=False)
+            report_error(
+                error, during, is_caught=False, is_in_evaluation=self.has_evaluation_failed
+            )
 
 
 def _is_not_the_scripts(error: BaseException | None) -> bool:

@@ -405,7 +405,11 @@ class Run:
         What the block does to the model's buffers is undone.
         """
         with self._trainer.state.buffers.preserved(), self._reporting("user_code"):
-            yield
+            try:
+                yield
+            except Exception:
+                self._crashes.has_evaluation_failed = self.is_main_group
+                raise
 
     @contextmanager
     def _reporting(self, phase: Literal["user_code", "load_batch"]) -> Iterator[None]:
@@ -609,7 +613,7 @@ class Run:
         step = None if task is None else self.current_step
         self._trainer.checks.begin_body(step, self._trainer.last_step)
         seed_everything(batch_id.seed)
-        self._batch_id = batch_id
+        self._batch_id, self._crashes.has_evaluation_failed = batch_id, False
         yield batch
         if self._batch_id is not None:
             raise refusal(

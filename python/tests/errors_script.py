@@ -36,6 +36,8 @@ def step(x: torch.Tensor) -> None:
     if commit and commit.step % 10 == 0 and run.is_main_group:
         with run.evaluating():
             bug("evaluation")
+            if where == "shapes":
+                model(torch.zeros(5))
             if (out / "ecc").exists():
                 raise RuntimeError("CUDA error: uncorrectable ECC error encountered")
             if (out / "segfault").exists():

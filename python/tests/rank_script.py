@@ -14,6 +14,8 @@ import spareline  # noqa: E402
 
 spareline.init_process_group("gloo")
 rank = int(os.environ["RANK"]) if early_rank is None else early_rank
+if sys.argv[2] == "broken" and rank == 1:
+    raise KeyError("my bug on rank 1")
 torch.manual_seed(0)
 model = fully_shard(torch.nn.Linear(4, 2), mesh=init_device_mesh("cpu", (2,)))
 data = torch.randn(64, 8, 4)

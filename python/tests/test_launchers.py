@@ -102,6 +102,13 @@ def test_a_bug_in_evaluation_ends_every_machine(machines: Machines):
     assert "] KeyError: 'my bug in evaluation'" in machines.output()
 
 
+def test_a_runtime_error_ends_the_run_though_one_machine_always_evaluates(machines: Machines):
+    machines.begin("groups=1", "timeouts.step_retry_s=1")
+    launcher = machines.add("a", 1, ERRORS, machines.out, "shapes", FOREVER)
+    assert launcher.wait(PATIENCE_S) == 3, machines.output()
+    assert "the script keeps raising `RuntimeError" in machines.output()
+
+
 def test_a_machine_restarts_one_process_outlives_faults_and_drains(machines: Machines):
     machines.begin("groups=2", "timeouts.step_retry_s=0.1")
     launcher = machines.add("a", 3, ERRORS, machines.out, "nowhere", FOREVER)
@@ -164,6 +171,13 @@ def test_machines_give_a_sharded_script_its_true_rank(machines: Machines):
     assert_as_in_plain_pytorch(machines.out)
     # Each host may have been given a wrong rank once, and the killed one's replacement again.
     assert machines.output().count("it is now rank") <= 5, "the hosts displace each other"
+
+
+def test_a_machine_gives_up_on_a_script_that_cannot_start_on_some_ranks(machines: Machines):
+    machines.begin("groups=1", "hosts_per_group=2", "timeouts.step_retry_s=1")
+    launcher = machines.add("a", 2, RANKS, machines.out, "broken")
+    assert launcher.wait(PATIENCE_S) == 1, machines.output()
+    assert "KeyError: 'my bug on rank 1'" in machines.output()
 
 
 def test_a_sharded_script_under_another_launchers_ranks_is_refused(machines: Machines):

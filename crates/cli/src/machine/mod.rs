@@ -161,11 +161,20 @@ impl Machine {
         Ok(())
     }
 
-    /// Whether no host has got through its warm-up for as long as shared trouble is waited out.
+    /// Whether hosts have failed in their warm-up for as long as shared trouble is waited out.
+    ///
+    /// If only some have, the others may be waiting for them. So it then depends on whether the run
+    /// needs those others: for its training, or for the state that they hold.
     fn cannot_start(&self, status: &Status) -> bool {
         let has_lasted = |since: Instant| since.elapsed().as_secs_f64() > status.step_retry_s;
-        let mut hosts = self.hosts().filter(|host| !host.is_leaving);
-        status.current && hosts.all(|host| host.failing_since.is_some_and(has_lasted))
+        let hosts = || self.hosts().filter(|host| !host.is_leaving);
+        let keeps_failing = |host: &Node| host.failing_since.is_some_and(has_lasted);
+        let is_stuck = match status.state {
+            State::Starting => true,
+            State::Paused | State::Restoring => !hosts().any(|host| host.life.is_warm),
+            _ => false,
+        };
+        status.current && (hosts().all(keeps_failing) || is_stuck && hosts().any(keeps_failing))
     }
 
     /// Once the run has stopped, kills the hosts that do not exit and have no reason to stay.

@@ -9,7 +9,10 @@
 //!
 //! A new leader starts with no reports, which only delays the halt.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use spareline_protocol::{GroupId, Now, Refusal, ScriptActivity, ScriptError, Step, Timeouts};
 
@@ -29,9 +32,9 @@ struct Series {
     latest_at: Now,
     /// The step after which it was last raised.
     step: Step,
-    /// The fewest steps that have passed between two reports, also of earlier series. Its code runs
-    /// at least that often.
-    interval: Option<u64>,
+    /// The fewest steps that have passed between two reports, also of earlier series, and how long
+    /// those took. Its code runs at least that often.
+    interval: Option<(u64, Duration)>,
     /// The most steps that have passed between two reports of this series.
     gap: u64,
     hosts: BTreeSet<String>,
@@ -58,7 +61,7 @@ impl ScriptErrors {
         let key = (error.origin.clone(), batch.is_some());
         let earlier = self.0.remove(&key);
         let interval = earlier.as_ref().and_then(|it| {
-            let since = step.0.checked_sub(it.step.0).filter(|&steps| steps > 0);
+            let since = Some(it.until(now, step)).filter(|&(steps, _)| steps > 0);
             since.into_iter().chain(it.interval).min()
         });
         let series = earlier.filter(|it| it.goes_on(now, step, run_state)).unwrap_or(Series {
@@ -97,11 +100,19 @@ impl ScriptErrors {
 }
 
 impl Series {
+    fn until(&self, now: Now, step: Step) -> (u64, Duration) {
+        (step.0.saturating_sub(self.step.0), now.saturating_sub(self.latest_at))
+    }
+
     /// Whether a new report, of an exception after `step`, belongs to this series.
     fn goes_on(&self, now: Now, step: Step, run_state: &RunState) -> bool {
         // Steps commit whether or not an evaluation works, and nobody reports that it has. But
-        // evaluations keep a schedule, and unrelated outages do not.
-        let is_on_schedule = step.0 == self.step.0 + self.interval.unwrap_or(self.step.0);
+        // evaluations keep a schedule, of steps or of time, and unrelated outages do not.
+        let (steps, time) = self.until(now, step);
+        let is_on_schedule = match self.interval {
+            None => step.0.is_multiple_of(steps),
+            Some(interval) => steps == interval.0 || time.abs_diff(interval.1) < time / 10,
+        };
         let is_soon = now <= self.latest_at + run_state.spec().timeouts.step_retry / 2;
         match self.latest.during {
             ScriptActivity::Pass { .. } => step <= self.step,
@@ -184,10 +195,12 @@ mod tests {
             ("a bug in evaluation", true, vec![(0, 0, after(20)), (61, 1, after(40))], true),
             ("two outages a week apart", true, vec![(0, 0, after(100)), (600_000, 1, after(120_100))], false),
             ("or three", false, vec![(0, 0, after(100)), (600_000, 1, after(120_100)), (700_000, 2, after(140_100))], false),
-            ("a bug that begins late", true, vec![(0, 0, after(900)), (500, 1, after(1000)), (1000, 0, after(1100))], true),
+            ("a bug that begins late", true, vec![(0, 0, after(900)), (500, 1, after(1000))], true),
             ("a flaky upload, at equal intervals by chance", true, [700, 2500, 3100, 4000, 4900].map(|step| (step * 5, step as u32, after(step))).into(), false),
+            ("a schedule with an offset", true, vec![(0, 0, after(901)), (500, 1, after(1001)), (1200, 0, after(1101))], true),
+            ("an evaluation every hour", true, vec![(0, 0, after(713)), (3600, 1, after(1431)), (7260, 0, after(2140))], true),
             ("a bug in every step's logging", true, (0..8).map(|n| (n * 10, n as u32, after(50 + n * n))).collect(), true),
-            ("one machine fails in evaluation", true, vec![(0, 0, after(20)), (61, 0, after(40))], false),
+            ("one machine fails after its steps", true, vec![(0, 0, after(20)), (61, 0, after(40))], false),
             ("but none raises a KeyError", false, vec![(0, 0, after(20)), (61, 0, after(40))], true),
         ];
         for (name, may_be_machine, reports, halts) in rows {
