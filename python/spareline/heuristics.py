@@ -24,6 +24,7 @@ class Check(StrEnum):
     """docs/PYTORCH.md lists these names, with the correct scripts that each would refuse."""
 
     PROCESS_GROUP = "process-group"
+    LOCAL_RANK = "local-rank"
     SAMPLER = "sampler"
     SAME_DATA = "same-data"
     REPEATABLE_DATA = "repeatable-data"

@@ -27,6 +27,7 @@ from spareline.heuristics import Check
 from spareline.parallel import replica_group
 from spareline.state.model import facts, join_parts
 from spareline.training import world_probes
+from spareline.training.local_rank import check_local_rank
 from spareline.training.loop import Batches
 from spareline.training.metrics import Metrics, Number
 from spareline.training.stray_writes import StrayWrites
@@ -103,6 +104,7 @@ class Run:
         if wire_dtype not in (torch.float32, torch.bfloat16):
             raise refusal(f"wire_dtype is {wire_dtype}", "choose torch.float32 or torch.bfloat16")
         world.check_process_group()
+        check_local_rank()
         optimizers = [optimizer] if isinstance(optimizer, Optimizer) else list(optimizer)
         self._setup = Setup(
             model if isinstance(model, nn.Module) else join_parts(model),
@@ -277,6 +279,7 @@ class Run:
         If the model is not sharded, it also catches any other exception before `step`. The batch
         is then tried on another machine, and skipped if it raises there too.
         """
+        self._trainer.checks.watch_variables(step_fn, self._setup.state.values())
         with closing(self._loop(source, steps, epochs)) as batches:
             for batch in batches:
                 try:

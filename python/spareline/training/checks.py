@@ -7,6 +7,7 @@ up. So it must only compute a gradient. These checks look for the usual ways in 
 import logging
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager
+from functools import partial
 from weakref import WeakSet
 
 import torch
@@ -24,6 +25,7 @@ from spareline.state.state import State
 from spareline.training.probes import Probes, Suspect
 from spareline.training.unsaved_attributes import UnsavedAttributes
 from spareline.training.unsaved_tensors import UnsavedTensors, find_instances
+from spareline.training.unsaved_variables import UnsavedVariables
 
 # Reading all attributes and sampling other modules takes a millisecond or more, so after a host's
 # first steps it is done only this often. Searching the heap takes a tenth of a second.
@@ -41,7 +43,10 @@ class LoopChecks:
         #: These exist once this process has run a pass.
         self._attributes: UnsavedAttributes | None = None
         self._tensors: UnsavedTensors | None = None
+        self._variables: UnsavedVariables | None = None
+        self._find_variables: Callable[[], UnsavedVariables] | None = None
         self._step: int | None = None
+        self._last_step: int | None = None
         self._commits = 0
         #: The attributes before the pass, in a step in which the checks look at them.
         self._before_pass: dict[str, Value] | None = None
@@ -55,13 +60,22 @@ class LoopChecks:
         self._hooks = ExitStack()
         self._other_optimizers: WeakSet[Optimizer] = WeakSet()
 
+    def watch_variables(self, step_fn: Callable[..., object], saved: Iterable[object]) -> None:
+        """`saved` has the entries of the state."""
+        if Check.HIDDEN_STATE.is_on:
+            self._find_variables = partial(
+                UnsavedVariables, step_fn, self._model, self._state, saved
+            )
+
     def begin_body(self, step: int | None, last_step: int | None) -> None:
         """A warm-up pass has no step."""
         if step is not None and step != self._step:
             is_due = (self._commits + 1).bit_count() == 1 and self._commits < _LOOK_EVERY_STEPS
             is_due |= step % _LOOK_EVERY_STEPS == 0 or step + 1 == last_step
             self._before_pass = self._state.attributes.read() if is_due else None
-            self._step = step
+            self._step, self._last_step = step, last_step
+        if step is not None and self._variables is not None:
+            self._variables.begin_body(step)
         self._in_body.begin()
         self._hooks.enter_context(self._probes.body(step))
         if step is None:
@@ -70,6 +84,8 @@ class LoopChecks:
     def end_body(self, step: int) -> None:
         self._hooks.close()
         self._in_body.end(step)
+        if self._variables is not None:
+            self._variables.end_body()
         for name, parameter in self._state.frozen.items():
             if parameter.grad is not None:
                 raise refusal(
@@ -124,6 +140,8 @@ class LoopChecks:
             suspects += self._attributes.of_modes(switched)
         if self._before_pass is not None:
             suspects += self._attributes.look(self._before_pass)
+        if self._variables is not None:
+            suspects += self._variables.look(self._step, is_last=self._step + 1 == self._last_step)
         if self._tensors is not None:
             with self._watching_tensors():
                 suspects += self._look_at_tensors(self._tensors, self._step, taking_long)
@@ -134,6 +152,11 @@ class LoopChecks:
         self._modes_after_step = self._state.attributes.modes(), is_warmup
         if self._attributes is None:
             self._attributes = UnsavedAttributes(self._state.attributes)
+            if self._find_variables is not None:
+                try:
+                    self._variables = self._find_variables()
+                except Exception:  # The script's objects can do anything when they are read.
+                    _log.exception("the script's variables are not watched")
             if Check.UNSAVED_TENSORS.is_on:
                 with self._watching_tensors():
                     self._tensors = UnsavedTensors(self._model, self._state)

@@ -1,0 +1,23 @@
+"""Tells the training script's own modules from the libraries that it uses."""
+
+import sys
+import sysconfig
+from pathlib import Path
+
+_LIBRARY_FOLDERS = {"site-packages", "dist-packages"}
+_STANDARD_LIBRARY = Path(sysconfig.get_path("stdlib"))
+
+
+def source_file(module: str | None) -> Path | None:
+    """`None` unless the module is the script's own."""
+    # `getattr` would make a lazy module import itself.
+    file = getattr(sys.modules.get(module or ""), "__dict__", {}).get("__file__")
+    if not isinstance(file, str) or (module or "").partition(".")[0] == "spareline":
+        return None
+    path = Path(file)
+    is_library = _LIBRARY_FOLDERS & set(path.parts) or path.is_relative_to(_STANDARD_LIBRARY)
+    return None if is_library else path
+
+
+def is_scripts_own(module: str | None) -> bool:
+    return source_file(module) is not None
