@@ -69,6 +69,10 @@ timeouts! {
     stall, "stall_s" = 6_000;
     /// The longest that a host may take to build its model and to run its warm-up pass.
     init_max, "init_max_s" = 900_000;
+    /// The shortest quarantine of a host that has failed repeatedly. Further failures double it.
+    quarantine_min, "quarantine_min_s" = 1_000;
+    /// How long the leader remembers a broken link when it looks for the end that is at fault.
+    link_memory, "link_memory_s" = 60_000;
     /// How long a step that fails on every group is retried before its batches are skipped.
     step_retry, "step_retry_s" = 60_000;
 
@@ -100,10 +104,6 @@ impl Timeouts {
     pub const NOISE_WINDOW: Duration = Duration::from_secs(15);
     /// A host that is slow in every step is left alone while it is behind by less than this.
     pub const STRAGGLER_MIN: Duration = Duration::from_millis(20);
-    /// The shortest quarantine of a host that has failed repeatedly. Further failures double it.
-    pub const QUARANTINE_MIN: Duration = Duration::from_secs(1);
-    /// How long the leader remembers a broken link when it looks for the end that is at fault.
-    pub const LINK_MEMORY: Duration = Duration::from_secs(60);
     /// Once failing batches have been skipped, the next ones get this long to succeed.
     pub const NEXT_BATCHES_GRACE: Duration = Duration::from_secs(30);
 

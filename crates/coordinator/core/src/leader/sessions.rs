@@ -295,7 +295,7 @@ impl<'a> View<'a> {
     /// distorted the step time at the moment of the failure.
     pub(super) fn quarantined_until(&self, host: HostId) -> Now {
         let (since, steps) = self.session(host).quarantine;
-        since + self.timing().step.get().max(Timeouts::QUARANTINE_MIN) * steps
+        since + self.timing().step.get().max(self.timeouts().quarantine_min) * steps
     }
 
     /// Whether the host is in quarantine. A paused run needs every host, so it has none.

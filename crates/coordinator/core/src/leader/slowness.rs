@@ -9,7 +9,7 @@
 
 use std::{cell::LazyCell, time::Duration};
 
-use spareline_protocol::{Blocker, GroupId, GroupSet, HostId, HostPhase, Timeouts};
+use spareline_protocol::{Blocker, GroupId, GroupSet, HostId, HostPhase};
 
 use super::View;
 use crate::run_state::{Evidence, Fault};
@@ -41,7 +41,7 @@ impl View<'_> {
         self.run_state.assignments().slowness(host).is_some_and(|slowness| {
             let step = self.timing().step.get();
             let steps_since = self.run_state.committed().0 - slowness.after.0;
-            let unit = step.max(Timeouts::QUARANTINE_MIN);
+            let unit = step.max(self.timeouts().quarantine_min);
             step.mul_f64(steps_since as f64) < unit * (factor << slowness.count.min(DOUBLINGS_MAX))
         })
     }

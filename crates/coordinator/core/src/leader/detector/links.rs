@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use spareline_protocol::{Activity, Blocker, HostId, HostPhase, Timeouts, TroubleKind};
+use spareline_protocol::{Activity, Blocker, HostId, HostPhase, TroubleKind};
 
 use super::{Severity, Suspicion};
 use crate::{
@@ -32,7 +32,8 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
     let age = |after: u64| {
         timing.step.get().mul_f64(run_state.committed().0.saturating_sub(after) as f64)
     };
-    let recent = |it: &&FaultRecord| !needed.is_empty() && age(it.after.0) < Timeouts::LINK_MEMORY;
+    let recent =
+        |it: &&FaultRecord| !needed.is_empty() && age(it.after.0) < view.timeouts().link_memory;
     for record in run_state.faults().iter().rev().take_while(recent) {
         if let Evidence::BrokenLink { peer, .. } = record.fault.evidence {
             known.extend([(record.fault.host, peer), (peer, record.fault.host)]);
