@@ -14,6 +14,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [A hung data loader](a-hung-data-loader.md) | The other groups go on, and the host keeps its batch. |
 | [How long to wait for a host](how-long-to-wait.md) | Quick eviction against false eviction. |
 | [Slow machines are remembered](slow-machines.md) | An eviction for slowness must gain something, and leave room for a real fault. |
+| [Ranks that share a machine are placed as one host](machine-blocks.md) | One more level of placement, without a second set of rules. |
 | [Hosts outside the roster pull committed sums](followers-pull-sums.md) | Why one fault moves one slice. |
 | [Sharing a link](sharing-a-link.md) | Gradients, followers and resyncs on one wire. |
 | [A host's memory](host-memory.md) | Where the budget of four gradients went. |

@@ -211,6 +211,7 @@ class Options:
         name: str,
         domain: str,
         machine: str,
+        machine_hosts: str | None,
         dir: PathLike[str],
         run: str | None,
         slot: str | None,

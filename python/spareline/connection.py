@@ -52,6 +52,7 @@ class Connection:
             name=host_name(),
             domain=setting("DOMAIN") or socket.gethostname(),
             machine=setting("MACHINE") or socket.gethostname(),
+            machine_hosts=setting("MACHINE_HOSTS"),
             dir=host_folder(),
             run=setting("RUN"),
             slot=setting("SLOT"),

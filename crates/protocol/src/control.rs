@@ -115,6 +115,8 @@ pub struct Identity {
     pub domain: String,
     /// The name of its machine, which it may share with other hosts of that domain.
     pub machine: String,
+    /// How many hosts its launcher starts on that machine, or 1 if it does not know.
+    pub machine_hosts: u32,
     /// The name of the run that the host is meant for, if it was given one.
     pub run_name: Option<String>,
     /// How other hosts reach its process.

@@ -30,6 +30,9 @@ pub struct RunSpec {
     pub hosts_per_group: u32,
     /// How many of a group's hosts share a failure domain. It must divide `hosts_per_group`.
     pub hosts_per_domain: u32,
+    /// How many consecutive ranks must share a machine. By default, as many as the launchers start
+    /// on each.
+    pub hosts_per_machine: Option<u32>,
     /// Below this many groups, training pauses.
     pub min_groups: u32,
     /// Whether a domain whose spares are used up may take another's.
@@ -123,6 +126,7 @@ impl Default for RunSpec {
             groups: 1,
             hosts_per_group: 1,
             hosts_per_domain: 1,
+            hosts_per_machine: None,
             min_groups: 1,
             borrow_spares: true,
             parameters: None,
@@ -180,6 +184,17 @@ impl RunSpec {
                 ),
                 format!("set hosts_per_domain to a divisor of {hosts_per_group}"),
             )
+        } else if let Some(size) = self.hosts_per_machine.filter(|&it| !self.fits_blocks_of(it)) {
+            (
+                format!(
+                    "hosts_per_machine is {size}, but hosts_per_group = {hosts_per_group} and \
+                     hosts_per_domain = {hosts_per_domain}"
+                ),
+                format!(
+                    "set it to a divisor of {hosts_per_group} that divides {hosts_per_domain} or \
+                     is a multiple of it"
+                ),
+            )
         } else if self.keep_last_checkpoints < 2 {
             (
                 format!("keep_last_checkpoints is {}", self.keep_last_checkpoints),
@@ -201,6 +216,13 @@ impl RunSpec {
         Err(Refusal::new(cause, hint))
     }
 
+    /// Whether a group can be cut into blocks of this size without cutting across its domains.
+    fn fits_blocks_of(&self, size: u32) -> bool {
+        self.hosts_per_group.is_multiple_of(size)
+            && (self.hosts_per_domain.is_multiple_of(size)
+                || size.is_multiple_of(self.hosts_per_domain))
+    }
+
     /// This spec, with those keys of `wanted` that may change during a run.
     #[must_use]
     pub fn amended(&self, wanted: &Self) -> Self {
@@ -208,6 +230,7 @@ impl RunSpec {
             accept_divergence: wanted.accept_divergence,
             borrow_spares: wanted.borrow_spares,
             checkpoint_every_steps: wanted.checkpoint_every_steps,
+            hosts_per_machine: wanted.hosts_per_machine,
             keep_last_checkpoints: wanted.keep_last_checkpoints,
             pin_checkpoint_every_steps: wanted.pin_checkpoint_every_steps,
             // The run may have been resized to fewer groups than its configuration knows.

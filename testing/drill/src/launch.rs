@@ -101,8 +101,10 @@ impl Launcher {
         let mut command = node_command(&self.program);
         if let Some(domain) = machine.domain {
             let Scenario { cluster, model, step, .. } = &*self.scenario;
+            let nth = layout.domain(domain).take_while(|&it| it != node).count() as u32;
             command.args([
                 "host".to_owned(),
+                format!("--machine=d{domain}m{}", nth / cluster.hosts_per_machine.unwrap_or(1)),
                 format!("--domain=d{domain}"),
                 format!("--parameters={}", model.parameters),
                 format!("--compute-ms={}", step.compute_ms),

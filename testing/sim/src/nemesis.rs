@@ -158,7 +158,8 @@ impl World {
         let (one, group) = (self.any_host(), self.any_slot().group);
         let domain = self.hosts[one.0].domain;
         match self.rng.within(1..=8) {
-            1..=2 => vec![one],
+            1 => vec![one],
+            2 => self.machine_of(one),
             3..=4 => self.host_nodes().filter(|node| self.hosts[node.0].domain == domain).collect(),
             5 => self.members_of(group),
             6 => self.any_lane(),
@@ -400,7 +401,7 @@ impl World {
     fn resize(&mut self) -> Vec<Fault> {
         let spec = &self.shape.spec;
         let most = if spec.borrow_spares {
-            self.hosts.len() as u32 / spec.hosts_per_group
+            self.usable(|_| true) as u32 / spec.hosts_per_group
         } else {
             spec.groups
         };

@@ -45,7 +45,7 @@ impl World {
         let (spec, has_end) = (&self.shape.spec, self.shape.last_step.is_some());
         let can_lose_group = spec.groups > spec.min_groups && !has_end;
         // Hosts that are assigned as they arrive may leave a domain without a spare of its own.
-        let has_spares = self.shape.spares_per_domain > 0
+        let has_spares = self.shape.spares_per_domain >= self.shape.machine_block()
             && (spec.borrow_spares || self.shape.has_placement_hints);
         let can_prepare_alone = self.shape.needs_group.unwrap_or_default() == NeedsGroup::ToCompute;
         match self.rng.within(1..=10) {
@@ -187,15 +187,15 @@ impl World {
         let struck = self.faults.iter().flat_map(|(_, fault)| fault.targets());
         let struck: BTreeSet<_> = struck.filter(|&node| self.is_host(node)).collect();
         self.shape.spec.borrow_spares
-            && self.hosts.len() - struck.len() >= self.shape.spec.slot_count()
+            && self.usable(|node| !struck.contains(&node)) >= self.shape.spec.slot_count()
     }
 
     fn has_spares_for_strays(&self) -> bool {
-        let strays = self.host_nodes().filter(|&node| self.foreign_folder(node).is_some());
         // A run that has grown cannot shrink again until the groups that stay have hosts.
         self.shape.spec.borrow_spares
             && !self.run_state().is_some_and(|run_state| self.is_resized(run_state))
-            && self.hosts.len() - strays.count() >= self.shape.spec.slot_count()
+            && self.usable(|node| self.foreign_folder(node).is_none())
+                >= self.shape.spec.slot_count()
     }
 
     /// With one broken link between the last two groups, nothing tells which end is at fault. If

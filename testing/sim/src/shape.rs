@@ -41,6 +41,8 @@ pub struct Shape {
     pub spec: RunSpec,
     pub coordinators: usize,
     pub spares_per_domain: u32,
+    /// The hosts of a domain, spares last, are on machines of this many. Its last may have fewer.
+    pub machine_size: u32,
     /// Whether each host is started with the slot that it is to have.
     pub has_placement_hints: bool,
     /// Otherwise only the hosts can tell the coordinators what the store holds.
@@ -94,6 +96,7 @@ impl Shape {
             },
             coordinators: 3,
             spares_per_domain: 1,
+            machine_size: 1,
             has_placement_hints: true,
             coordinators_see_store: true,
             last_step: None,
@@ -134,6 +137,7 @@ impl Shape {
             coordinators: rng.pick(&[1, 3, 3, 3, 3, 5, 5]),
             link_bytes_per_s: None,
             spares_per_domain: rng.pick(&[0, 1, 1, if spec.slot_count() > 8 { 0 } else { 2 }]),
+            machine_size: 1,
             has_placement_hints: rng.chance(0.5),
             coordinators_see_store: rng.chance(0.7),
             last_step: rng.chance(0.06).then(|| Step(rng.within(1..=40).into())),
@@ -188,7 +192,34 @@ impl Shape {
         if has_ballast && rng.chance(0.6) {
             shape.limit_links(rng);
         }
+        shape.draw_machines(&mut SimRng::new(shape.spec.seed));
         shape
+    }
+
+    /// Puts several hosts on each machine in some clusters. Mostly their ranks must stay together.
+    fn draw_machines(&mut self, rng: &mut SimRng) {
+        let domain = self.spec.hosts_per_domain;
+        if rng.chance(0.3) {
+            return;
+        }
+        let sizes: Vec<_> =
+            (domain.min(2)..=domain).filter(|&it| domain.is_multiple_of(it)).collect();
+        let block = rng.pick(&sizes);
+        if block > 1 && self.spec.slot_count() <= 16 {
+            self.spares_per_domain = rng.pick(&[0, 1, block, block, block + 1]);
+        }
+        self.machine_size = rng.pick(&[block, block, domain, domain + self.spares_per_domain]);
+        let is_uniform = self.machine_size == block && self.spares_per_domain.is_multiple_of(block);
+        self.spec.hosts_per_machine = match rng.within(1..=8) {
+            1 => Some(1),
+            2..=5 if is_uniform => None,
+            _ => Some(block),
+        };
+    }
+
+    /// How many consecutive ranks must share a machine.
+    pub(crate) fn machine_block(&self) -> u32 {
+        self.spec.hosts_per_machine.unwrap_or(self.machine_size)
     }
 
     /// Makes an exchange last from a twentieth of the computation to as long as that.

@@ -1,5 +1,6 @@
 use std::{
     net::{IpAddr, SocketAddr},
+    num::NonZero,
     time::Duration,
 };
 
@@ -26,6 +27,9 @@ pub struct Args {
     /// The machine that this host shares with others [default: one of its own]
     #[arg(long, env = "SPARELINE_MACHINE", value_name = "NAME")]
     machine: Option<String>,
+    /// How many hosts run on that machine
+    #[arg(long, env = "SPARELINE_MACHINE_HOSTS", value_name = "N")]
+    machine_hosts: Option<NonZero<u32>>,
     /// The size of the whole model [default: the file's]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(1..))]
     parameters: Option<u64>,
@@ -81,6 +85,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         coordinators: file.coordinators.into_values().collect(),
         domain: args.domain.unwrap_or_else(|| machine.clone()),
         machine,
+        machine_hosts: args.machine_hosts,
         name,
         dir,
         run_name: file.run.map(|run| run.name),

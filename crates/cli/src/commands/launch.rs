@@ -164,6 +164,7 @@ impl Args {
         more.extend(credentials.map(|it| ("SPARELINE_CREDENTIALS".into(), it.into())));
         let is_insecure = self.cluster.insecure_network;
         more.extend(is_insecure.then(|| ("SPARELINE_INSECURE_NETWORK".into(), "1".into())));
+        more.push(("SPARELINE_MACHINE_HOSTS".into(), self.hosts.to_string().into()));
         let python = (!self.no_python).then(|| self.python.clone().into());
         Ok(Script {
             command: python.into_iter().chain(self.script.iter().cloned()).collect(),

@@ -30,6 +30,7 @@ impl Rig {
             name: format!("h{n}"),
             domain: format!("d{}", domain(n)),
             machine: format!("m{n}"),
+            machine_hosts: 1,
             run_name: None,
             peer: Peer {
                 incarnation: Incarnation(n.into()),

@@ -3,6 +3,7 @@
 use std::{
     io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket},
+    num::NonZero,
     path::PathBuf,
     time::{Duration, Instant},
 };
@@ -24,6 +25,8 @@ pub struct Options {
     pub domain: String,
     /// The name of the machine that the host runs on.
     pub machine: String,
+    /// How many hosts the launcher starts on that machine, if it has said so.
+    pub machine_hosts: Option<NonZero<u32>>,
     /// The data folder.
     pub dir: PathBuf,
     /// If set, a run of another name refuses this host.

@@ -3,7 +3,9 @@
 use rand::RngExt;
 use rand::rngs::StdRng;
 use spareline_coordinator_core::placement::{Health, Move, Occupancy, Occupant, Spare};
-use spareline_protocol::{DomainId, GroupId, HostId, PlacementHint, Rank, RunSpec, Slot};
+use spareline_protocol::{
+    DomainId, GroupId, HostId, MachineId, PlacementHint, Rank, RunSpec, Slot,
+};
 
 use crate::{Cluster, Policy, Target};
 
@@ -33,6 +35,7 @@ impl<'a> Fleet<'a> {
         let mut fleet = Self {
             occupancy: Occupancy {
                 spec,
+                hosts_per_machine: 1,
                 assigned_slots: vec![None; spec.slot_count()],
                 spares: Vec::new(),
                 training: spec.group_ids().collect(),
@@ -205,7 +208,8 @@ impl<'a> Fleet<'a> {
 
     fn set_health(&mut self, host: HostId, health: Health) {
         if let Some(slot) = self.blocks[host.index()].assignment {
-            let occupant = Occupant { host, domain: self.domain(host), health };
+            let occupant =
+                Occupant { host, domain: self.domain(host), machine: MachineId(host.0), health };
             self.occupancy.assigned_slots[self.occupancy.spec.slot_index(slot)] = Some(occupant);
         }
     }
@@ -216,6 +220,7 @@ impl<'a> Fleet<'a> {
         let spare = Spare {
             host,
             domain,
+            machine: MachineId(host.0),
             placement_hint: PlacementHint::Any,
             holds: None,
             failure_count: 0,

@@ -52,6 +52,7 @@ pub fn start(
     let peer = Peer { incarnation: me, address, trainer_port: 0 };
     let identity = Identity {
         machine: name.clone(),
+        machine_hosts: 1,
         name,
         domain,
         run_name: None,

@@ -49,6 +49,8 @@ pub struct Cluster {
     pub groups: u32,
     pub hosts_per_group: u32,
     pub hosts_per_domain: u32,
+    /// Each domain's hosts, spares last, are on machines of this many.
+    pub hosts_per_machine: Option<u32>,
     #[serde(default)]
     pub spares_per_domain: u32,
     pub borrow_spares: Option<bool>,
@@ -134,6 +136,7 @@ impl Scenario {
             groups: cluster.groups,
             hosts_per_group: cluster.hosts_per_group,
             hosts_per_domain: cluster.hosts_per_domain,
+            hosts_per_machine: cluster.hosts_per_machine,
             min_groups: cluster.min_groups,
             borrow_spares: cluster.borrow_spares.unwrap_or(default.borrow_spares),
             parameters: Some(self.model.parameters),

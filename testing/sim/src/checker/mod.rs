@@ -1,6 +1,7 @@
 //! Checks what the nodes do against the promises. The checker replays the log by itself to know the
 //! right state.
 
+mod blocks;
 mod checkpoints;
 mod conduct;
 mod ledger;
@@ -155,6 +156,9 @@ impl World {
             Change::Resumed => self.checker.is_halted = false,
             Change::Diverged { step } => self.check_accepted_divergence(step),
             _ => {}
+        }
+        if matches!(change, Change::Assigned { .. } | Change::Participants { .. }) {
+            self.check_blocks(by);
         }
         self.checker.add_bookmark(log_id);
     }

@@ -28,6 +28,8 @@ pub enum Rule {
     NeedlessRestore,
     /// No host is blamed, and no run is given up, without a fault.
     NeedlessBlame,
+    /// Ranks that must share a machine or a domain do.
+    Blocks,
     /// A drain with a spare at hand costs no step and no group.
     Drain,
     /// `run.stop()` ends the run at the first step whose votes carry the request, and nothing else
@@ -86,6 +88,8 @@ pub struct Counts {
     /// The halts that the run came back from without accepting another state.
     pub exact_resumes: u64,
     pub elections: u64,
+    /// Runs in which several ranks had to share a machine.
+    pub runs_with_blocks: u64,
     /// Runs in which more disks were bad at once than the run is promised to survive.
     pub runs_over_budget: u64,
     /// How often such a run then lost entries, either undetectably or through `accept-loss`.
@@ -116,6 +120,7 @@ impl AddAssign for Counts {
         self.divergences += other.divergences;
         self.exact_resumes += other.exact_resumes;
         self.elections += other.elections;
+        self.runs_with_blocks += other.runs_with_blocks;
         self.runs_over_budget += other.runs_over_budget;
         self.losses_over_budget += other.losses_over_budget;
         self.fingerprint ^= other.fingerprint;

@@ -45,7 +45,8 @@ impl World {
         let identity = Identity {
             name: host.name.clone(),
             domain: format!("d{}", host.domain),
-            machine: host.name.clone(),
+            machine: format!("d{}m{}", host.domain, host.chassis),
+            machine_hosts: self.shape.machine_size,
             run_name: None,
             peer,
             placement_hint: host.placement_hint,

@@ -47,6 +47,8 @@ impl HostDisk {
 pub struct HostNode {
     pub name: String,
     pub domain: u32,
+    /// The number of its machine within the domain.
+    pub chassis: u32,
     pub placement_hint: PlacementHint,
     pub disk: HostDisk,
     pub backup: HostDisk,
@@ -85,7 +87,14 @@ impl HostNode {
             } else {
                 PlacementHint::Any
             };
-            Self { name: format!("d{domain}h{nth}"), domain, placement_hint, ..Self::default() }
+            let chassis = nth / shape.machine_size;
+            Self {
+                name: format!("d{domain}h{nth}"),
+                domain,
+                chassis,
+                placement_hint,
+                ..Self::default()
+            }
         };
         places.map(host).collect()
     }

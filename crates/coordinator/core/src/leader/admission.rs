@@ -112,9 +112,14 @@ impl Leader {
         let (mut hosts, mut refused, mut stale) = (Vec::new(), Vec::new(), Vec::new());
         let (mut names, mut last_step) = (BTreeMap::new(), None);
         let view = self.sessions.view(now, run_state);
-        for PendingJoin { hello, since, .. } in
-            self.pending_joins.values().take(self.room(now, run_state))
-        {
+        let room = self.room(now, run_state);
+        let mut waiting = Vec::from_iter(self.pending_joins.values().filter(|_| room > 0));
+        // A host may get no slot before the rest of its machine has been admitted.
+        if waiting.len() > room {
+            waiting.select_nth_unstable_by_key(room, |it| &it.hello.identity.machine);
+            waiting.truncate(room);
+        }
+        for PendingJoin { hello, since, .. } in waiting {
             let (identity, Some(own)) = (&hello.identity, &hello.model) else { continue };
             let same_name = run_state.assignments().named(&identity.name);
             if let Some(difference) = own.difference(model.get_or_insert_with(|| own.clone())) {

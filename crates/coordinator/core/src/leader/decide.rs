@@ -142,8 +142,8 @@ impl Leader {
                 && run_state.reviews().deferred.iter().all(is_due)
                 && view.members(group).all(|host| agrees(host) && !view.is_leaving(host))
         }));
-        membership.moves =
-            ready_replacements(view).filter(|replacement| agrees(replacement.host)).collect();
+        let ready = ready_replacements(view).filter(|it| it.iter().all(|to| agrees(to.host)));
+        membership.moves = ready.flatten().collect();
         self.evict_stragglers(view, &mut membership);
         // If a host wants to leave and has no replacement, its group leaves the participants, as
         // long as a quorum remains.

@@ -1,12 +1,13 @@
 //! What the leader does about the detector's suspicions.
 //!
 //! - **Outages.** A symptom that many hosts share is more likely the network's or the leader's.
+//! - **Neighbours.** Hosts of one domain that fall silent together are evicted together.
 //! - **Quorum.** A host that may yet finish its work is not evicted if the run would have to pause.
 //!
 //! A host that fails repeatedly is quarantined once the log has its fault. [`quarantine_steps`] says
 //! for how long.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::GroupSet;
 
@@ -16,13 +17,14 @@ use super::{
 };
 use crate::{
     placement::Move,
-    run_state::{Cause, Fault, Membership},
+    run_state::{Cause, Evidence, Fault, Membership},
 };
 
 /// Adds to `membership` the evictions and replacements that the suspicions call for, and removes
 /// from `suspicions` those that an outage explains.
 pub(super) fn respond(view: View, suspicions: &mut Vec<Suspicion>, membership: &mut Membership) {
     discount_outages(view, suspicions);
+    add_silent_neighbours(view, suspicions);
     let of = |severity| suspicions.iter().filter(move |it| it.severity == severity);
     // A standby that cannot be replaced stays suspected, but its failure is logged only once.
     let is_logged = |it: &Suspicion| {
@@ -67,11 +69,12 @@ pub(super) fn respond(view: View, suspicions: &mut Vec<Suspicion>, membership: &
         evict_above_quorum(view, membership, group);
     }
     // For the same reason, a replacement that is ready does not wait for the commit.
-    for replacement in ready_replacements(view) {
-        let holder = view.run_state.assignments().holder(replacement.slot);
-        if let Some(fault) = blocking.iter().find(|fault| Some(fault.host) == holder) {
-            membership.moves.push(replacement);
+    for moves in ready_replacements(view) {
+        let holder = |to: &Move| view.run_state.assignments().holder(to.slot);
+        let is_replaced = |fault: &&Fault| moves.iter().any(|to| holder(to) == Some(fault.host));
+        if let Some(fault) = blocking.iter().find(is_replaced) {
             membership.faults.extend((!membership.faults.contains(fault)).then_some(fault));
+            membership.moves.extend(moves);
         }
     }
 }
@@ -114,6 +117,34 @@ fn discount_outages(view: View, suspicions: &mut Vec<Suspicion>) {
     });
 }
 
+/// The hosts of a dead machine or domain reach their timeouts up to a heartbeat interval apart. If
+/// each group were evicted only then, the others would redo the step's exchange several times.
+fn add_silent_neighbours(view: View, suspicions: &mut Vec<Suspicion>) {
+    let domain = |host| view.run_state.assignments().host(host).domain;
+    let (mut domains, mut failed) = (BTreeMap::new(), GroupSet::default());
+    for it in suspicions.iter().filter(|it| it.severity == Severity::Failed) {
+        failed.extend(view.group(it.fault.host));
+    }
+    for it in suspicions.iter() {
+        if let Evidence::Silent { limit, .. } = it.fault.evidence {
+            domains.entry(domain(it.fault.host)).or_insert((it.severity, limit));
+        }
+    }
+    if domains.is_empty() {
+        return;
+    }
+    let lead = view.run_state.spec().heartbeat() * 3 / 2;
+    for (_, host) in view.workers().filter(|&(group, _)| !failed.contains(group)) {
+        let Some(&(severity, limit)) = domains.get(&domain(host)) else { continue };
+        let observed = view.session(host).silent_for(view.now);
+        let limit = limit.saturating_sub(lead).max(lead);
+        if observed > limit {
+            let evidence = Evidence::Silent { observed, limit };
+            suspicions.push(Suspicion::new(severity, host, Cause::Silent, evidence));
+        }
+    }
+}
+
 /// How long a host must be silent before it loses its slot, which is longer if most hosts are.
 pub(super) fn replacement_timeout(view: View) -> Duration {
     let assigned = || view.run_state.spec().group_ids().flat_map(|group| view.members(group));
@@ -133,13 +164,13 @@ pub(super) fn quarantine_steps(cause: Cause, failures: u32) -> u32 {
     failures.min(failures_max).checked_sub(1 + free_failures).map_or(0, |doublings| 1 << doublings)
 }
 
-/// The replacements that are ready to take over a participant's slot.
-pub(super) fn ready_replacements(view: View<'_>) -> impl Iterator<Item = Move> + '_ {
-    let replacements = view.run_state.assignments().replacements().iter();
-    replacements.map(|(&slot, &host)| Move { host, slot }).filter(move |replacement| {
-        view.run_state.participants().contains(replacement.slot.group)
-            && view.is_ready(replacement.host)
-    })
+/// The replacements that are ready to take over participants' slots, in sets that must go together.
+pub(super) fn ready_replacements(view: View<'_>) -> impl Iterator<Item = Vec<Move>> + '_ {
+    let is_ready = move |to: &Move| {
+        view.run_state.participants().contains(to.slot.group) && view.is_ready(to.host)
+    };
+    let complete = view.run_state.handovers().into_iter().filter(|it| it.is_complete);
+    complete.map(|it| it.moves).filter(move |moves| moves.iter().all(is_ready))
 }
 
 /// Logs a fault once for each host, and evicts the host's group or withdraws it as a replacement.

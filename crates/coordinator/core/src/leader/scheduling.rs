@@ -1,6 +1,6 @@
 //! Decides which hosts lose their slots, and which spares take over from them.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{cell::LazyCell, collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{
     GroupSet, HostId, HostPhase, NeedsGroup, PlacementHint, Rank, Slot, Timeouts,
@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     placement::{FAILURES_TOLERATED_MAX, Health, Move, Occupancy, Occupant, Spare},
-    run_state::{HostRecord, Membership, Phase, Role},
+    run_state::{Cause, Handover, HostRecord, Membership, Phase, Role},
 };
 
 /// Fills the slots of the groups that are not participating, and chooses replacements for the hosts
@@ -79,7 +79,7 @@ impl Scheduler<'_> {
         let mut occupancy = self.without_slow_spares(self.occupancy(&Copies::of(self.view)));
         occupancy.training = self.view.run_state.spec().group_ids().collect::<GroupSet>();
         occupancy.training.remove(slot.group);
-        occupancy.fail(slot);
+        self.give_up_on(&mut occupancy, slot);
         !occupancy.fill().is_empty()
     }
 
@@ -98,8 +98,17 @@ impl Scheduler<'_> {
             return Vec::new();
         }
         let mut occupancy = self.without_slow_spares(self.occupancy(copies));
-        slow.into_iter().for_each(|slot| occupancy.fail(slot));
+        slow.into_iter().for_each(|slot| self.give_up_on(&mut occupancy, slot));
         occupancy.fill()
+    }
+
+    /// Has a slow host replaced, and with it the slow hosts of its machine block.
+    fn give_up_on(&self, occupancy: &mut Occupancy, slot: Slot) {
+        let (view, assignments) = (self.view, self.view.run_state.assignments());
+        let is_slow = |&it: &Slot| {
+            it == slot || assignments.holder(it).is_some_and(|it| view.is_known_slow(it))
+        };
+        view.run_state.machine_block(slot).filter(is_slow).for_each(|it| occupancy.fail(it));
     }
 
     fn without_slow_spares<'a>(&self, mut occupancy: Occupancy<'a>) -> Occupancy<'a> {
@@ -113,10 +122,11 @@ impl Scheduler<'_> {
 
     /// Postpones the moves that would discard the last copy of a rank's state, until another host
     /// has resynced from it. The other moves of the same block wait too, or the block would span
-    /// two domains.
+    /// two machines or domains.
     fn protect_last_copies(&self, copies: &mut Copies, mut moves: Vec<Move>) -> Vec<Move> {
         let spec = self.view.run_state.spec();
         let size = if spec.borrow_spares { 1 } else { spec.hosts_per_domain };
+        let size = size.max(self.view.run_state.hosts_per_machine());
         let block = |to: &Move| (to.slot.group, to.slot.rank.0 / size);
         let wasteful = moves.iter().filter(|to| !copies.release(to.host, Some(to.slot.rank)));
         let held_back: BTreeSet<_> = wasteful.map(block).collect();
@@ -128,25 +138,34 @@ impl Scheduler<'_> {
     /// once to those whose group is not participating.
     fn review_replacements(&self, copies: &Copies, membership: &mut Membership) -> bool {
         let (view, assignments) = (self.view, self.view.run_state.assignments());
-        for (&slot, &host) in assignments.replacements() {
-            let is_gone = matches!(view.presence(host), Presence::Closed | Presence::Silent);
-            let holder = assignments.holder(slot);
-            // A holder that is merely slow keeps its slot if it is ready before the replacement is.
-            let rival = holder.filter(|&holder| {
+        let is_lost = |to: &Move| {
+            matches!(view.presence(to.host), Presence::Closed | Presence::Silent)
+                || view.is_leaving(to.host)
+        };
+        let is_set = |host| {
+            view.has_copy(host) && view.session(host).report.activity.phase != HostPhase::Init
+        };
+        // A holder that is merely slow keeps its slot if it is ready before the replacement is.
+        let rival = |to: &Move| {
+            assignments.holder(to.slot).filter(|&holder| {
                 view.is_alive(holder)
                     && !view.is_leaving(holder)
                     && assignments.host(holder).blamed.is_none()
-            });
-            let is_set = |host| {
-                view.has_copy(host) && view.session(host).report.activity.phase != HostPhase::Init
-            };
-            let is_outrun = rival.is_some_and(is_set);
-            let is_free = rival.is_none()
-                && holder.is_none_or(|holder| self.is_dispensable(copies, holder, slot.rank));
-            if is_gone || view.is_leaving(host) || is_outrun && !self.is_working(slot) {
-                membership.replacements.push((slot, None));
-            } else if !self.is_working(slot) && (is_set(host) || is_free) {
-                membership.moves.push(Move { host, slot });
+            })
+        };
+        let may_displace = |to: &Move| {
+            let holder = assignments.holder(to.slot);
+            holder.is_none_or(|holder| self.is_dispensable(copies, holder, to.slot.rank))
+        };
+        for Handover { moves, is_complete } in view.run_state.handovers() {
+            let is_idle = !self.is_working(moves[0].slot);
+            let is_outrun = moves.iter().all(|to| rival(to).is_some_and(is_set));
+            let is_free =
+                moves.iter().any(|to| rival(to).is_none()) && moves.iter().all(may_displace);
+            if !is_complete || moves.iter().any(is_lost) || is_outrun && is_idle {
+                membership.replacements.extend(moves.iter().map(|to| (to.slot, None)));
+            } else if is_idle && (is_free || moves.iter().all(|to| is_set(to.host))) {
+                membership.moves.extend(moves);
             }
         }
         membership.replacements.len() + membership.moves.len() > 0
@@ -164,17 +183,19 @@ impl Scheduler<'_> {
         let (view, assignments) = (self.view, self.view.run_state.assignments());
         // These hosts are slow to start, or would have been evicted if the quorum could spare them.
         let suspects = self.suspicions.iter().filter(|it| it.severity != Severity::Failed);
-        let suspects = suspects.map(|it| (it.fault.host, it.severity == Severity::Slow));
+        let suspects = suspects.map(|it| (it.fault.host, it.fault.cause == Cause::Slow));
+        let faster = LazyCell::new(|| self.without_slow_spares(occupancy.clone()));
+        let best_for = |slot, is_slow| if is_slow { &faster } else { occupancy }.replacements(slot);
         for (host, is_slow) in leavers.iter().map(|&host| (host, false)).chain(suspects) {
             let slot = assignments.host(host).slot();
             if let Some(slot) = slot
                 && view.needs_group(host) == NeedsGroup::ToCompute
                 && !assignments.replacements().contains_key(&slot)
-                && let Some(replacement) = occupancy.replacement(slot)
-                && !(is_slow && view.is_known_slow(replacement))
-                && copies.release(replacement, Some(slot.rank))
+                && let moves = best_for(slot, is_slow)
+                && !moves.is_empty()
+                && moves.iter().all(|to| copies.release(to.host, Some(to.slot.rank)))
             {
-                membership.replacements.push((slot, Some(replacement)));
+                membership.replacements.extend(moves.iter().map(|to| (to.slot, Some(to.host))));
                 return;
             }
         }
@@ -225,7 +246,8 @@ impl Scheduler<'_> {
                 Health::Failed if !self.is_dispensable(copies, host, slot.rank) => Health::Suspect,
                 health => health,
             };
-            Some(Occupant { host, domain: assignments.host(host).domain, health })
+            let &HostRecord { domain, machine, .. } = assignments.host(host);
+            Some(Occupant { host, domain, machine, health })
         };
         let idle = assignments.hosts().filter(|&(host, record)| {
             record.role == Role::Spare
@@ -238,6 +260,7 @@ impl Scheduler<'_> {
         let spares = idle.map(|(host, record)| Spare {
             host,
             domain: record.domain,
+            machine: record.machine,
             placement_hint: record.placement_hint,
             holds: view.holding(host).filter(|h| h.step == run_state.position()).map(|h| h.rank),
             failure_count: record.weighted_failures()
@@ -252,7 +275,8 @@ impl Scheduler<'_> {
         let starting_up = self.starting_up && (spec.borrow_spares || !assigned().any(is_displaced));
         let (assigned_slots, spares) = (spec.slots().map(occupant).collect(), spares.collect());
         let training = run_state.participants().clone();
-        Occupancy { spec, assigned_slots, spares, training, starting_up }
+        let hosts_per_machine = run_state.hosts_per_machine();
+        Occupancy { spec, hosts_per_machine, assigned_slots, spares, training, starting_up }
             .without_unreliable_spares()
     }
 

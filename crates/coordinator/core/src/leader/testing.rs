@@ -39,6 +39,7 @@ impl Cluster {
             name: format!("h{n}"),
             domain: "d".into(),
             machine: format!("m{n}"),
+            machine_hosts: 1,
             run_name: None,
             peer: Peer {
                 incarnation: Incarnation(n as u64),

@@ -4,12 +4,15 @@
 //! slot is *open* if it is vacant or its occupant has failed. A group is *broken* if it is not
 //! participating and has an open slot.
 //!
+//! Ranks that must share a machine are placed as if they were one host. See `machines`.
+//!
 //! After start-up, a host is moved only to complete a broken group, and never out of a complete
 //! one. Every set of moves therefore gains a whole group, and only a new fault can undo it.
 
 mod blocks;
 mod borrow;
 mod initial;
+mod machines;
 mod occupancy;
 mod pool;
 mod repack;
@@ -19,7 +22,7 @@ mod tests;
 use spareline_protocol::{HostId, Slot};
 
 pub use self::occupancy::{FAILURES_TOLERATED_MAX, Health, Move, Occupancy, Occupant, Spare};
-use self::pool::Pool;
+use self::{machines::Units, pool::Pool};
 
 impl Occupancy<'_> {
     /// The moves that complete as many groups as possible, to be made in order.
@@ -30,6 +33,9 @@ impl Occupancy<'_> {
         let broken = self.broken_groups();
         if broken.is_empty() {
             Vec::new()
+        } else if self.hosts_per_machine > 1 {
+            let units = Units::repaired(self);
+            units.moves_of_hosts(&units.occupancy().fill())
         } else if self.starting_up {
             initial::fill(self, &broken)
         } else if self.spec.borrow_spares {
@@ -39,11 +45,25 @@ impl Occupancy<'_> {
         }
     }
 
-    /// The best spare to take over a slot from its current holder.
-    pub fn replacement(&self, slot: Slot) -> Option<HostId> {
-        if !self.spec.has_slot(slot) {
-            return None;
+    /// The best spares to take over a slot from its holder: one, or one for each slot of its machine
+    /// block if that must move. It is empty if there are none.
+    pub fn replacements(&self, slot: Slot) -> Vec<Move> {
+        let Some(holder) = self.spec.has_slot(slot).then(|| self.occupant(slot)).flatten() else {
+            return Vec::new();
+        };
+        let to = |host| Move { host, slot };
+        if self.hosts_per_machine == 1 {
+            return Vec::from_iter(self.best_spare(slot).map(to));
         }
+        let neighbours = self.spares.iter().filter(|it| it.machine == holder.machine);
+        if let Some(host) = self.neighbour_for(slot, neighbours) {
+            return vec![to(host)];
+        }
+        let units = Units::of_spares(self);
+        units.moves_of_hosts(&units.occupancy().replacements(units.block_of(slot)))
+    }
+
+    fn best_spare(&self, slot: Slot) -> Option<HostId> {
         let mut pool = Pool::new(self.spares.iter().map(Into::into));
         let own = self.home(self.block_of(slot)).and_then(|home| {
             pool.take_holder(slot.rank, Some(home)).or_else(|| pool.take_from(home))

@@ -1,14 +1,19 @@
 //! The input and the output of placement.
 
-use spareline_protocol::{DomainId, GroupSet, HostId, PlacementHint, Rank, RunSpec, Slot};
+use spareline_protocol::{
+    DomainId, GroupSet, HostId, MachineId, PlacementHint, Rank, RunSpec, Slot,
+};
 
 /// A host with more recent failures than this is replaced whatever their cause.
 pub const FAILURES_TOLERATED_MAX: u32 = 2;
 
 /// The slots and the spares of a run, from which placement decides its moves.
+#[derive(Clone)]
 pub struct Occupancy<'a> {
     /// The run's shape and its rule for borrowing spares.
     pub spec: &'a RunSpec,
+    /// How many consecutive ranks must share a machine.
+    pub hosts_per_machine: u32,
     /// The occupant of each slot, by [`RunSpec::slot_index`].
     pub assigned_slots: Vec<Option<Occupant>>,
     /// Live hosts without a slot that may be given one.
@@ -32,6 +37,10 @@ impl Occupancy<'_> {
     /// own domain is preferred, so two bad hosts of it would otherwise replace each other for ever.
     #[must_use]
     pub fn without_unreliable_spares(mut self) -> Self {
+        // Whether enough remain then depends on their machines, so `machines` does this for units.
+        if self.hosts_per_machine > 1 {
+            return self;
+        }
         let is_open = |it: &&Option<Occupant>| it.is_none_or(|it| it.health == Health::Failed);
         let needed = self.assigned_slots.iter().filter(is_open).count().max(1);
         let mut counts: Vec<_> = self.spares.iter().map(|spare| spare.failure_count).collect();
@@ -51,6 +60,8 @@ pub struct Occupant {
     pub host: HostId,
     /// The host's failure domain.
     pub domain: DomainId,
+    /// The machine that it runs on.
+    pub machine: MachineId,
     /// Whether the host should be replaced.
     pub health: Health,
 }
@@ -73,6 +84,8 @@ pub struct Spare {
     pub host: HostId,
     /// The host's failure domain.
     pub domain: DomainId,
+    /// The machine that it runs on.
+    pub machine: MachineId,
     /// Where the host asked to start.
     pub placement_hint: PlacementHint,
     /// The rank whose current state the host already has. It needs no resync in that rank.

@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
-use spareline_protocol::{DomainId, GroupId, GroupSet, PlacementHint, Rank, RunSpec};
+use spareline_protocol::{DomainId, GroupId, GroupSet, MachineId, PlacementHint, Rank, RunSpec};
 
 use super::*;
 
@@ -14,13 +14,27 @@ fn slot(text: &str) -> Slot {
 }
 
 fn spare(host: u32, domain: u32) -> Spare {
-    let (host, domain) = (HostId(host), DomainId(domain));
-    Spare { host, domain, placement_hint: PlacementHint::Any, holds: None, failure_count: 0 }
+    let (host, domain, machine) = (HostId(host), DomainId(domain), MachineId(host));
+    Spare {
+        host,
+        domain,
+        machine,
+        placement_hint: PlacementHint::Any,
+        holds: None,
+        failure_count: 0,
+    }
 }
 
 fn empty(spec: &RunSpec, spares: Vec<Spare>, starting_up: bool) -> Occupancy<'_> {
     let assigned_slots = vec![None; spec.slot_count()];
-    Occupancy { spec, assigned_slots, spares, training: GroupSet::default(), starting_up }
+    Occupancy {
+        spec,
+        hosts_per_machine: 1,
+        assigned_slots,
+        spares,
+        training: GroupSet::default(),
+        starting_up,
+    }
 }
 
 /// Host i has slot i, and each block is a domain. Groups without a failed host train.
@@ -34,7 +48,8 @@ fn running<'a>(spec: &'a RunSpec, failed: &[&str], spares: Vec<Spare>) -> Occupa
             occupancy.training.remove(at.group);
         }
         let (host, domain) = (HostId(i), DomainId(i / spec.hosts_per_domain));
-        occupancy.assigned_slots[i as usize] = Some(Occupant { host, domain, health });
+        occupancy.assigned_slots[i as usize] =
+            Some(Occupant { host, domain, machine: MachineId(i), health });
     }
     occupancy
 }
@@ -49,20 +64,26 @@ fn apply(occupancy: &mut Occupancy, moves: &[Move]) {
     let mut idle: BTreeMap<_, _> =
         occupancy.spares.iter().map(|&spare| (spare.host, spare)).collect();
     for &Move { host, slot } in moves {
-        let domain = idle.remove(&host).map(|spare| spare.domain).unwrap_or_else(|| {
-            let fill_block = occupancy
-                .assigned_slots
-                .iter_mut()
-                .find(|fill_block| fill_block.is_some_and(|s| s.host == host));
-            let assigned = fill_block.unwrap().take().unwrap();
-            assert_eq!(assigned.health, Health::Healthy, "only sound hosts move");
-            assigned.domain
-        });
+        let (domain, machine) =
+            idle.remove(&host).map(|spare| (spare.domain, spare.machine)).unwrap_or_else(|| {
+                let fill_block = occupancy
+                    .assigned_slots
+                    .iter_mut()
+                    .find(|fill_block| fill_block.is_some_and(|s| s.host == host));
+                let assigned = fill_block.unwrap().take().unwrap();
+                assert_eq!(assigned.health, Health::Healthy, "only sound hosts move");
+                (assigned.domain, assigned.machine)
+            });
         let fill_block = &mut occupancy.assigned_slots[occupancy.spec.slot_index(slot)];
-        let former = fill_block.replace(Occupant { host, domain, health: Health::Healthy });
+        let former =
+            fill_block.replace(Occupant { host, domain, machine, health: Health::Healthy });
         if let Some(former) = former.filter(|former| former.health != Health::Failed) {
             assert_eq!(former.health, Health::Healthy, "a doubtful host keeps its slot");
-            let freed = Spare { holds: Some(slot.rank), ..spare(former.host.0, former.domain.0) };
+            let freed = Spare {
+                holds: Some(slot.rank),
+                machine: former.machine,
+                ..spare(former.host.0, former.domain.0)
+            };
             idle.insert(former.host, freed);
         }
     }
@@ -113,7 +134,7 @@ fn prefers_the_state_then_few_failures_then_the_domain_with_most_spares() {
     for best in [10, 12, 13, 11] {
         let occupancy = running(&spec, &["g0r1"], spares.clone());
         assert_eq!(told(&occupancy), [format!("h{best} g0r1")]);
-        assert_eq!(occupancy.replacement(slot("g0r1")), Some(HostId(best)));
+        assert_eq!(occupancy.replacements(slot("g0r1"))[0].host, HostId(best));
         spares.retain(|spare| spare.host != HostId(best));
     }
 }
@@ -137,8 +158,8 @@ fn without_spares_one_broken_group_completes_the_others() {
 fn a_replacement_is_borrowed_only_if_allowed() {
     let spec = spec(2, 2, 2, false);
     let occupancy = running(&spec, &[], vec![spare(10, 1)]);
-    assert_eq!(occupancy.replacement(slot("g0r0")), None);
-    assert_eq!(occupancy.replacement(slot("g1r0")), Some(HostId(10)));
+    assert_eq!(occupancy.replacements(slot("g0r0")), []);
+    assert_eq!(occupancy.replacements(slot("g1r0"))[0].host, HostId(10));
 }
 
 #[test]
@@ -190,6 +211,70 @@ fn ten_times_the_reference_cluster_is_assigned_in_one_call() {
     }
 }
 
+/// The same hosts on machines of this many, which their ranks must share in blocks of `block`.
+fn on_machines(mut occupancy: Occupancy, hosts: u32, block: u32) -> Occupancy {
+    occupancy.hosts_per_machine = block;
+    for it in occupancy.assigned_slots.iter_mut().flatten() {
+        it.machine = MachineId(it.host.0 / hosts);
+    }
+    occupancy.spares.iter_mut().for_each(|it| it.machine = MachineId(it.host.0 / hosts));
+    occupancy
+}
+
+fn blocks_keep_to_one_machine(occupancy: &Occupancy) -> bool {
+    occupancy.assigned_slots.chunks(occupancy.hosts_per_machine as usize).all(|block| {
+        block.iter().flatten().map(|it| it.machine).collect::<BTreeSet<_>>().len() <= 1
+    })
+}
+
+#[test]
+fn a_rank_is_replaced_on_its_own_machine_or_else_its_block_moves() {
+    let spec = spec(3, 2, 2, true);
+    let with = |spares: &[u32]| {
+        let spares = spares.iter().map(|&host| spare(host, host / 4)).collect();
+        on_machines(running(&spec, &["g2r0"], spares), 4, 2)
+    };
+    assert_eq!(told(&with(&[7, 8, 9])), ["h7 g2r0"]);
+    assert_eq!(told(&with(&[8, 9])), ["h8 g2r0", "h9 g2r1"]);
+    assert_eq!(with(&[8, 9]).replacements(slot("g0r1")).len(), 2);
+    assert_eq!(with(&[8, 12]).fill(), []);
+}
+
+/// 48 groups of 512 with a spare machine in each domain. The first `dead` hosts have failed.
+fn reference_cluster(spec: &RunSpec, dead: u32, block: u32) -> Occupancy<'_> {
+    let spares = (0..3072).map(|nth| spare(24_576 + nth, nth / 8));
+    let mut occupancy = running(spec, &[], spares.filter(|it| it.domain.0 >= dead / 64).collect());
+    occupancy.training.remove(GroupId(0));
+    spec.slots().take(dead as usize).for_each(|slot| occupancy.fail(slot));
+    on_machines(occupancy, 8, block)
+}
+
+#[test]
+fn a_dead_domain_of_the_reference_cluster_borrows_eight_whole_machines() {
+    let spec = spec(48, 512, 64, true);
+    let mut occupancy = reference_cluster(&spec, 64, 8);
+    assert_eq!(occupancy.fill().len(), 64);
+    assert_eq!((settle(&mut occupancy), whole_groups(&occupancy)), (1, 48));
+    assert!(blocks_keep_to_one_machine(&occupancy));
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn time_the_reference_cluster() {
+    let spec = spec(48, 512, 64, true);
+    for (dead, block) in [(1, 1), (1, 8), (64, 1), (64, 8)] {
+        let occupancy = reference_cluster(&spec, dead, block);
+        let time = |_| {
+            let began = std::time::Instant::now();
+            std::hint::black_box(occupancy.fill());
+            began.elapsed()
+        };
+        let mut times: Vec<_> = (0..101).map(time).collect();
+        times.sort();
+        println!("{dead} dead, blocks of {block}: {:?}", times[50]);
+    }
+}
+
 /// A floor at any moment of a run. A `tidy` one has no doubt, and each block in one domain.
 #[derive(Clone, Debug)]
 struct Moment {
@@ -226,7 +311,12 @@ fn moments(tidy: bool) -> impl Strategy<Value = Moment> {
                     _ => Health::Healthy,
                 };
                 let domain = if tidy || stray >= 4 { i / size % domains } else { stray };
-                Some(Occupant { host: HostId(i), domain: DomainId(domain), health })
+                Some(Occupant {
+                    host: HostId(i),
+                    domain: DomainId(domain),
+                    machine: MachineId(i),
+                    health,
+                })
             };
             let idle = |(host, (domain, rank, failure_count))| {
                 let holds = (rank < spec.hosts_per_group).then_some(Rank(rank));
@@ -285,6 +375,43 @@ proptest! {
         prop_assert!(settle(&mut occupancy) <= 1 || !unhindered);
         prop_assert!(whole_groups(&occupancy) == most || !unhindered);
         prop_assert!(spec.borrow_spares || blocks_keep_to_one_domain(&occupancy));
+    }
+
+    /// Each machine has `hosts` hosts, and each domain has two machines.
+    #[test]
+    fn machine_blocks_stay_together_and_every_usable_machine_is_used(
+        (groups, blocks, size, extra) in (1..5u32, 1..4u32, 2..4u32, 0..5u32),
+        (machines, borrow_spares) in (1..14u32, any::<bool>()),
+        deaths in prop::collection::vec(prop::collection::vec(0..100u32, 1..4), 0..6),
+    ) {
+        let (spec, hosts) = (spec(groups, blocks * size, size, borrow_spares), size + extra);
+        let spares = (0..machines * hosts).map(|host| spare(host, host / hosts / 2)).collect();
+        let mut occupancy = on_machines(empty(&spec, spares, true), hosts, size);
+        let mut alive: BTreeSet<_> = (0..machines * hosts).collect();
+        settle(&mut occupancy);
+        occupancy.starting_up = false;
+        for dead in deaths {
+            alive.retain(|host| !dead.contains(host));
+            occupancy.spares.retain(|it| alive.contains(&it.host.0));
+            for it in occupancy.assigned_slots.iter_mut().flatten() {
+                if !alive.contains(&it.host.0) {
+                    it.health = Health::Failed;
+                }
+            }
+            let is_whole = |&it: &GroupId| spec.members(it).all(|at| !occupancy.is_open(at));
+            occupancy.training = spec.group_ids().filter(is_whole).collect();
+            let before = occupancy.assigned_slots.clone();
+            settle(&mut occupancy);
+
+            prop_assert!(blocks_keep_to_one_machine(&occupancy));
+            for slot in occupancy.training.iter().flat_map(|group| spec.members(group)) {
+                prop_assert_eq!(occupancy.occupant(slot), before[spec.slot_index(slot)]);
+            }
+            let on = |machine| alive.iter().filter(|&host| host / hosts == machine).count() as u32;
+            let most = (0..machines).map(|it| on(it) / size).sum::<u32>() / blocks;
+            let unhindered = borrow_spares || !occupancy.training.is_empty();
+            prop_assert!(whole_groups(&occupancy) as u32 == most.min(groups) || !unhindered);
+        }
     }
 
     #[test]

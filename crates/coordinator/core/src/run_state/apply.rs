@@ -27,6 +27,8 @@ impl RunState {
         match entry {
             Entry::Join { hosts, model } => {
                 self.model = self.model.take().or(model);
+                hosts.iter().for_each(|identity| self.note_launch(identity));
+                self.size_machine_blocks();
                 hosts.into_iter().for_each(|identity| self.join(identity, out));
             }
             Entry::Reconfigure { generation, membership } if generation == self.generation => {
@@ -95,6 +97,7 @@ impl RunState {
             Entry::Amend(wanted) => {
                 let plan = self.sum_plan();
                 self.amend(&wanted, out);
+                self.size_machine_blocks();
                 self.set_participants(self.participants.clone(), plan != self.sum_plan(), out);
             }
             Entry::SumsWritten(sums) => self.list_sums(sums),
@@ -292,6 +295,8 @@ impl RunState {
 
     fn join(&mut self, identity: Identity, out: &mut Vec<Change>) {
         self.last_step = identity.last_step.or(self.last_step);
+        let before =
+            self.assignments.named(&identity.name).map(|it| self.assignments.host(it).clone());
         let host = self.assignments.join(identity, self.log_id.index);
         out.push(Change::Joined(host));
         // Hosts that cannot read the run's origin exit, perhaps before they have verified any shard.
@@ -307,6 +312,10 @@ impl RunState {
             participants.remove(slot.group);
         }
         self.set_participants(participants, false, out);
+        let record = self.assignments.host(host);
+        if record.role != Role::Spare && before.is_some_and(|it| !self.is_in_place(&it, record)) {
+            self.release(host, out);
+        }
     }
 
     fn change_membership(&mut self, membership: Membership, out: &mut Vec<Change>) {
@@ -473,6 +482,7 @@ impl RunState {
         self.ending = Some(ending.clone());
         (self.last_ending, self.final_state) = (Some(ending.clone()), None);
         self.starting_up = true;
+        self.machine_blocks.launched = 0;
         self.set_participants(GroupSet::default(), false, out);
         let count = self.assignments.hosts().len() as u32;
         for host in (0..count).map(HostId) {

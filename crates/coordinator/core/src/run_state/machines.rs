@@ -1,9 +1,11 @@
-//! The machines that hosts run on, and which of them have been slow.
+//! The machines that hosts run on, which of them have been slow, and how many ranks share one.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{DomainId, HostId, MachineId, Step};
+
+use crate::placement::Move;
 
 /// A machine that has worked for this many steps since it was last slow starts with a clean record.
 const STEPS_TO_CLEAR_RECORD: u64 = 200;
@@ -57,4 +59,27 @@ impl Machines {
             self.slow.insert(machine, Slowness { retried_after: Some(after), ..slowness });
         }
     }
+}
+
+/// The size of a machine block.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct MachineBlocks {
+    pub size: u32,
+    /// The greatest common divisor of the numbers of hosts that the machines began the run with.
+    pub launched: u32,
+}
+
+impl Default for MachineBlocks {
+    fn default() -> Self {
+        Self { size: 1, launched: 0 }
+    }
+}
+
+/// Replacements that can take over their slots only together.
+#[derive(Clone, Debug)]
+pub struct Handover {
+    /// Each replacement, with the slot that it prepares for.
+    pub moves: Vec<Move>,
+    /// Whether they would leave their machine block on one machine. If not, they are of no use.
+    pub is_complete: bool,
 }

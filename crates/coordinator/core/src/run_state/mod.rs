@@ -10,6 +10,7 @@ mod entry;
 mod evidence;
 mod failed_update;
 mod hosts;
+mod machine_blocks;
 mod machines;
 mod plan;
 mod plan_changes;
@@ -24,7 +25,7 @@ pub use assignments::*;
 pub use catalog::*;
 pub use entry::*;
 pub use evidence::*;
-pub use machines::Slowness;
+pub use machines::{Handover, Slowness};
 pub use review::*;
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
@@ -44,6 +45,7 @@ pub struct RunState {
     /// The last entry applied.
     log_id: LogId,
     assignments: Assignments,
+    machine_blocks: machines::MachineBlocks,
     catalog: Catalog,
     steps: StepLog,
     plan: plan::Plan,
@@ -133,6 +135,7 @@ impl RunState {
             model: None,
             log_id,
             assignments: Assignments::new(&spec),
+            machine_blocks: machines::MachineBlocks::default(),
             catalog: Catalog::default(),
             steps: StepLog::default(),
             plan: plan::Plan::default(),

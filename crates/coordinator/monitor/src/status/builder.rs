@@ -354,10 +354,18 @@ fn of_run(status: &Status, run_state: &RunState) -> Diagnosis {
         if min_groups == 1 { "is" } else { "are" }
     );
     // A spare that may take a vacant slot does so within a second or two.
-    let will_be_filled =
-        run_state.spec().borrow_spares && host_counts.spare >= host_counts.vacant_slots;
-    let vacancy_hint = (host_counts.vacant_slots > 0 && !will_be_filled)
-        .then(|| format!("start or repair hosts; slots without one: {}", host_counts.vacant_slots));
+    let block = run_state.hosts_per_machine();
+    let will_be_filled = run_state.spec().borrow_spares
+        && block == 1
+        && host_counts.spare >= host_counts.vacant_slots;
+    let vacancy_hint = (host_counts.vacant_slots > 0 && !will_be_filled).then(|| {
+        let hint =
+            format!("start or repair hosts; slots without one: {}", host_counts.vacant_slots);
+        match block {
+            1 => hint,
+            _ => format!("{hint}. Each {block} ranks need one machine (hosts_per_machine)"),
+        }
+    });
     match run_state.phase() {
         Phase::Starting => (State::Starting, format!("waiting for hosts: {ready}"), vacancy_hint),
         Phase::Loading(_) if status.restores == 0 => (State::Starting, ready, vacancy_hint),

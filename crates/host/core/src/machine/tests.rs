@@ -29,6 +29,7 @@ impl Fixture {
             name,
             domain,
             machine: "m0".into(),
+            machine_hosts: 1,
             run_name: None,
             peer: peer(0),
             placement_hint,

@@ -100,6 +100,7 @@ impl Runtime {
             name,
             domain,
             machine,
+            machine_hosts,
             run_name,
             placement_hint,
             last_step,
@@ -107,8 +108,17 @@ impl Runtime {
             ..
         } = options;
         tracing::info!(name, domain, %address, "looking for the leader");
-        let identity =
-            Identity { name, domain, machine, run_name, peer, placement_hint, last_step };
+        let machine_hosts = machine_hosts.map_or(1, u32::from);
+        let identity = Identity {
+            name,
+            domain,
+            machine,
+            machine_hosts,
+            run_name,
+            peer,
+            placement_hint,
+            last_step,
+        };
         let (inputs, inbox) = mpsc::channel(INBOX_MAX);
         let context = Context { network, hooks, peer, run, shard_store: Arc::default(), inputs };
         let driver = Driver {

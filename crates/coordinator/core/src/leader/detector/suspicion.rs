@@ -22,7 +22,7 @@ pub enum Severity {
 }
 
 impl Suspicion {
-    pub(super) fn new(severity: Severity, host: HostId, cause: Cause, evidence: Evidence) -> Self {
+    pub fn new(severity: Severity, host: HostId, cause: Cause, evidence: Evidence) -> Self {
         Self { fault: Fault { host, cause, evidence }, severity }
     }
 

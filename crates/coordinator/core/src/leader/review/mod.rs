@@ -30,6 +30,7 @@ use super::{
     detector::{Severity, Suspicion},
     response::{evict, ready_replacements},
 };
+use crate::placement::Move;
 use crate::run_state::{
     Baseline, Cause, DeferredSkip, Entry, Fault, Membership, Review, Role, RunState,
     SKIP_WINDOW_STEPS, SkipReason,
@@ -220,11 +221,15 @@ fn retry(view: View, step: &StepResults) -> Need {
     }
     let mut membership = Membership::of(view.run_state);
     membership.participants.extend(view.able_standbys());
-    for replacement in ready_replacements(view) {
-        let holder = view.run_state.assignments().holder(replacement.slot);
-        if let Some(host) = hosts_to_try_elsewhere(view).find(|&host| Some(host) == holder) {
-            membership.moves.push(replacement);
-            membership.faults.push(Fault::new(host, Cause::FailedAlone));
+    for moves in ready_replacements(view) {
+        let holder = |to: &Move| view.run_state.assignments().holder(to.slot);
+        let is_replaced = |&host: &_| moves.iter().any(|to| holder(to) == Some(host));
+        let hosts: Vec<_> = hosts_to_try_elsewhere(view).filter(is_replaced).collect();
+        if !hosts.is_empty() {
+            membership.moves.extend(moves);
+            membership
+                .faults
+                .extend(hosts.into_iter().map(|it| Fault::new(it, Cause::FailedAlone)));
         }
     }
     let generation = view.run_state.generation();

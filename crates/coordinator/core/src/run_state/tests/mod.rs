@@ -1,6 +1,7 @@
 mod assigned_slots;
 mod catalog;
 mod faults;
+mod machine_blocks;
 mod phases;
 mod plan;
 mod steps;
@@ -23,6 +24,7 @@ fn identity(host: u32, incarnation: u64) -> Identity {
         name: format!("h{host}"),
         domain: "d".into(),
         machine: format!("m{host}"),
+        machine_hosts: 1,
         run_name: None,
         peer: Peer { incarnation: Incarnation(incarnation), address, trainer_port: 0 },
         placement_hint: PlacementHint::Any,
