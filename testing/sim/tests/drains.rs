@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Change, Role};
-use spareline_protocol::{Command, PlanChange, Step};
+use spareline_protocol::{Command, PlanChange, Step, StoredSumsMode};
 use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
 
 const LIMIT: Duration = Duration::from_secs(200);
@@ -258,4 +258,22 @@ fn a_drain_still_gets_its_save_after_a_restore_has_saved_an_earlier_step() {
     train(&mut world, 10);
     let log = world.take_changes();
     assert!(log.iter().any(|change| matches!(change, Change::Dismissed(_))), "{log:#?}");
+}
+
+/// The writer of rank 1 is leaving too, and only the drained standby can take its second copy.
+#[test]
+fn a_drain_ends_although_every_new_checkpoint_would_need_the_host() {
+    let mut shape = Shape { spares_per_domain: 0, ballast_bytes: 3_200_000, ..Shape::plain(2, 2) };
+    (shape.link_bytes_per_s, shape.spec.link_mbit) = (Some(4_125_000), 33);
+    (shape.spec.min_groups, shape.spec.checkpoint_every_steps) = (1, 1);
+    (shape.spec.stored_sums, shape.spec.borrow_spares) = (StoredSumsMode::Off, false);
+    (shape.compute_time, shape.spec.store) = (SECOND * 2, Some("store".into()));
+    let mut world = World::new(shape, 1, Detail::Log);
+    train(&mut world, 1);
+    for slot in ["g1r1", "g0r0"] {
+        let host = world.name(world.holder(slot.parse().unwrap()).unwrap()).into();
+        world.command(Command::Drain { host });
+    }
+    train(&mut world, 30);
+    assert!(world.take_changes().iter().any(|change| matches!(change, Change::Dismissed(_))));
 }

@@ -18,14 +18,23 @@ use crate::run_state::{CatalogEntry, PlacedShard, Tier};
 const COPIES_MAX: usize = 256;
 /// A pass visits every shard of every checkpoint, so passes are less frequent in a larger cluster.
 const PASS_GAP_PER_HOST: Duration = Duration::from_micros(400);
+/// Periodic saves wait this long at most for the shards of leaving hosts to be copied.
+const SAVE_DELAY_MAX: Duration = Duration::from_secs(60);
 
 impl CheckpointManager {
+    /// Whether a periodic save should wait. It might have to use a leaving host again, and with
+    /// frequent saves that host could then never go.
+    pub(super) fn is_moving_shards(&self, now: Now) -> bool {
+        self.departures.copying_since.is_some_and(|since| now < since + SAVE_DELAY_MAX)
+    }
+
     /// Has the shards of leaving hosts copied to hosts that stay, and lists the new holders.
     pub(super) fn move_shards_off_leavers(&mut self, now: Now, cluster: &ClusterView) {
         if now < self.departures.next_pass_at {
             return;
         }
         self.departures.without_taker.clear();
+        let since = self.departures.copying_since.take().unwrap_or(now);
         if !cluster.living().any(|(_, view)| view.leaving) {
             return;
         }
@@ -49,6 +58,7 @@ impl CheckpointManager {
                     continue;
                 }
                 if allowed == 0 || copying.contains_key(&shard) {
+                    self.departures.copying_since = Some(since);
                     continue;
                 }
                 let taker = is_anyone_staying
@@ -65,6 +75,7 @@ impl CheckpointManager {
                     .filter(|&host| !cluster.is_leaving(host));
                 if let Some(host) = taker {
                     allowed -= 1;
+                    self.departures.copying_since = Some(since);
                     let source = Source { shard, holders: cluster.peers(&holders) };
                     self.jobs.assign(now, cluster, host, Job::Copy(source));
                 } else {

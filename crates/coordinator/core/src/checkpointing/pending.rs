@@ -130,6 +130,8 @@ impl SaveProgress {
 #[derive(Default)]
 pub struct Departures {
     pub next_pass_at: Now,
+    /// Since when every pass has found shards that are still being copied.
+    pub copying_since: Option<Now>,
     /// The shards of which no host that stays could take another copy at the last pass.
     pub without_taker: BTreeSet<Shard>,
 }

@@ -69,7 +69,7 @@ impl CheckpointManager {
         }
         // A step has one checkpoint. A diverged one keeps its place, and the next step is saved.
         if cluster.catalog.get(step).is_some_and(|listed| listed.is_diverged) {
-            if cluster.paused && self.is_save_due(cluster) {
+            if cluster.paused && self.is_save_due(now, cluster) {
                 self.save_trouble = Some(format!(
                     "step {step} keeps its checkpoint from before a replay diverged, so only a later step can be saved"
                 ));
@@ -86,7 +86,7 @@ impl CheckpointManager {
         let is_checkable = is_logged(step) || !cluster.paused && is_logged(step.previous());
         if taken
             || !is_checkable
-            || !self.is_save_due(cluster)
+            || !self.is_save_due(now, cluster)
             || self.saves.iter().any(|save| !save.late)
         {
             return;
@@ -123,7 +123,7 @@ impl CheckpointManager {
     }
 
     /// A save is due at each multiple of the interval. If it fails, one is due at the next step.
-    fn is_save_due(&self, cluster: &ClusterView) -> bool {
+    fn is_save_due(&self, now: Now, cluster: &ClusterView) -> bool {
         let complete = cluster.catalog.restorable().map(|checkpoint| checkpoint.step);
         let last = complete
             .filter(|step| !self.unavailable.contains(step))
@@ -137,6 +137,7 @@ impl CheckpointManager {
             .chain(cluster.save_early)
             .any(|wanted| last < wanted && wanted <= cluster.position)
             || interval_of(cluster, cluster.position) > interval_of(cluster, last)
+                && !self.is_moving_shards(now)
     }
 
     /// Divides each rank's state among the hosts that have it. The error is a rank that no host can
