@@ -28,7 +28,8 @@ pub(super) fn fill(occupancy: &Occupancy, broken: Vec<Broken>) -> Vec<Move> {
     }
 
     let mut pool = Pool::new(occupancy.spares.iter().map(Into::into));
-    let mut salvage = Salvage::new(occupancy, given_up);
+    // A host is taken from its group only if that completes another, or it could be taken back.
+    let mut salvage = Salvage::new(occupancy, if chosen.is_empty() { &[] } else { given_up });
     let mut moves = Vec::new();
     let mut endangered = endangered_lanes(occupancy, given_up);
     assign(&mut open, &mut moves, |&Opening { slot, .. }| {

@@ -428,3 +428,13 @@ proptest! {
         prop_assert!(blocks_keep_to_one_domain(&occupancy));
     }
 }
+
+/// Whether a host is suspect may depend on its group's first rank, which relays for it. The only
+/// host of that rank would otherwise be moved to and fro.
+#[test]
+fn a_group_with_a_suspect_host_takes_no_host_from_another_group() {
+    let spec = spec(2, 3, 3, true);
+    let mut occupancy = running(&spec, &["g0r0", "g1r1", "g1r2"], vec![spare(9, 0)]);
+    occupancy.assigned_slots[1].as_mut().unwrap().health = Health::Suspect;
+    assert_eq!(told(&occupancy), ["h9 g0r0"]);
+}
