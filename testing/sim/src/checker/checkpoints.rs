@@ -18,8 +18,13 @@ impl World {
     pub(super) fn check_checkpoint(&mut self, log_id: LogId, step: Step, shards: Vec<Shard>) {
         self.checker.counts.checkpoints += 1;
         // An entry from an old disk may commit long after a lost branch has removed its shards.
-        let is_from_backup =
-            !self.checker.lost_replays.is_empty() && !self.checker.log.is_recent(log_id);
+        let log = &self.checker.log;
+        let is_recent = log.is_recent(log_id)
+            && log
+                .proposals
+                .get(&log_id)
+                .is_some_and(|it| self.process(it.by).life == Some(it.life));
+        let is_from_backup = log.tips.len() > 1 && !is_recent;
         for shard in &shards {
             let on_any_host = (*shard, Node(0))..=(*shard, Node(usize::MAX));
             let copies = self.checker.copies.range(on_any_host.clone()).count();

@@ -163,7 +163,8 @@ impl World {
         !hosts.is_empty()
             && checkpoint.reported_at <= at
             && checkpoint.shards.iter().all(|shard| {
-                is_in_store && self.store.shards.contains(shard)
+                let was_uploaded = self.checker.uploaded_at.get(shard).is_some_and(|&it| it <= at);
+                is_in_store && was_uploaded && self.store.shards.contains(shard)
                     || hosts.iter().any(|&node| holds(node, shard))
             })
     }

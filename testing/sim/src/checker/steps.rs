@@ -92,6 +92,11 @@ impl World {
         let record = records.into_iter().flatten().find(is_meant);
         let is_loaded = record.as_ref().is_some_and(|record| record.is_loaded);
         self.checker.counts.loaded_steps += u64::from(is_loaded);
+        // A coordinator that applies several entries at once has had no sum noted.
+        let listed = self.run_state_of(by).and_then(|it| it.stored_sums().get(step));
+        if let Some(sum) = listed.filter(|_| is_loaded).cloned() {
+            self.checker.sums.entry(step).or_insert(sum);
+        }
         if is_replay {
             let noise = self.shape.determinism.noise(step, self.checker.restore);
             self.checker.follow_replay(step, is_loaded, noise);

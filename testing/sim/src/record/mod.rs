@@ -106,6 +106,8 @@ pub struct Checker {
     /// When a fault last began or ended.
     pub troubled_at: Option<Time>,
     pub store_troubled_at: Option<Time>,
+    /// When each shard last came into the store.
+    pub uploaded_at: BTreeMap<Shard, Time>,
     /// The shards of which a read from the store has gone wrong.
     pub misread: BTreeSet<Shard>,
     /// How many steps have had every group since a host died or lost its state to a fault.

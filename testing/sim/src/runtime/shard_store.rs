@@ -50,7 +50,9 @@ impl World {
         if !damaged.iter().all(|shard| host.disk.lists(shard)) {
             host.found_damage_at = Some(self.now);
         }
-        for shard in host.disk.shards().into_iter().filter(|_| !host.is_handed_back) {
+        // A log that has lost its end may have forgotten that it has dismissed the host.
+        let is_member = !host.is_handed_back || self.checker.log.tips.len() > 1;
+        for shard in host.disk.shards().into_iter().filter(|_| is_member) {
             let since = self.checker.copies.entry((shard, node)).or_insert(self.now);
             if !sound.contains(&shard) {
                 *since = self.now;
@@ -69,6 +71,11 @@ impl World {
             _ => None,
         };
         let before = (!matches!(job, Job::Copy(_))).then(|| self.store.shards.clone());
+        if let Job::Upload { shard, .. } = job
+            && !self.store.shards.contains(shard)
+        {
+            self.checker.uploaded_at.insert(*shard, self.now);
+        }
         self.store.damaged.extend(misread);
         self.use_disk(node, |disk, store| disk.work(job_id, store, |_| is_had));
         misread.inspect(|shard| _ = self.store.damaged.remove(shard));
