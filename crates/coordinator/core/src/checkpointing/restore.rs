@@ -286,6 +286,9 @@ impl CheckpointManager {
 
     /// For how long a live host has owed its inventory.
     pub(super) fn unreported_for(&self, now: Now, host: HostId) -> Duration {
+        if self.welcomed.contains(&host) {
+            return Duration::ZERO;
+        }
         let welcomed = self.unreported.get(&host).map(|waiting| waiting.since);
         let since = welcomed.or(self.search.as_ref().map(|search| search.began));
         now.saturating_sub(since.unwrap_or(now))
