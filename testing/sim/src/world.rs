@@ -182,6 +182,15 @@ impl World {
             .map(|(node, _)| node)
     }
 
+    /// What the leader's status says about stored sums, leaving hosts and checks.
+    pub fn warnings(&self) -> Vec<String> {
+        let of = |node: Node| {
+            let machine = self.coordinators[node.0 - self.hosts.len()].machine.as_ref()?;
+            Some(machine.leader()?.warnings(self.reading(node), machine.run_state()?))
+        };
+        self.leader().and_then(of).unwrap_or_default()
+    }
+
     /// The newest run state in a running coordinator.
     pub fn run_state(&self) -> Option<&RunState> {
         let run_states = self.running_coordinators().filter_map(|(_, machine)| machine.run_state());

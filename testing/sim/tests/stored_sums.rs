@@ -201,3 +201,54 @@ fn a_held_run_whose_recomputed_last_step_differs_restores_again_and_waits_for_th
     train(&mut world, 2);
     assert_eq!(restores(&mut world), 2);
 }
+
+#[track_caller]
+fn assert_warns(world: &World, expected: &[&str]) {
+    let warnings = world.warnings();
+    let is_alike = warnings.iter().zip(expected).all(|(it, part)| it.contains(part));
+    assert!(is_alike && warnings.len() == expected.len(), "{warnings:#?}");
+}
+
+#[test]
+fn the_status_warns_of_sums_that_were_not_written_and_of_those_whose_holders_are_gone() {
+    let mut shape = shape();
+    shape.spec.min_groups = 1;
+    let mut world = trained(shape.clone(), 3);
+    assert_warns(&world, &[]);
+    holders(&world).into_iter().for_each(|it| world.inflict(Fault::DiskFull(it), SECOND * 3));
+    train(&mut world, 2);
+    assert_warns(&world, &["without a stored sum", "cannot store", "cannot store"]);
+    train(&mut world, 4);
+    assert_warns(&world, &["without a stored sum"]);
+
+    let mut world = trained(shape, 3);
+    for node in holders(&world) {
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, SECOND * 10);
+    }
+    train(&mut world, 5);
+    assert_warns(&world, &["no live host has a part of the stored sum of step 3"]);
+    train(&mut world, 15);
+    assert_warns(&world, &[]);
+}
+
+#[test]
+fn a_new_leader_logs_the_sums_that_were_reported_to_the_old_one() {
+    let mut world = trained(Shape { sum_sync_time: SECOND / 2, ..shape() }, 3);
+    for delay_ms in (0..1000).step_by(25) {
+        assert_eq!(world.run_for(Duration::from_millis(delay_ms)), Ok(()));
+        let node = world.leader().unwrap();
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, SECOND);
+        train(&mut world, 4);
+    }
+    assert_eq!(world.run_state().unwrap().steps_without_stored_sum(), 0);
+}
+
+/// A host bounds the reads that are in flight, not those that it has served.
+#[test]
+fn a_replay_of_over_a_thousand_steps_loads_them_all() {
+    let shape = Shape { determinism: Determinism::Never, ..Shape::plain(1, 1) };
+    let mut world = trained(Shape { compute_time: SECOND / 100, ..shape }, 1100);
+    black_out(&mut world, |_| (Disk::Kept, SECOND));
+    train(&mut world, 2);
+    assert_eq!(world.counts().loaded_steps, 1100);
+}

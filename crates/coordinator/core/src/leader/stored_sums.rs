@@ -336,3 +336,34 @@ pub(super) fn on_divergence(view: View, rank: Rank) -> Result<Entry, Refusal> {
         format!("replaying step {step} gave rank {} another state than the log has: {how}", rank.0);
     Err(Refusal::halted(cause, hint))
 }
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::Chunk;
+
+    use super::*;
+    use crate::leader::testing::{Cluster, NOW};
+
+    /// Whether the step in flight is logged as stored, if ranks 1 and 2 have written it and there are
+    /// these reports on rank 0: by whom, which of one stripe, and with which checksum.
+    fn is_stored(reports: &[(&str, u32, u32)]) -> bool {
+        let (cluster, mut tracker) = (Cluster::new(), SumTracker::default());
+        let (step, generation) = (Step(2), cluster.run_state.generation());
+        let others = [(1, ("g0r1", 0, 0)), (2, ("g0r2", 0, 0))];
+        for (rank, (slot, index, checksum)) in reports.iter().map(|&it| (0, it)).chain(others) {
+            let file =
+                SumFile { step, generation, rank: Rank(rank), stripe: Chunk { index, of: 1 } };
+            let view = cluster.leader.view(NOW, &cluster.run_state);
+            tracker.on_report(view, cluster.host(slot), SumReport::Written { file, checksum });
+        }
+        !tracker.unlogged(&cluster.run_state, step).is_empty()
+    }
+
+    #[test]
+    fn a_sum_is_logged_only_on_the_word_of_its_own_lane_and_if_its_writers_agree() {
+        assert!(is_stored(&[("g0r0", 0, 7), ("g1r0", 0, 7)]));
+        assert!(!is_stored(&[("g0r0", 0, 7), ("g1r0", 0, 8)]));
+        assert!(!is_stored(&[("g0r1", 0, 7)]));
+        assert!(!is_stored(&[("g0r0", 1, 7)]));
+    }
+}

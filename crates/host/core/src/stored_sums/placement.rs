@@ -53,6 +53,12 @@ mod tests {
         assert_eq!(stripes_wanted(64 << 20, 4, 0), 64);
     }
 
+    #[test]
+    fn hosts_of_one_domain_share_the_stripes() {
+        let stripe = |me| stripe_of(me, &[DomainId(0); 4], 0, 2).map(|it| (it.index, it.of));
+        assert_eq!([0, 1, 2, 3].map(stripe), [(0, 2), (0, 2), (1, 2), (1, 2)].map(Some));
+    }
+
     proptest! {
         #[test]
         fn every_stripe_has_two_hosts_in_different_domains(

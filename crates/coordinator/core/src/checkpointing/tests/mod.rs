@@ -1,3 +1,5 @@
+mod departures;
+mod races;
 mod restores;
 mod rig;
 mod saves;

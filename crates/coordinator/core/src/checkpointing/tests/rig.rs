@@ -33,6 +33,8 @@ pub struct Rig {
     pub stuck: Vec<usize>,
     /// Hosts whose shard stores send no inventory.
     pub mute: Vec<usize>,
+    /// Hosts that get no command, as between two sessions.
+    pub deaf: Vec<usize>,
     /// Hosts whose snapshots hold a flipped bit.
     pub flipped: Vec<usize>,
     pub loses_proposals: bool,
@@ -92,6 +94,7 @@ impl Rig {
             checkpoint_manager: CheckpointManager::new(Now::ZERO, 0),
             stuck: Vec::new(),
             mute: Vec::new(),
+            deaf: Vec::new(),
             flipped: Vec::new(),
             loses_proposals: false,
             slow_reads: Duration::ZERO,
@@ -224,6 +227,7 @@ impl Rig {
                     self.check(&entry);
                     self.proposed.push(entry);
                 }
+                CheckpointAction::Tell(host, _) if self.deaf.contains(&host.index()) => {}
                 CheckpointAction::Tell(host, CheckpointCommand::Save(id)) => {
                     self.snapshots.push((host.index(), id))
                 }
@@ -289,6 +293,13 @@ impl Rig {
         }
         self.now += TICK;
         self.checkpoint_manager = CheckpointManager::new(self.now, self.now.as_nanos() as u64);
+    }
+
+    /// Gives each deaf host a new session.
+    pub fn reconnect(&mut self) {
+        for host in std::mem::take(&mut self.deaf) {
+            self.checkpoint_manager.on_welcome(HostId(host as u32));
+        }
     }
 
     pub fn kill(&mut self, hosts: impl IntoIterator<Item = usize>) {

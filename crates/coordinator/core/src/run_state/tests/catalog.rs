@@ -191,3 +191,28 @@ fn digests_are_kept_from_the_oldest_checkpoint_on() {
     let digests = [1, 2, 3].map(|step| run_state.steps().digests(Step(step)));
     assert_eq!(digests, [None, Some(&[Digest(12)][..]), Some(&[Digest(13)][..])]);
 }
+
+#[test]
+fn the_same_files_saved_again_are_back_on_the_disks_and_stay_in_the_store() {
+    let (mut catalog, step) = (in_both_tiers(&[10, 20]), Step(10));
+    let shards = vec![placed(10, 0, [2, 3]), placed(10, 1, [2, 3])];
+    for entry in [
+        CatalogEntry::Expire { step, tier: Tier::Disks },
+        CatalogEntry::Incomplete { step },
+        CatalogEntry::Complete { step, term: 2, shards: shards.clone() },
+    ] {
+        catalog.apply(Default::default(), entry);
+    }
+    let listed = catalog.get(step).unwrap();
+    assert!(listed.on_disks && listed.in_store && *listed.shards == shards);
+    assert_eq!((listed.term, retired(&catalog)), (1, vec![]));
+}
+
+#[test]
+fn a_pinned_checkpoint_keeps_digests_in_the_log_only_while_it_is_among_the_two_newest() {
+    for (steps, oldest) in [(&[10, 20][..], 10), (&[10, 20, 30], 20)] {
+        let mut catalog = in_both_tiers(steps);
+        steps.iter().for_each(|&step| catalog.set_pinned(Step(step), true));
+        assert_eq!(catalog.oldest_step(), Some(Step(oldest)));
+    }
+}

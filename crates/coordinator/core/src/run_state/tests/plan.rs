@@ -1,4 +1,6 @@
-use spareline_protocol::{Check, Chunk, PlanChange, PlanEvent, PlanEventKind, Shard, ShardId};
+use spareline_protocol::{
+    Check, Chunk, PlanChange, PlanEvent, PlanEventKind, Settings, Shard, ShardId,
+};
 
 use super::*;
 
@@ -111,4 +113,90 @@ fn the_stores_record_is_out_of_date_until_it_has_the_latest_rewind() {
         append(&mut run_state, Entry::Catalog(CatalogEntry::Recorded { revision: rewinds }));
         assert_eq!(run_state.catalog().record(), expected);
     }
+}
+
+#[test]
+fn a_rewind_is_refused_if_another_or_the_end_of_the_script_has_come_first() {
+    let mut run_state = training(false);
+    for _ in 0..2 {
+        step(&mut run_state, 0);
+        save(&mut run_state);
+    }
+    let rewind = |to| PlanChange::Rewind { to: Step(to), earlier_rewinds: 0 };
+    let mut finishing = run_state.clone();
+    append(&mut finishing, Entry::Finish(Step(2)));
+    assert!(finishing.check_plan_change(rewind(1)).is_err());
+
+    append(&mut run_state, Entry::Plan(rewind(1)));
+    assert_eq!(run_state.check_plan_change(rewind(1)), Ok(()), "a repeated request");
+    assert!(run_state.check_plan_change(rewind(2)).is_err());
+}
+
+#[test]
+fn a_resize_is_refused_beyond_the_hosts_or_if_the_data_cannot_be_dealt_anew() {
+    let mut run_state = training(false);
+    step(&mut run_state, 0);
+    let accepted = |run_state: &RunState| {
+        let may_resize = |&groups: &u32| run_state.check_plan_change(PlanChange::Resize(groups));
+        Vec::from_iter([1, 2, 3, 67, 68, 1000].into_iter().filter(|it| may_resize(it).is_ok()))
+    };
+    assert_eq!(accepted(&run_state), [2, 3, 67]);
+    let settings = Settings { fixed_data_source: Some("a stream".into()), ..Settings::default() };
+    append(&mut run_state, Entry::Settings(vec![Rank(0)], settings));
+    assert_eq!(accepted(&run_state), [3]);
+}
+
+#[test]
+fn a_higher_quorum_cancels_a_resize_to_fewer_groups() {
+    for (groups, left) in [(2, None), (3, Some(3)), (5, Some(5))] {
+        let mut run_state = training(false);
+        step(&mut run_state, 0);
+        append(&mut run_state, Entry::Plan(PlanChange::Resize(4)));
+        step(&mut run_state, 0);
+        append(&mut run_state, Entry::Plan(PlanChange::Resize(groups)));
+        let spec = RunSpec { min_groups: 3, ..run_state.spec().clone() };
+        append(&mut run_state, Entry::Amend(spec));
+        assert_eq!(run_state.wanted_groups(), left);
+    }
+}
+
+#[test]
+fn a_version_of_the_settings_that_no_update_has_used_is_replaced() {
+    let mut run_state = training(false);
+    let renew = |run_state: &mut RunState| {
+        append(run_state, Entry::End(Ending::Stopped(run_state.committed())));
+        append(run_state, Entry::Plan(PlanChange::NewSettings));
+        append(run_state, Entry::Resume);
+        Vec::from_iter(run_state.settings_versions().iter().map(|it| it.after.0))
+    };
+    assert_eq!(renew(&mut run_state.clone()), [0]);
+    step(&mut run_state, 0);
+    assert_eq!(renew(&mut run_state), [0, 1]);
+    assert_eq!(renew(&mut run_state), [0, 1]);
+    let events = Vec::from_iter(run_state.plan_events().iter().map(|it| it.kind));
+    assert_eq!(events, [PlanEventKind::SettingsVersion(1)]);
+}
+
+/// The first commit has logged the digest of a state that includes them.
+#[test]
+fn the_first_settings_stay_even_if_the_first_update_has_failed() {
+    let mut run_state = training(false);
+    step(&mut run_state, 0);
+    let failed = FailedUpdate { restore: run_state.restore(), step: Step(1), why: String::new() };
+    let stop = Entry::End(Ending::Stopped(Step(1)));
+    for entry in [Entry::UpdateFailed(failed), stop, Entry::Plan(PlanChange::NewSettings)] {
+        append(&mut run_state, entry);
+    }
+    assert_eq!(Vec::from_iter(run_state.settings_versions().iter().map(|it| it.after.0)), [0, 0]);
+}
+
+#[test]
+fn the_first_report_of_a_rank_decides_its_settings() {
+    let mut run_state = training(false);
+    let settings = |sum_bytes| Settings { sum_bytes, ..Settings::default() };
+    for (rank, sum_bytes) in [(0, 1), (0, 2), (1, 2), (2, 1)] {
+        append(&mut run_state, Entry::Settings(vec![Rank(rank)], settings(sum_bytes)));
+    }
+    let expected = [(vec![Rank(0), Rank(2)], settings(1)), (vec![Rank(1)], settings(2))];
+    assert_eq!(run_state.settings_versions()[0].by_rank, expected);
 }

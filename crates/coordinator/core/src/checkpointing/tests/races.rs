@@ -1,0 +1,145 @@
+//! Commands that a host has missed, and entries that are proposed but not yet applied.
+
+use spareline_protocol::{CheckpointCommand, HostId, Step, StorageTask};
+
+use super::rig::Rig;
+use crate::{
+    checkpointing::{CheckpointAction, CheckpointManager, Choice},
+    run_state::Tier,
+};
+
+#[test]
+fn a_host_that_reconnects_is_told_of_the_save_and_the_copies_that_it_has_missed() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(9);
+    rig.deaf = vec![5];
+    rig.run_to(11);
+    assert_eq!(rig.complete, []);
+    rig.reconnect();
+    rig.run_to(13);
+    assert_eq!(rig.complete, [10]);
+}
+
+#[test]
+fn a_host_that_reconnects_during_a_load_is_told_again_where_its_shards_are() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(19);
+    (rig.loading, rig.deaf) = (Some(Step(10)), vec![5]);
+    rig.hosts.iter_mut().for_each(|view| view.needs_state = true);
+    rig.wait(1);
+    assert_eq!(rig.sources.len(), 11);
+    rig.sources.clear();
+    rig.wait(1);
+    assert!(rig.sources.is_empty(), "nothing has changed, so nobody is told again");
+    rig.reconnect();
+    rig.wait(1);
+    assert!(rig.sources.contains_key(&HostId(5)));
+}
+
+#[test]
+fn a_host_that_owes_its_inventory_is_asked_once_a_second() {
+    let mut rig = Rig::new(2, 2);
+    rig.restart([0, 1], true);
+    rig.kill([1]);
+    let mut asked = Vec::new();
+    for _ in 0..70 {
+        rig.now += super::rig::TICK;
+        for action in rig.ask(CheckpointManager::poll) {
+            use {CheckpointCommand::StorageTask as Task, StorageTask::SendInventory};
+            if let CheckpointAction::Tell(host, Task(SendInventory)) = action {
+                asked.push(host);
+            }
+        }
+    }
+    assert_eq!(asked, [HostId(0); 3]);
+}
+
+#[test]
+fn a_restore_is_not_chosen_while_a_newer_checkpoint_is_about_to_be_listed() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(19);
+    rig.loses_proposals = true;
+    rig.run_to(25);
+    assert_eq!(rig.choose(5), None);
+    rig.loses_proposals = false;
+    assert_eq!(rig.choose(5).map(|(step, _)| step), Some(20));
+}
+
+#[test]
+fn a_checkpoint_that_is_about_to_expire_is_no_target_for_a_rewind() {
+    let mut rig = Rig::new(4, 3);
+    rig.spec.store = None;
+    rig.run_to(30);
+    while rig.complete.len() < 3 {
+        rig.paused = true;
+        rig.loses_proposals = rig.checkpoint_manager.proposals.is_completing(Step(30));
+        rig.tick();
+    }
+    rig.wait(1);
+    assert_eq!(rig.catalog.steps_in(Tier::Disks), [10, 20, 30].map(Step));
+    for _ in 0..20 {
+        let choice = rig.ask(|manager, now, cluster| manager.check_target(now, cluster, Step(10)));
+        assert_eq!(choice, Choice::Undecided);
+        rig.tick();
+    }
+}
+
+#[test]
+fn a_step_that_is_about_to_be_listed_is_not_saved_again() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(9);
+    (rig.position, rig.committed, rig.paused) = (Step(10), Step(10), true);
+    rig.loses_proposals = true;
+    rig.wait(1);
+    assert!(rig.checkpoint_manager.is_saving(Step(10)) && rig.checkpoint_manager.saves.is_empty());
+}
+
+/// An order to remove them could arrive late, and hit the shards of the next save of that step.
+#[test]
+fn the_shards_of_a_failed_save_stay_until_the_run_has_passed_their_step() {
+    let mut rig = Rig::new(4, 2);
+    rig.flipped.push(2);
+    rig.run_to(9);
+    (rig.position, rig.committed, rig.paused) = (Step(10), Step(10), true);
+    rig.tick();
+    rig.spec.checkpoint_every_steps = 0;
+    rig.wait(2);
+    assert_eq!((rig.steps_on_disks(), rig.complete.len()), (vec![10], 0));
+    rig.run_to(12);
+    assert_eq!(rig.steps_on_disks(), []);
+}
+
+#[test]
+fn the_store_can_be_forgotten_only_while_it_is_failing() {
+    let mut rig = Rig::new(2, 2);
+    rig.run_to(19);
+    assert!(rig.checkpoint_manager.may_forget_store().is_err());
+    assert_eq!(rig.checkpoint_manager.store_trouble(), None);
+    rig.store.is_absent = true;
+    rig.run_to(29);
+    assert_eq!(rig.checkpoint_manager.may_forget_store(), Ok(()));
+    assert_eq!(rig.checkpoint_manager.store_trouble(), Some("it is absent"));
+}
+
+#[test]
+fn after_a_long_blackout_the_last_holders_get_ten_seconds_from_the_others_return() {
+    let mut rig = Rig::new(4, 3);
+    (rig.spec.store, rig.spec.min_groups) = (None, 2);
+    rig.run_to(15);
+    let late: Vec<_> = rig.first_shard(10).holders.iter().map(|host| host.index()).collect();
+    rig.kill(0..12);
+    assert_eq!(rig.choose(60), None);
+    rig.restart((0..12).filter(|host| !late.contains(host)), true);
+    assert_eq!(rig.choose(60), Some((0, 10)));
+}
+
+#[test]
+fn a_live_holder_that_is_still_verifying_its_disk_gets_longer_than_an_absent_one() {
+    let mut rig = Rig::new(4, 3);
+    rig.spec.store = None;
+    rig.run_to(15);
+    rig.mute = rig.first_shard(10).holders.iter().map(|host| host.index()).collect();
+    rig.restart(0..12, true);
+    assert_eq!(rig.choose(50), None);
+    assert_eq!(rig.choose(20), Some((0, 10)));
+}
