@@ -50,7 +50,7 @@ pub enum Kind {
 pub enum Target {
     /// One machine. They are numbered domain by domain, with each domain's spares last.
     Machine(u32),
-    /// The host that holds this slot. Ranks count blocks.
+    /// The host that holds this slot.
     Slot(Slot),
     /// All hosts of a group.
     Group(GroupId),

@@ -23,6 +23,7 @@ pub(super) struct Fleet<'a> {
     /// Its spares are kept in the order of their ids.
     pub occupancy: Occupancy<'a>,
     pub blocks: Vec<Block>,
+    hosts_per_block: u32,
     blocks_per_machine: u32,
     blocks_per_domain: u32,
     /// What placement is told about a working host.
@@ -42,6 +43,7 @@ impl<'a> Fleet<'a> {
                 starting_up: false,
             },
             blocks: vec![Block::default(); cluster.hosts() / cluster.hosts_per_block as usize],
+            hosts_per_block: cluster.hosts_per_block,
             blocks_per_machine: cluster.hosts_per_machine / cluster.hosts_per_block,
             blocks_per_domain: (cluster.hosts_per_domain + cluster.spares_per_domain)
                 / cluster.hosts_per_block,
@@ -72,14 +74,17 @@ impl<'a> Fleet<'a> {
         let assigned = |slots: &mut dyn Iterator<Item = Slot>| -> Vec<HostId> {
             slots.filter(|&slot| spec.has_slot(slot)).filter_map(host).collect()
         };
+        let block_of = |rank: Rank| Rank(rank.0 / self.hosts_per_block);
         match target {
             Target::Machine(nth) => {
                 let first = nth as usize * self.blocks_per_machine as usize;
                 self.hosts().skip(first).take(self.blocks_per_machine as usize).collect()
             }
-            Target::Slot(slot) => assigned(&mut std::iter::once(slot)),
+            Target::Slot(slot) => {
+                assigned(&mut std::iter::once(Slot { rank: block_of(slot.rank), ..slot }))
+            }
             Target::Group(group) => assigned(&mut spec.members(group)),
-            Target::Lane(rank) => assigned(&mut spec.lane(rank)),
+            Target::Lane(rank) => assigned(&mut spec.lane(block_of(rank))),
             Target::Domain(domain) => self.hosts().filter(|&h| self.domain(h) == domain).collect(),
             Target::AnySlot => {
                 // As in a drill, only a working host can fail. Give up if there are hardly any.
