@@ -18,6 +18,7 @@ read each rule, and looked for a state that it had not been written for.
 | `drain --wait` never ended if the host restarted. | A restart cancels a drain. | The command repeats it. |
 | A drain took the last copy of a sum that the second newest checkpoint needs. | Only the newest was considered. | See below. |
 | A group that died late in the check of its batch cost a third pass. | Its eviction ended the check, which restarted the checkers. | A check goes on for as long as its checker does. |
+| Holders that were a few seconds late let a replay compute the last step again, to other weights than hosts had applied. | A first replay hardly waited, because a digest checks its result. The last step has none. | With `stored_sums = "sync"` every step waits two minutes for absent hosts. Otherwise the last step waits ten seconds: two minutes made the death of a lone group cost that long, and failed a test. |
 | Two versions of the settings were logged out of order. | A version was replaced only by one for the same step. | A version replaces all that no update has used. |
 | An upload that failed now and then halted the run. | Two equal gaps counted as a schedule. | Only the shortest gap so far does. |
 

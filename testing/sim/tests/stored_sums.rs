@@ -93,6 +93,22 @@ fn holders_that_return_late_are_waited_for_once_a_recomputed_step_has_differed()
     assert_eq!((restores(&mut world), world.counts().loaded_steps), (2, 10));
 }
 
+/// No digest of the last step is logged, so nothing would show that it had been computed otherwise.
+#[test]
+fn late_holders_are_waited_for_at_once_for_the_last_step_or_if_sums_are_synced() {
+    for (mode, steps, late_s) in [(StoredSumsMode::Auto, 1, 9), (StoredSumsMode::Sync, 10, 60)] {
+        let mut shape = shape();
+        shape.spec.stored_sums = mode;
+        let mut world = trained(shape, steps);
+        let late = holders(&world);
+        black_out(&mut world, |node| {
+            (Disk::Kept, if late.contains(&node) { SECOND * late_s } else { SECOND })
+        });
+        train(&mut world, 2);
+        assert_eq!((restores(&mut world), world.counts().loaded_steps), (1, steps));
+    }
+}
+
 #[test]
 fn a_sum_that_is_gone_for_good_halts_the_run_and_is_named() {
     let mut world = trained(shape(), 10);

@@ -1,9 +1,10 @@
 //! The leader's part in stored sums: logging the ones that hosts have written, and deciding in a
 //! replay whether to load a sum, to wait for it, or to compute the step again.
 //!
-//! Computing a step again is always safe, because the result is checked against the logged digest.
-//! So the first replay hardly waits for a missing sum. If that check fails, the kernels are not
-//! deterministic. The run then restores once more, and waits for the hosts that may have the sum.
+//! Computing a step again is safe if the result is checked against a logged digest. So the first
+//! replay hardly waits for a missing sum, unless it is the last step's or sums are synced. If that
+//! check fails, the kernels are not deterministic. The run then restores once more, and waits for
+//! the hosts that may have the sum.
 //!
 //! The backend's own all-reduce is known not to be deterministic, so such a run waits from the start.
 
@@ -229,7 +230,8 @@ impl SumTracker {
         let has_reported = |host| {
             self.is_reachable(view, host) && self.inventories[&host].0 == run_state.restore()
         };
-        let may_pass = obstacle == Obstacle::Unreadable || !hosts().all(has_reported);
+        let is_any_unheard = !hosts().all(has_reported);
+        let may_pass = obstacle == Obstacle::Unreadable || is_any_unheard;
         let is_listing = hosts().any(|host| view.is_alive(host) && !has_reported(host));
         let may_pass_soon = obstacle == Obstacle::Unreadable || has_arrivals || is_listing;
         let may_diverge = run_state.spec().accept_divergence;
@@ -238,8 +240,13 @@ impl SumTracker {
         if may_diverge && is_listing {
             self.listed_after = waited.min(timeouts.sum_holder);
         }
+        let is_synced = run_state.spec().stored_sums == StoredSumsMode::Sync;
+        let is_needed = is_inexact(run_state) || is_any_unheard && is_synced;
         match may_pass {
-            true if is_inexact(run_state) && !may_diverge => timeouts.sum_holder,
+            true if is_needed && !may_diverge => timeouts.sum_holder,
+            true if is_any_unheard && is_unchecked(run_state) && !may_diverge => {
+                timeouts.holder_wait
+            }
             true if may_pass_soon => self.listed_after + Timeouts::CHUNK_REPLY,
             _ => Duration::ZERO,
         }
@@ -292,6 +299,16 @@ pub(super) fn check_replay_is_verifiable(run_state: &RunState) -> Result<(), Ref
     );
     let hint = format!("start the run again with all hosts and their `sums` folders, or {ACCEPT}");
     Err(Refusal::halted(cause, hint))
+}
+
+/// Whether nothing would show that computing the step in flight again has given another state. The
+/// last step has no logged digest. But if the step before it was computed again too, this round's
+/// votes show whether the kernels are deterministic.
+fn is_unchecked(run_state: &RunState) -> bool {
+    let step = run_state.position().next();
+    step == run_state.committed()
+        && run_state.steps().digests(step).is_none()
+        && !run_state.stored_sums().is_recomputed(step.previous())
 }
 
 /// What the run does when a whole lane has replayed a step to another state than the log has.
