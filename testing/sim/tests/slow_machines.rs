@@ -106,6 +106,19 @@ fn a_slowdown_that_all_share_evicts_nobody() {
 }
 
 #[test]
+fn a_hang_beside_a_very_slow_group_stalls_no_step_for_long() {
+    let mut shape = Shape::plain(3, 1);
+    shape.spares_per_domain = 0;
+    let mut world = at_step(shape, 0, 3);
+    world.inflict(Fault::Slow(holder(&world, "g2r0"), 15), FOR_GOOD);
+    world.inflict(Fault::Hang { node: holder(&world, "g1r0"), is_deaf: false }, FOR_GOOD);
+    for _ in 0..30 {
+        let step = world.committed();
+        assert_eq!(world.run_until(MINUTE / 2, |it| it.committed() > step), Ok(true));
+    }
+}
+
+#[test]
 fn a_machine_that_has_recovered_gets_back_to_work() {
     let mut world = unequal(8, 4, 1);
     watch(&mut world, MINUTE);

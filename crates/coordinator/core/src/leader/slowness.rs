@@ -86,7 +86,9 @@ impl View<'_> {
 
     fn has_exhausted_patience(&self, evidence: Evidence) -> bool {
         let Evidence::Overdue { observed, limit, peers_took, .. } = evidence else { return false };
-        let most = peers_took.unwrap_or(Duration::ZERO) + self.timeouts().late_max;
+        // A pass that was waited for lengthens the next deadlines, to which `late_max` may be added.
+        // Together they must stay below 30 s, or a later hang would stall the run for longer.
+        let most = peers_took.unwrap_or(Duration::ZERO) + self.timeouts().late_max / 2;
         observed > most.min(limit * PATIENCE_FACTOR)
     }
 
