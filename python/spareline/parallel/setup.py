@@ -63,8 +63,9 @@ class GroupSetup:
         self._signer = Signer()
         self._counts: Counter[str] = Counter()
         self._finished_ranks: set[int] = set()
-        #: The latest processes of which this host knows that all are past set-up.
-        self._settled_members: str | None = None
+        #: Each set of processes of which this host knows that all are past set-up. An earlier set
+        #: can come together again, and rank 0 then still has its request for a set-up.
+        self._settled_members: set[str] = set()
         self._is_asked_to_restart = False
 
     def call(self, call: Call) -> dist.Work | None:
@@ -106,7 +107,7 @@ class GroupSetup:
 
     def settle(self, peers: list[Peer]) -> None:
         """Call this when these processes have met. It gives new holders this rank's record."""
-        self._settled_members = identify(peers)
+        self._settled_members.add(identify(peers))
         if self._record is None:
             return
         save = partial(self._record.save, rank=self._rank)
@@ -168,7 +169,7 @@ class GroupSetup:
                 time.sleep(_POLL_S)
         else:
             self._record, self.session = Record(members), members
-            self._settled_members = members
+            self._settled_members.add(members)
 
     def _fetch_record(self) -> Record | None:
         for holder in record_holders(self._rank, self._ranks):
@@ -259,7 +260,7 @@ class GroupSetup:
         while not exiting.wait(_POLL_S):
             assignment = self._host.assignment()
             peers = [] if assignment is None else assignment.peers
-            if peers and (members := identify(peers)) not in (watched, self._settled_members):
+            if peers and (members := identify(peers)) not in {watched, *self._settled_members}:
                 # On a thread of its own, because rank 0 may be paused.
                 watched = members
                 in_background("restart request", partial(self._watch_members, peers))
@@ -270,7 +271,7 @@ class GroupSetup:
         def is_open() -> bool:
             assignment = self._host.assignment()
             is_current = assignment is not None and identify(assignment.peers) == members
-            return is_current and members != self._settled_members
+            return is_current and members not in self._settled_members
 
         while is_open() and not exiting.is_set():
             with suppress(dist.DistError), store_of(peers[0], is_open) as store:
