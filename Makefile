@@ -46,9 +46,10 @@ test-python: extension
 test-fakegpu: extension
 	$(FAKEGPU_TESTS)
 
-# The exchange over NCCL in every layout, with one hardware queue and with eight.
+# Faults between groups and inside them, in every layout, with one hardware queue and with eight.
 test-fakegpu-full: extension
-	FULL_FAULTS=1 testing/fakegpu/run pytest --numprocesses=2 python/tests/test_gpu_faults.py
+	FULL_FAULTS=1 testing/fakegpu/run pytest --numprocesses=2 python/tests/test_gpu_faults.py \
+		python/tests/test_gpu_groups.py
 
 # The other targets use the newest PyTorch that is supported, and these two by default the oldest.
 TORCH_VERSION ?= 2.11

@@ -30,6 +30,7 @@ from spareline.training import world_probes
 from spareline.training.local_rank import check_local_rank
 from spareline.training.loop import Batches
 from spareline.training.metrics import Metrics, Number
+from spareline.training.rendezvous_watch import RendezvousWatch
 from spareline.training.stray_writes import StrayWrites
 from spareline.training.trainer import Setup, Trainer, Transport
 from spareline.training.update import Commit
@@ -163,6 +164,8 @@ class Run:
         self.current_log_step = 1
         #: How many step numbers rewinds have left without an update, as far as this host knows.
         self._unused_steps = 0
+        #: The factor on the deadlines of the next `RendezvousWatch`.
+        self._patience = 1
 
     @property
     def is_main_group(self) -> bool:
@@ -570,15 +573,19 @@ class Run:
         self, load: Source, sharding: "Sharding", task: Task.Rendezvous
     ) -> Iterator[Any]:
         self._script_step = None
-        try:
-            if sharding.rendezvous(task.members):
-                yield from self._offer(load.warmup_batch(self._warmup_id), self._warmup_id)
-                sharding.end_warmup()
-        except GroupBroken:
-            self._finish_task(Done.Failed())
-        else:
-            self._prepare_stream(task)
-            self._finish_task(Done.Rendezvous())
+        stream = self._trainer.gradients.stream
+        watch = RendezvousWatch(sharding.group, task.members, stream, self._patience)
+        with closing(watch):
+            try:
+                if sharding.rendezvous(task.members):
+                    yield from self._offer(load.warmup_batch(self._warmup_id), self._warmup_id)
+                    sharding.end_warmup()
+            except GroupBroken:
+                answer, self._patience = watch.explain_failure(), watch.patience
+            else:
+                self._prepare_stream(task)
+                answer = Done.Rendezvous()
+        self._finish_task(answer)
 
     def _prepare_stream(self, task: Task.Rendezvous | Task.Digest) -> None:
         """Seeks while this host gets ready to join, so that no other group waits for that."""

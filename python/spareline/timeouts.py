@@ -13,7 +13,7 @@ from datetime import timedelta
 VERDICT_S = 10.0
 #: A new NCCL communicator is probed if it takes this long to connect, or then moves nothing for
 #: this long. Both double after each probe that finds no broken path.
-LANE_CONNECT_S, LANE_STALL_S = 10.0, 3.0
+NCCL_CONNECT_S, NCCL_STALL_S = 10.0, 3.0
 #: An abort frees a healthy GPU within this time.
 ABORT_S = 5.0
 #: In a probe, a pair gets this long to start its communicator, and as long again for its message.
@@ -26,6 +26,9 @@ PROBE_MEET_S = 10.0
 #: The leader's word reaches a group's ranks at different moments. A group that still gets through
 #: its collectives is left to finish, so that a loop which cannot catch an abort is not restarted.
 STANDSTILL_S = 0.5
+#: A rank whose rendezvous has failed on NCCL waits this long for the others to get stuck too and
+#: begin a probe, and then for the leader's verdict.
+RENDEZVOUS_PROBE_S = 2 * NCCL_CONNECT_S
 #: If a connection fails and no process is replaced, the network is at fault. Starting over retries.
 REPLACEMENT_S = 60.0
 #: A rank that catches up waits at least this long for the others, if they must update together.

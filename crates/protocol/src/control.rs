@@ -221,6 +221,11 @@ pub enum TroubleKind {
         /// cannot tell why.
         peers: Vec<Incarnation>,
     },
+    /// In a rendezvous, the trainer's device could not reach those of these ranks of its group.
+    GroupUnreachable {
+        /// The ranks at the other ends of the broken paths.
+        peers: Vec<Incarnation>,
+    },
 }
 
 /// A host's promise that it has the whole reduced gradient of a round, and will apply it if the

@@ -27,7 +27,7 @@ from spareline.gradients.layout import Layout
 from spareline.gradients.reduction import OrderedExchange, Settings
 from spareline.gradients.rounds import Host, Round, Rounds
 from spareline.gradients.schedule import Forecast
-from spareline.gradients.stream import HoldUps, record_event
+from spareline.gradients.stream import HoldUps, Stream, record_event
 from spareline.gradients.sum_buffer import SumBuffer
 from spareline.parallel.backends import Backends
 from spareline.parallel.communicator import PeerLostError
@@ -97,6 +97,11 @@ class Gradients:
         self._rounds = Rounds(replace(self._settings, measured=indices), backends, host)
 
     # During the pass, each bucket leaves as a guess.
+
+    @property
+    def stream(self) -> Stream:
+        """Spareline's own stream, which is idle between two steps."""
+        return self._buffer.stream
 
     def begin(self, batch: tuple[int, int] | None = None, *, is_check: bool = False) -> None:
         """Backward passes follow, for this step and this group's batch, or else to warm up.

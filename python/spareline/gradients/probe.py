@@ -9,8 +9,9 @@ import logging
 import threading
 import time
 from collections import Counter, deque
+from collections.abc import Sequence
 from contextlib import suppress
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import torch
 
@@ -33,18 +34,33 @@ _POLL_S = 0.01
 _log = logging.getLogger(__name__)
 
 
+class Hosts(Protocol):
+    """A lane, or the ranks of a group."""
+
+    @property
+    def name(self) -> str: ...
+    @property
+    def peers(self) -> Sequence[Peer]: ...
+    @property
+    def rank(self) -> int: ...
+    @property
+    def size(self) -> int: ...
+
+
 class Findings(NamedTuple):
     #: What this host must tell the leader. Only the hosts with the most broken paths do.
     unreachable: list[Peer]
     #: Whether the probe has run, and found either every path working or none.
     is_inconclusive: bool = False
+    #: Whether this host's own GPU has stopped, which to its partners looks like a broken path.
+    has_hung: bool = False
 
 
 class Probe:
     """Creating it says that this host's exchange is stuck. It can run once all hosts' are."""
 
     def __init__(
-        self, lane: Lane, backends: Backends, device: torch.device, stream: Stream, patience: int
+        self, lane: Hosts, backends: Backends, device: torch.device, stream: Stream, patience: int
     ) -> None:
         self._lane, self._backends, self._device, self._stream = lane, backends, device, stream
         self._limit_s = patience * timeouts.PROBE_PAIR_S
@@ -84,8 +100,9 @@ class Probe:
         has_any_worked, last = size == 2, rounds
         for nth in range(rounds):
             pair, started_at = ahead.popleft()
-            self._let_aborts_end()
-            self._share(False)
+            hung = self._share(not self._aborts_end())
+            if hung and len(hung) < size:
+                return Findings([], has_hung=rank in hung)
             failed = self._share(pair is not None and not self._works(pair, started_at))
             # Only now has the other end surely finished with it.
             if pair is not None:
@@ -146,13 +163,14 @@ class Probe:
         finally:
             timer.cancel()
 
-    def _let_aborts_end(self) -> None:
+    def _aborts_end(self) -> bool:
         """Until then an aborted kernel is ahead on the stream, and a sound path would fail."""
         deadline = self._testing_until = time.monotonic() + self._limit_s
         is_idle = self._stream.record()
         while is_idle is not None and not is_idle.query() and time.monotonic() < deadline:
             self._everyone.check()
             time.sleep(_POLL_S)
+        return is_idle is None or is_idle.query()
 
     def _share(self, has_failed: bool) -> set[int]:
         """Waits for all hosts, and returns the ranks that have passed `True`."""

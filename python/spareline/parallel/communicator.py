@@ -81,7 +81,7 @@ class Communicator:
         self.has_met = False
         #: Whether `wait` has given up on an operation. That may still write to its tensors.
         self.has_abandoned_work = False
-        self._rank, self._size, self._meeting_point = rank, size, meeting_point
+        self._rank, self.size, self._meeting_point = rank, size, meeting_point
         #: Communicators that connect one after another share a client of the store.
         self._store_user: object = rank if after is None else after._store_user
         if store_user is not None:
@@ -207,7 +207,7 @@ class Communicator:
         with store_of(meeting_point, lambda: self.failure is None, self._store_user) as client:
             store = dist.PrefixStore(self.name, client)
             store.add("arrived", 1)
-            self._wait_until(lambda: store.add("arrived", 0) >= self._size)
+            self._wait_until(lambda: store.add("arrived", 0) >= self.size)
         return store
 
     def _wait_until(self, condition: Callable[[], bool]) -> None:
@@ -220,7 +220,7 @@ class Communicator:
     def _create(
         self, store: dist.Store, backends: Backends, device: torch.device | None
     ) -> Backend:
-        rank, size = self._rank, self._size
+        rank, size = self._rank, self.size
         if device is None or not backends.uses_nccl:
             return Gloo(dist.PrefixStore("gloo", store), rank, size, backends)
         if backends.may_share_gpu and _shares_gpu(store, rank, size, device):

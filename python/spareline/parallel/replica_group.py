@@ -138,7 +138,7 @@ class ReplicaGroup:
         self.connection = connection
         #: The task that gave this process its rank. `Run` answers it once it has a state.
         self.slot = slot
-        self.rank, self.size = slot.rank, slot.ranks
+        self.rank, self.size, self.backends = slot.rank, slot.ranks, backends
         self.router = Router(connection.host)
         #: Where the model is. Spareline's own collectives use that device if they can.
         self.device = device or torch.device("cpu")

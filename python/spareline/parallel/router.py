@@ -1,4 +1,8 @@
-"""Passes collectives to the current connections, and aborts those when the leader gives them up."""
+"""Passes collectives to the current connections, and aborts those when the leader gives them up.
+
+The abort is the way out of every wait for a GPU that stands in a collective, whether the wait is
+Spareline's or the script's own `.item()`. A wait that outlasts it shows that this GPU has hung.
+"""
 
 import logging
 import time
@@ -6,6 +10,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from functools import partial
+from typing import TypeVar
 
 import torch
 import torch.distributed as dist
@@ -16,10 +21,13 @@ from spareline.background import exiting, in_background
 from spareline.errors import GroupBroken, refusal
 from spareline.parallel.communicator import Communicator, PeerLostError
 from spareline.parallel.connections import Connections, identify
+from spareline.parallel.device_waits import DeviceWaits
 from spareline.parallel.process_group import Call, Flow, GuardedWork, Subgroup
 from spareline.timeouts import STANDSTILL_S
 
 _WATCH_S = 0.02
+
+T = TypeVar("T")
 
 _log = logging.getLogger(__name__)
 
@@ -31,7 +39,7 @@ class Router:
         #: A process group of one rank needs no other process, so it never reconnects.
         self._lone: dict[tuple[str, bool], Communicator] = {}
         #: The GPU that NCCL uses, once that is known.
-        self._gpu: torch.device | None = None
+        self.gpu: torch.device | None = None
         self.connections: Connections | None = None
         #: Whether the collectives belong to a task of the host's, which the leader can cancel.
         self.is_in_task = False
@@ -44,6 +52,7 @@ class Router:
         self._is_in_batch = False
         #: One item for each wait in progress. A list, because several threads may change it.
         self._waits: list[None] = []
+        self._device_waits: DeviceWaits | None = None
         self._moved_at = time.monotonic()
         self._is_discarding = False
         self._is_watching = True
@@ -57,9 +66,10 @@ class Router:
 
     def bind(self, device: torch.device) -> None:
         """The first GPU that this is given becomes NCCL's. PyTorch would guess one by the rank."""
-        if self._gpu is None and device.type == "cuda":
+        if self.gpu is None and device.type == "cuda":
             index = torch.cuda.current_device() if device.index is None else device.index
-            self._gpu = torch.device("cuda", index)
+            self.gpu = torch.device("cuda", index)
+            self._device_waits = DeviceWaits(self._host, self.gpu)
             self._open_all()
 
     def add(self, subgroup: Subgroup) -> None:
@@ -67,7 +77,7 @@ class Router:
             return
         self._subgroups[subgroup.name] = subgroup
         if self.connections is not None:
-            self.connections.add(subgroup, self._gpu)
+            self.connections.add(subgroup, self.gpu)
 
     def remove(self, subgroup: Subgroup) -> None:
         self._subgroups.pop(subgroup.name, None)
@@ -90,7 +100,6 @@ class Router:
         return list(self._subgroups.values())
 
     def call(self, call: Call) -> dist.Work | None:
-        self._host.count_collective()
         self.calls += len(call.subgroup.ranks) > 1
         if self.observer is not None:
             self.observer(call)
@@ -98,12 +107,31 @@ class Router:
         with self._using(communicator) as group:
             if communicator.uses_nccl:
                 self._announce_launch(call)
-            work = call.on(group)
+            else:
+                self._host.count_collective()
+            work = self._on_device(communicator, partial(call.on, group))
         # NCCL gives no work for a collective that it queued on the current stream.
         if work is None:
             return None
         wait = partial(communicator.wait, work)
         return GuardedWork(work, partial(self._wait, communicator, wait))
+
+    @property
+    def is_caller_blocked(self) -> bool:
+        """On NCCL that means that it is connecting."""
+        return bool(self._waits)
+
+    def stuck_for_s(self) -> float:
+        """How long this rank has waited for others, with no collective beginning or ending."""
+        device = self._device_waits
+        if device is None or not (self._waits or device.is_blocked):
+            return 0.0
+        return time.monotonic() - max(self._moved_at, device.moved_at)
+
+    def end_task(self) -> None:
+        self.is_in_task = False
+        if self._device_waits is not None:
+            self._device_waits.poll()  # The host reads the task's figures when it is answered.
 
     def check(self) -> None:
         """An aborted NCCL kernel raises nothing, so call this after waiting for the device."""
@@ -160,12 +188,12 @@ class Router:
         subgroup, backends = call.subgroup, call.subgroup.backends
         # For a CPU tensor on a group without Gloo, NCCL's process group raises PyTorch's error.
         on_nccl = backends.uses_nccl and (call.device.type == "cuda" or not backends.uses_gloo)
-        if on_nccl and self._gpu is None:
+        if on_nccl and self.gpu is None:
             self.bind(torch.device("cuda"))
         if len(subgroup.ranks) > 1:
             return self._working_connections().communicator(subgroup, on_nccl=on_nccl)
         if (key := (subgroup.name, on_nccl)) not in self._lone:
-            gpu = self._gpu if on_nccl else None
+            gpu = self.gpu if on_nccl else None
             self._lone[key] = Communicator(subgroup.name, None, 0, 1, backends, gpu)
         return self._lone[key]
 
@@ -177,7 +205,16 @@ class Router:
                 wait(timeout)
             return True
         with self._using(communicator):
-            return wait(timeout)
+            return self._on_device(communicator, partial(wait, timeout))
+
+    def _on_device(self, communicator: Communicator, call: Callable[[], T]) -> T:
+        """Makes the call, and on NCCL has the GPU show how long it waits there."""
+        may_wait = communicator.uses_nccl and communicator.size > 1 and not self._is_in_batch
+        # Polling would break a CUDA graph that the script captures before its loop.
+        is_in_loop = self._is_watching and self.connections and self.connections.version is not None
+        if self._device_waits is None or not (may_wait and is_in_loop):
+            return call()
+        return self._device_waits.around(call)
 
     @contextmanager
     def _using(self, communicator: Communicator) -> Iterator[dist.ProcessGroup]:

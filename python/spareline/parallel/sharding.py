@@ -171,7 +171,9 @@ class Sharding:
         return False, False
 
     def end_task(self) -> None:
-        self.group.router.is_in_task = False
+        self.group.router.end_task()
+        # The next rendezvous must try every path that a pass needs, or it would miss a dead one.
+        self._needs_warmup |= self.group.router.failure is not None
         self._task_s = time.monotonic() - self._task_began_at
 
     def fsdp_phases(self) -> set[str]:

@@ -37,6 +37,8 @@ const AGAINST_TRAINING: &[Kind] = &[
         vec![Fault::Clock { node: world.any_node(), ahead, percent: world.rng.within(50..=200) }]
     },
     |world| vec![Fault::Hang { node: world.any_host(), is_deaf: world.rng.chance(0.5) }],
+    |world| vec![Fault::HangInCollective(world.any_host())],
+    |world| [world.any_host()].map(|node| world.dead_path(node)).into(),
     |world| vec![Fault::Slow(world.any_node(), world.rng.within(2..=20))],
     |world| vec![Fault::Flaky(world.any_host())],
     |world| vec![Fault::Flip(world.any_host())],
@@ -531,6 +533,13 @@ impl World {
         self.cut(vec![node], others)
     }
 
+    /// The device of a host cannot reach some of the others, or any.
+    fn dead_path(&mut self, node: Node) -> Fault {
+        let share = self.rng.pick(&[0.3, 1.0]);
+        let to = self.host_nodes().filter(|&other| other != node && self.rng.chance(share));
+        Fault::DeadPath { node, to: to.collect() }
+    }
+
     fn cut_from_coordinator(&mut self) -> Vec<Fault> {
         let (hosts, coordinator) = (self.any_hosts(), self.any_coordinator());
         vec![self.cut(hosts, vec![coordinator])]
@@ -543,7 +552,7 @@ impl World {
             return Vec::new();
         }
         let node = self.rng.pick(&members);
-        vec![match self.rng.within(1..=16) {
+        vec![match self.rng.within(1..=18) {
             1 => return members.into_iter().map(|node| self.crash(node)).collect(),
             2 => self.crash(node),
             3 => Fault::Pause(node),
@@ -558,6 +567,8 @@ impl World {
             12 => self.stray(node),
             13 => self.bad_batch(group),
             14 => self.miscompute(node).unwrap_or(Fault::Nan(node)),
+            15 => Fault::HangInCollective(node),
+            16 => self.dead_path(node),
             _ => self.cut_from_lane(node),
         }]
     }

@@ -108,6 +108,32 @@ fn the_rank_that_cannot_reach_its_group_is_the_first_to_be_replaced() {
     }
 }
 
+/// All ranks look alike in the pass, so the leader's first guess must cost no slot.
+#[test]
+fn a_device_that_is_cut_off_or_hangs_in_a_collective_is_the_first_to_be_replaced() {
+    for slot in ["g1r0", "g1r1", "g1r2"] {
+        for hangs in [false, true] {
+            let mut world = at_step(sharded(4, 3, 100), 0, 8);
+            let node = holder(&world, slot);
+            let to = world.host_nodes().filter(|&other| other != node).collect();
+            let dead_path = Fault::DeadPath { node, to };
+            world.inflict(if hangs { Fault::HangInCollective(node) } else { dead_path }, FOR_GOOD);
+            assert_only_replaced(&mut world, slot, node);
+        }
+    }
+}
+
+#[test]
+fn a_group_without_a_spare_returns_when_its_dead_path_works_again() {
+    let mut world = at_step(Shape { spares_per_domain: 0, ..sharded(4, 3, 100) }, 0, 8);
+    let [node, other] = ["g1r0", "g1r2"].map(|slot| holder(&world, slot));
+    world.inflict(Fault::DeadPath { node, to: vec![other] }, FOR_GOOD);
+    assert_eq!(world.run_for(Duration::from_secs(60)), Ok(()));
+    assert!(!is_whole(&world));
+    world.heal();
+    assert_comes(&mut world, is_whole);
+}
+
 #[test]
 fn a_spare_that_still_hangs_is_not_given_another_slot() {
     let mut world = at_step(sharded(4, 2, 100), 0, 2);
@@ -151,6 +177,15 @@ fn the_rank_that_is_slow_in_every_step_is_the_first_to_be_replaced() {
         world.inflict(Fault::Slow(node, 2), FOR_GOOD);
         assert_only_replaced(&mut world, slot, node);
     }
+}
+
+/// Each of its updates ends in time, but takes longer than a step of the run.
+#[test]
+fn a_standby_that_is_too_slow_to_catch_up_is_replaced() {
+    let mut world = at_step(sharded(4, 2, 100), 0, 8);
+    let node = holder(&world, "g1r1");
+    world.inflict(Fault::Slow(node, 100), FOR_GOOD);
+    assert_only_replaced(&mut world, "g1r1", node);
 }
 
 /// Their complaints make each leader hand over, and one must last long enough to replace them.

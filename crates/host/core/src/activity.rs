@@ -82,8 +82,11 @@ impl ActivityTracker {
 
     pub fn on_task_progress(&mut self, now: Now, progress: TaskProgress) {
         let restarts_clock = match self.doing {
-            // On a slow link an exchange may take long. It is stalled only when no collective ends.
-            Doing::Task(Job::Exchange(..)) => progress.collectives > self.progress.collectives,
+            // An exchange on a slow link may take long, and so may making many connections. They are
+            // stalled only when no collective ends.
+            Doing::Task(Job::Exchange(..) | Job::Rendezvous(_)) => {
+                progress.collectives > self.progress.collectives
+            }
             // A pass that another group has held up must get the time to finish.
             Doing::Task(Job::Compute(..)) => {
                 progress.waits_for_lane != self.progress.waits_for_lane
@@ -104,7 +107,7 @@ impl ActivityTracker {
     pub fn on_task_finished(&mut self, now: Now, has_succeeded: bool) -> TaskProgress {
         if let (Doing::Task(job), true) = (self.doing, has_succeeded) {
             // The time of a pass is the limit for its peers, who may have been held up as well.
-            if let Job::Compute(..) = job {
+            if let Job::Compute(..) | Job::Rendezvous(_) = job {
                 (self.progressed_at, self.script_time_before) = (self.began_at, Duration::ZERO);
             }
             self.times.record(phase_of(job), self.elapsed(now));

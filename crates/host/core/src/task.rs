@@ -27,7 +27,7 @@ pub enum Task {
     /// Compute the checksum of the state. Gives `Digest`.
     Digest,
     /// Form the process group with these hosts, or run a warm-up pass alone if there are none, so
-    /// that no step has to wait for that. Gives `Rendezvous` or `Failed`.
+    /// that no step has to wait for that. Gives `Rendezvous`, `Unreachable` or `Failed`.
     Rendezvous(GroupMembers),
     /// Run the forward and backward pass on one batch, without changing the state. Gives
     /// `Computed`, `Raised` or `Failed`.

@@ -218,8 +218,17 @@ impl World {
     }
 
     pub(crate) fn is_hung(&self, node: Node, is_computing: bool) -> bool {
+        self.has(|fault| match *fault {
+            Fault::Hang { node: hung, is_deaf } => hung == node && (is_deaf || is_computing),
+            Fault::HangInCollective(hung) => hung == node,
+            _ => false,
+        })
+    }
+
+    pub(crate) fn is_path_dead(&self, a: Node, b: Node) -> bool {
         self.has(|fault| {
-            matches!(*fault, Fault::Hang { node: hung, is_deaf } if hung == node && (is_deaf || is_computing))
+            let Fault::DeadPath { node, to } = fault else { return false };
+            *node == a && to.contains(&b) || *node == b && to.contains(&a)
         })
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_host_core::{Done, Event, Reduced, StepRole, Task, TaskProgress};
-use spareline_protocol::{Chunk, Part, Peer, Settings, Snapshot, Step, Summary};
+use spareline_protocol::{Chunk, Incarnation, Part, Peer, Settings, Snapshot, Step, Summary};
 
 use crate::{
     model::Slice,
@@ -25,6 +25,8 @@ const POLL: Duration = ms(100);
 /// A trainer aborts the collectives of a group that has changed once they stand still for this
 /// long.
 const STANDSTILL: Duration = ms(500);
+/// The ranks of a rendezvous take this long to find that all are stuck, and to probe their paths.
+const PROBE: Duration = ms(7000);
 
 fn changes_state(task: &Task) -> bool {
     matches!(task, Task::Prepare { .. } | Task::Seed | Task::Install(_) | Task::Apply { .. })
@@ -66,7 +68,13 @@ impl World {
         let overlaps =
             trainer.running.is_some() || changes_state(&task) && trainer.snapshots_open > 0;
         let done_at = self.now + takes;
-        trainer.running = Some(Running { task, done_at, is_cancelled: false, blocked_since: None });
+        trainer.running = Some(Running {
+            task,
+            done_at,
+            is_cancelled: false,
+            blocked_since: None,
+            probed_for: Duration::ZERO,
+        });
         trainer.tasks_begun += 1;
         if overlaps {
             self.breach(
@@ -130,6 +138,9 @@ impl World {
         };
         let is_computing = matches!(running.task, Task::Compute { .. });
         if self.is_hung(node, is_computing && !running.is_cancelled) {
+            if self.shape.has_collectives && self.has(|it| *it == Fault::HangInCollective(node)) {
+                self.report_collective(node, true);
+            }
             return self.look_again(POLL, node);
         }
         // A real trainer ends its process with an error.
@@ -154,11 +165,45 @@ impl World {
         } else if !has_met {
             self.report_collective(node, true);
             self.look_again(POLL, node);
+        } else if !matches!(self.task_of(node), Some(Task::Exchange { .. }))
+            && self.has_dead_path(&collective_peers)
+        {
+            self.wait_on_dead_path(node, &collective_peers);
         } else if collective_peers.is_empty() {
             let done = self.perform(node, &[]);
             self.answer(node, done);
         } else {
             self.finish_together(collective_peers);
+        }
+    }
+
+    fn task_of(&self, node: Node) -> Option<&Task> {
+        self.hosts[node.0].trainer.running.as_ref().map(|running| &running.task)
+    }
+
+    fn unreachable_from(&self, node: Node, peers: &[Peer]) -> Vec<Incarnation> {
+        let dead = peers.iter().filter(|&&peer| self.is_path_dead(node, Self::node_of(peer)));
+        dead.map(|peer| peer.incarnation).collect()
+    }
+
+    fn has_dead_path(&self, peers: &[Peer]) -> bool {
+        peers.iter().any(|&peer| !self.unreachable_from(Self::node_of(peer), peers).is_empty())
+    }
+
+    /// A pass stays stuck, and all its ranks look alike. In a rendezvous they probe their paths,
+    /// which counts as progress, and those with the most dead ones report them.
+    fn wait_on_dead_path(&mut self, node: Node, peers: &[Peer]) {
+        let count = |&peer: &Peer| self.unreachable_from(Self::node_of(peer), peers).len();
+        let (ours, most) = (self.unreachable_from(node, peers), peers.iter().map(count).max());
+        let Some(running) = &mut self.hosts[node.0].trainer.running else { return };
+        if matches!(running.task, Task::Rendezvous(_)) && running.probed_for < PROBE {
+            running.probed_for += POLL;
+        }
+        if running.probed_for >= PROBE && Some(ours.len()) == most {
+            self.answer(node, Done::Unreachable(ours));
+        } else {
+            self.report_collective(node, true);
+            self.look_again(POLL, node);
         }
     }
 
@@ -204,6 +249,7 @@ impl World {
             self.answer(node, Done::OutOfStep);
         } else if !is_broken
             && collective_peers.iter().all(|peer| self.is_in_call(*peer, node) && is_linked(peer))
+            && !self.has_dead_path(&collective_peers)
         {
             self.finish_together(collective_peers);
         } else if is_broken || is_outdated && self.now > done_at + STANDSTILL {
@@ -222,7 +268,7 @@ impl World {
         if let Some(running) = running.filter(|it| !matches!(it.task, Task::Exchange { .. })) {
             let blocked = self.now - *running.blocked_since.get_or_insert(self.now);
             let event = Event::Progress(TaskProgress {
-                collectives: 1,
+                collectives: 1 + running.probed_for.div_duration_f32(POLL) as u32,
                 blocked,
                 is_blocked,
                 ..TaskProgress::default()

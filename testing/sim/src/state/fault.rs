@@ -65,6 +65,13 @@ pub enum Fault {
         node: Node,
         is_deaf: bool,
     },
+    /// Every task hangs, and seems to wait in a collective, as on a GPU that has hung inside one.
+    HangInCollective(Node),
+    /// The collectives inside a group cannot cross from this host to those, although TCP can.
+    DeadPath {
+        node: Node,
+        to: Vec<Node>,
+    },
     /// Tasks and writes take this many times as long.
     Slow(Node, u32),
     /// The trainer gives up on half of its tasks and snapshots.
@@ -118,6 +125,7 @@ impl Fault {
         match self {
             Self::Cut { from, to, .. } if from.len() < to.len() => from.clone(),
             Self::Cut { to, .. } => to.clone(),
+            Self::DeadPath { node, .. } => vec![*node],
             _ => self.victims(),
         }
     }
@@ -126,6 +134,7 @@ impl Fault {
     pub(crate) fn victims(&self) -> Vec<Node> {
         match *self {
             Self::Cut { ref from, ref to, .. } => [from.as_slice(), to].concat(),
+            Self::DeadPath { node, ref to } => [&[node], to.as_slice()].concat(),
             Self::Crash { node, .. }
             | Self::Pause(node)
             | Self::Stray(node, _)
@@ -133,6 +142,7 @@ impl Fault {
             | Self::Reset(node)
             | Self::Clock { node, .. }
             | Self::Hang { node, .. }
+            | Self::HangInCollective(node)
             | Self::Slow(node, _)
             | Self::Flaky(node)
             | Self::Flip(node)

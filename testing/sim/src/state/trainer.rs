@@ -1,5 +1,7 @@
 //! A simulated trainer's memory, and the task that it is running.
 
+use std::time::Duration;
+
 use spareline_host_core::{GroupMembers, Task};
 use spareline_protocol::{Slot, Step};
 
@@ -68,6 +70,8 @@ pub struct Running {
     pub is_cancelled: bool,
     /// When it had done its own part, and began to wait for the rest of its group.
     pub blocked_since: Option<Time>,
+    /// For how long its rendezvous has been looking for a dead path.
+    pub probed_for: Duration,
 }
 
 impl Trainer {

@@ -9,7 +9,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use spareline_protocol::GroupSet;
+use spareline_protocol::{GroupSet, TroubleKind};
 
 use super::{
     Presence, View,
@@ -26,19 +26,8 @@ pub(super) fn respond(view: View, suspicions: &mut Vec<Suspicion>, membership: &
     discount_outages(view, suspicions);
     add_silent_neighbours(view, suspicions);
     let of = |severity| suspicions.iter().filter(move |it| it.severity == severity);
-    // A standby that cannot be replaced stays suspected, but its failure is logged only once.
-    let is_logged = |it: &Suspicion| {
-        it.is_lasting()
-            && view
-                .run_state
-                .assignments()
-                .host(it.fault.host)
-                .blamed
-                .is_some_and(Cause::is_lasting)
-            && !view.participates(it.fault.host)
-    };
     of(Severity::Failed)
-        .filter(|it| !is_logged(it))
+        .filter(|it| !is_logged(view, it))
         .for_each(|it| evict(view, membership, it.fault));
     if !membership.faults.is_empty() {
         // Silence that stops the whole run is an outage. Nobody is blamed for it, not even the
@@ -79,6 +68,17 @@ pub(super) fn respond(view: View, suspicions: &mut Vec<Suspicion>, membership: &
     }
 }
 
+/// A standby that cannot be replaced stays suspected, but its failure is logged only once. A rank
+/// that has given up its rendezvous is always answered, because it waits for a new one.
+fn is_logged(view: View, suspicion: &Suspicion) -> bool {
+    let host = suspicion.fault.host;
+    let mut group = view.group(host).into_iter().flat_map(|group| view.members(group));
+    suspicion.is_lasting()
+        && view.run_state.assignments().host(host).blamed.is_some_and(Cause::is_lasting)
+        && !view.participates(host)
+        && !group.any(|it| matches!(view.trouble(it), Some(TroubleKind::GroupUnreachable { .. })))
+}
+
 /// Drops the suspicions whose symptom is too widespread to be the fault of these hosts.
 fn discount_outages(view: View, suspicions: &mut Vec<Suspicion>) {
     if suspicions.is_empty() {
@@ -103,7 +103,7 @@ fn discount_outages(view: View, suspicions: &mut Vec<Suspicion>) {
     suspicions.retain(|it| match (it.fault.cause, it.severity) {
         // At the quorum, only the full heartbeat timeout counts.
         (Cause::Silent, Severity::Blocking) => !is_hiccup && participants > view.quorum(),
-        (Cause::Late | Cause::Hung, Severity::Blocking) => {
+        (Cause::Late | Cause::Stuck | Cause::Hung, Severity::Blocking) => {
             !is_hiccup && !is_worth_waiting_for(it.fault)
         }
         // If most groups' reductions fail, some may be failing only because of the others. They are
@@ -195,7 +195,7 @@ fn evict_above_quorum(view: View, membership: &mut Membership, faults_of_group: 
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::{GroupId, HostPhase::Compute, TroubleKind};
+    use spareline_protocol::{GroupId, HostPhase::Compute};
 
     use super::*;
     use crate::leader::testing::{Cluster, NOW, ms};

@@ -101,6 +101,7 @@ impl HostRecord {
             ) => true,
             Some(
                 Cause::Late
+                | Cause::Stuck
                 | Cause::Corrupt
                 | Cause::TrainerFailed
                 | Cause::FellBehind
@@ -349,6 +350,14 @@ impl Assignments {
     }
 
     pub(super) fn blame(&mut self, Fault { host, cause, evidence }: Fault, step: Step) {
+        // A fault in a group that was stuck explains that, so the host that was guessed is cleared.
+        let group = self.host(host).slot().map(|slot| self.members(slot.group).to_vec());
+        for mate in group.into_iter().flatten().flatten().filter(|&mate| mate != host) {
+            let record = &mut self.hosts[mate.index()];
+            if record.blamed.take_if(|cause| *cause == Cause::Stuck).is_some() {
+                record.failure_count = record.failure_count.saturating_sub(1);
+            }
+        }
         let record = &mut self.hosts[host.index()];
         if step.0 > record.last_failed_step.0 + FAILURES_EXPIRE_AFTER_STEPS {
             record.failure_count = 0;

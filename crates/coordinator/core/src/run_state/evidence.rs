@@ -36,6 +36,8 @@ pub enum Cause {
     TrainerFailed,
     /// The host is a participant, but no longer has a state to compute from.
     FellBehind,
+    /// Every rank of its group was waiting in a collective, and this host is only the likeliest cause.
+    Stuck,
 }
 
 impl Cause {
@@ -64,7 +66,7 @@ impl fmt::Display for Cause {
             Self::Hung => "its work did not finish",
             Self::Late => "it was far behind its peers",
             Self::Slow => "it was slow step after step",
-            Self::Unreachable => "its lane could not reach it",
+            Self::Unreachable => "its peers could not reach it",
             Self::Deaf => "it did not hear the leader",
             Self::Corrupt => "its state was corrupt",
             Self::NonFinite => "its gradient was not finite",
@@ -72,6 +74,7 @@ impl fmt::Display for Cause {
             Self::PassFailed => "its pass failed",
             Self::FailedAlone => "its pass kept failing, and no other group could check it",
             Self::TrainerFailed => "its trainer gave up",
+            Self::Stuck => "its group was stuck in a collective",
             Self::FellBehind => "it fell behind",
         })
     }

@@ -473,8 +473,12 @@ impl Host {
                 self.rendezvous.on_joined(version, now + after);
             }
             // A rendezvous cannot be repeated under its version. The leader will issue a new one.
-            (Job::Rendezvous(version), _) if view.group_version() == Some(version) => {
-                self.reporter.raise(view, TroubleKind::Failed);
+            (Job::Rendezvous(version), done) if view.group_version() == Some(version) => {
+                let trouble = match done {
+                    Done::Unreachable(peers) => TroubleKind::GroupUnreachable { peers },
+                    _ => TroubleKind::Failed,
+                };
+                self.reporter.raise(view, trouble);
             }
             // All ranks start again together. That holds even if this one has given up its state
             // during the wait, because what it has fetched since is as old as the wait was long.

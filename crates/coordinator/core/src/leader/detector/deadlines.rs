@@ -53,6 +53,16 @@ impl Deadline {
         self.activity.waits_for == Some(Blocker::Collective)
     }
 
+    /// Whether the rank is late by its own work. A slow rank is often caught inside a collective,
+    /// and its mates outside one. But they have spent all of their lateness waiting, and it none.
+    fn has_hardly_waited(&self, view: View) -> bool {
+        // Some ranks always wait longer than others, as the stages of a pipeline do.
+        let finished = lane(view, self.host).filter(|peer| peer.phase == HostPhase::Reduce);
+        let usual = median(finished.map(|peer| peer.blocked)).unwrap_or_default();
+        let lateness = self.activity.elapsed.saturating_sub(self.peers_took.unwrap_or_default());
+        self.activity.blocked < usual + lateness / 2
+    }
+
     fn suspicion(self, severity: Severity, cause: Cause, ranks_waiting: u32) -> Suspicion {
         let Self { activity: Activity { phase, elapsed: observed, .. }, limit, peers_took, .. } =
             self;
@@ -150,6 +160,9 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
             // This rank cannot begin its resync until the rest of its group is there to meet.
             HostPhase::Resync
                 if view.needs_group(host) == NeedsGroup::ToUpdate && !view.has_met(host) => {}
+            HostPhase::Update if let Some(slow) = check_catching_up(view, host, stall) => {
+                stalled.push(slow);
+            }
             phase
                 if phase != HostPhase::Rendezvous && activity.elapsed > view.heartbeat_timeout =>
             {
@@ -182,6 +195,22 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
     out.extend(stalled.into_iter().filter(|it| has_source(it.fault.host)));
 }
 
+/// Suspects a standby that is more than `lag_max` behind the run, and loses ground with each update.
+/// It makes progress, but its group would never return.
+fn check_catching_up(view: View, host: HostId, lag_max: Duration) -> Option<Suspicion> {
+    let (activity, step) = (view.activity(host), view.timing().step.get());
+    let steps_behind = view.run_state.position().0.saturating_sub(view.holding(host)?.step.0);
+    let peers_took = median(lane(view, host).filter_map(|it| it.times.get(HostPhase::Update)));
+    let limit = step.max(peers_took? * PEER_FACTOR);
+    let deadline = Deadline { host, activity, limit, peers_took };
+    // An update that needs the group is as slow on each of its ranks.
+    let is_slow = view.needs_group(host) != NeedsGroup::ToUpdate
+        && step.mul_f64(steps_behind as f64) > lag_max
+        && activity.times.get(HostPhase::Update)? > limit
+        && deadline.is_missed();
+    is_slow.then(|| deadline.suspicion(Severity::Failed, Cause::Hung, 0))
+}
+
 /// A group is overdue once all of its unfinished ranks are, since any of them may be waiting for
 /// another that is within its limit. The rank that the others wait for is then suspected.
 fn check_group(
@@ -209,7 +238,13 @@ fn check_group(
     // The first lateness may be a hiccup. Of the hosts that are late again, one is replaced.
     let repeated = ranks.iter().filter(|rank| view.failures(rank.host) > 0);
     let repeated = repeated.max_by_key(|rank| blame_order(view, rank)).map(|rank| rank.host);
-    let cause = |rank: &Deadline| if Some(rank.host) == repeated { Cause::Hung } else { cause };
+    let cause = |rank: &Deadline| match cause {
+        // This is a guess, which costs no slot yet. The abort shows a rank that hangs, and the next
+        // rendezvous a dead path.
+        Cause::Late if rank.is_blocked() && !rank.has_hardly_waited(view) => Cause::Stuck,
+        _ if Some(rank.host) == repeated => Cause::Hung,
+        cause => cause,
+    };
     // A deadlock never ends by itself, so the group must start over even if the run has to pause.
     let is_deadlocked = matches!(ranks[..], [only] if only.is_blocked()
         && only.activity.blocked > only.limit + backed_off(view, only.host, view.timeouts().stall));
@@ -222,15 +257,13 @@ fn check_group(
 
 /// Orders the ranks of a stuck group by how likely the others are waiting for them.
 fn blame_order(view: View, rank: &Deadline) -> impl Ord + use<> {
-    let Activity { elapsed, blocked, collectives, .. } = rank.activity;
     // With tensor, pipeline or expert parallelism, the ranks of a group enter different numbers of
     // collectives. Each is therefore compared with the same rank of the other groups.
     let expected = lane(view, rank.host).map(|peer| peer.collectives).max().unwrap_or(0).max(1);
     (
+        rank.has_hardly_waited(view),
         !rank.is_blocked(),
-        // A slow rank may be caught inside a collective, but it has hardly had to wait in any.
-        elapsed.saturating_sub(blocked) > rank.limit,
-        Reverse(u64::from(collectives) * 1_000_000 / u64::from(expected)),
+        Reverse(u64::from(rank.activity.collectives) * 1_000_000 / u64::from(expected)),
         // If nothing else tells them apart, the rank that has held its slot longest is chosen, so
         // that each is tried in turn.
         Reverse(view.session(rank.host).assigned_at),

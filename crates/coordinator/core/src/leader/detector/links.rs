@@ -78,6 +78,11 @@ fn broken_links(view: View) -> (HostPairs, HostPairs) {
                 && silence > view.start_up_allowance().max(view.heartbeat_timeout * 2);
             if is_needed { &mut needed } else { &mut known }.extend([(host, peer), (peer, host)]);
         }
+        if let Some(TroubleKind::GroupUnreachable { peers }) = view.trouble(host) {
+            needed.extend(
+                peers.iter().filter_map(find).flat_map(|peer| [(host, peer), (peer, host)]),
+            );
+        }
         // A complaint counts once both ends have waited long enough for their pings to show more.
         // An end that is still computing sends none, and is not waited for.
         let is_about_to_ping = |peer| {

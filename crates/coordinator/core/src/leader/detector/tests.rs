@@ -17,7 +17,8 @@ use crate::{
         votes::Votes,
     },
     run_state::Cause::{
-        self, Closed, Corrupt, Deaf, FellBehind, Hung, Late, Silent, TrainerFailed, Unreachable,
+        self, Closed, Corrupt, Deaf, FellBehind, Hung, Late, Silent, Stuck, TrainerFailed,
+        Unreachable,
     },
 };
 
@@ -192,16 +193,32 @@ fn the_rank_that_the_others_wait_for_is_named() {
                     c.session(slot).report.activity.collectives = entered;
                 }
             },
-            &[("g1r1", Late, Blocking)]),
+            &[("g1r1", Stuck, Blocking)]),
         ("the one that has hardly waited",
             |c| { in_collectives(c, Compute, 2000, [(true, 5); 3]); c.session("g1r0").report.activity.blocked = ms(10) },
             &[("g1r0", Late, Blocking)]),
+        ("even if another happens to be between two collectives",
+            |c| { in_collectives(c, Compute, 2000, [(true, 5); 3]); c.session("g1r0").report.activity.blocked = ms(400); c.session("g1r2").report.activity.waits_for = None },
+            &[("g1r0", Late, Blocking)]),
+        ("or has waited no longer than its stage of a pipeline always does",
+            |c| {
+                in_collectives(c, Compute, 2000, [(true, 5); 3]);
+                c.session("g1r2").report.activity.blocked = ms(900);
+                for group in 2..8 {
+                    let peer = &mut c.session(&format!("g{group}r2")).report.activity;
+                    (peer.phase, peer.blocked) = (Reduce, ms(800));
+                }
+            },
+            &[("g1r2", Late, Blocking)]),
         ("without any sign, the one that was assigned first",
             |c| { in_collectives(c, Compute, 2000, [(true, 5); 3]); ["g1r1", "g1r2"].iter().for_each(|it| c.session(it).assigned_at = NOW) },
-            &[("g1r0", Late, Blocking)]),
+            &[("g1r0", Stuck, Blocking)]),
+        ("which is a guess, and so costs no slot even if that host was late before",
+            |c| { c.evict(&[], Some(("g1r0", Late))); in_collectives(c, Compute, 2000, [(true, 4), (true, 5), (true, 5)]) },
+            &[("g1r0", Stuck, Blocking)]),
         ("a deadlock is ended even at the quorum",
             |c| { let it = c.doing("g1r1", Compute, 8000); (it.waits_for, it.blocked) = (Some(Blocker::Collective), ms(7500)) },
-            &[("g1r1", Late, Failed)]),
+            &[("g1r1", Stuck, Failed)]),
         ("none while one rank evaluates",
             |c| { in_collectives(c, Compute, 9000, [(false, 0), (true, 1), (true, 1)]); c.doing("g1r0", UserCode, 9000); }, &[]),
         ("none when that rank has just finished, and the others' reports are on their way",
