@@ -57,6 +57,8 @@ other lasting faults, would leave the ranks waiting for a new rendezvous after t
   stayed out for the three minutes that the test waited. Such a standby is now replaced.
 - **A hung GPU that passed for a dead path.** It hung during the exchange, and the probe found the path between two groups
   broken. The leader chose the healthy end. Each host now checks first that its own stream has come out of the abort.
+- **A stall of over 30 s.** A hung GPU held up every pass through two redos, and only then did its clock start. A straggler
+  had just widened the margin to its bound of 20 s. Time that a step has lost before a redo now comes off that bound.
 - **A group that restarted for nothing.** A host lost its slot and later got it back. The group then had exactly its first
   processes again, and rank 0 still held their first request to run set-up together. A process now remembers every
   set of members that it has met. This could happen on CPUs too.

@@ -113,7 +113,21 @@ pub fn margin(view: View, group: GroupId, progress: StepProgress) -> Duration {
     // Hosts that replace each other within one step get longer each time, until one finishes.
     let retries = (timing.admissions + timing.redos).saturating_sub(1);
     let first_step = timeouts.first_step * view.run_state.is_loading().into();
-    doubled(margin, retries).min(timeouts.late_max).max(margin) + first_step
+    let margin = doubled(margin, retries).min(timeouts.late_max).max(margin);
+    margin.min(margin_left(view, step)) + first_step
+}
+
+/// A stuck host can hold up the other groups' passes until a redo frees them, and only then does its
+/// own clock start. That time counts against the longest margin, or one fault could cost over 30 s.
+fn margin_left(view: View, step: Duration) -> Duration {
+    let (timing, reviews) = (view.timing(), view.run_state.reviews());
+    // Checks and retries redo the round too, but they have work to show for their time.
+    if timing.redos == 0 || reviews.retry > 0 || !reviews.checks.is_empty() {
+        return Duration::MAX;
+    }
+    let lost = timing.round_began_at.saturating_sub(timing.step_began_at + step);
+    let late_max = view.timeouts().late_max;
+    late_max.saturating_sub(lost).max(late_max / 4)
 }
 
 /// The margin once three quarters of the groups have finished, unless this one has just rejoined.

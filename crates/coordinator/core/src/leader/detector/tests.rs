@@ -156,6 +156,14 @@ fn a_participant_has_a_deadline_for_each_phase() {
         ("a pass may use the longest margin", |c| { very_long_steps(c); c.doing("g1r1", Compute, 119_000); }, &[]),
         ("but not after an update that has used half of it",
             |c| { very_long_steps(c); c.doing("g1r1", Compute, 111_000).times.record(Update, ms(10_000)); }, &[("g1r1", Late, Blocking)]),
+        ("or after a redo for which the run has waited as long",
+            |c| {
+                very_long_steps(c);
+                let timing = c.timing();
+                (timing.redos, timing.step_began_at) = (1, timing.round_began_at - ms(110_000));
+                c.doing("g1r1", Compute, 111_000);
+            },
+            &[("g1r1", Late, Blocking)]),
         ("a long update", |c| _ = c.doing("g1r1", Update, 1100), &[]),
         ("a hung update", |c| _ = c.doing("g1r1", Update, 1200), &[("g1r1", Late, Blocking)]),
         ("hung in a checksum after its gradient",
