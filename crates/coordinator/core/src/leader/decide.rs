@@ -13,7 +13,7 @@ use super::{
     Leader, View,
     detector::{Suspicion, detect, is_reduction_stalled},
     last_vote,
-    response::{evict, ready_replacements, respond},
+    response::{evict, evict_stragglers, ready_replacements, respond},
     review::{self, Need, StepResults},
     scheduling::Scheduler,
     stored_sums::{check_replay_is_verifiable, on_divergence},
@@ -62,7 +62,6 @@ impl Leader {
         }
         self.recovery.observe(self.sessions.view(now, run_state));
         let mut suspicions = detect(self.sessions.view(now, run_state), &self.stragglers);
-        suspicions.extend(review::suspect_failing_hosts(self.sessions.view(now, run_state)));
         self.fence(now, run_state, &mut suspicions)
             .or_else(|| review::check_early(self.sessions.view(now, run_state)))
             .or_else(|| self.admit(now, run_state))
@@ -144,7 +143,8 @@ impl Leader {
         }));
         let ready = ready_replacements(view).filter(|it| it.iter().all(|to| agrees(to.host)));
         membership.moves = ready.flatten().collect();
-        self.evict_stragglers(view, &mut membership);
+        let has_faster_spare = |slot| self.scheduler(view, &[]).has_faster_spare(slot);
+        evict_stragglers(view, &self.stragglers, has_faster_spare, &mut membership);
         // If a host wants to leave and has no replacement, its group leaves the participants, as
         // long as a quorum remains.
         for group in self.unreplaced.iter() {
@@ -164,33 +164,6 @@ impl Leader {
             timings: self.sessions.timing.summary(),
         };
         Entry::Commit { vote_result, membership }
-    }
-
-    /// Takes slow groups out of the next step, if the run is faster without them or a faster spare
-    /// can take over. A host whose replacement is ready leaves without its group.
-    fn evict_stragglers(&self, view: View, membership: &mut Membership) {
-        let stragglers = self.stragglers.suspicions(view);
-        if stragglers.is_empty() {
-            return;
-        }
-        let groups = stragglers.iter().filter_map(|it| view.group(it.fault.host)).collect();
-        let (kept, assignments) = (view.groups_to_keep(), view.run_state.assignments());
-        let room = membership.participants.len().saturating_sub(kept);
-        let worth_it = self.stragglers.worth_leaving_out(&groups, room);
-        for Suspicion { fault, .. } in stragglers {
-            let slot = assignments.host(fault.host).slot().expect("a straggler is a participant");
-            let can_swap = || {
-                !assignments.replacements().contains_key(&slot)
-                    && self.scheduler(view, &[]).has_faster_spare(slot)
-            };
-            if membership.moves.iter().any(|to| to.slot == slot) {
-                membership.faults.push(fault);
-            } else if membership.participants.len() > kept
-                && (worth_it.contains(slot.group) || can_swap())
-            {
-                evict(view, membership, fault);
-            }
-        }
     }
 
     fn scheduler<'a>(&'a self, view: View<'a>, suspicions: &'a [Suspicion]) -> Scheduler<'a> {

@@ -3,17 +3,18 @@
 //! - **Outages.** A symptom that many hosts share is more likely the network's or the leader's.
 //! - **Neighbours.** Hosts of one domain that fall silent together are evicted together.
 //! - **Quorum.** A host that may yet finish its work is not evicted if the run would have to pause.
+//! - **Stragglers.** A slow group finishes its step, and leaves at the commit if that gains something.
 //!
 //! A host that fails repeatedly is quarantined once the log has its fault. [`quarantine_steps`] says
 //! for how long.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use spareline_protocol::{GroupSet, TroubleKind};
+use spareline_protocol::{GroupSet, Slot, TroubleKind};
 
 use super::{
     Presence, View,
-    detector::{Severity, Suspicion},
+    detector::{Severity, Stragglers, Suspicion},
 };
 use crate::{
     placement::Move,
@@ -64,6 +65,35 @@ pub(super) fn respond(view: View, suspicions: &mut Vec<Suspicion>, membership: &
         if let Some(fault) = blocking.iter().find(is_replaced) {
             membership.faults.extend((!membership.faults.contains(fault)).then_some(fault));
             membership.moves.extend(moves);
+        }
+    }
+}
+
+/// Takes slow groups out of the next step, if the run is faster without them or a faster spare
+/// can take over. A host whose replacement is ready leaves without its group.
+pub(super) fn evict_stragglers(
+    view: View,
+    stragglers: &Stragglers,
+    has_faster_spare: impl Fn(Slot) -> bool,
+    membership: &mut Membership,
+) {
+    let suspects = stragglers.suspicions(view);
+    if suspects.is_empty() {
+        return;
+    }
+    let groups = suspects.iter().filter_map(|it| view.group(it.fault.host)).collect();
+    let (kept, assignments) = (view.groups_to_keep(), view.run_state.assignments());
+    let room = membership.participants.len().saturating_sub(kept);
+    let worth_it = stragglers.worth_leaving_out(&groups, room);
+    for Suspicion { fault, .. } in suspects {
+        let slot = assignments.host(fault.host).slot().expect("a straggler is a participant");
+        let can_swap = || !assignments.replacements().contains_key(&slot) && has_faster_spare(slot);
+        if membership.moves.iter().any(|to| to.slot == slot) {
+            membership.faults.push(fault);
+        } else if membership.participants.len() > kept
+            && (worth_it.contains(slot.group) || can_swap())
+        {
+            evict(view, membership, fault);
         }
     }
 }

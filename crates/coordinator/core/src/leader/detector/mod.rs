@@ -4,6 +4,7 @@
 //! decides nothing: `response` weighs its suspicions against outages and the quorum.
 
 mod deadlines;
+mod failing_passes;
 mod limits;
 mod links;
 mod stragglers;
@@ -15,6 +16,7 @@ use spareline_protocol::{HostId, TroubleKind};
 
 pub(super) use self::{
     deadlines::{check_last_copy, is_busy},
+    failing_passes::hosts_to_try_elsewhere,
     links::is_reduction_stalled,
     stragglers::Stragglers,
     suspicion::{Severity, Suspicion},
@@ -37,6 +39,7 @@ pub(super) fn detect(view: View, stragglers: &Stragglers) -> Vec<Suspicion> {
     deadlines::check_standbys(view, &mut suspicions);
     links::check(view, &mut suspicions);
     suspicions.extend(stragglers.suspicions(view));
+    suspicions.extend(failing_passes::suspicions(view));
     suspicions
 }
 

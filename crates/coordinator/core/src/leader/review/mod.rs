@@ -19,29 +19,23 @@ mod verdict;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use spareline_protocol::{
-    Check, Ending, GroupId, GroupSet, HostId, Refusal, RefusalKind, TroubleKind,
-};
+use spareline_protocol::{Check, Ending, GroupId, GroupSet, Refusal, RefusalKind, TroubleKind};
 
 pub(super) use self::results::StepResults;
 use self::{compare::RESULTS_MAX, results::Batch, verdict::Verdict};
 use super::{
     View,
-    detector::{Severity, Suspicion},
+    detector::hosts_to_try_elsewhere,
     response::{evict, ready_replacements},
 };
 use crate::placement::Move;
 use crate::run_state::{
-    Baseline, Cause, DeferredSkip, Entry, Fault, Membership, Review, Role, RunState,
-    SKIP_WINDOW_STEPS, SkipReason,
+    Baseline, Cause, DeferredSkip, Entry, Fault, Membership, Review, RunState, SKIP_WINDOW_STEPS,
+    SkipReason,
 };
 
 const BACK_OFF_MIN: Duration = Duration::from_millis(250);
 const BACK_OFF_MAX: Duration = Duration::from_secs(4);
-/// After this many retries, a step that has failed on few groups is tried on spares.
-const RETRIES_BEFORE_SPARES: u32 = 3;
-/// If more groups than this fail together, the cause is surely not in their machines.
-const GROUPS_FAILING_BY_CHANCE_MAX: usize = 2;
 
 /// What the step needs before it can commit.
 pub(super) enum Need {
@@ -234,30 +228,6 @@ fn retry(view: View, step: &StepResults) -> Need {
     }
     let generation = view.run_state.generation();
     Need::Entry(Box::new(Entry::Review { generation, review: Review::Retry, membership }))
-}
-
-/// Has spares get ready for the hosts that the next retry is to replace.
-pub(super) fn suspect_failing_hosts(view: View) -> impl Iterator<Item = Suspicion> {
-    hosts_to_try_elsewhere(view).map(|host| Suspicion {
-        fault: Fault::new(host, Cause::FailedAlone),
-        severity: Severity::Slow,
-    })
-}
-
-/// If the only one or two participants keep failing, all of their machines may be bad. The failing
-/// ranks of one group then go to spares, whose result shows it. A host that has taken over since the
-/// retries began keeps its slot.
-fn hosts_to_try_elsewhere(view: View) -> impl Iterator<Item = HostId> {
-    let (run_state, reviews) = (view.run_state, view.run_state.reviews());
-    let is_due = reviews.back_offs >= RETRIES_BEFORE_SPARES
-        && run_state.participants().len() <= GROUPS_FAILING_BY_CHANCE_MAX;
-    let has_failed_throughout = move |&host: &_| {
-        let role = run_state.assignments().host(host).role;
-        matches!(role, Role::Assigned { since, .. } if since <= reviews.failing_since)
-            && view.passes(host).is_some_and(|passes| passes.has_failed())
-    };
-    let group = run_state.participants().iter().next().filter(|_| is_due);
-    group.into_iter().flat_map(move |group| view.members(group)).filter(has_failed_throughout)
 }
 
 /// Skips every batch of the step if its loss or its gradient norm is beyond the run's policy.
