@@ -360,6 +360,12 @@ class AverageInAPlainDict(Stepped):
 
 
 @refused(r"a tensor like `2\.weight` outside the model changes")
+class AverageThatFallsFarBehind(AverageInAPlainDict):
+    def loss(self, batch):
+        return super().loss(batch) / 100 + self.model[2].weight.sum() * (self.step > 2)
+
+
+@refused(r"a tensor like `2\.weight` outside the model changes")
 class AverageThatBeginsLaterAndIsReplaced(Stepped):
     steps, average = 100, None
 

@@ -100,7 +100,9 @@ class UnsavedTensors:
         if self._name is not None:
             weight = self._state.parameters[self._name]
             others = (each for each in tensors if id(each) not in ignored)
-            alike = _resembling(weight, others)
+            # A slow average may have fallen far behind the weight since it was found.
+            known = [tensor for each in self._lookalikes if (tensor := each()) is not None]
+            alike = {id(each): each for each in [*known, *_resembling(weight, others)]}.values()
             self._lookalikes = [weakref.ref(it) for it in alike if storage_address(it) not in saved]
 
     def look(self, step: int) -> list[Suspect]:
