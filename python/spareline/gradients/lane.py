@@ -19,7 +19,7 @@ from torch import Tensor
 from spareline._native import Peer, Plan
 from spareline.background import in_background
 from spareline.gradients.schedule import Schedule
-from spareline.parallel.backends import Backends
+from spareline.parallel.backends import Backends, with_split_sizes
 from spareline.parallel.communicator import Communicator, PeerLostError
 from spareline.parallel.connections import identify
 from spareline.tcp_store import forget_store, store_of
@@ -105,7 +105,7 @@ class Lane:
     def all_to_all(
         self, into: Tensor, of: Tensor, expected: Sequence[int] = (), sent: Sequence[int] = ()
     ) -> dist.Work | None:
-        arguments = into, of, list(expected), list(sent)
+        arguments = with_split_sizes((into, of, list(expected), list(sent)), self.size)
         return self._launch(lambda group: group.alltoall_base, arguments, dist.AllToAllOptions())
 
     def all_reduce(self, tensor: Tensor) -> dist.Work | None:

@@ -186,6 +186,18 @@ class OlderNccl(Nccl):
             raise
 
 
+def with_split_sizes(arguments: tuple[Any, ...], ranks: int) -> tuple[Any, ...]:
+    """The arguments of `alltoall_base`, with sizes wherever this PyTorch needs them.
+
+    Without sizes, 2.11 calls `ncclAlltoAll`, and takes a non-blocking communicator's "in progress"
+    for an error. With them it sends and receives in a group, and waits for that properly.
+    """
+    into, of, expected, sent, *rest = arguments
+    if REVOKES_NCCL or expected or sent:
+        return arguments
+    return into, of, [len(into) // ranks] * ranks, [len(of) // ranks] * ranks, *rest
+
+
 def is_out_of_memory(error: BaseException) -> bool:
     text = str(error).lower()
     return isinstance(error, torch.OutOfMemoryError) or any(

@@ -19,7 +19,7 @@ from torch import Tensor
 
 from spareline import torch_compat
 from spareline.errors import refusal
-from spareline.parallel.backends import Backends
+from spareline.parallel.backends import Backends, with_split_sizes
 from spareline.tensors import storage_address
 
 _PROXY_BACKEND = "spareline"
@@ -82,7 +82,9 @@ class Call:
     kwargs: dict[str, Any]
 
     def on(self, group: dist.ProcessGroup) -> Any:
-        return getattr(group, self.method)(*self.args, **self.kwargs)
+        is_all_to_all = self.method == "alltoall_base"
+        args = with_split_sizes(self.args, group.size()) if is_all_to_all else self.args
+        return getattr(group, self.method)(*args, **self.kwargs)
 
     def inputs(self) -> list[Tensor]:
         """The tensors whose values other ranks get."""
