@@ -52,14 +52,17 @@ test-fakegpu-full: extension
 		python/tests/test_gpu_groups.py
 
 # The other targets use the newest PyTorch that is supported, and these two by default the oldest.
+# The interpreter of its Triton fails with NumPy 2.4.
 TORCH_VERSION ?= 2.11
-ON_OLDER_TORCH := $(MAKE) VENV=$(VENV)/torch-$(TORCH_VERSION) PINS='torch==$(TORCH_VERSION).*'
+ON_OLDER_TORCH := $(MAKE) VENV=$(VENV)/torch-$(TORCH_VERSION) \
+	PINS='torch==$(TORCH_VERSION).* numpy==2.3.*'
 test-older-torch:
 	$(ON_OLDER_TORCH) test-python
 	$(ON_OLDER_TORCH) test-fakegpu
 
 test-older-torch-short:
-	$(ON_OLDER_TORCH) test-python TESTS='$(addprefix python/tests/test_,torch_compat.py parallel.py loop.py)'
+	$(ON_OLDER_TORCH) test-python \
+		TESTS='$(addprefix python/tests/test_,torch_compat.py parallel.py loop.py)'
 
 # Every fault in every parallel layout, with three groups of four processes.
 test-mesh: extension

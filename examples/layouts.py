@@ -7,13 +7,18 @@ from functools import partial
 import torch
 import torch.distributed as dist
 from torch import Tensor, nn
-from torch.distributed import functional_collectives as collectives
 from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.pipelining import PipelineStage, Schedule1F1B
 from torch.distributed.tensor import Shard, distribute_tensor
 from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
 from torch.nn import functional
+
+try:
+    from torch.distributed.functional_collectives import all_gather_single, all_to_all_single
+except ImportError:  # PyTorch 2.11 has them only in private.
+    from torch.distributed._functional_collectives import all_gather_tensor as all_gather_single
+    from torch.distributed._functional_collectives import all_to_all_single
 
 LAYOUTS = ("fsdp", "fsdp+tp", "fsdp+pp", "fsdp+ep", "fsdp+cp")
 CONTEXT, WIDTH, HEAD_WIDTH, LAYERS, EXPERTS = 32, 32, 8, 2, 4
@@ -31,7 +36,7 @@ class Attention(nn.Module):
     def forward(self, x: Tensor) -> Tensor:
         query, key, value, first = self.query(x), self.key(x), self.value(x), 0
         if (mesh := self.context_mesh) is not None:
-            key, value = (collectives.all_gather_single(t, 1, mesh) for t in (key, value))
+            key, value = (all_gather_single(t, 1, mesh) for t in (key, value))
             first = mesh.get_local_rank() * x.shape[1]
         heads = (t.unflatten(-1, (-1, HEAD_WIDTH)).transpose(1, 2) for t in (query, key, value))
         mask = torch.ones(x.shape[1], key.shape[1], dtype=torch.bool, device=x.device).tril(first)
@@ -63,13 +68,13 @@ class Experts(nn.Module):
         arriving = torch.empty_like(counts)
         dist.all_to_all_single(arriving, counts, group=self.mesh.get_group())
         sent, received = (t.view(self.mesh.size(), -1).sum(1).tolist() for t in (counts, arriving))
-        tokens = collectives.all_to_all_single(tokens, received, sent, self.mesh)
+        tokens = all_to_all_single(tokens, received, sent, self.mesh)
         up, down = self.up.to_local(), self.down.to_local()
         outputs = [
             functional.gelu(piece @ up[index % len(up)]) @ down[index % len(up)]
             for index, piece in enumerate(tokens.split(arriving.tolist()))
         ]
-        return collectives.all_to_all_single(torch.cat(outputs), sent, received, self.mesh)
+        return all_to_all_single(torch.cat(outputs), sent, received, self.mesh)
 
 
 class MixtureOfExperts(nn.Module):

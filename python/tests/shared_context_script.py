@@ -4,10 +4,14 @@ import sys
 
 import torch
 import torch.distributed as dist
-from torch.distributed import functional_collectives as collectives
 from torch.distributed.fsdp import fully_shard
 
 import spareline
+
+try:
+    from torch.distributed.functional_collectives import all_gather_single
+except ImportError:  # PyTorch 2.11 has it only in private.
+    from torch.distributed._functional_collectives import all_gather_tensor as all_gather_single
 
 
 class Attention(torch.nn.Linear):
@@ -16,7 +20,7 @@ class Attention(torch.nn.Linear):
     def forward(self, x: torch.Tensor) -> torch.Tensor:
         queries = keys = super().forward(x)
         if dist.is_initialized():
-            keys = collectives.all_gather_single(keys, 1, dist.group.WORLD)
+            keys = all_gather_single(keys, 1, dist.group.WORLD)
         return ((queries @ keys.mT).softmax(-1) @ keys).square().mean()
 
 

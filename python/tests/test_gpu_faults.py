@@ -17,7 +17,7 @@ import pytest
 
 from cluster import Cluster, lines
 from test_faults import assert_identical, check
-from test_mesh import HERE, IS_FULL, NEEDS_NEW_TORCH, follow_log
+from test_mesh import HERE, IS_FULL, follow_log
 from test_stored_sums import digests
 
 pytestmark = pytest.mark.skipif(not find_spec("fakegpu"), reason="this needs testing/fakegpu/run")
@@ -221,7 +221,6 @@ def test_a_sharded_model_on_gpus_launches_in_one_order(cluster: Cluster, layout:
     finish_sharded(cluster, layout, groups)
 
 
-@NEEDS_NEW_TORCH
 @in_every_layout(always=("fsdp+ep", 8))
 def test_a_sharded_model_on_gpus_survives_faults_between_groups(cluster: Cluster, layout: str):
     groups = start_sharded(cluster, layout, "--spares 1 --set checks.sample_share=0.1")
@@ -248,7 +247,6 @@ def test_a_sharded_model_on_gpus_survives_faults_between_groups(cluster: Cluster
     finish_sharded(cluster, layout, groups)
 
 
-@NEEDS_NEW_TORCH
 @pytest.mark.parametrize("queues", [in_full(1), in_full(8)])
 def test_a_hundred_faults_leak_nothing_on_the_gpus_that_survive(cluster: Cluster):
     options = f"--groups 3 --hosts-per-group 2 --spares 2 --checkpoint-every 20 {OPTIONS}"

@@ -106,7 +106,6 @@ def follow_log(
     return torch.load(output)
 
 
-@NEEDS_NEW_TORCH
 @pytest.mark.parametrize(
     ("layout", "optimizer", "faults"),
     [
@@ -159,7 +158,6 @@ def test_collectives_work_before_in_and_after_the_loop_also_for_a_replacement(cl
     assert_identical(torch.load(cluster.out / "final.pt"), saved)
 
 
-@NEEDS_NEW_TORCH
 def test_a_checkpoint_moves_between_layouts_and_formats(tmp_path: Path):
     """A step at a learning rate of 0 changes no weight, so both runs must end alike."""
     exports, origin = [], ""
@@ -200,14 +198,12 @@ def test_context_parallelism_without_a_name_is_refused(cluster: Cluster):
     assert "exchange activations, as for context parallelism" in cluster.output()
 
 
-@NEEDS_NEW_TORCH
 def test_context_parallelism_over_all_of_fsdps_ranks_is_refused(cluster: Cluster):
     cluster.launch("--groups 1 --hosts-per-group 2 --spares 0", shared_context_script.__file__)
     assert cluster.launcher.wait(PATIENCE_S) != 0
     assert "exchange activations, as for context parallelism" in cluster.output()
 
 
-@NEEDS_NEW_TORCH
 def test_context_parallelism_over_all_ranks_trains_once_it_is_declared(cluster: Cluster):
     options = "--groups 1 --hosts-per-group 2 --spares 0"
     cluster.launch(options, shared_context_script.__file__, "said")
