@@ -61,6 +61,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Taking Spareline's work off a GPU's critical path](off-the-critical-path.md) | Copies as checked guesses, and one kernel; off until a GPU has run them. |
 | [Crews that are slow to meet](crews-that-are-slow-to-meet.md) | Two livelocks that a fast process group hides. |
 | [A hung loader and an abort at exit](a-fork-and-an-exit.md) | A mutex that workers inherit, and threads that wake during shutdown. |
+| [Private names, patches, and the oldest PyTorch](what-we-ask-of-pytorch.md) | Which tricks could not go, and what 2.11 showed. |
 | **Proof** | |
 | [The simulator, and what it found](simulation.md) | Some fifty bugs, each with its seed. |
 | [Random faults that reach the lost commits](random-faults.md) | A judge without excuses, shown on the old rule. |
@@ -74,6 +75,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Separate machines](separate-machines.md) | What real networks and power cuts showed, and where a step goes on 211 machines. |
 | [Tests that fit a laptop](tests-that-fit.md) | Half the build, and what crowding them found. |
 | [A first reader](a-first-reader.md) | Where the overview and the code misled someone new. |
+| [Fewer settings, and an all-reduce that moves out](the-house-again.md) | What a review's deletions came to. |
 | **Speed** | |
 | [The baseline, and where the time went](baseline.md) | From the first whole version to this one. |
 | [Buckets during the backward pass](buckets-during-backward.md) | Early buckets as checked guesses, over NCCL or Gloo. |
