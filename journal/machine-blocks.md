@@ -30,3 +30,7 @@ new rule, because [a spare lends its copy](the-last-copy.md).
 **One fault.** We expected the death of a domain to be one eviction already. It was, until the domain had lent a machine to
 another group: its hosts' heartbeats are out of phase, so the two groups were evicted one after the other, and the rest redid the
 exchange twice. A silent host now takes along the hosts of its domain that are within one and a half heartbeats of the same timeout.
+
+**Checked.** Of 306,000 new seeds, 79,000 drew blocks, and the checker saw none of them split. Four seeds failed, of which one had blocks: the
+leader kept blaming the same end of a broken link, and the block had no other machine to move to. That is a known issue.
+`python/tests/test_blocks.py` kills a process and a machine under FSDP2 with tensor parallelism, and `scenarios/machines.toml` whole domains.

@@ -24,5 +24,26 @@ all hosts at once evicted half of the groups. The leader asked whether a host wa
 
 The record's age is counted in committed steps, because the log has no clock and a new leader must not start from nothing.
 
+**Measured.** Real processes ran the simulated workload for ten minutes, so the unequal speeds are staged sleeps, and not
+PyTorch's. Each pair ran side by side, once. The first three rows are `spareline drill scenarios/unequal.toml` on a virtual machine with
+8 AMD EPYC cores, with new seeds. The others ran on an overloaded 32-core server, without that file's kills and with one more slow host.
+Evictions are counted in periods of two minutes.
+
+| Spares | `min_groups` of 8 | Batches a second, at e478ea6 | Now | Evictions, at e478ea6 | Now |
+|---|--:|--:|--:|---|---|
+| Only slow ones | 1 | 6.1 | 11.0 | 39, 29, 28, 27, 28 | 27, 2, 3, 6, 2 |
+| Only slow ones | 4 | 7.7 | 11.1 | 36, 19, 23, 16, 24 | 23, 0, 5, 2, 1 |
+| Only slow ones | 6 | 5.9 | 9.9 | 38, 26, 28, 26, 28 | 12, 7, 0, 1, 0 |
+| None | 1 | 7.2 | 8.9 | 18, 12, 6, 18, 6 | 20, 1, 1, 0, 1 |
+| Enough fast ones | 4 | 18.1 | 18.0 | 7, 0, 0, 0, 0 | 9, 0, 0, 0, 0 |
+| The same, no borrowing | 4 | 17.3 | 18.0 | 20, 0, 0, 0, 0 | 9, 0, 0, 0, 0 |
+| The same, no borrowing | 6 | 7.0 | 18.0 | 22, 18, 18, 18, 18 | 4, 0, 0, 0, 0 |
+
+The late evictions are trials of machines that might have recovered. In the third row, 7 steps had only the quorum, all within 6 s of
+a kill or of the slowdown's start. Before, 339 of 542 did.
+
+**A wrong bound.** At first a shared slowdown was waited for up to `late_max`, 20 s. The simulator found, in one of about 400,000 seeds,
+that a pass of 15 s then lengthens the next deadline, and a hang stalls the run for 31 s. The bound is now half of `late_max`.
+
 **The price.** Two hosts that hang in one step of a small run look like a shared slowdown, and are waited for up to four
 times as long as one.
