@@ -1,4 +1,4 @@
-//! Where each figure of a plan comes from, and how far off it may be.
+//! Where each figure of a plan comes from, how far off it may be, and which values are refused.
 
 use serde::Serialize;
 use spareline_protocol::Refusal;
@@ -145,19 +145,37 @@ pub(crate) fn extremes(plan: &Plan) -> [Plan; 2] {
     [worst, best]
 }
 
-pub(crate) fn validate(plan: &Plan) -> Result<(), Refusal> {
-    if let Some(name) = plan.measured.iter().find(|name| !ROWS.iter().any(|r| r.is_named(name))) {
-        let cause = format!("measured names {name}, which is no figure of a plan");
-        return Err(Refusal::new(cause, "name a table, or a key such as cluster.step_s"));
+impl Plan {
+    /// Parses and validates the text of a plan file.
+    pub fn parse(text: &str) -> Result<Self, Refusal> {
+        let plan: Self = toml::from_str(text).map_err(|error| {
+            let hint = "`spareline plan --print-plan` prints every key";
+            Refusal::new(error.to_string().trim_end(), hint)
+        })?;
+        plan.validate().map(|()| plan)
     }
-    let figures = ROWS.iter().map(|row| (row.key, row.value(plan)));
-    for (key, value) in figures.chain([("days", plan.days)]) {
-        let may_be_zero = !NEVER_ZERO.iter().any(|end| key.ends_with(end));
-        let most = if key.ends_with("_fraction") { 1.0 } else { *FIGURES.end() };
-        if !(FIGURES.contains(&value) && value <= most || value == 0.0 && may_be_zero) {
-            let hint = format!("set {key} to a positive number of at most {most:e}");
-            return Err(Refusal::new(format!("{key} is {value}"), hint));
+
+    /// Refuses a plan whose cluster is impossible, or whose numbers are out of range.
+    pub fn validate(&self) -> Result<(), Refusal> {
+        self.cluster.validate()?;
+        if let Some(name) = self.measured.iter().find(|name| !ROWS.iter().any(|r| r.is_named(name)))
+        {
+            let cause = format!("measured names {name}, which is no figure of a plan");
+            return Err(Refusal::new(cause, "name a table, or a key such as cluster.step_s"));
         }
+        let figures = ROWS.iter().map(|row| (row.key, row.value(self)));
+        for (key, value) in figures.chain([("days", self.days)]) {
+            let may_be_zero = !NEVER_ZERO.iter().any(|end| key.ends_with(end));
+            let most = if key.ends_with("_fraction") { 1.0 } else { *FIGURES.end() };
+            if !(FIGURES.contains(&value) && value <= most || value == 0.0 && may_be_zero) {
+                let hint = format!("set {key} to a positive number of at most {most:e}");
+                return Err(Refusal::new(format!("{key} is {value}"), hint));
+            }
+        }
+        if self.faults.silent_fraction + self.faults.hung_fraction > 1.0 {
+            let cause = "silent_fraction and hung_fraction add up to more than 1";
+            return Err(Refusal::new(cause, "lower them; the rest of the faults are crashes"));
+        }
+        Ok(())
     }
-    Ok(())
 }

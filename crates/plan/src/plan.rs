@@ -215,7 +215,7 @@ impl Cluster {
         self.state_gb / f64::from(self.hosts_per_group)
     }
 
-    fn validate(&self) -> Result<(), Refusal> {
+    pub(crate) fn validate(&self) -> Result<(), Refusal> {
         let machine = ("hosts_per_machine", self.hosts_per_machine);
         for ((whole_key, whole), (part_key, part)) in [
             (machine, ("hosts_per_block", self.hosts_per_block)),
@@ -243,15 +243,6 @@ impl Cluster {
 }
 
 impl Plan {
-    /// Parses and validates the text of a plan file.
-    pub fn parse(text: &str) -> Result<Self, Refusal> {
-        let plan: Self = toml::from_str(text).map_err(|error| {
-            let hint = "`spareline plan --print-plan` prints every key";
-            Refusal::new(error.to_string().trim_end(), hint)
-        })?;
-        plan.validate().map(|()| plan)
-    }
-
     /// The plan as a file, with every key.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a plan is made of plain tables")
@@ -264,16 +255,5 @@ impl Plan {
         self.cluster.min_groups = self.cluster.min_groups.saturating_mul(times);
         self.faults.hosts_per_day *= f64::from(times);
         self.faults.domains_per_day *= f64::from(times);
-    }
-
-    /// Refuses a plan whose cluster is impossible, or whose numbers are out of range.
-    pub fn validate(&self) -> Result<(), Refusal> {
-        self.cluster.validate()?;
-        crate::inputs::validate(self)?;
-        if self.faults.silent_fraction + self.faults.hung_fraction > 1.0 {
-            let cause = "silent_fraction and hung_fraction add up to more than 1";
-            return Err(Refusal::new(cause, "lower them; the rest of the faults are crashes"));
-        }
-        Ok(())
     }
 }
