@@ -21,6 +21,7 @@ from spareline._native import BadInputError, Bytes, Done, Peer, Plan, Sum
 from spareline.gradients import layout, probe
 from spareline.gradients.averaging import Gradients
 from spareline.gradients.reduction import Reduction
+from spareline.gradients.stream import Stream
 from spareline.parallel.communicator import Backends
 from spareline.state.state import State
 from spareline.tcp_store import StoreServer
@@ -29,14 +30,17 @@ PATIENCE_S = 120
 
 
 class Host:
+    WIDTH = 50
+
     def __init__(self, device: str, backend: str, wire_dtype: torch.dtype) -> None:
-        layers = [nn.Linear(50, 50) for _ in range(4)]
-        self.model = nn.Sequential(*layers, nn.BatchNorm1d(50, affine=False)).to(device)
+        layers = [nn.Linear(self.WIDTH, self.WIDTH) for _ in range(4)]
+        self.model = nn.Sequential(*layers, nn.BatchNorm1d(self.WIDTH, affine=False)).to(device)
         self.last = layers[-1].weight
         self.state = State(self.model, [], {})
         self.gradients = Gradients(self.state, wire_dtype)
         self.is_cancelled = False
         self.waits_for_lane = threading.Event()
+        self.offered: dict[int, bytes] = {}
         self.plans: SimpleQueue[Plan | None] = SimpleQueue()
         self.gradients.connect(Backends.named(backend), self, self.gradients.parameters)
         #: What the loop left for each group's batch: its gradients, and one of its buffers.
@@ -49,8 +53,8 @@ class Host:
     def cancelled(self) -> bool:
         return self.is_cancelled
 
-    def offer_sum(self, *_: object) -> None:
-        pass
+    def offer_sum(self, round: object, offset: int, bucket: np.ndarray) -> None:
+        self.offered[offset] = bucket.tobytes()
 
     def count_collective(self) -> None:
         pass
@@ -63,7 +67,7 @@ class Host:
         pass
 
     def backward(self, layers: int = 5) -> None:
-        inputs = torch.randn(3, 50, device=self.last.device)
+        inputs = torch.randn(3, self.WIDTH, device=self.last.device)
         self.model[:layers](inputs).mul(inputs).sum().backward()
 
     def wait_for_guesses(self) -> None:
@@ -514,6 +518,70 @@ def test_a_bucket_waits_for_a_device_that_lags(lane_of):
     for _ in range(3):
         lane.run_step()
     assert len(lane.hosts[0].sends) == len(lane.hosts[0].gradients.layout.buckets)
+
+
+def hold_up(stream: Stream) -> None:
+    with stream.as_current():
+        torch.cuda._sleep(500_000_000)
+
+
+@ONLY_ON_GPUS
+def test_the_host_is_shown_no_bucket_that_has_yet_to_reach_its_memory(lane_of):
+    lane = lane_of(1)
+    lane.run_step()
+    host = lane.hosts[0]
+    host.offered.clear()
+    hold_up(host.gradients._buffer._copy_stream)
+    (done,) = lane.exchange(lane.announce())
+    total = bytes(done.total)
+    assert all(total[at : at + len(shown)] == shown for at, shown in host.offered.items())
+    lane.check([done])
+
+
+@ONLY_ON_GPUS
+def test_a_round_that_lags_on_the_gpu_cannot_overwrite_the_sum_of_its_peers(lane_of):
+    """The others commit the step without this host, which then applies their sum."""
+    lane = lane_of(1)
+    lane.run_step()
+    host = lane.hosts[0]
+    size = host.gradients.layout.size_bytes
+    lane.announce()
+    hold_up(host.gradients._buffer.stream)
+    host.compute(lane.step, 0)
+    ones = np.ones(size // 4 + 1, np.float32).tobytes()[:size]
+    with host.gradients.averaged(Sum([Bytes(ones)], 1)):
+        torch.cuda.synchronize(host.last.device)
+        assert all(parameter.grad.eq(1).all() for parameter in host.model.parameters())
+
+
+@ONLY_ON_NCCL
+@pytest.mark.parametrize("wire_dtype", [torch.float32, torch.bfloat16])
+def test_the_warm_up_holds_all_the_memory_that_the_exchange_takes_later(
+    lane_of, wire_dtype, monkeypatch
+):
+    in_warm_up, connect = [], Gradients.connect
+
+    def noting(gradients: Gradients, *arguments: object) -> None:
+        in_warm_up.append(torch.cuda.memory_allocated(0))
+        connect(gradients, *arguments)
+
+    monkeypatch.setattr(Gradients, "connect", noting)
+    monkeypatch.setattr(Host, "WIDTH", 512)
+    monkeypatch.setattr(layout, "_BUCKETS_WANTED", 8)
+    gc.collect()
+    lane = lane_of(2, wire_dtype=wire_dtype)
+    before, beyond = torch.cuda.memory_allocated(0), []
+
+    def body(host: Host) -> None:
+        host.backward()
+        if host is lane.hosts[0]:
+            torch.cuda.reset_peak_memory_stats(0)
+            beyond.append(torch.cuda.memory_allocated(0))
+
+    # A first round exchanges after the pass, so the peak is that of the exchange alone.
+    lane.exchange(lane.announce(), body)
+    temporaries = torch.cuda.max_memory_allocated(0) - beyond[0]
+    assert before + temporaries <= in_warm_up[0]
 
 
 @pytest.mark.parametrize("size", [2, 3, 4, 7, 48])

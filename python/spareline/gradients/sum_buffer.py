@@ -25,6 +25,8 @@ from spareline.gradients.stream import Event, Stream
 
 # Cutting a slice into one block for each group rounds its length up by less than this.
 _GROUPS_MAX = 4096
+# The largest temporary of a slice on a GPU is its copy in float64, for the norm.
+_TEMPORARY_SLICES = 2
 
 
 class SumBuffer:
@@ -43,8 +45,9 @@ class SumBuffer:
         self._unshown: deque[tuple[int, np.ndarray, Event]] = deque()
         self._unshown_lock = threading.Lock()
         self._scratch_floats = layout.slice_floats + _GROUPS_MAX
-        # The warm-up has no peers and so needs none of this, but must run with it taken.
+        # The warm-up sends nothing during its pass, but must run with the memory for that taken.
         self._scratch = [self._new_scratch()]
+        self._for_temporaries = self._new_scratch(_TEMPORARY_SLICES * (device.type == "cuda"))
         self.resize(layout)
 
     def resize(self, layout: Layout) -> None:
@@ -54,11 +57,13 @@ class SumBuffer:
             self._on_gpu = torch.zeros(self._size_bytes, dtype=torch.uint8, device=self.device)
 
     def reserve(self) -> None:
-        """Takes the blocks for two consecutive sums.
+        """Follows the warm-up, and takes the blocks for two consecutive sums.
 
         A slow peer or disk may still hold the sum before those. To pin a block for a GPU takes up
         to seconds, so that third one is not left for the middle of a pass.
         """
+        # PyTorch's cache keeps this memory for Spareline's stream, on which it was allocated.
+        self._for_temporaries = self._new_scratch(0)
         self._free += [self._take() for _ in range(2 if self._on_gpu is None else 3)]
 
     @contextmanager
@@ -148,9 +153,10 @@ class SumBuffer:
     def _staging(self, block: Tensor) -> Tensor:
         return block if self._on_gpu is None else self._on_gpu
 
-    def _new_scratch(self) -> Tensor:
+    def _new_scratch(self, slices: int = 1) -> Tensor:
+        floats = slices * self._scratch_floats
         with self.stream.as_current():
-            return torch.empty(self._scratch_floats, dtype=torch.float32, device=self.device)
+            return torch.empty(floats, dtype=torch.float32, device=self.device)
 
     def _take(self) -> Tensor:
         """Blocks are reused, because faulting in fresh pages costs more than filling them."""
