@@ -55,8 +55,16 @@ def in_full(*values: object):
 QUEUES = pytest.mark.parametrize("queues", [1, in_full(8)])
 
 
+def logged(cluster: Cluster, kind: str) -> list[dict]:
+    """From all coordinators, because any one of them may lag."""
+    first = {}
+    for event in sorted(cluster.events(kind, "c*"), key=lambda it: (it["index"], it["t"])):
+        first.setdefault((event["index"], event.get("host")), event)
+    return list(first.values())
+
+
 def evictions(cluster: Cluster) -> list[dict]:
-    return cluster.events("fenced", "c0")
+    return logged(cluster, "fenced")
 
 
 @contextmanager
@@ -66,12 +74,19 @@ def costing_only(cluster: Cluster, *groups: int) -> Iterator[None]:
     hosts = [it for it in cluster.status()["hosts"] if it["slot"]]
     everyone = {it["slot"]["group"] for it in hosts}
     yield
-    commits = [it for it in cluster.events("committed", "c0") if it["step"] >= known]
+    commits = [it for it in logged(cluster, "committed") if it["step"] >= known]
     absent = {group for it in commits for group in everyone - set(it["groups"])}
     assert len(absent) <= 1 and absent <= set(groups), evictions(cluster)
     others = [it["name"] for it in hosts if it["slot"]["group"] not in absent]
     assert [cluster.pids()[name] for name in others] == [before[name] for name in others]
     assert max(b["t"] - a["t"] for a, b in pairwise(commits)) < PROMISED_S
+
+
+@contextmanager
+def replacing_first(cluster: Cluster, host: str) -> Iterator[None]:
+    known = len(evictions(cluster))
+    yield
+    assert [it["host"] for it in evictions(cluster)[known:]][:1] == [host], evictions(cluster)
 
 
 @contextmanager
@@ -93,7 +108,7 @@ def hanging(cluster: Cluster, host: str) -> Iterator[None]:
 def pause(cluster: Cluster, groups: int, group: int, rank: int = 0) -> None:
     """The zombie wakes with the collectives of an old generation on its GPU."""
     zombie, wakes_at = cluster.holder(group, rank), time.monotonic() + 40 * IS_FULL
-    with costing_only(cluster, group):
+    with costing_only(cluster, group), replacing_first(cluster, zombie):
         cluster.send(SIGSTOP, zombie)
         cluster.train(groups=groups - 1, steps=1)
         time.sleep(max(0, wakes_at - time.monotonic()))
@@ -132,41 +147,6 @@ def test_a_host_that_stops_every_gpu_costs_only_its_own_group(cluster: Cluster):
         cluster.train(groups=2, steps=1)
     cluster.train(groups=3)
     pause(cluster, groups=3, group=0)
-    finish_unsharded(cluster)
-
-
-@QUEUES
-def test_a_dead_path_between_gpus_is_blamed_although_pings_get_through(cluster: Cluster):
-    start_unsharded(cluster)
-    with costing_only(cluster, 1), fault(cluster, "nic", cluster.holder(1)):
-        cluster.train(groups=2, steps=1)
-    cluster.train(groups=3)
-    with costing_only(cluster, 0, 2), fault(cluster, "path", cluster.holder(0), cluster.holder(2)):
-        cluster.train(groups=2, steps=1)
-    finish_unsharded(cluster)
-
-
-@QUEUES
-def test_a_slow_connect_between_gpus_is_awaited_and_one_that_hangs_is_blamed(cluster: Cluster):
-    start_unsharded(cluster)
-    generation = cluster.status()["generation"]
-    with (
-        costing_only(cluster, 2),
-        fault(cluster, "connect-slow", cluster.holder(0), content="4500"),
-    ):
-        cluster.send(SIGKILL, cluster.holder(2))
-        cluster.train(groups=2, steps=1)
-        cluster.train(groups=3, steps=2)
-    # One generation for the eviction and one for the return, so no round was redone.
-    assert cluster.status()["generation"] == generation + 2
-    # The dead link only makes the leader redo a round, which needs a new communicator.
-    host = cluster.holder(1)
-    with (
-        costing_only(cluster, 1),
-        fault(cluster, "connect-hang", host),
-        fault(cluster, "nic", host),
-    ):
-        cluster.train(groups=2, steps=1)
     finish_unsharded(cluster)
 
 
@@ -221,30 +201,121 @@ def test_a_sharded_model_on_gpus_launches_in_one_order(cluster: Cluster, layout:
     finish_sharded(cluster, layout, groups)
 
 
-@in_every_layout(always=("fsdp+ep", 8))
-def test_a_sharded_model_on_gpus_survives_faults_between_groups(cluster: Cluster, layout: str):
-    groups = start_sharded(cluster, layout, "--spares 1 --set checks.sample_share=0.1")
-    cluster.train(groups=groups)
-    with costing_only(cluster, 0), hanging(cluster, cluster.holder(0, rank=1)):
-        cluster.train(groups=groups - 1, steps=1)
-    cluster.train(groups=groups, steps=3)
-    with costing_only(cluster, 1):
-        cluster.send(SIGKILL, cluster.holder(1, rank=0))
-        cluster.train(groups=groups - 1, steps=1)
-    cluster.train(groups=groups, steps=3)
-    ends = cluster.holder(0, rank=1), cluster.holder(1, rank=1)
-    with costing_only(cluster, 0, 1), fault(cluster, "path", *ends):
-        cluster.train(groups=groups - 1, steps=1)
-    cluster.train(groups=groups, steps=3)
-    if IS_FULL:
-        pause(cluster, groups, group=2, rank=1)
-        # The path only makes the leader redo a round. The slow start must not cost a second group.
-        ends = cluster.holder(1), cluster.holder(2)
-        slow = fault(cluster, "connect-slow", cluster.holder(0), content="3000")
-        with costing_only(cluster, 1, 2), slow, fault(cluster, "path", *ends):
-            cluster.train(groups=groups - 1, steps=1)
-        cluster.train(groups=groups, steps=3)
-    finish_sharded(cluster, layout, groups)
+class LaneFaults:
+    """Strikes the lane of each group's last rank. Every fault ends with all groups training."""
+
+    def __init__(self, cluster: Cluster, groups: int, ranks: int) -> None:
+        self._cluster, self._groups, self._rank = cluster, groups, ranks - 1
+
+    def strike(self, name: str) -> None:
+        print(f"{name}, after step {max(self._cluster.commits())}")
+        getattr(self, name)()
+        self._cluster.train(groups=self._groups, steps=3)
+
+    def dead_path(self) -> None:
+        cluster, ends = self._cluster, (0, self._groups - 1)
+        with costing_only(cluster, *ends), fault(cluster, "path", *map(self._host, ends)):
+            self._train_without_one()
+
+    def dead_paths_of_one_host(self) -> None:
+        """Its own group still reaches it, and so do all pings."""
+        cluster, host = self._cluster, self._host(1)
+        first, second = (fault(cluster, "path", host, self._host(group)) for group in (0, 2))
+        with self._blaming(1), first, second:
+            self._train_without_one()
+
+    def slow_connect(self) -> None:
+        slow = fault(self._cluster, "connect-slow", self._host(0), content="4500")
+        with costing_only(self._cluster), slow:
+            generation = self._redo_a_round()
+            self._cluster.train(groups=self._groups, steps=2)
+        assert self._cluster.status()["generation"] == generation, "a communicator was thrown away"
+
+    def hanging_connect(self) -> None:
+        with self._blaming(1), fault(self._cluster, "connect-hang", self._host(1)):
+            self._redo_a_round()
+            self._train_without_one()
+
+    def ruined_context(self) -> None:
+        with self._blaming(1), fault(self._cluster, "gpu-ruined", self._host(1)):
+            self._train_without_one()
+
+    def full_device(self) -> None:
+        """The new communicator fits only if the old one is freed first, and that is a race."""
+        cluster, host, known = self._cluster, self._host(0), len(evictions(self._cluster))
+        with costing_only(cluster, 0), fault(cluster, "gpu-full", host):
+            while len(evictions(cluster)) == known:
+                self._redo_a_round()
+                step = max(cluster.commits())
+                cluster.until("a step committed", lambda step=step: max(cluster.commits()) > step)
+        assert evictions(cluster)[known]["host"] == host
+
+    def hang_in_python(self) -> None:
+        with self._blaming(0), hanging(self._cluster, self._host(0)):
+            self._train_without_one()
+
+    def kill_in_a_collective(self) -> None:
+        """The dead path holds the lane's kernels. The survivors' aborts then leave garbage."""
+        cluster, victim = self._cluster, self._host(1)
+        with self._blaming(1), fault(cluster, "path", victim, self._host(0)):
+            cluster.until("the lane stood still", self._stands_still)
+            cluster.send(SIGKILL, victim)
+            self._train_without_one()
+
+    def long_pause(self) -> None:
+        pause(self._cluster, self._groups, self._groups - 1, self._rank)
+
+    def _host(self, group: int) -> str:
+        return self._cluster.holder(group, self._rank)
+
+    @contextmanager
+    def _blaming(self, group: int) -> Iterator[None]:
+        with costing_only(self._cluster, group), replacing_first(self._cluster, self._host(group)):
+            yield
+
+    def _train_without_one(self) -> None:
+        self._cluster.train(groups=self._groups - 1, steps=1)
+
+    def _stands_still(self) -> bool:
+        return time.time() > logged(self._cluster, "committed")[-1]["t"] + 2
+
+    def _redo_a_round(self) -> int:
+        """A path is dead until the leader begins another generation. Returns that one."""
+        cluster = self._cluster
+        before = cluster.status()["generation"]
+        with fault(cluster, "path", self._host(0), self._host(1)):
+            cluster.until("the round was redone", lambda: cluster.status()["generation"] > before)
+        return before + 1
+
+
+ALL_FAULTS = [name for name in vars(LaneFaults) if name != "strike" and name[0] != "_"]
+SHORT_CHOICE = [
+    ("ddp", 1, ["dead_paths_of_one_host", "dead_path", "ruined_context"]),
+    ("ddp", 1, ["slow_connect", "hanging_connect", "full_device"]),
+    ("fsdp+ep", 8, ["hang_in_python", "kill_in_a_collective", "dead_path"]),
+]
+MATRIX = [(*each, ALL_FAULTS) for each in product(["ddp", *RANKS], [1, 8])]
+
+
+@pytest.mark.parametrize(("layout", "queues", "faults"), MATRIX if IS_FULL else SHORT_CHOICE)
+def test_faults_between_groups_of_gpus(cluster: Cluster, layout, queues, faults, monkeypatch):
+    """`ddp` stands for plain data parallelism."""
+    # By default garbage is NaNs. These bytes make finite floats, which no check for NaNs sees.
+    if queues > 1:
+        monkeypatch.setenv("FAKEGPU_GARBAGE", "60")
+    if layout == "ddp":
+        groups = 3
+        start_unsharded(cluster)
+    else:
+        groups = start_sharded(cluster, layout, "--spares 1 --set checks.sample_share=0.1")
+        cluster.train(groups=groups)
+    lane = LaneFaults(cluster, groups, RANKS.get(layout, 1))
+    for name in faults:
+        lane.strike(name)
+    if layout == "ddp":
+        finish_unsharded(cluster)
+    else:
+        finish_sharded(cluster, layout, groups)
 
 
 @pytest.mark.parametrize("queues", [in_full(1), in_full(8)])
