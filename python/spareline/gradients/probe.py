@@ -85,6 +85,8 @@ class Probe:
         except PeerLostError:
             return Findings([])
         finally:
+            # The leader acts on the findings only once the hosts have stopped making progress.
+            self._testing_until = 0
             self._abort_pairs()
 
     def abort(self) -> None:
