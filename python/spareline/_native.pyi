@@ -90,6 +90,7 @@ class Plan:
     workers: list[int]
     own_groups: list[int]
     is_ordered: bool
+    connected_in: int
     def __new__(
         cls,
         round: tuple[int, int, int],
@@ -98,6 +99,7 @@ class Plan:
         workers: Sequence[int],
         own_groups: Sequence[int],
         is_ordered: bool = True,
+        connected_in: int | None = None,
     ) -> Plan: ...
 
 @final

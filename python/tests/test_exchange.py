@@ -91,6 +91,7 @@ class Lane:
         else:
             self.hosts = [Host(kind, "gloo", wire_dtype) for _ in range(hosts)]
         self.step, self.generation, self.is_ordered = 1, 0, True
+        self.connected_in: int | None = None
         self._peer, self._wire_dtype = peer, wire_dtype
 
     def announce(self, workers: list[int] | None = None) -> list[Plan]:
@@ -101,7 +102,8 @@ class Lane:
             own = [group for group, worker in enumerate(workers) if worker == rank]
             members = [self._peer] * size, rank
             round = 0, self.generation, self.step
-            plans.append(Plan(round, members, members, workers, own, self.is_ordered))
+            options = self.is_ordered, self.connected_in
+            plans.append(Plan(round, members, members, workers, own, *options))
             host.sends.clear()
             host.plans.put(plans[-1])
         return plans
@@ -384,6 +386,20 @@ def test_the_communicator_for_a_groups_return_is_connected_in_advance(lane_of, p
     lane.step, lane.generation = 2, 1
     lane.run_step()
     assert [host.gradients._rounds._announced.lane for host in lane.hosts] == in_advance
+
+
+def test_a_sampled_check_keeps_the_communicator_but_its_step_does_not_overlap(lane_of, kind):
+    lane = lane_of(2)
+    lane.run_step()
+    rounds = [host.gradients._rounds for host in lane.hosts]
+    before = [each._announced.lane for each in rounds]
+    for host in lane.hosts:
+        host.plans.put(Plan((0, 1, lane.step), None, None, [0, 1], [], connected_in=0))
+    lane.generation, lane.connected_in = 2, 0
+    for is_first in (True, False):
+        lane.run_step()
+        assert [each._announced.lane for each in rounds] == before
+        assert all(each._announced.overlaps == (kind == "cpu" or not is_first) for each in rounds)
 
 
 def test_a_replay_survives_a_loop_that_reuses_the_memory_of_its_gradients(lane_of):

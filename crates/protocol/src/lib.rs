@@ -39,7 +39,7 @@ pub use stored_sums::*;
 pub use timeouts::*;
 
 /// The version of the messages. Nodes with different versions refuse to connect to each other.
-pub const PROTOCOL_VERSION: u32 = 33;
+pub const PROTOCOL_VERSION: u32 = 34;
 
 /// A reading of one node's monotonic clock: the time since that node started.
 ///

@@ -11,6 +11,9 @@ pub struct Round {
     pub restore: RestoreId,
     /// The generation that gradients and votes of this round must carry.
     pub generation: Generation,
+    /// The generation whose communicators the lanes use. It is an earlier one after a sampled check,
+    /// which neither interrupts an exchange nor changes the participants.
+    pub connected_in: Generation,
     /// The step to compute. The run's state is at the step before it.
     pub step: Step,
     /// The groups that do the work. Empty while the run is paused.

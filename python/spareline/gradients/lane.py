@@ -1,7 +1,7 @@
 """The communicators between the hosts that have the same rank in different groups.
 
-Each generation has its own communicator, so an evicted host has no way into a later sum. It starts
-in the background as soon as the leader announces the generation, while the loop computes. While a
+A change of participants or an aborted exchange brings a new communicator, so an evicted host has no
+way into a later sum. It starts in the background as soon as the leader announces it. While a
 group is absent, the communicator that its return will need is started in advance. Starting one
 launches nothing on a GPU, so it needs no place in the order of launches.
 """
@@ -56,6 +56,8 @@ class Lane:
         self.name, self.peers, self.rank, self.size = name, peers, rank, max(len(peers), 1)
         #: What the hosts agreed on in their latest exchange, or `None` before the first.
         self.schedule: Schedule | None = None
+        #: The generation of that exchange.
+        self.finished_in: int | None = None
         #: Whether `abort` has been called.
         self.is_aborted = False
         self._is_on_gpu = device.type == "cuda"
@@ -91,11 +93,10 @@ class Lane:
         return self._is_on_gpu and (self._communicator is None or self._communicator.uses_nccl)
 
     @property
-    def has_nccl_peers(self) -> bool:
-        """Whether it uses NCCL, or may turn out to once it has connected."""
-        return self.size > 1 and (
-            self.is_on_stream or (self._may_use_nccl and not self.is_connected)
-        )
+    def is_untried_nccl(self) -> bool:
+        """Whether it has finished no exchange, and uses NCCL or may turn out to."""
+        may_be_nccl = self.is_on_stream or (self._may_use_nccl and not self.is_connected)
+        return self.size > 1 and self.schedule is None and may_be_nccl
 
     def wait_until_connected(self) -> None:
         if self._communicator is not None:
@@ -178,9 +179,12 @@ class Lanes:
     def follow(self, plan: Plan) -> Lane | None:
         """Returns the lane of this plan's round, if the host takes part in that. It never waits."""
         restore, generation, _ = plan.round
-        current = plan.participants and (restore, generation, identify(plan.participants[0]))
+        current = plan.participants and (restore, plan.connected_in, identify(plan.participants[0]))
+        # Nobody exchanges during a sampled check, but the same communicator goes on after it.
+        earlier = (key for key in self._open if key[:2] == (restore, plan.connected_in))
+        kept = current or (next(earlier, None) if plan.connected_in < generation else None)
         for key in list(self._open):
-            if key != current and key[:2] != (restore, generation + 1):
+            if key != kept and key[:2] != (restore, generation + 1):
                 self._open.pop(key).abort("its generation has ended")
         everyone = plan.lane[0] if plan.lane else []
         for gone in self._known.keys() - {peer.incarnation for peer in everyone}:
@@ -192,7 +196,7 @@ class Lanes:
             self._known[peers[0].incarnation] = peers[0]
             # If the first host fails, the others meet at the second.
             self._open_clients(peers[1:2], lane)
-        size = len(plan.participants[0]) if plan.participants else 0
+        size = self._open[kept].size if kept else 0
         if plan.lane and len(everyone) > size and len(self._open) < _OPEN_MAX:
             following = restore, generation + 1, identify(everyone)
             if following not in self._open:

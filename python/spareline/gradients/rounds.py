@@ -59,9 +59,9 @@ class Round:
 
     def __init__(self, plan: Plan, lane: Lane, settings: Settings, worker: Worker, host: Host):
         self.plan, self.lane = plan, lane
-        #: Whether the lane has yet to finish an exchange. All of its hosts find the same, because a
+        #: Whether the generation has yet to finish an exchange. All hosts find the same, because a
         #: generation has a further step only if each of them has finished the step before.
-        self.is_first = lane.schedule is None
+        self.is_first = lane.finished_in != plan.round[1]
         # The order of the parameters, reversed, is that of most backward passes.
         zeros = [0] * len(settings.layout.buckets)
         self._schedule = lane.schedule or Schedule(zeros, zeros)
@@ -135,7 +135,8 @@ class Round:
         if self._failure is not None or self._report is None:
             raise PeerLostError(str(self._failure))
         if not self._report.stale:
-            self.is_finished, self.lane.schedule = True, self._report.schedule
+            self.lane.schedule, self.lane.finished_in = self._report.schedule, self.plan.round[1]
+            self.is_finished = True
         return self._report
 
     def call_off(self) -> None:
@@ -227,7 +228,7 @@ class Rounds:
 
     def explain_failure(self, round: Round) -> Done:
         """The answer to a round whose lane has failed, unless the leader ends the round first."""
-        probe = self._probe_of(round) if round.is_first and round.lane.has_nccl_peers else None
+        probe = self._probe_of(round) if round.lane.is_untried_nccl else None
         if probe is not None:
             self._wait_for_verdict(round, unless=lambda: probe.has_everyone)
             findings = probe.run()
@@ -345,7 +346,7 @@ class Rounds:
     def _watch_exchange(self, round: Round, still_for_s: float, has_moved: bool) -> None:
         """Tells the leader of progress, and has a new communicator probed that makes none."""
         lane, probe, is_connecting = round.lane, self._probe, not round.has_launched_all
-        is_new = round.is_first and lane.has_nccl_peers and lane.has_met
+        is_new = lane.is_untried_nccl and lane.has_met
         limit_s = timeouts.NCCL_CONNECT_S if is_connecting else timeouts.NCCL_STALL_S
         is_in_time = still_for_s < self._patience * limit_s
         # Connecting and probing have deadlines of their own. The leader's would cut them short.

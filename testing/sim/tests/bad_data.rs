@@ -168,6 +168,22 @@ fn a_return_brings_the_next_sample_forward_and_the_one_after_it_back() {
 }
 
 #[test]
+fn a_sample_keeps_the_communicators_and_a_fault_does_not() {
+    let mut shape = Shape { own_exchange: true, ..shape() };
+    shape.spec.checks.sample_share = 0.2;
+    let mut world = start(shape);
+    let before = world.run_state().unwrap().round();
+    commit(&mut world, 30);
+    let after = world.run_state().unwrap().round();
+    assert!(after.generation > before.generation && after.connected_in == before.connected_in);
+
+    let node = holder(&world, "g2r1");
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+    commit(&mut world, 3);
+    assert!(world.run_state().unwrap().round().connected_in > after.generation);
+}
+
+#[test]
 fn a_caught_machine_that_no_spare_replaces_is_checked_when_it_returns() {
     let mut world = start(Shape { spares_per_domain: 0, ..shape() });
     let node = holder(&world, "g2r1");

@@ -22,6 +22,8 @@ pub struct Plan {
     own_groups: Vec<u32>,
     /// False if the run uses the backend's own all-reduce.
     is_ordered: bool,
+    /// The generation whose communicator the round uses.
+    connected_in: u64,
 }
 
 /// Hosts in ascending order of group, and this host's rank among them.
@@ -45,6 +47,7 @@ impl Plan {
             workers: round.parts().filter_map(|(_, worker)| rank(worker)).collect(),
             own_groups: own_parts.map(|(part, _)| part.group.0).collect(),
             is_ordered: *reduction == protocol::Reduction::Ordered,
+            connected_in: round.connected_in.0,
         }
     }
 }
@@ -52,7 +55,7 @@ impl Plan {
 #[pymethods]
 impl Plan {
     #[new]
-    #[pyo3(signature = (round, participants, lane, workers, own_groups, is_ordered = true))]
+    #[pyo3(signature = (round, participants, lane, workers, own_groups, is_ordered = true, connected_in = None))]
     fn from_fields(
         round: (u64, u64, u64),
         participants: Option<Members>,
@@ -60,7 +63,9 @@ impl Plan {
         workers: Vec<usize>,
         own_groups: Vec<u32>,
         is_ordered: bool,
+        connected_in: Option<u64>,
     ) -> Self {
-        Self { round, participants, lane, workers, own_groups, is_ordered }
+        let connected_in = connected_in.unwrap_or(round.1);
+        Self { round, participants, lane, workers, own_groups, is_ordered, connected_in }
     }
 }

@@ -237,6 +237,10 @@ impl RunState {
 
     fn apply_review(&mut self, review: Review, membership: Membership, out: &mut Vec<Change>) {
         let step = self.position.next();
+        // A sample follows every host's vote, and a round of checks exchanges nothing.
+        let is_sampling = !self.reviews.checks.is_empty() && self.connected_in < self.generation;
+        let are_lanes_idle = is_sampling || matches!(review, Review::Sample { .. });
+        let (participants, connected_in) = (self.participants.clone(), self.connected_in);
         // The leader reviews a round only when all of its checks are over, so none is interrupted.
         self.reviews.checks.clear();
         out.push(Change::Reviewed { step, review: review.clone() });
@@ -272,6 +276,9 @@ impl RunState {
             }
         }
         self.change_membership(Membership { redo: true, ..membership }, out);
+        if are_lanes_idle && self.participants == participants {
+            self.connected_in = connected_in;
+        }
         if let Review::Check(checks) | Review::Sample { checks, .. } = review {
             self.reviews.counts.recomputed += checks.len() as u64;
             self.reviews.checks = checks;
@@ -451,6 +458,7 @@ impl RunState {
             (self.participants_before_pause, self.starting_up) = (participants.clone(), false);
         }
         self.generation.0 += 1;
+        self.connected_in = self.generation;
         self.participants = participants.clone();
         out.push(Change::Participants { generation: self.generation, participants, left, entered });
     }

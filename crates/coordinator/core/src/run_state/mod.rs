@@ -52,6 +52,8 @@ pub struct RunState {
     stored_sums: StoredSums,
 
     generation: Generation,
+    /// See [`Round::connected_in`].
+    connected_in: Generation,
     participants: GroupSet,
     /// The last participant set that was not empty.
     participants_before_pause: GroupSet,
@@ -141,6 +143,7 @@ impl RunState {
             plan: plan::Plan::default(),
             stored_sums: StoredSums::default(),
             generation: Generation(0),
+            connected_in: Generation(0),
             participants: GroupSet::default(),
             participants_before_pause: GroupSet::default(),
             starting_up: true,
@@ -360,6 +363,7 @@ impl RunState {
         let mut round = Round {
             restore: self.restore,
             generation: self.generation,
+            connected_in: self.connected_in,
             step,
             participants: self.participants.clone(),
             absences: groups.iter().map(|group| self.absences[group.index()]).collect(),
