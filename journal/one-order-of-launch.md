@@ -95,3 +95,33 @@ the child did not have, and the loader aborted. The tests of bad batches found i
 - The first step of each generation does not overlap on a GPU. A fault has two such steps.
 - NCCL connects to a peer at the first collective. A thread used to launch one in advance, which broke the
   order. So the step in which a group returns now waits for those connections.
+
+## Which waits for a connect can be avoided
+
+A communicator's start launches nothing, so it runs in the background. Its connections are made later, inside the
+first call that needs them. That call blocks until the peers make theirs, and ends by launching a kernel
+(NCCL's `group.cc`). We looked for a way to have the connections without the kernel.
+
+| Way | Why not |
+|---|---|
+| A first collective on another thread | Its kernel lands at another place in each host's order. |
+| A first collective at an agreed place | The same wait, a step earlier. |
+| `ncclGroupSimulateEnd` | It skips exactly these connections. |
+| `NCCL_RUNTIME_CONNECT=0` | It connects rings and trees at the start, but no pairs. It should help the backend's own all-reduce, and is the user's to set. |
+| Capturing the call in a CUDA graph that is never replayed | It may work, but the model has no graphs to test it with. |
+
+So a change of participants costs one such wait. But the logs of the fault tests showed generations that no fault
+explained: a sampled check begins two, and each return of a group can bring a sample. Those now keep the communicator.
+A sample follows every host's vote, and nobody exchanges during its checks, so no collective can have been
+interrupted. The hosts could have voted on that in their store. The leader knows it already, so the round names
+the generation whose communicator it uses. The step still does not overlap, like any first round.
+
+## Every fault between groups, in every layout
+
+`make test-fakegpu-full` strikes three groups with nine faults in turn, in five layouts, with one hardware queue
+and with eight. The longest stall is that of a connect that hangs, because it takes another fault to need one.
+On a machine with nine runnable threads for each core, steps took up to 7 s, and one such stall took 31.2 s:
+14 s until the leader redid the round, 10 s for the connect, 4 s for the probe, and a heartbeat timeout of 3 s.
+The connect now gets 8 s, the upper end of what we expect of 48 ranks. A deadline that is too short costs a probe,
+and then doubles. Before that, the hosts went on reporting progress until the deadline of their last pair, although the probe
+had ended, which cost another 4 s.

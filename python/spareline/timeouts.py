@@ -14,6 +14,8 @@ VERDICT_S = 10.0
 #: A new NCCL communicator is probed if it takes this long to connect, or then moves nothing for
 #: this long. Both double after each probe that finds no broken path.
 NCCL_CONNECT_S, NCCL_STALL_S = 10.0, 3.0
+#: A lane has fewer ranks than a group, and the whole run waits for it. So it gets less to connect.
+LANE_CONNECT_S = 8.0
 #: An abort frees a healthy GPU within this time.
 ABORT_S = 5.0
 #: In a probe, a pair gets this long to start its communicator, and as long again for its message.

@@ -347,7 +347,7 @@ class Rounds:
         """Tells the leader of progress, and has a new communicator probed that makes none."""
         lane, probe, is_connecting = round.lane, self._probe, not round.has_launched_all
         is_new = lane.is_untried_nccl and lane.has_met
-        limit_s = timeouts.NCCL_CONNECT_S if is_connecting else timeouts.NCCL_STALL_S
+        limit_s = timeouts.LANE_CONNECT_S if is_connecting else timeouts.NCCL_STALL_S
         is_in_time = still_for_s < self._patience * limit_s
         # Connecting and probing have deadlines of their own. The leader's would cut them short.
         is_busy = probe.is_testing if probe else is_new and is_connecting and is_in_time

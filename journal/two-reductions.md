@@ -1,0 +1,42 @@
+# Two reductions
+
+2027-01-01
+
+**The problem.** The ordered exchange adds in ascending order of group, so a replay can compute a step again and
+get the same bits. It pays with two all-to-alls and one addition for each group in every slice, and with a
+connection between every two hosts of a lane. DDP and HSDP use the backend's all-reduce, which has one launch and
+two peers. Since sums are stored, a replay seldom computes anything, so the fixed order might no longer be worth its price.
+
+**Both are built**, behind `reduction`. They share the packing, the guesses and the report.
+
+## Measured over Gloo
+
+One machine with 32 cores of an AMD EPYC, on capped links, with every sum synced in both. Each figure is the mean
+step of one run of six timed steps, in milliseconds. The runs took turns, and each was checked against plain PyTorch.
+
+```sh
+python benchmarks/capped_links/steps.py --shapes short link-bound ddp8 --turns 1 --steps 6 \
+    --set stored_sums=sync --set reduction=backend    # or ordered
+```
+
+| Groups, gradient, compute, link | Ordered | Backend | Plain DDP, six runs |
+|---|---|---|---|
+| 4, 8 MiB, 0.1 s, 10 Gbit/s | 187, 187, 206 | 192, 193, 193 | 136 to 171 |
+| 4, 64 MiB, 0.3 s, 1 Gbit/s | 1,071, 1,085, 1,093 | 1,070, 1,071, 1,089 | 998 to 1,022 |
+| 8, 128 MiB, 3 s, 1.5 Gbit/s | 3,391, 3,403, 3,405 | 3,372, 3,374, 3,375 | 3,245 to 3,267 |
+
+Only the last row's ranges are apart, by 0.8% in the median. There the wait for the exchange fell from 85 to 96 ms
+to 65 to 77 ms. With the slow link it fell from 647 to 660 ms to 632 to 636, where plain DDP waits about 629.
+The backend's also allocates 0.1 of a gradient less, as it needs no second buffer for incoming blocks.
+
+We had expected more. On a CPU with eight groups, the additions are cheap and hide behind the links. What should matter on
+GPUs is not in these figures: launches, small messages, and the time to connect 47 peers.
+
+## Why the ordered exchange stays the default
+
+It loses under 1% here, and a restore can do without a lost sum. With the backend's all-reduce it cannot, because a
+new communicator may add in another order. So that mode needs `stored_sums = "sync"`, waits for missing holders from
+the start, and halts if a step that it had to compute differs from the log.
+
+The last step has no digest in the log yet. The ordered exchange computes it again unchecked. With the backend's, the
+result would differ even with deterministic kernels, and nothing would show that. So the run halts there too.
