@@ -74,6 +74,20 @@ def test_an_abort_frees_nothing_under_a_thread_that_waits_for_a_dead_peer(connec
         ours.check()
 
 
+def test_a_communicator_is_freed_only_after_its_last_use(connect):
+    [ours] = connect(1)
+    with ours.use():
+        held = fakegpu.resources().communicators
+        ours.abort("the peer has died")
+        time.sleep(0.3)
+        assert fakegpu.resources().communicators == held
+
+
+def test_an_old_lack_of_memory_does_not_hide_a_network_error():
+    text = "remote process exited or there was a network error\nNCCL Last Error: 'out of memory'"
+    assert backends.is_network_error(RuntimeError(text))
+
+
 def test_work_can_be_waited_for_after_its_communicator_is_freed(connect):
     ours, _ = pair = connect(2)
     all_reduce_on_both(pair)

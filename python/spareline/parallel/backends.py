@@ -200,6 +200,9 @@ def with_split_sizes(arguments: tuple[Any, ...], ranks: int) -> tuple[Any, ...]:
 
 def is_out_of_memory(error: BaseException) -> bool:
     text = str(error).lower()
+    # PyTorch appends the last warning of any NCCL communicator in the process, however old that is.
+    if "remote process exited" in text:
+        return False
     return isinstance(error, torch.OutOfMemoryError) or any(
         words in text for words in ("out of memory", "can't allocate memory")
     )
