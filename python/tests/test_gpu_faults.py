@@ -26,8 +26,9 @@ pytestmark = pytest.mark.skipif(not find_spec("fakegpu"), reason="this needs tes
 TIMEOUTS = {"heartbeat_min_s": 3, "blocking_min_s": 3, "late_min_s": 3}
 OPTIONS = " ".join(f"--set timeouts.{key}={value}" for key, value in TIMEOUTS.items())
 PROMISED_S = 30
-#: How much a count may differ between two moments of a healthy process.
-SLACK = {"events": 1.5, "resident_pages": 1.1}
+#: How much a count may differ between two moments of a healthy process. Pinned memory is cached,
+#: so it shows the most that was ever in use. A sum that every tenth fault leaked would add 20%.
+SLACK = {"events": 1.5, "resident_pages": 1.1, "pinned_bytes": 1.1}
 #: The ranks of a group. No sum inside it has more than two terms, so their order does not matter.
 RANKS = {"fsdp": 2, "fsdp+tp": 4, "fsdp+pp": 4, "fsdp+ep": 2}
 
@@ -340,11 +341,11 @@ def test_a_hundred_faults_leak_nothing_on_the_gpus_that_survive(cluster: Cluster
         cluster.train(groups=3, steps=3)
         held.append(lines(cluster.out / f"{survivor}.held.jsonl")[-1])
     cluster.stop()
+    assert not cluster.events("restore")
+    assert_identical(cluster.export(), follow_log(cluster, "fsdp", "adamw", 3, 2, "cuda"))
     # At any moment a communicator may be waiting to be freed, so this compares the least of many.
     first, last = (
         {k: min(it[k] for it in part) for k in held[0]} for part in (held[10:30], held[-20:])
     )
     print(first, last)
     assert all(last[key] <= first[key] * SLACK.get(key, 1) for key in first), (first, last)
-    assert not cluster.events("restore")
-    assert_identical(cluster.export(), follow_log(cluster, "fsdp", "adamw", 3, 2, "cuda"))
