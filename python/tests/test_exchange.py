@@ -18,7 +18,7 @@ from torch import nn
 
 from conftest import NEEDS_GPU
 from spareline._native import BadInputError, Bytes, Done, Peer, Plan, Sum
-from spareline.gradients import layout, probe
+from spareline.gradients import layout, probe, reduction
 from spareline.gradients.averaging import Gradients
 from spareline.gradients.reduction import Reduction
 from spareline.gradients.stream import Stream
@@ -536,6 +536,11 @@ def test_a_bucket_waits_for_a_device_that_lags(lane_of):
     assert len(lane.hosts[0].sends) == len(lane.hosts[0].gradients.layout.buckets)
 
 
+def sum_of(value: float, host: Host) -> Sum:
+    size = host.gradients.layout.size_bytes
+    return Sum([Bytes(np.full(size // 4 + 1, value, np.float32).tobytes()[:size])], 1)
+
+
 def hold_up(stream: Stream) -> None:
     with stream.as_current():
         torch.cuda._sleep(500_000_000)
@@ -560,14 +565,56 @@ def test_a_round_that_lags_on_the_gpu_cannot_overwrite_the_sum_of_its_peers(lane
     lane = lane_of(1)
     lane.run_step()
     host = lane.hosts[0]
-    size = host.gradients.layout.size_bytes
     lane.announce()
     hold_up(host.gradients._buffer.stream)
     host.compute(lane.step, 0)
-    ones = np.ones(size // 4 + 1, np.float32).tobytes()[:size]
-    with host.gradients.averaged(Sum([Bytes(ones)], 1)):
+    with host.gradients.averaged(sum_of(1, host)):
         torch.cuda.synchronize(host.last.device)
         assert all(parameter.grad.eq(1).all() for parameter in host.model.parameters())
+
+
+@pytest.mark.parametrize(
+    ("kind", "then"), [("cpu", "update"), pytest.param("cuda", "round", marks=NEEDS_GPU)]
+)
+def test_a_bucket_that_is_being_packed_cannot_overwrite_a_later_sum(lane_of, then, monkeypatch):
+    lane, is_packing, pack = lane_of(2), threading.Event(), reduction._pack
+
+    def slowly(*arguments: list) -> list:
+        if threading.current_thread().name == "spareline exchange":
+            is_packing.set()
+            time.sleep(0.5)
+        return pack(*arguments)
+
+    lane.run_step()
+    monkeypatch.setattr(reduction, "_pack", slowly)
+    host = lane.hosts[0]
+    lane.announce()
+    host.compute(lane.step, 0)
+    assert is_packing.wait(PATIENCE_S)
+    if then == "update":
+        with host.gradients.averaged(sum_of(1, host)):
+            host.wait_for_guesses()
+            assert all(parameter.grad.eq(1).all() for parameter in host.model.parameters())
+    else:
+        # A host that is alone needs no Gloo, so its round runs on the stream.
+        lane.hosts.pop()
+        lane.generation += 1
+        plans = lane.announce()
+        host.gradients._rounds.wait_for(lambda latest: latest is plans[0])
+        results = lane.exchange(plans)
+        host.wait_for_guesses()
+        torch.cuda.synchronize()
+        lane.check(results)
+
+
+@ONLY_ON_GPUS
+def test_a_sum_that_is_on_its_way_to_a_gpu_is_not_overwritten_by_the_next(lane_of):
+    host, seen = lane_of(1).hosts[0], []
+    torch.cuda._sleep(500_000_000)
+    for value in (1, 2):
+        with host.gradients.averaged(sum_of(value, host)):
+            seen.append(host.last.grad.clone())
+    assert [float(each[7, 7]) for each in seen] == [1, 2]
 
 
 @ONLY_ON_NCCL
