@@ -30,4 +30,5 @@ None was deleted. The model can show that a wait is needed, but not that it is n
 
 The first campaign ran at a low priority on an overloaded machine, and reported several removals as hangs. They were
 only slow, and for two of them no test failed at all. The script now has a control,
-which removes nothing.
+which removes nothing. That control failed once, and so found a bug: a host with a ruined context took so long to exit
+that the run had stopped by then, and the launcher took its exit for the script's.

@@ -1,6 +1,7 @@
 """The training script that the tests run on real processes."""
 
 import argparse
+import atexit
 import json
 import os
 import time
@@ -68,6 +69,11 @@ def strikes(fault: str) -> bool:
     return is_due
 
 
+def hang_while_asked(order: str) -> None:
+    while (args.out / f"{name}.{order}").exists():
+        time.sleep(0.05)
+
+
 run = spareline.Run(
     model,
     optimizer,
@@ -94,8 +100,10 @@ def train_step(batch: list[torch.Tensor]) -> None:
         print(json.dumps([part.group, part.batch, part.rank, indices.tolist()]), file=seen)
     if part.batch == args.crash_at:
         raise ZeroDivisionError("this batch is cursed")
-    while (args.out / f"{name}.hang").exists():
-        time.sleep(0.05)
+    hang_while_asked("hang")
+    if strikes("ruin"):
+        atexit.register(hang_while_asked, "linger")
+        raise RuntimeError("CUDA error: an illegal memory access was encountered")
     if args.noisy:
         points += int.from_bytes(os.urandom(2)) * 1e-7
     if args.bad_every and (part.batch * part.groups + part.group + 1) % args.bad_every == 0:

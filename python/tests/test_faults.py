@@ -3,7 +3,7 @@
 import time
 from collections import Counter
 from contextlib import closing
-from signal import SIGCONT, SIGKILL, SIGSTOP
+from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP
 
 import pytest
 import torch
@@ -73,6 +73,20 @@ def test_a_hang_in_python_is_noticed(cluster: Cluster, device: str):
     cluster.train(groups=2, steps=15)  # Enough for a whole epoch.
     cluster.stop()
     check(cluster, groups=2, device=device)
+
+
+def test_a_failed_device_whose_host_exits_only_after_a_stop_fails_no_run(cluster: Cluster):
+    cluster.start("--groups 2 --spares 1")
+    cluster.train(groups=2)
+    host = cluster.holder(0)
+    for order in ("linger", "ruin"):
+        (cluster.out / f"{host}.{order}").touch()
+    cluster.until("the spare had taken over", lambda: cluster.holder(0) != host)
+    cluster.train(groups=2)
+    cluster.launcher.send_signal(SIGINT)
+    cluster.until("the run had stopped", lambda: "stopped cleanly" in cluster.output())
+    (cluster.out / f"{host}.linger").unlink()
+    cluster.finish(130)
 
 
 def test_a_flipped_bit_and_a_nan_reach_no_commit_or_checkpoint(cluster: Cluster, device: str):

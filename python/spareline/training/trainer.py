@@ -377,8 +377,9 @@ class Trainer:
 
     def close(self) -> None:
         self.checks.close()
-        self.clear()
+        # This stops the exchange's threads first, since a ruined GPU makes the rest raise.
         self.gradients.close()
+        self.clear()
         self._update.close()
         self._initial.close()
 

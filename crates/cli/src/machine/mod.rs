@@ -134,7 +134,12 @@ impl Machine {
             return check_not_halted(status);
         }
         self.terminal.show_crash(node, exit);
-        if node.is_leaving {
+        // A host whose device has failed can take so long to exit that the run ends without it.
+        let was_left_behind = status.state == State::Stopped
+            && node.life.is_warm
+            && node.life.last_error.as_ref().is_some_and(|it| it.blames_the_machine())
+            && !node.has_applied(status.step);
+        if node.is_leaving || was_left_behind {
             return Ok(());
         }
         if let Some(error) = node.life.last_error.take() {

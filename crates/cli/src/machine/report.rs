@@ -29,6 +29,12 @@ pub struct Exception {
     pub is_caught: bool,
 }
 
+impl Exception {
+    pub fn blames_the_machine(&self) -> bool {
+        self.may_be_machine && self.during.is_none()
+    }
+}
+
 /// Passes exceptions on to the leader.
 pub struct ToLeader(pub Client);
 
