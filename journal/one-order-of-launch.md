@@ -125,3 +125,11 @@ On a machine with nine runnable threads for each core, steps took up to 7 s, and
 The connect now gets 8 s, the upper end of what we expect of 48 ranks. A deadline that is too short costs a probe,
 and then doubles. Before that, the hosts went on reporting progress until the deadline of their last pair, although the probe
 had ended, which cost another 4 s.
+
+## A hundred faults
+
+Three groups of two went through 80 kills, 10 dead paths and 10 hangs, once with one hardware queue and once with
+eight. Neither run deadlocked. On a host that survived them all, the least of each count over faults 11 to 30 and over the
+last 20 was the same for streams (7), threads (45), files (62), communicators (3) and device memory. Events went from
+149 to 163 and from 155 to 183. Pinned memory rose by 3.3% and by 0.06%. The test had forbidden any rise, which was
+wrong, because PyTorch caches that memory: it took one more block for a sum at step 262, and none in the next 1,000 steps.
