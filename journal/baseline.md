@@ -3,8 +3,8 @@
 2027-01-01
 
 The tag `baseline` is commit `db2d274c53f6e770c43f2dfbea4c2335491f4b4b`: the first that ran
-`scenarios/main.toml` from start to finish, before any tuning. Its figures, beside the present ones,
-are in [BENCHMARKS.md](../docs/BENCHMARKS.md#drills). In short: 95.8% goodput on `steady.toml`, and
+`scenarios/main.toml` from start to finish, before any tuning. Its figures, beside later ones,
+are in [the earlier benchmarks](earlier-benchmarks.md#drills). In short: 95.8% goodput on `steady.toml`, and
 92.6% on `main.toml`.
 
     spareline bench scenarios/main.toml --seed 101

@@ -44,4 +44,4 @@ The benchmark now prints allocated memory too, which is 2.1 gradients.
 To save machine time we ran the systems under kills side by side. That slowed plain DDP's step from about 1.66 s to 1.76 s,
 and so left Spareline's share anywhere between 92.8% and 98.3%. The repeat on its own reached our time limit of 220 s,
 and we had kept only the end of its output, so we do not know which system was running then.
-[The results](../docs/BENCHMARKS.md#against-plain-pytorch) say which runs shared the machine.
+[The results](earlier-benchmarks.md#against-plain-pytorch) say which runs shared the machine.

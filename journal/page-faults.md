@@ -41,4 +41,4 @@ Reading shares on two more threads gained nothing (2.3 and 2.4 GB/s without,
 1.8 and 2.4 with; three donors, eight cores, no TLS), and was not kept. Giving during the exchange would cost
 two donors far more than their 5%.
 
-**Restores** had the same trouble, and [another](a-head-start.md). `docs/BENCHMARKS.md` has the figures.
+**Restores** had the same trouble, and [another](a-head-start.md). [The earlier benchmarks](earlier-benchmarks.md#restore) have the figures.

@@ -10,7 +10,7 @@ a real partition, or what a disk forgets without power.
 39 one-core VMs, one process each, with TLS: three coordinators and 8 groups of 4
 hosts with 4 spares. Steps took 300 ms, with a checkpoint every two or three of them, and in three
 of the four runs an S3 server on a fortieth machine. Faults came from outside the VMs. The
-figures of all runs, and the commands, are in [BENCHMARKS.md](../docs/BENCHMARKS.md#on-separate-machines).
+figures of all runs, and the commands, are in [the earlier benchmarks](earlier-benchmarks.md#on-separate-machines).
 
 No check of `spareline audit` failed, and every run came back to full strength unattended. Power
 loss, which we had expected to be the hard part, found nothing. The network found all of this:
