@@ -289,6 +289,9 @@ impl Scheduler<'_> {
             && view.members(slot.group).next().is_some_and(|relay| !view.is_alive(relay));
         let grace = if is_muted { grace * 3 } else { grace };
         let is_stuck = |it: &Suspicion| it.fault.host == host && it.is_lasting();
+        // A paused run needs every host, so it has no quarantine.
+        let kept_out_until =
+            if view.is_paused() { session.quarantine.0 } else { view.quarantined_until(host) };
         match view.presence(host) {
             _ if self.is_working(slot) => Health::Healthy,
             // At the end of an outage, a connection may deliver its backlog and then close although
@@ -310,7 +313,7 @@ impl Scheduler<'_> {
             Presence::Alive
                 if record.is_unfit()
                     && !record.is_blamed_for_slowness()
-                    && view.now < view.quarantined_until(host) + grace =>
+                    && view.now < kept_out_until + grace =>
             {
                 Health::Failed
             }
@@ -320,6 +323,34 @@ impl Scheduler<'_> {
             }
             Presence::Alive if self.suspicions.iter().any(is_stuck) => Health::Failed,
             Presence::Alive => Health::Healthy,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        leader::testing::{Cluster, NOW, ms},
+        run_state::Cause,
+    };
+
+    /// Otherwise its group would need two spares for one vacant slot, and the run would wait.
+    #[test]
+    fn an_unfit_host_that_no_spare_has_replaced_counts_as_healthy_once_the_run_is_paused() {
+        for (evicted, expected) in [(&[7][..], Health::Failed), (&[5, 6, 7], Health::Healthy)] {
+            let mut cluster = Cluster::new();
+            cluster.evict(evicted, Some(("g7r0", Cause::Hung)));
+            cluster.session("g7r0").quarantine = (NOW - ms(5000), 64);
+            let scheduler = Scheduler {
+                view: cluster.leader.view(NOW, &cluster.run_state),
+                suspicions: &[],
+                leavers: &cluster.leader.leavers,
+                starting_up: false,
+                expects_returns: false,
+            };
+            let host = cluster.host("g7r0");
+            assert_eq!(scheduler.health(host, cluster.slot(host), ms(1000)), expected);
         }
     }
 }
