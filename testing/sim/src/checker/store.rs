@@ -7,7 +7,11 @@ use crate::{record::verdict::Rule, state::node::Node, world::World};
 impl World {
     /// A host's shard store has done a job, which may have published a manifest or swept some.
     pub(crate) fn check_store_job(&mut self, node: Node, job: &Job, is_done: bool) {
-        if let (Job::Record { record, .. }, true) = (job, is_done) {
+        // As in the real store, a record never replaces a later one.
+        if let (Job::Record { record, .. }, true) = (job, is_done)
+            && record.log_id >= self.checker.store.log_id
+        {
+            self.checker.store.log_id = record.log_id;
             self.checker.store.rewinds = record.rewinds.0.len();
             self.checker.store.divergence = record.divergences.last().map(|it| it.step);
         }

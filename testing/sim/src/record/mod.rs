@@ -227,6 +227,8 @@ pub struct StoreRecord {
     pub rewinds: usize,
     /// The step of the latest divergence in that record.
     pub divergence: Option<Step>,
+    /// The log entry that the record was made from.
+    pub log_id: Option<LogId>,
     /// The manifests that a fault has deleted.
     pub deleted: BTreeSet<Step>,
 }
