@@ -268,3 +268,14 @@ fn a_replay_of_over_a_thousand_steps_loads_them_all() {
     train(&mut world, 2);
     assert_eq!(world.counts().loaded_steps, 1100);
 }
+
+#[test]
+fn a_sum_that_is_listed_but_damaged_on_every_disk_is_computed_again() {
+    let mut world = trained(Shape { determinism: Determinism::Always, ..shape() }, 3);
+    for node in holders(&world).repeat(20) {
+        world.inflict(Fault::Rot(node), Duration::ZERO);
+    }
+    black_out(&mut world, |_| (Disk::Kept, SECOND));
+    train(&mut world, 2);
+    assert!(world.counts().loaded_steps < 3);
+}

@@ -143,3 +143,37 @@ fn a_live_holder_that_is_still_verifying_its_disk_gets_longer_than_an_absent_one
     assert_eq!(rig.choose(50), None);
     assert_eq!(rig.choose(20), Some((0, 10)));
 }
+
+#[test]
+fn a_pending_entry_about_the_former_files_does_not_make_those_that_replace_them_durable() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(19);
+    rig.holds_manifests = true;
+    rig.run_to(25);
+    (rig.holds_manifests, rig.loses_proposals) = (false, true);
+    rig.wait(1);
+    assert!(rig.checkpoint_manager.proposals.is_publishing());
+    // Three hosts are gone with a shard, so step 20 is saved again in fewer pieces.
+    let shard = rig.first_shard(20).shard;
+    rig.shard_stores.iter_mut().for_each(|it| _ = it.shards.remove(&shard));
+    rig.kill(9..12);
+    (rig.position, rig.paused) = (Step(20), true);
+    rig.wait(5);
+    assert!(rig.checkpoint_manager.is_saving(Step(20)));
+    assert!(!rig.checkpoint_manager.proposals.is_completing(Step(20)));
+}
+
+#[test]
+fn a_step_that_a_restore_has_loaded_from_the_store_stays_there_until_a_newer_one_is_on_the_disks() {
+    let mut rig = Rig::new(4, 3);
+    rig.spec.keep_last_checkpoints = 3;
+    rig.run_to(39);
+    (rig.loading, rig.position) = (Some(Step(10)), Step(10));
+    rig.tick();
+    rig.loading = None;
+    (rig.spec.keep_last_checkpoints, rig.spec.checkpoint_every_steps) = (2, 0);
+    rig.run_to(19);
+    assert_eq!(rig.catalog.steps_in(Tier::Store), [10, 20, 30].map(Step));
+    rig.run_to(25);
+    assert_eq!(rig.catalog.steps_in(Tier::Store), [20, 30].map(Step));
+}
