@@ -1,11 +1,11 @@
 //! Commands that a host has missed, and entries that are proposed but not yet applied.
 
-use spareline_protocol::{CheckpointCommand, HostId, Step, StorageTask};
+use spareline_protocol::{CheckpointCommand, HostId, Now, Rank, Step, StorageTask};
 
 use super::rig::Rig;
 use crate::{
-    checkpointing::{CheckpointAction, CheckpointManager, Choice},
-    run_state::Tier,
+    checkpointing::{CheckpointAction, CheckpointManager, Choice, proposals::Proposals},
+    run_state::{CatalogEntry, Tier},
 };
 
 #[test]
@@ -176,4 +176,101 @@ fn a_step_that_a_restore_has_loaded_from_the_store_stays_there_until_a_newer_one
     assert_eq!(rig.catalog.steps_in(Tier::Store), [10, 20, 30].map(Step));
     rig.run_to(25);
     assert_eq!(rig.catalog.steps_in(Tier::Store), [20, 30].map(Step));
+}
+
+#[test]
+fn entries_that_are_pending_together_are_each_proposed_and_only_once() {
+    let mut proposals = Proposals::default();
+    [1, 2, 3, 1].into_iter().for_each(|it| proposals.add(CatalogEntry::Durable { step: Step(it) }));
+    let mut actions = Vec::new();
+    proposals.send(Now::ZERO, &mut actions);
+    assert_eq!(actions.len(), 3);
+}
+
+#[test]
+fn a_holder_that_only_its_inventory_has_named_is_waited_for() {
+    let mut rig = Rig::new(4, 3);
+    rig.spec.store = None;
+    rig.run_to(15);
+    let placed = rig.first_shard(10);
+    let other = (0..12).find(|&it| !placed.holders.contains(&HostId(it))).unwrap() as usize;
+    rig.shard_stores[other].store(placed.shard);
+    rig.tick();
+    rig.kill([other]);
+    rig.restart(placed.holders.iter().map(|host| host.index()), false);
+    assert_eq!(rig.choose(5), None);
+    rig.restart([other], true);
+    assert_eq!(rig.choose(5), Some((10, 0)));
+}
+
+#[test]
+fn a_load_needs_no_shard_of_a_lane_that_has_loaded_but_every_shard_of_the_others() {
+    for (loaded, expected) in [(Rank(0), 10), (Rank(1), 0)] {
+        let mut rig = Rig::new(4, 3);
+        rig.spec.store = None;
+        rig.run_to(15);
+        rig.loading = Some(Step(10));
+        rig.hosts.iter_mut().for_each(|it| it.needs_state = it.slot.unwrap().rank != loaded);
+        let lost = rig.first_shard(10).shard;
+        rig.shard_stores.iter_mut().for_each(|it| _ = it.shards.remove(&lost));
+        rig.tick();
+        assert_eq!(rig.choose(30).map(|(step, _)| step), Some(expected));
+    }
+}
+
+#[test]
+fn a_replay_saves_no_step_that_is_listed_and_can_be_read() {
+    let mut rig = Rig::new(4, 3);
+    rig.spec.keep_last_checkpoints = 4;
+    rig.run_to(49);
+    // Step 20 is only in the store by now.
+    rig.position = Step(15);
+    rig.run_to(19);
+    rig.checkpoint_manager.request_save();
+    rig.run_to(20);
+    assert!(rig.checkpoint_manager.saves.is_empty());
+}
+
+#[test]
+fn a_replay_saves_on_time_although_later_steps_are_listed() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(49);
+    rig.position = Step(0);
+    rig.run_to(15);
+    assert_eq!(rig.complete[..5], [10, 20, 30, 40, 10]);
+}
+
+#[test]
+fn a_save_that_completes_ends_an_older_one_that_is_late() {
+    let mut rig = Rig::new(4, 2);
+    rig.stuck.push(5);
+    rig.run_to(25);
+    assert_eq!((&rig.complete[..], rig.checkpoint_manager.saves.len()), (&[22][..], 0));
+}
+
+#[test]
+fn the_shards_of_the_last_known_step_are_not_set_aside_with_those_of_lost_steps() {
+    let mut rig = Rig::new(3, 2);
+    rig.run_to(19);
+    let old_catalog = rig.catalog.clone();
+    rig.run_to(29);
+    rig.fail_over();
+    (rig.catalog, rig.position, rig.committed) = (old_catalog, Step(10), Step(10));
+    rig.wait(1);
+    rig.run_to(12);
+    assert_eq!(rig.steps_on_disks(), [10]);
+}
+
+#[test]
+fn damage_counts_against_a_disk_once_and_not_in_every_inventory() {
+    let mut rig = Rig::new(4, 3);
+    rig.spec.checkpoint_every_steps = 0;
+    rig.checkpoint_manager.request_save();
+    rig.run_to(9);
+    let placed = rig.first_shard(1);
+    let (host, disk) = (placed.holders[0], &mut rig.shard_stores[placed.holders[0].index()]);
+    disk.rotten.insert(placed.shard);
+    disk.scrub();
+    let (inventory, known) = (disk.inventory(), &mut rig.checkpoint_manager.inventories);
+    assert_eq!([(); 2].map(|()| known.update(host, &inventory)), [true, false]);
 }

@@ -194,9 +194,18 @@ fn the_first_settings_stay_even_if_the_first_update_has_failed() {
 fn the_first_report_of_a_rank_decides_its_settings() {
     let mut run_state = training(false);
     let settings = |sum_bytes| Settings { sum_bytes, ..Settings::default() };
-    for (rank, sum_bytes) in [(0, 1), (0, 2), (1, 2), (2, 1)] {
+    for (rank, sum_bytes) in [(0, 1), (0, 3), (1, 2), (2, 1)] {
         append(&mut run_state, Entry::Settings(vec![Rank(rank)], settings(sum_bytes)));
     }
     let expected = [(vec![Rank(0), Rank(2)], settings(1)), (vec![Rank(1)], settings(2))];
     assert_eq!(run_state.settings_versions()[0].by_rank, expected);
+}
+
+#[test]
+fn a_shrink_leaves_no_removed_group_among_the_last_participants() {
+    let mut run_state = training(false);
+    step(&mut run_state, 0);
+    append(&mut run_state, Entry::Plan(PlanChange::Resize(2)));
+    step(&mut run_state, 0);
+    assert_eq!(run_state.last_participants(), &set(&[0, 1]));
 }
