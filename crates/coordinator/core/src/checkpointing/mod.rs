@@ -289,6 +289,8 @@ impl CheckpointManager {
             self.search.iter_mut().for_each(|search| search.candidate = None);
             // An operator who has rewound a halted run may have repaired the store first.
             self.bad_in_store.retain(|id, _| Some(id.step) != cluster.loading);
+            let target = cluster.loading.and_then(|step| cluster.catalog.get(step));
+            self.store_down_since.take_if(|_| target.is_some_and(|it| it.in_store));
             self.jobs.cancel(|_, job| matches!(job, Job::Download { .. } | Job::Copy(_)));
         }
         self.last_loaded = cluster.loading.or(self.last_loaded);

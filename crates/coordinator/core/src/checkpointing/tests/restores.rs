@@ -624,3 +624,14 @@ fn a_holder_that_returns_during_the_check_of_a_target_verifies_its_copy_too() {
         assert_eq!((0..9).map(|_| check(&mut rig)).last(), Some(Choice::Nothing));
     }
 }
+
+#[test]
+fn the_target_of_a_rewind_gets_its_own_wait_for_the_store() {
+    let mut rig = with_absent_store();
+    assert_eq!(rig.choose(200), Some((0, 120)));
+    (rig.loading, rig.restore.0) = (Some(Step(20)), 1);
+    rig.hosts.iter_mut().for_each(|view| view.needs_state = true);
+    assert_eq!(rig.choose(5), None);
+    rig.store.is_absent = false;
+    assert_eq!(rig.choose(5), Some((20, 0)));
+}

@@ -45,7 +45,7 @@ pub struct Rig {
     pub durable: Vec<u64>,
     pub downloads: Vec<ShardId>,
     pub sources: BTreeMap<HostId, Vec<Source>>,
-    restore: RestoreId,
+    pub restore: RestoreId,
     snapshots: Vec<(usize, ShardId)>,
     proposed: Vec<CatalogEntry>,
     due: BTreeMap<JobId, Now>,
