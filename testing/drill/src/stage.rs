@@ -301,7 +301,7 @@ impl Stage {
                 Some(domain) => Listing::host(name, dir, format!("d{domain}")),
                 None => Listing::coordinator(name, dir, self.fleet.launcher.page(node)?),
             };
-            (listing.pid, listing.alive) = (self.fleet.pid(node)?, self.fleet.is_alive(node));
+            (listing.pid, listing.alive) = (Some(self.fleet.pid(node)?), self.fleet.is_alive(node));
             Some(listing)
         };
         if !self.is_published

@@ -115,7 +115,7 @@ impl Node {
             let cause = format!("cannot start {}: {error}", self.command.get_program().display());
             Refusal::new(cause, "pass the interpreter that has spareline and torch as --python")
         })?;
-        (self.listing.pid, self.listing.alive) = (child.id(), true);
+        (self.listing.pid, self.listing.alive) = (Some(child.id()), true);
         (self.state, self.life) = (ProcessState::Running(child), Life::default());
         Ok(true)
     }

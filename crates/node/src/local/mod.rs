@@ -19,8 +19,8 @@ pub struct Listing {
     /// The node's name.
     pub name: String,
     role: &'static str,
-    /// The ID of the node's latest process, which may have ended.
-    pub pid: u32,
+    /// The ID of the node's latest process, which may have ended, or `None` before its first.
+    pub pid: Option<u32>,
     /// Whether that process is running.
     pub alive: bool,
     domain: Option<String>,
@@ -33,13 +33,13 @@ impl Listing {
     /// A coordinator that has not started yet.
     pub fn coordinator(name: &str, dir: PathBuf, http: String) -> Self {
         let (name, http) = (name.to_owned(), Some(http));
-        Self { name, role: "coordinator", pid: 0, alive: false, domain: None, dir, http }
+        Self { name, role: "coordinator", pid: None, alive: false, domain: None, dir, http }
     }
 
     /// A host that has not started yet.
     pub fn host(name: &str, dir: PathBuf, domain: String) -> Self {
         let (name, domain) = (name.to_owned(), Some(domain));
-        Self { name, role: "host", pid: 0, alive: false, domain, dir, http: None }
+        Self { name, role: "host", pid: None, alive: false, domain, dir, http: None }
     }
 
     /// Whether the node is a host, and not a coordinator.
