@@ -33,7 +33,7 @@ impl World {
         let trainer = self.named(&name).map(|node| &self.hosts[node.0].trainer);
         let is_latent = trainer.is_some_and(|it| match cause {
             Cause::Corrupt => it.was_flipped,
-            Cause::Miscomputed => it.has_miscomputed,
+            Cause::Miscomputed => it.miscomputed_in.is_some(),
             _ => false,
         });
         // If no group has a sound batch, only a spare can try one elsewhere.

@@ -339,8 +339,11 @@ impl World {
             Task::Compute { step, part, .. } => {
                 let stop_asked_in = trainer.stop.on_pass(step);
                 let error = self.rounding_error(step);
-                self.hosts[node.0].trainer.has_miscomputed = self.miscomputes(node).is_some()
+                let is_wrong = self.miscomputes(node).is_some()
                     || self.has(|it| *it == Fault::WrongSign(node));
+                // A sound check of another's batch does not undo the host's own pass.
+                let last = &mut self.hosts[node.0].trainer.miscomputed_in;
+                *last = Some(step).filter(|&step| is_wrong || *last == Some(step));
                 self.compute(node, part, error, stop_asked_in)
             }
             Task::Exchange { .. } => {

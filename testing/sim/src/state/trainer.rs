@@ -21,8 +21,8 @@ pub struct Trainer {
     pub was_flipped: bool,
     /// The step whose update will go wrong.
     pub bad_update: Option<Step>,
-    /// A fault made the gradient of its last pass wrong.
-    pub has_miscomputed: bool,
+    /// The step of its last pass, if a fault made one of its gradients in that step wrong.
+    pub miscomputed_in: Option<Step>,
     /// The group that it last met with.
     pub members: Option<GroupMembers>,
     /// The last step that it could not apply with that group.
