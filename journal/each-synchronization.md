@@ -10,10 +10,10 @@ and from a GPU, one at a time, and ran that file's tests. All results come from 
 testing/fakegpu/run python experiments/without_synchronizations.py
 ```
 
-A test now fails for 17 of them, and for six of those it is a test that we wrote for this purpose. Each holds up
+A test now fails for 16 of them, and for six of those it is a test that we wrote for this purpose. Each holds up
 one stream or thread for a moment, and lets the other run into it.
 
-## The six that no test misses
+## The seven that no test misses
 
 None was deleted. The model can show that a wait is needed, but not that it is needless.
 
@@ -24,6 +24,7 @@ None was deleted. The model can show that a wait is needed, but not that it is n
 | `load` waiting for Spareline's stream | It also waits for the copy stream, which follows each whole slice. | A launch that fails in the middle of a slice leaves writes that no copy follows. |
 | `record_stream` on a dropped gradient | What reads it is a guess, or a round that has been called off. Reading reused memory spoils only those, and a guess is checked against the hash of the packed copy. | That argument needs the memory to stay mapped, which is up to the allocator. The call is made only if the stream is still busy. |
 | Waiting for Gloo's operations after an abort | Over loopback they end at once. | Over a network, a receive that has begun goes on writing to the buffer. |
+| A probe waiting for aborted kernels to end | In the model they end within milliseconds, far inside a pair's deadline. We ran only the tests of dead paths. | A real abort can take seconds. The next pair would spend its deadline behind it, and a sound path would be blamed. |
 | The private pinned copy in `to_device` | Every test passes numbers or pageable memory, which CUDA stages before the call returns. | CUDA may wait for the stream to do that, and a script may pass a pinned tensor that it goes on to change. |
 
 ## A wrong result of our own
