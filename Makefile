@@ -49,7 +49,7 @@ test-fakegpu: extension
 # Faults between groups and inside them, in every layout, with one hardware queue and with eight.
 test-fakegpu-full: extension
 	FULL_FAULTS=1 testing/fakegpu/run pytest --numprocesses=2 python/tests/test_gpu_faults.py \
-		python/tests/test_gpu_groups.py
+		python/tests/test_gpu_groups.py python/tests/test_gpu_transfer.py
 
 # The other targets use the newest PyTorch that is supported, and these two by default the oldest.
 # The interpreter of its Triton fails with NumPy 2.4.

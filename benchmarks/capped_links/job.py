@@ -40,6 +40,8 @@ class Settings:
     run_keys: tuple[str, ...] = ()
     #: For torchft. Most survivors of a kill wait this long, so it should be as short as can be.
     gloo_timeout_s: float = 0.5
+    #: Whether a returning group gets the state by a transfer, as it would over NCCL.
+    transfers: bool = False
 
 
 class Job:

@@ -167,8 +167,11 @@ def plain(model: Model) -> None:
 
 def under_spareline(model: Model) -> None:
     import spareline
+    from spareline.gradients.transfer import TRANSFER_BACKENDS
 
     time_spareline()
+    if JOB["transfers"]:
+        TRANSFER_BACKENDS.add("gloo")
     rank = 0
     if SHAPE.ranks > 1:
         spareline.init_process_group("gloo")

@@ -91,6 +91,8 @@ class Plan:
     own_groups: list[int]
     is_ordered: bool
     connected_in: int
+    next_generation: int
+    receivers: dict[int, int]
     def __new__(
         cls,
         round: tuple[int, int, int],
@@ -143,6 +145,19 @@ class Task:
         __match_args__ = ("plan",)
         plan: Plan
 
+    class Connect(Task):
+        __match_args__ = ("plan",)
+        plan: Plan
+
+    class Send(Task):
+        __match_args__ = ("plan", "total")
+        plan: Plan
+        total: Bytes
+
+    class Receive(Task):
+        __match_args__ = ("plan",)
+        plan: Plan
+
     class Apply(Task):
         step: int
         total: Sum
@@ -167,6 +182,7 @@ class Done:
             state_bytes: int,
             chunks_max: int,
             update_may_span_chunks: bool,
+            wants_transfer: bool,
             built: BuiltModel | None,
         ) -> None: ...
 
@@ -197,6 +213,12 @@ class Done:
 
     class Unreachable(Done):
         def __init__(self, incarnations: Sequence[int]) -> None: ...
+
+    class Connected(Done): ...
+    class Sent(Done): ...
+
+    class Received(Done):
+        def __init__(self, digest: int, expected: int, state_bytes: int, total: Bytes) -> None: ...
 
     class Applied(Done):
         def __init__(self, before: int, after: int) -> None: ...

@@ -16,6 +16,7 @@ from torch.utils.data import DataLoader, IterableDataset
 from spareline import launcher, world
 from spareline._native import Done, SparelineError, Task
 from spareline.connection import Connection, host_folder
+from spareline.data import returning
 from spareline.data.batch import BatchId, seed_everything
 from spareline.data.loader import BatchFunction, open_source, without_batch_sampler
 from spareline.data.source import EndOfStream, Source
@@ -587,7 +588,7 @@ class Run:
                 answer = Done.Rendezvous()
         self._finish_task(answer)
 
-    def _prepare_stream(self, task: Task.Rendezvous | Task.Digest) -> None:
+    def _prepare_stream(self, task: Task.Rendezvous | Task.Digest | Task.Connect) -> None:
         """Seeks while this host gets ready to join, so that no other group waits for that."""
         if isinstance(task, Task.Rendezvous):
             self._assigned_group = task.members.group
@@ -705,8 +706,22 @@ class Run:
             self._prepare_stream(task)
         if isinstance(task, Task.Exchange):
             self._stray_writes.plan = task.plan
+        if self._stream is not None and not self._pass_on_resume_point(task):
+            return Done.Failed()
         self._check_digest(done := self._trainer.serve(task))
         return done
+
+    def _pass_on_resume_point(self, task: Task) -> bool:
+        """Lets a returning group seek in its stream before it gets the state. It may fail."""
+        connection, points = self._connection, self._trainer.state.resume_points
+        assert connection is not None
+        if isinstance(task, Task.Exchange) and task.plan.receivers:
+            returning.offer_points(task.plan, points, connection.store.store)
+        elif isinstance(task, Task.Connect):
+            if not returning.fetch_point(task.plan, points, connection.host.cancelled):
+                return False
+            self._prepare_stream(task)
+        return True
 
     def _check_digest(self, done: Done) -> None:
         """The host would blame the machine for any digest but that of the latest commit."""

@@ -14,7 +14,7 @@ from torch.utils.data import DataLoader
 
 import spareline
 import workload
-from spareline.gradients import layout
+from spareline.gradients import layout, transfer
 
 parser = argparse.ArgumentParser()
 parser.add_argument("out", type=Path)
@@ -23,6 +23,7 @@ parser.add_argument("--fsdp", action="store_true")
 parser.add_argument("--catch", action="store_true", help="use run.train, not a for loop")
 parser.add_argument("--device", default="cpu")
 parser.add_argument("--own-gpu", action="store_true", help="so that the groups use NCCL")
+parser.add_argument("--transfers", action="store_true", help="also over Gloo")
 parser.add_argument("--workers", type=int, default=0)
 parser.add_argument("--noisy", action="store_true", help="like a nondeterministic kernel")
 parser.add_argument("--edited", action="store_true", help="with another forward pass")
@@ -35,6 +36,8 @@ args = parser.parse_args()
 name = os.environ.get("SPARELINE_NAME", "far")
 # So that even this model's gradient is cut into several buckets.
 layout._BUCKETS_WANTED, layout._BUCKET_FLOATS_MIN = 8, 64
+if args.transfers:
+    transfer.TRANSFER_BACKENDS.add("gloo")
 
 if args.own_gpu:
     torch.cuda.set_device(int(os.environ["LOCAL_RANK"]))

@@ -12,6 +12,7 @@ from torch import nn
 from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 
 import spareline
+from spareline.gradients.transfer import TRANSFER_BACKENDS
 
 SAMPLES = 960
 FILES = 12
@@ -79,6 +80,8 @@ def main() -> None:
     parser.add_argument("--fsdp", action="store_true")
     parser.add_argument("--nan-at", type=int, help="the batch of group 1 that is not finite")
     args = parser.parse_args()
+    # As on GPUs, so that a returning group must seek before it has the state.
+    TRANSFER_BACKENDS.add("gloo")
     name = os.environ["SPARELINE_NAME"]
     while (args.out / f"{name}.late").exists():
         time.sleep(0.05)

@@ -101,6 +101,17 @@ def test_a_flipped_bit_and_a_nan_reach_no_commit_or_checkpoint(cluster: Cluster,
     check(cluster, groups=2, device=device)
 
 
+def test_a_transfer_also_works_over_gloo(cluster: Cluster):
+    """Hosts that turn out to share a GPU use it."""
+    cluster.start("--groups 3 --spares 1 --set timeouts.transfer_s=10", "--transfers")
+    cluster.train(groups=3)
+    kill_and_train_without(cluster, {0}, groups=3)
+    cluster.train(groups=3, steps=15)
+    cluster.stop()
+    assert any(event["is_transfer"] for event in cluster.events("resynced"))
+    check(cluster, groups=3)
+
+
 def test_resyncs_under_tls_and_a_link_cap(tmp_path, device: str):
     with closing(SecuredCluster(tmp_path)) as cluster:
         cluster.deploy(5, f"--device {device}", groups=3, link_mbit=100)

@@ -241,6 +241,7 @@ def test_kills_a_long_absence_and_a_blackout(cluster: Cluster):
         cluster.until("there was a spare", lambda: spares(cluster))
         cluster.send(signal.SIGKILL, cluster.holder(group))
         cluster.train(groups=3, steps=25)
+    assert any(event["is_transfer"] for event in cluster.events("resynced"))
     paused = [cluster.holder(2), *cluster.until("there was a spare", lambda: spares(cluster))]
     cluster.send(signal.SIGSTOP, *paused)
     cluster.train(groups=2, steps=40)

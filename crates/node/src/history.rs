@@ -51,6 +51,8 @@ pub enum Event<'a> {
         #[serde(serialize_with = "as_hex")]
         digest: Digest,
         bytes: u64,
+        /// Whether it came over the trainers' own network, and not in chunks.
+        is_transfer: bool,
     },
     /// A host has loaded its slice from a checkpoint, or created the initial state.
     Restored {

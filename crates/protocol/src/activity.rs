@@ -57,10 +57,12 @@ pub enum HostPhase {
     Compute,
     /// The host has its whole gradient, and exchanges it with the other groups.
     Reduce,
+    /// The trainer sends its state and the sum to a returning group, or is in such a group.
+    Transfer,
 }
 
 impl HostPhase {
-    const COUNT: usize = Self::Reduce as usize + 1;
+    const COUNT: usize = Self::Transfer as usize + 1;
 }
 
 impl fmt::Display for HostPhase {
@@ -77,6 +79,7 @@ impl fmt::Display for HostPhase {
             Self::LoadBatch => "data loading",
             Self::Compute => "compute",
             Self::Reduce => "gradient reduction",
+            Self::Transfer => "state transfer",
         })
     }
 }

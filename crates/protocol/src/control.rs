@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Activity, BuiltModel, CheckpointCommand, Digest, DomainId, Generation, GroupId, Incarnation,
-    Inventory, LogId, Model, Passes, Peer, PlanChange, Rank, Refusal, RestoreId, Round, RunId,
-    RunSpec, Settings, SettingsVersion, Slot, Step, StepRecord, SumReport, SumSource, Summary,
+    Inventory, LogId, Model, Passes, Peer, PlanChange, Rank, Reception, Refusal, RestoreId, Round,
+    RunId, RunSpec, Settings, SettingsVersion, Slot, Step, StepRecord, SumReport, SumSource,
+    Summary,
 };
 
 /// A message from a host or a relay to a coordinator.
@@ -159,6 +160,8 @@ pub struct Report {
     pub received_permille: u16,
     /// The host that sent the latest chunk of a resync.
     pub recovery_source: Option<Incarnation>,
+    /// Whether it can get the state over its trainer's own network instead, and how far that is.
+    pub reception: Reception,
     /// The peers that have not answered its pings, and for how long. A host pings only while it
     /// has been waiting for others for longer than usual.
     pub unanswered: Vec<(Incarnation, Duration)>,
@@ -257,6 +260,8 @@ pub struct Vote {
     /// The training script asked, during this step or an earlier one, that training end. If the
     /// request still stands, the leader finishes the run instead of committing this step.
     pub stop_asked_in: Option<Step>,
+    /// Whether the host has sent its part of the round's transfer.
+    pub has_transferred: bool,
 }
 
 /// A message from the leader to a host. Notices arrive in order, and the assignments and steps in
@@ -297,12 +302,17 @@ pub enum Notice {
         /// The newly committed or replayed steps, oldest first.
         records: Vec<StepRecord>,
         /// The round to work on. It aborts any earlier round.
-        round: Round,
+        round: Box<Round>,
     },
     /// Form the group's process group now. Every member is ready for it, so none will keep the
     /// others waiting.
     Rendezvous {
         /// The version of the group that is to meet.
+        group_version: u64,
+    },
+    /// Do not wait for a transfer, but resync in chunks.
+    Resync {
+        /// The version of the group for which this holds.
         group_version: u64,
     },
     /// The leader is not receiving this host's heartbeats.

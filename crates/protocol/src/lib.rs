@@ -20,6 +20,7 @@ mod script_error;
 mod spec;
 mod stored_sums;
 mod timeouts;
+mod transfer;
 
 pub use activity::*;
 pub use checkpointing::*;
@@ -37,9 +38,10 @@ pub use script_error::*;
 pub use spec::*;
 pub use stored_sums::*;
 pub use timeouts::*;
+pub use transfer::*;
 
 /// The version of the messages. Nodes with different versions refuse to connect to each other.
-pub const PROTOCOL_VERSION: u32 = 34;
+pub const PROTOCOL_VERSION: u32 = 35;
 
 /// A reading of one node's monotonic clock: the time since that node started.
 ///

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Generation, GroupId, GroupSet, RestoreId, Step, SumPlan};
+use crate::{Digest, Generation, GroupId, GroupSet, RestoreId, Step, SumPlan, Transfer};
 
 /// One attempt at one step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +46,11 @@ pub struct Round {
     pub sum: SumPlan,
     /// Hosts may delete the stored sums of the steps up to this one.
     pub sums_retired: Step,
+    /// The number that the next generation will have, for which trainers may connect in advance.
+    /// It rises when a transfer is given up, because that may have aborted the communicator.
+    pub next_generation: Generation,
+    /// Unlike the other fields, this and `next_generation` may change during the round.
+    pub transfer: Option<Transfer>,
 }
 
 /// One group's contribution to a step.

@@ -63,10 +63,16 @@ timeouts! {
     load_batch, "load_batch_s" = 300_000;
     /// A gradient reduction that makes no progress for this long is started again.
     reduce, "reduce_s" = 4_000;
+    /// A state transfer to a returning group may hold up a step for this long, or for as long as a
+    /// step takes if that is more. The group then resyncs in chunks.
+    transfer, "transfer_s" = 2_000;
 
     /// A host that no step waits for is replaced after this long, plus three steps, without
     /// progress.
     stall, "stall_s" = 6_000;
+    /// A returning group resyncs in chunks if it cannot connect for a state transfer in this time
+    /// and one step.
+    transfer_connect, "transfer_connect_s" = 20_000;
     /// The longest that a host may take to build its model and to run its warm-up pass.
     init_max, "init_max_s" = 900_000;
     /// The shortest quarantine of a host that has failed repeatedly. Further failures double it.

@@ -103,6 +103,12 @@ class ResumePoints:
     def of(self, group: int) -> ResumePoint | None:
         return ResumePoint.decode(self._complete.get(group, b""))
 
+    def encoded(self, group: int) -> bytes:
+        return self._complete.get(group, b"")
+
+    def put(self, group: int, point: bytes) -> None:
+        self._complete[group] = point
+
     def has(self, group: int, point: bytes) -> bool:
         return self._complete.get(group) == point
 

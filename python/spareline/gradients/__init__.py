@@ -8,6 +8,7 @@ Start with `averaging`, which follows one gradient from the backward pass to the
 - `reduction`, the arithmetic and the collectives of one round, which ends with a `report`.
 - `lane`, the communicator, and `probe`, which finds the broken path when that does not work.
 - `stream`, on which all of this runs, and `sum_buffer`, which holds the result until its commit.
+- `transfer`, which sends the state and that sum to a returning group, after the exchange.
 
 `headroom` keeps room on a GPU for the communicators of later generations.
 

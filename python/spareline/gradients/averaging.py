@@ -29,6 +29,7 @@ from spareline.gradients.rounds import Host, Round, Rounds
 from spareline.gradients.schedule import Forecast
 from spareline.gradients.stream import HoldUps, Stream, record_event
 from spareline.gradients.sum_buffer import SumBuffer
+from spareline.gradients.transfer import Transfer
 from spareline.parallel.backends import Backends
 from spareline.parallel.communicator import PeerLostError
 from spareline.state.state import State
@@ -252,6 +253,13 @@ class Gradients:
         if report.has_overflowed:
             return Done.Overflowed()
         return Done.Exchanged(self._buffer.hand_over(), report.norm_squared)
+
+    def transfer(self, plan: Plan) -> Transfer | None:
+        """This host's end of the plan's state transfer, unless that has been cancelled."""
+        assert self._rounds is not None
+        self._rounds.release_buffer()
+        lane, host = self._rounds.next_lane(plan), self._rounds.host
+        return None if lane is None else Transfer(lane, plan.receivers, self._buffer, host)
 
     def sum_alone(self) -> Sum:
         """The collected gradient as the sum of a step that has no other group."""

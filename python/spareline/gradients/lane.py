@@ -2,8 +2,9 @@
 
 A change of participants or an aborted exchange brings a new communicator, so an evicted host has no
 way into a later sum. It starts in the background as soon as the leader announces it. While a
-group is absent, the communicator that its return will need is started in advance. Starting one
-launches nothing on a GPU, so it needs no place in the order of launches.
+group is absent, the communicator that its return will need is started in advance, and the group
+gets the state over it. Starting one launches nothing on a GPU, so it needs no place in the order of
+launches.
 """
 
 from collections.abc import Callable, Hashable, Sequence
@@ -184,7 +185,7 @@ class Lanes:
         earlier = (key for key in self._open if key[:2] == (restore, plan.connected_in))
         kept = current or (next(earlier, None) if plan.connected_in < generation else None)
         for key in list(self._open):
-            if key != kept and key[:2] != (restore, generation + 1):
+            if key != kept and key[:2] != (restore, plan.next_generation):
                 self._open.pop(key).abort("its generation has ended")
         everyone = plan.lane[0] if plan.lane else []
         for gone in self._known.keys() - {peer.incarnation for peer in everyone}:
@@ -197,12 +198,19 @@ class Lanes:
             # If the first host fails, the others meet at the second.
             self._open_clients(peers[1:2], lane)
         size = self._open[kept].size if kept else 0
-        if plan.lane and len(everyone) > size and len(self._open) < _OPEN_MAX:
-            following = restore, generation + 1, identify(everyone)
+        has_room = bool(plan.receivers) or len(self._open) < _OPEN_MAX
+        if plan.lane and len(everyone) > size and has_room:
+            following = restore, plan.next_generation, identify(everyone)
             if following not in self._open:
                 # It may wait for long in the store, so it has a client of its own.
                 self._open_clients(everyone[:2], self._start(following, *plan.lane, None))
         return self._open[current] if current else None
+
+    def following(self, plan: Plan) -> Lane | None:
+        """The lane that this plan expects of the next generation, if that has been started."""
+        if plan.lane is None:
+            return None
+        return self._open.get((plan.round[0], plan.next_generation, identify(plan.lane[0])))
 
     def close(self) -> None:
         while self._open:

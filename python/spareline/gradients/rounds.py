@@ -226,6 +226,11 @@ class Rounds:
         round.confirmed_at = time.monotonic()
         return self._activate(round)
 
+    def next_lane(self, plan: Plan) -> Lane | None:
+        """The lane for this plan's transfer, unless that has been cancelled."""
+        self.wait_for(lambda _: self._lanes.following(plan) is not None)
+        return self._lanes.following(plan)
+
     def explain_failure(self, round: Round) -> Done:
         """The answer to a round whose lane has failed, unless the leader ends the round first."""
         probe = self._probe_of(round) if round.lane.is_untried_nccl else None

@@ -41,6 +41,8 @@ class SumBuffer:
         self._on_gpu: Tensor | None = None
         #: The bytes that `_on_gpu` still equals.
         self._mirrored: _native.Bytes | None = None
+        #: The host memory of the sum that was handed over last.
+        self._handed_over: Tensor | None = None
         #: The ranges that `show_final` has not shown, each with the event that ends its copy.
         self._unshown: deque[tuple[int, np.ndarray, Event]] = deque()
         self._unshown_lock = threading.Lock()
@@ -52,7 +54,7 @@ class SumBuffer:
 
     def resize(self, layout: Layout) -> None:
         self._size_bytes, self._free = layout.size_bytes, []
-        self._block = self._on_gpu = self._mirrored = None
+        self._block = self._on_gpu = self._mirrored = self._handed_over = None
         if self.device.type == "cuda":
             self._on_gpu = torch.zeros(self._size_bytes, dtype=torch.uint8, device=self.device)
 
@@ -120,11 +122,16 @@ class SumBuffer:
         block, self._block = self._block, None
         assert block is not None
         self._forget_unshown()
-        view = block.numpy()
+        self._handed_over, view = block, block.numpy()
         weakref.finalize(view, self._free.append, block)
         total = _native.Bytes(view)
         self._mirrored = None if self._on_gpu is None else total
         return total
+
+    def staged(self) -> Tensor:
+        """The sum that was handed over last, on the GPU if it is still there."""
+        assert self._handed_over is not None
+        return self._handed_over if self._mirrored is None else self._staging(self._handed_over)
 
     def load(self, total: _native.Sum) -> Tensor:
         """The bytes of `total` on the device, for an update to read and to overwrite.

@@ -1,10 +1,11 @@
 """One chunk of the state as a safetensors file."""
 
 import json
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 from torch import Tensor
 
@@ -28,6 +29,8 @@ from spareline.tensors import (
 _PIECES = "spareline.pieces"
 # Whatever is not a tensor, as `tree.encode` writes it.
 _VALUES = "spareline.values"
+# In an outline, the value that describes the tensors whose bytes travel apart from the file.
+_AWAITED = "spareline.awaited"
 
 
 @dataclass
@@ -72,6 +75,16 @@ def view(
     )
 
 
+def outline(content: Content, awaited: Collection[str]) -> Content:
+    """`content`, with only a description of the `awaited` tensors."""
+    described = [
+        (name, DTYPE_NAMES[tensor.dtype], list(tensor.shape), ranges_of(tensor, name))
+        for name, tensor in ((name, content.tensors[name]) for name in awaited)
+    ]
+    rest = {name: tensor for name, tensor in content.tensors.items() if name not in awaited}
+    return Content(rest, content.values | {_AWAITED: described})
+
+
 def _shape(tensor: Tensor, name: str) -> list[int]:
     return list(shape_of(ranges_of(tensor, name)))
 
@@ -111,6 +124,16 @@ class Piece(NamedTuple):
         return self.copy_to(torch.empty(self.shape, dtype=self.dtype, device=device))
 
 
+class AwaitedPiece(Piece):
+    """A piece of an outline. It only notes where its bytes are to go."""
+
+    target: Tensor
+
+    def copy_to(self, target: Tensor) -> Tensor:
+        self.target = local(target)
+        return target
+
+
 class Shard:
     """A file that was written from a `view`, read in place."""
 
@@ -121,7 +144,20 @@ class Shard:
         self.pieces: dict[str, Piece] = {}
         for name, dtype, shape, data in tensors:
             place = places.get(name, {"shape": shape, "ranges": whole(tuple(shape))})
-            ranges = tuple(tuple((a, b) for a, b in dimension) for dimension in place["ranges"])
             self.pieces[name] = Piece(
-                name, DTYPES[dtype], tuple(place["shape"]), ranges, as_memory(data)
+                name,
+                DTYPES[dtype],
+                tuple(place["shape"]),
+                _ranges(place["ranges"]),
+                as_memory(data),
             )
+        #: Empty unless the file is an `outline`.
+        self.awaited = [
+            AwaitedPiece(name, DTYPES[dtype], tuple(shape), _ranges(ranges), np.empty(0, np.uint8))
+            for name, dtype, shape, ranges in self.values.pop(_AWAITED, [])
+        ]
+        self.pieces.update((piece.name, piece) for piece in self.awaited)
+
+
+def _ranges(lists: Any) -> Ranges:
+    return tuple(tuple((a, b) for a, b in dimension) for dimension in lists)

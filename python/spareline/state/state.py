@@ -2,7 +2,7 @@
 
 import logging
 from bisect import bisect_left
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import asdict
 from itertools import accumulate, islice
 from typing import Any, NamedTuple
@@ -158,8 +158,23 @@ class State:
     def snapshot(self, index: int, of: int) -> _native.Snapshot:
         return self.view(index, of).snapshot()
 
-    def install(self, file: _native.Bytes) -> None:
-        """Overwrites what the shard holds of this host's slice. `refresh` must follow."""
+    def large_tensors(self) -> list[Tensor]:
+        """The parameters and their optimizer state on the device, in one order on all hosts."""
+        return [local(tensor) for tensor in self._large().values()]
+
+    def outline(self) -> _native.Bytes:
+        """A shard with the whole state, except for the bytes of the `large_tensors`."""
+        content = shard.outline(self._chunk(0, len(self._units), with_rest=True), self._large())
+        view = shard.view(content, self._staging, 0, 0, self.resume_points.saved())
+        return view.snapshot().bytes
+
+    def install(
+        self, file: _native.Bytes, fill: Callable[[list[Tensor]], object] = lambda _: None
+    ) -> None:
+        """Overwrites what the shard holds of this host's slice. `refresh` must follow.
+
+        For an `outline`, `fill` must copy the sender's `large_tensors` into those that it is given.
+        """
         source = Shard(file)
         if _SETUP in source.values and self._setup.values:
             setup = source.values[_SETUP]
@@ -168,6 +183,7 @@ class State:
         if _SETUP in source.values:
             self.resume_points.install({name: it.data for name, it in source.pieces.items()})
         self._install_tensors(source)
+        fill([piece.target for piece in source.awaited])
         self.extras.install(source, self.device)
 
     def inherit(self, file: _native.Bytes, schedulers: Collection[str]) -> None:
@@ -199,6 +215,11 @@ class State:
             if _path(name) in source.values:
                 self._install_optimizer_state(name, source)
         self.buffers.reset()
+
+    def _large(self) -> dict[str, Tensor]:
+        named = (item for unit in self._units.values() for item in unit.content.tensors.items())
+        on_device = {name: tensor for name, tensor in named if tensor.device == self.device}
+        return {name: on_device[name] for name in sorted(on_device)}
 
     def _cut(self, index: int, of: int) -> int:
         """The first parameter of a chunk."""

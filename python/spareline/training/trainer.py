@@ -18,7 +18,8 @@ from spareline.data.batch import BatchId
 from spareline.errors import GroupBroken, RestartRequired, refusal
 from spareline.gradients.averaging import Gradients
 from spareline.gradients.headroom import leave_headroom, used_outside_cache
-from spareline.parallel.communicator import Backends
+from spareline.gradients.transfer import TRANSFER_BACKENDS
+from spareline.parallel.communicator import Backends, PeerLostError
 from spareline.state.attributes import Value, differences
 from spareline.state.digest import Pending
 from spareline.state.initial import InitialState
@@ -180,13 +181,12 @@ class Trainer:
 
     def connect(self, host: Host) -> None:
         """Starts to exchange gradients with the other groups, as the host's plans direct."""
-        exchange, is_on_gpu = self._setup.exchange, self.state.device.type == "cuda"
-        backends = Backends.named("nccl" if is_on_gpu and exchange != "gloo" else "gloo")
+        backends = Backends.named(self._backend())
         measured: list[Tensor] = []
         if self.sharding is not None and self._measures():
             replicas = set(self.sharding.topology.replicas)
             measured = [p for name, p in self.state.parameters.items() if name not in replicas]
-        backends = replace(backends, may_share_gpu=exchange == "auto")
+        backends = replace(backends, may_share_gpu=self._setup.exchange == "auto")
         self.gradients.connect(backends, host, measured)
 
     def serve(self, task: Task) -> Done:
@@ -217,6 +217,11 @@ class Trainer:
                 return Done.Rendezvous()
             case Task.Exchange(plan):
                 return self.gradients.exchange(plan)
+            case Task.Connect() | Task.Send() | Task.Receive():
+                try:
+                    return self._transfer(task)
+                except PeerLostError:
+                    return Done.Failed()
             case Task.Apply():
                 return self._apply(task)
         raise AssertionError(f"{task} is for the loop to answer")
@@ -423,8 +428,28 @@ class Trainer:
             state_bytes=self.state.size_bytes(),
             chunks_max=1 if entangled else len(self.state.parameters),
             update_may_span_chunks=self._update.runs_user_code,
+            wants_transfer=self._backend() in TRANSFER_BACKENDS,
             built=None if self.sharding is None else self.sharding.describe(self.last_step),
         )
+
+    def _backend(self) -> str:
+        is_on_gpu = self.state.device.type == "cuda"
+        return "nccl" if is_on_gpu and self._setup.exchange != "gloo" else "gloo"
+
+    def _transfer(self, task: Task.Connect | Task.Send | Task.Receive) -> Done:
+        if (transfer := self.gradients.transfer(task.plan)) is None:
+            return Done.Failed()
+        if isinstance(task, Task.Connect):
+            transfer.connect()
+            return Done.Connected()
+        if isinstance(task, Task.Send):
+            assert self._digest is not None
+            transfer.send(self.state, self._digest)
+            return Done.Sent()
+        self._forget_step()
+        received = transfer.receive(self.state)
+        self._history.check_matches(self.state.settings)
+        return Done.Received(self._refresh(self.state.digest), *received)
 
     def _forget_step(self) -> None:
         self._digest, self.commit, self.is_main_group = None, None, False

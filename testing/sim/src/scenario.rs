@@ -6,7 +6,8 @@ use spareline_coordinator_core::{
     machine::Event,
     run_state::{HostRecord, Phase, Role, RunState, Tier},
 };
-use spareline_protocol::{Command, Ending, NeedsGroup, PlanChange, Step};
+use spareline_host_core::Task;
+use spareline_protocol::{Command, Ending, GroupId, NeedsGroup, PlanChange, Step};
 
 use crate::{
     checker::are_apart,
@@ -51,6 +52,9 @@ impl World {
         match self.rng.within(1..=10) {
             1..=3 if can_lose_group => self.play_single_faults()?,
             4 if has_spares && !has_end && can_prepare_alone => self.play_drains()?,
+            5..=6 if can_lose_group && self.shape.has_transfers() => {
+                self.play_broken_transfers()?
+            }
             _ => self.play_storm()?,
         }
         if self.checker.log.was_over_budget() {
@@ -131,6 +135,10 @@ impl World {
         let strikes_max = self.rng.pick(&[4, 14, 14, 14, 60]);
         for _ in 0..self.rng.within(1..=strikes_max) {
             let (gap, lies_in_wait) = (self.rng.up_to(gap_max), self.rng.chance(0.5));
+            if self.shape.has_transfers() && self.rng.chance(0.15) {
+                self.run_into_transfer()?;
+                nemesis.strike(self);
+            }
             let moments = self.checker.moments + u64::from(self.rng.within(1..=4));
             if self.run_until(gap, |world| lies_in_wait && world.checker.moments >= moments)? {
                 let delay = self.rng.between(Duration::from_micros(10), ms(300));
@@ -172,6 +180,53 @@ impl World {
             self.demand_full_strength()?;
         }
         Ok(())
+    }
+
+    /// A returning group, a participant or a coordinator fails during a state transfer. That must
+    /// bring neither a restore nor a long stall.
+    fn play_broken_transfers(&mut self) -> Result<(), Breach> {
+        self.demand_full_strength()?;
+        self.checker.expect = Expect::NoRollback;
+        let returning = self.run_into_transfer()?;
+        let (spec, any) = (self.shape.spec.clone(), self.any_slot().group);
+        let faults = match self.rng.within(1..=5) {
+            1 if self.coordinators.len() > 1 => vec![self.fault_of_coordinator()],
+            2..=3 if spec.groups > spec.min_groups + 1 => self.fault_of_group(any),
+            _ => self.fault_of_group(returning),
+        };
+        let lasting = if self.rng.chance(0.7) { UNTIL_HEALED } else { self.rng.up_to(secs(3)) };
+        faults.into_iter().for_each(|fault| self.inflict_within_budget(fault, lasting));
+        (0..6).try_for_each(|_| self.demand_step())?;
+        if self.has_spares_for_faults() && !self.is_state_unreachable() {
+            self.demand_full_strength()?;
+        }
+        Ok(())
+    }
+
+    /// Restarts a host, and runs to some moment of the transfer to its group, if one comes.
+    fn run_into_transfer(&mut self) -> Result<GroupId, Breach> {
+        let (slot, waits_until_due) = (self.any_slot(), self.rng.chance(0.7));
+        if let Some(node) = self.holder(slot) {
+            self.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, ms(100));
+        }
+        let has_come = |world: &Self| {
+            let transfer = world.run_state().and_then(RunState::transfer);
+            transfer.is_some_and(|it| it.is_due || !waits_until_due)
+        };
+        let is_copying = |world: &Self| {
+            let mut tasks = world.hosts.iter().flat_map(|host| &host.trainer.running);
+            tasks.any(|it| matches!(it.task, Task::Send { .. }))
+        };
+        let step = self.shape.step_time();
+        if self.run_until(secs(8) + step * 4, has_come)? {
+            let is_late = waits_until_due && self.rng.chance(0.7);
+            let is_sending = is_late && self.run_until(step * 2, is_copying)?;
+            let span =
+                if is_sending { self.shape.chunk_time + self.shape.latency * 4 } else { step };
+            let delay = self.rng.up_to(span);
+            self.run_for(delay)?;
+        }
+        Ok(slot.group)
     }
 
     fn demand_step(&mut self) -> Result<(), Breach> {

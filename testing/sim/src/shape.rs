@@ -76,6 +76,10 @@ pub struct Shape {
     pub parameters: u64,
     pub chunks_max: u32,
     pub own_exchange: bool,
+    /// Whether such trainers would send the state to a returning group too, as they do over NCCL.
+    pub wants_transfer: bool,
+    /// How often one host aborts at the very end of a transfer.
+    pub transfer_abort_chance: f64,
     /// Whether computing and warming up are collectives, which wait for every host of the group.
     pub has_collectives: bool,
     /// What a rank of a sharded model cannot do alone. Such hosts join before they build the model.
@@ -116,6 +120,8 @@ impl Shape {
             parameters: 16,
             chunks_max: 2,
             own_exchange: false,
+            wants_transfer: true,
+            transfer_abort_chance: 0.0,
             has_collectives: false,
             needs_group: None,
             determinism: Determinism::Always,
@@ -158,6 +164,8 @@ impl Shape {
             parameters: rng.pick(&[1000, 50_000 * ranks as u64, 1 << 30]),
             chunks_max: rng.pick(&[1, 2, 5, 24]),
             own_exchange: rng.chance(0.15) | rng.chance(0.25),
+            wants_transfer: rng.chance(0.75),
+            transfer_abort_chance: 0.03,
             has_collectives: rng.chance(0.35),
             needs_group: None,
             meeting_time: rng.between(ms(100), secs(3)) * u32::from(rng.chance(0.1)),
@@ -187,6 +195,10 @@ impl Shape {
         shape.spec.timeouts.sum_holder += shape.sum_sync_time * 2;
         if shape.coordinators == 5 {
             shape.spec.bad_coordinator_disks = rng.pick(&[None, Some(2)]);
+        }
+        // A cap on either rate rules out state transfers.
+        if shape.own_exchange && rng.chance(0.7) {
+            (shape.spec.link_mbit, shape.spec.resync_mbit) = (0, 0);
         }
         // Only gradients with ballast are large enough to fill a link.
         if has_ballast && rng.chance(0.6) {
@@ -220,6 +232,12 @@ impl Shape {
     /// How many consecutive ranks must share a machine.
     pub(crate) fn machine_block(&self) -> u32 {
         self.spec.hosts_per_machine.unwrap_or(self.machine_size)
+    }
+
+    /// Whether a returning group can get the state over its trainers' own network.
+    pub(crate) fn has_transfers(&self) -> bool {
+        let RunSpec { groups, link_mbit, resync_mbit, .. } = self.spec;
+        self.own_exchange && self.wants_transfer && groups > 2 && link_mbit == 0 && resync_mbit == 0
     }
 
     /// Makes an exchange last from a twentieth of the computation to as long as that.
@@ -289,6 +307,7 @@ impl Shape {
             // Such an update cannot be applied to a part of the state.
             chunks_max: if self.update_needs_group() { 1 } else { self.chunks_max },
             update_may_span_chunks: false,
+            wants_transfer: self.wants_transfer,
             built: self.needs_group.map(|needs_group| BuiltModel {
                 rank_parameters: self.parameters / u64::from(self.spec.hosts_per_group),
                 last_step: self.last_step,

@@ -17,6 +17,7 @@ fn the_promises_hold() {
     let seen = [
         counts.fences,
         counts.resyncs,
+        counts.transfers,
         counts.restores,
         counts.loaded_steps,
         counts.replayed_steps - counts.loaded_steps,

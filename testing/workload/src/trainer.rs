@@ -104,7 +104,9 @@ impl Trainer {
                 let (before, after) = self.state.slice.write().apply(&sum);
                 Done::Applied { before, after }
             }
-            Task::Exchange { .. } => unreachable!("the layout does not ask for it"),
+            Task::Exchange { .. } | Task::Connect(_) | Task::Send { .. } | Task::Receive(_) => {
+                unreachable!("the layout does not ask for it")
+            }
         };
         while self.hooks.switches().hang && !self.cancel.is_final() {
             std::thread::sleep(HANG_POLL);

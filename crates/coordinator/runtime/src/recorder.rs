@@ -174,6 +174,8 @@ fn log(run_state: &RunState, change: &Change) {
         }
         Change::Reviewed { step, review } => debug!(step = step.0, ?review),
         Change::Skipped(skipped) => warn!("skipped {skipped}"),
+        Change::TransferBegun(to) => info!(?to, "returning groups connect for a state transfer"),
+        Change::TransferCancelled(to) => info!(?to, "a state transfer was given up"),
         Change::Resumed => info!("the run resumed"),
         Change::Plan(event) => info!("{event}"),
         Change::Refused(why) => warn!(cause = why.cause, "a command was refused"),

@@ -83,8 +83,8 @@ impl ActivityTracker {
     pub fn on_task_progress(&mut self, now: Now, progress: TaskProgress) {
         let restarts_clock = match self.doing {
             // An exchange on a slow link may take long, and so may making many connections. They are
-            // stalled only when no collective ends.
-            Doing::Task(Job::Exchange(..) | Job::Rendezvous(_)) => {
+            // stalled only when no collective ends. A sender counts them only while it connects.
+            Doing::Task(Job::Exchange(..) | Job::Rendezvous(_) | Job::Send(_)) => {
                 progress.collectives > self.progress.collectives
             }
             // A pass that another group has held up must get the time to finish.
@@ -201,6 +201,7 @@ fn phase_of(job: Job) -> HostPhase {
         Job::Apply(_) => HostPhase::Update,
         Job::Compute(..) => HostPhase::Compute,
         Job::Exchange(..) => HostPhase::Reduce,
+        Job::Connect(_) | Job::Send(_) | Job::Receive(_) => HostPhase::Transfer,
     }
 }
 

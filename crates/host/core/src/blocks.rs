@@ -88,13 +88,17 @@ impl Blocks {
     /// Cuts a sum that is cut in some other way into these blocks. It copies only if it must.
     pub fn recut(&self, sum: &[Bytes]) -> Vec<Bytes> {
         let ranges = (0..self.count()).map(|block| self.range(block));
-        if ranges.clone().map(|range| range.len()).eq(sum.iter().map(Bytes::len)) {
+        if ranges.map(|range| range.len()).eq(sum.iter().map(Bytes::len)) {
             return sum.to_vec();
         }
         let mut whole = BytesMut::with_capacity(sum.iter().map(Bytes::len).sum());
         sum.iter().for_each(|block| whole.extend_from_slice(block));
-        let whole = whole.freeze();
-        ranges.map(|range| whole.slice(range)).collect()
+        self.cut(&whole.freeze())
+    }
+
+    /// The blocks of a sum. They share its bytes.
+    pub fn cut(&self, sum: &Bytes) -> Vec<Bytes> {
+        (0..self.count()).map(|block| sum.slice(self.range(block))).collect()
     }
 
     /// Whether the block is taken from the lowest group instead of being added up.

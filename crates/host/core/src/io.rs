@@ -148,7 +148,7 @@ pub enum Record {
     /// A committed step was applied. It `contributed` if the sum has a gradient of its own.
     Applied { step: Step, slot: Slot, digest: Digest, contributed: bool },
     /// The state was copied from peers, or was taken along to another group.
-    Resynced { step: Step, slot: Slot, digest: Digest, bytes: u64 },
+    Resynced { step: Step, slot: Slot, digest: Digest, bytes: u64, is_transfer: bool },
     /// The state was seeded, or was loaded from a checkpoint.
     Restored { step: Step, slot: Slot, digest: Digest },
     /// The state was dropped, and must be fetched again.

@@ -24,11 +24,14 @@
 //! # One rejoin
 //!
 //! 1. The leader assigns a spare to the failed host's slot. The trainer allocates its memory.
-//! 2. The host copies the state from its lane in chunks (`replica::resync`, served by `snapshots`).
-//!    The run goes on meanwhile, so it also fetches and applies each committed sum (`replica::sums`).
-//! 3. It verifies the digest of the state, and reports the state to the leader (`reporter`).
-//! 4. When all hosts of the group have the state, they form their process group (`rendezvous`).
-//! 5. The next commit names the group as a participant again.
+//! 2. The hosts of the group form their process group and warm up (`rendezvous`).
+//! 3. In one round, the trainers of the lane send the host the state and the sum (`transfer`).
+//! 4. It verifies the digest of the state, and reports the state to the leader (`reporter`).
+//! 5. That round's commit names the group as a participant again.
+//!
+//! Where that is not possible, the host copies the state from its lane in chunks (`replica::resync`,
+//! served by `snapshots`). The run goes on meanwhile, so the host also fetches and applies each
+//! committed sum (`replica::sums`).
 //!
 //! Start reading at `io` and `task`, which are the interface, and then at `Host::advance`.
 
@@ -52,6 +55,7 @@ mod task;
 #[cfg(test)]
 mod testing;
 mod trainer;
+mod transfer;
 mod view;
 
 pub use self::{

@@ -1,8 +1,8 @@
 //! Getting the trainer ready to compute, so that the run never waits for it to start up.
 //!
-//! A host that is given a slot first runs a warm-up pass alone. Once every host of its group holds
-//! the state, the leader calls for a rendezvous, in which they form their process group. The
-//! group's version changes whenever its hosts do, and each version needs a new rendezvous.
+//! A host that is given a slot first runs a warm-up pass alone. Once every host of its group is
+//! there, the leader calls for a rendezvous, in which they form their process group. The group's
+//! version changes whenever its hosts do, and each version needs a new rendezvous.
 
 use spareline_protocol::{Now, Slot};
 
@@ -61,6 +61,10 @@ impl Rendezvous {
     /// The version of the group with which the trainer can compute now.
     pub fn ready_for(&self, now: Now) -> Option<u64> {
         self.joined().filter(|_| now >= self.ready_at)
+    }
+
+    pub fn has_met(&self, view: &ClusterView) -> bool {
+        self.joined().is_some_and(|version| view.group_version() == Some(version))
     }
 
     pub fn next_task(&mut self, view: &ClusterView, may_meet: bool) -> Option<Order> {

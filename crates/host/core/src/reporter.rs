@@ -83,7 +83,8 @@ impl Reporter {
     pub fn submit(&mut self, report: Report, is_heartbeat: bool) -> Option<Report> {
         let last = &self.last_sent;
         let is_news = (report.holding, report.ready_for, &report.trouble, &report.passes)
-            != (last.holding, last.ready_for, &last.trouble, &last.passes);
+            != (last.holding, last.ready_for, &last.trouble, &last.passes)
+            || report.reception != last.reception;
         (is_heartbeat || is_news || report.restarting != last.restarting).then(|| {
             self.last_sent = report.clone();
             report

@@ -40,6 +40,14 @@ pub enum Task {
     /// The trainer may have sent buckets already. But it must not let any peer complete the sum
     /// before this task has confirmed that its latest gradients for `parts` are the ones to use.
     Exchange { plan: Box<ExchangePlan>, parts: Vec<(GroupId, Bytes)> },
+    /// Wait until the communicator for the round's transfer has connected. Only a trainer that makes
+    /// its own exchange gets this task and the next two. Gives `Connected` or `Failed`.
+    Connect(Box<ExchangePlan>),
+    /// Send this host's share of the state and of the staged `sum` to the transfer's receivers.
+    /// Gives `Sent` or `Failed`.
+    Send { plan: Box<ExchangePlan>, sum: Bytes },
+    /// Overwrite the state with what the participants send. Gives `Received` or `Failed`.
+    Receive(Box<ExchangePlan>),
     /// Run the optimizer on the sum of a committed step. Gives `Applied`.
     ///
     /// During a resync the host has only some chunks of the state, and `whole` is false. So the
@@ -108,6 +116,15 @@ pub enum Done {
     Overflowed,
     /// The exchange has failed, and a probe of the trainer's own network did not reach these peers.
     Unreachable(Vec<Incarnation>),
+    Connected,
+    Sent,
+    Received {
+        /// The checksum of the state as it is now, and the one with which the senders will vote.
+        digest: Digest,
+        expected: Digest,
+        state_bytes: u64,
+        sum: Bytes,
+    },
     /// The state's checksums before and after the update. They are ignored during a resync. Without
     /// `before`, corruption between the vote and the update would look like part of the update.
     Applied {
@@ -207,6 +224,8 @@ pub struct Layout {
     /// steps to some of the chunks may then fail its digest check each time, so after a failed
     /// resync it asks for the state in one piece.
     pub update_may_span_chunks: bool,
+    /// The trainer's own network is much faster than the host's, so the state should come over that.
+    pub wants_transfer: bool,
     /// For the leader, if the host joined before building its model.
     pub built: Option<BuiltModel>,
 }

@@ -99,6 +99,7 @@ pub fn vote(generation: u64, step: u64) -> Vote {
         blocked: Duration::ZERO,
         waited: None,
         stop_asked_in: None,
+        has_transferred: false,
     }
 }
 

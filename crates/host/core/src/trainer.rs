@@ -23,11 +23,18 @@ pub enum Job {
     Compute(PassId, GroupId, Purpose),
     Exchange(Generation, Step),
     Apply(Step),
+    /// The tasks of the transfer that uses the communicator of this generation.
+    Connect(Generation),
+    Send(Generation),
+    Receive(Generation),
 }
 
 impl Job {
     pub fn changes_state(self) -> bool {
-        matches!(self, Self::Prepare(_) | Self::Seed | Self::Install | Self::Apply(_))
+        matches!(
+            self,
+            Self::Prepare(_) | Self::Seed | Self::Install | Self::Apply(_) | Self::Receive(_)
+        )
     }
 }
 

@@ -1,5 +1,7 @@
 //! [`host::ExchangePlan`] in the terms of torch.distributed: hosts by rank.
 
+use std::collections::BTreeMap;
+
 use pyo3::prelude::*;
 use spareline_host as host;
 use spareline_protocol::{self as protocol, GroupId};
@@ -14,7 +16,8 @@ pub struct Plan {
     round: (u64, u64, u64),
     /// The lane's hosts that take part. `None` unless this host is one of them.
     participants: Option<Members>,
-    /// All hosts of the lane, which are the participants once every absent group is back.
+    /// The hosts that the next generation is expected to have, if this host is one of them. They are
+    /// the participants and the receivers of a transfer, or without one all hosts of the lane.
     lane: Option<Members>,
     /// For each gradient of the sum, in the order of addition, the rank that computes it.
     workers: Vec<usize>,
@@ -24,6 +27,9 @@ pub struct Plan {
     is_ordered: bool,
     /// The generation whose communicator the round uses.
     connected_in: u64,
+    next_generation: u64,
+    /// The ranks in `lane` that are to receive the state, each with its group.
+    receivers: BTreeMap<usize, u32>,
 }
 
 /// Hosts in ascending order of group, and this host's rank among them.
@@ -39,15 +45,24 @@ impl Plan {
         let peer = |group: GroupId| *lane.get(group.index())?;
         let rank = |group| round.participants.iter().position(|listed| listed == group);
         let own_parts = round.parts().filter(|&(_, worker)| Some(worker) == *own_group);
+        let is_receiver = |group| round.transfer.as_ref().is_some_and(|it| it.to.contains(group));
+        let is_next = |&group: &GroupId| match round.transfer {
+            Some(_) => round.participants.contains(group) || is_receiver(group),
+            None => peer(group).is_some(),
+        };
+        let next = || (0..lane.len() as u32).map(GroupId).filter(is_next);
+        let receivers = next().enumerate().filter(|&(_, group)| is_receiver(group));
         Self {
             round: (round.restore.0, round.generation.0, round.step.0),
             participants: own_group
                 .and_then(|_| members(round.participants.iter().map(peer).collect::<Option<_>>()?)),
-            lane: members(lane.iter().flatten().copied().collect()),
+            lane: next().map(peer).collect::<Option<_>>().and_then(members),
             workers: round.parts().filter_map(|(_, worker)| rank(worker)).collect(),
             own_groups: own_parts.map(|(part, _)| part.group.0).collect(),
             is_ordered: *reduction == protocol::Reduction::Ordered,
             connected_in: round.connected_in.0,
+            next_generation: round.next_generation.0,
+            receivers: receivers.map(|(rank, group)| (rank, group.0)).collect(),
         }
     }
 }
@@ -66,6 +81,17 @@ impl Plan {
         connected_in: Option<u64>,
     ) -> Self {
         let connected_in = connected_in.unwrap_or(round.1);
-        Self { round, participants, lane, workers, own_groups, is_ordered, connected_in }
+        let (next_generation, receivers) = (round.1 + 1, BTreeMap::new());
+        Self {
+            round,
+            participants,
+            lane,
+            workers,
+            own_groups,
+            is_ordered,
+            connected_in,
+            next_generation,
+            receivers,
+        }
     }
 }

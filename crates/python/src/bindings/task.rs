@@ -47,6 +47,17 @@ pub enum Task {
     Exchange {
         plan: Plan,
     },
+    Connect {
+        plan: Plan,
+    },
+    /// The trainer's buffer still has `total`. This keeps it from being reused.
+    Send {
+        plan: Plan,
+        total: Bytes,
+    },
+    Receive {
+        plan: Plan,
+    },
     #[pyo3(constructor = (step, total, norm_squared, whole, is_participant, is_first_participant, unused_steps = 0))]
     Apply {
         step: u64,
@@ -78,6 +89,7 @@ pub enum Done {
         state_bytes: u64,
         chunks_max: u32,
         update_may_span_chunks: bool,
+        wants_transfer: bool,
         built: Option<BuiltModel>,
     },
     Changed {},
@@ -100,6 +112,14 @@ pub enum Done {
     Overflowed {},
     Unreachable {
         incarnations: Vec<u64>,
+    },
+    Connected {},
+    Sent {},
+    Received {
+        digest: u64,
+        expected: u64,
+        state_bytes: u64,
+        total: Bytes,
     },
     Applied {
         before: u64,
@@ -226,6 +246,11 @@ impl Task {
                 members: members.into(),
             },
             host::Task::Exchange { plan, .. } => Self::Exchange { plan: Plan::new(&plan, own) },
+            host::Task::Connect(plan) => Self::Connect { plan: Plan::new(&plan, own) },
+            host::Task::Send { plan, sum } => {
+                Self::Send { plan: Plan::new(&plan, own), total: Bytes(sum) }
+            }
+            host::Task::Receive(plan) => Self::Receive { plan: Plan::new(&plan, own) },
             host::Task::Apply { step, unused_steps, sum, norm_squared, whole, role } => {
                 Self::Apply {
                     step: step.0,
@@ -264,6 +289,7 @@ impl From<Done> for host::Done {
                 state_bytes,
                 chunks_max,
                 update_may_span_chunks,
+                wants_transfer,
                 built,
             } => Self::Prepared(host::Layout {
                 summed_bytes,
@@ -271,6 +297,7 @@ impl From<Done> for host::Done {
                 state_bytes,
                 chunks_max,
                 update_may_span_chunks,
+                wants_transfer,
                 built: built.map(|built| built.0),
             }),
             Done::Changed {} => Self::Changed,
@@ -294,6 +321,14 @@ impl From<Done> for host::Done {
             Done::Unreachable { incarnations } => {
                 Self::Unreachable(incarnations.into_iter().map(protocol::Incarnation).collect())
             }
+            Done::Connected {} => Self::Connected,
+            Done::Sent {} => Self::Sent,
+            Done::Received { digest, expected, state_bytes, total } => Self::Received {
+                digest: Digest(digest),
+                expected: Digest(expected),
+                state_bytes,
+                sum: total.0,
+            },
             Done::Applied { before, after } => {
                 Self::Applied { before: Digest(before), after: Digest(after) }
             }

@@ -43,6 +43,8 @@ impl Trainer {
                 stop_asked_in: None,
             },
             Task::Exchange { .. } => Done::Exchanged(Reduced::default()),
+            // A stub has no network of its own, so its group falls back to a resync.
+            Task::Connect(_) | Task::Send { .. } | Task::Receive(_) => Done::Failed,
             Task::Apply { step, sum, .. } => {
                 let before = self.state;
                 self.state = update(before, step, sum.count as usize);

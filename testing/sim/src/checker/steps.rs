@@ -177,6 +177,8 @@ impl World {
             Record::Resynced { step, slot, digest, .. }
             | Record::Restored { step, slot, digest } => {
                 self.checker.counts.resyncs += u64::from(matches!(record, Record::Resynced { .. }));
+                self.checker.counts.transfers +=
+                    u64::from(matches!(record, Record::Resynced { is_transfer: true, .. }));
                 self.checker.moments += 1;
                 (step, slot, digest)
             }

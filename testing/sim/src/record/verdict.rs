@@ -72,6 +72,8 @@ pub struct Counts {
     pub loaded_steps: u64,
     pub fences: u64,
     pub resyncs: u64,
+    /// Those of them that came over the trainers' own network.
+    pub transfers: u64,
     pub restores: u64,
     pub checkpoints: u64,
     pub rewinds: u64,
@@ -108,6 +110,7 @@ impl AddAssign for Counts {
         self.loaded_steps += other.loaded_steps;
         self.fences += other.fences;
         self.resyncs += other.resyncs;
+        self.transfers += other.transfers;
         self.restores += other.restores;
         self.checkpoints += other.checkpoints;
         self.rewinds += other.rewinds;

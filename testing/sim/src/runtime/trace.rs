@@ -126,6 +126,9 @@ impl World {
                 Record::Applied { step, slot, .. } => {
                     format!("    {name} applies step {step} as {slot}")
                 }
+                Record::Resynced { step, slot, is_transfer: true, .. } => {
+                    format!("{name} receives step {step} as {slot}")
+                }
                 Record::Resynced { step, slot, .. } => {
                     format!("{name} resyncs to step {step} as {slot}")
                 }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use spareline_host_core::{Done, Event, Reduced, StepRole, Task, TaskProgress};
-use spareline_protocol::{Chunk, Incarnation, Part, Peer, Settings, Snapshot, Step, Summary};
+use spareline_protocol::{
+    Chunk, Digest, Incarnation, Part, Peer, Round, Settings, Snapshot, Step, Summary,
+};
 
 use crate::{
     model::Slice,
@@ -29,7 +31,14 @@ const STANDSTILL: Duration = ms(500);
 const PROBE: Duration = ms(7000);
 
 fn changes_state(task: &Task) -> bool {
-    matches!(task, Task::Prepare { .. } | Task::Seed | Task::Install(_) | Task::Apply { .. })
+    matches!(
+        task,
+        Task::Prepare { .. }
+            | Task::Seed
+            | Task::Install(_)
+            | Task::Apply { .. }
+            | Task::Receive(_)
+    )
 }
 
 /// Whether two hosts' tasks are the same collective call.
@@ -42,9 +51,28 @@ fn is_same_call(one: &Task, other: &Task) -> bool {
             Task::Compute { step, part, members, .. },
             Task::Compute { step: s, part: p, members: c, .. },
         ) => (step, part, members.version) == (s, p, c.version),
-        (Task::Exchange { plan: a, .. }, Task::Exchange { plan: b, .. }) => a.round == b.round,
+        (Task::Exchange { plan: a, .. }, Task::Exchange { plan: b, .. }) => {
+            let name = |it: &Round| (it.restore, it.generation, it.step);
+            name(&a.round) == name(&b.round)
+        }
+        (
+            Task::Send { plan: a, .. } | Task::Receive(a),
+            Task::Send { plan: b, .. } | Task::Receive(b),
+        ) => a.round.next_generation == b.round.next_generation,
         (Task::Apply { step: a, .. }, Task::Apply { step: b, .. }) => a == b,
         _ => false,
+    }
+}
+
+/// One host aborts at the very end of a transfer. If that is a sender, its kernel may still deliver
+/// garbage, and no digest covers the sum.
+fn abort_last_collective(results: &mut [Done], index: usize) {
+    if matches!(std::mem::replace(&mut results[index], Done::Failed), Done::Sent) {
+        for done in results {
+            if let Done::Received { sum, .. } = done {
+                *sum = vec![0x3f; sum.len()].into();
+            }
+        }
     }
 }
 
@@ -62,11 +90,19 @@ impl World {
             }
             Task::Prepare { .. } | Task::Rendezvous(_) => self.rng.up_to(shape.warm_time),
             Task::Exchange { .. } => self.rng.up_to(shape.latency * 2),
+            Task::Connect(_) => self.rng.up_to(shape.warm_time / 5),
+            Task::Send { .. } => shape.chunk_time,
             _ => self.rng.up_to(shape.compute_time / 25),
         } * self.slowdown(node);
         let trainer = &mut self.hosts[node.0].trainer;
         let overlaps =
             trainer.running.is_some() || changes_state(&task) && trainer.snapshots_open > 0;
+        let is_aborted = matches!(&task, Task::Exchange { plan, .. }
+            if Some(plan.round.generation) == trainer.aborted_lane);
+        if let Task::Receive(_) = task {
+            // A transfer that fails leaves a part of the state overwritten.
+            trainer.slice = Slice::garbage(shape, trainer.slice.rank());
+        }
         let done_at = self.now + takes;
         trainer.running = Some(Running {
             task,
@@ -81,6 +117,9 @@ impl World {
                 Rule::Trainer,
                 format!("{} gives a task to a busy trainer", self.name(node)),
             );
+        }
+        if is_aborted && !self.checker.log.was_over_budget() {
+            self.breach(Rule::Trainer, format!("{} uses an aborted communicator", self.name(node)));
         }
         self.look_again(takes, node);
     }
@@ -126,6 +165,11 @@ impl World {
                 .iter()
                 .filter_map(|group| plan.lane[group.index()])
                 .collect(),
+            Task::Send { plan, .. } | Task::Receive(plan) => {
+                let receivers = plan.round.transfer.iter().flat_map(|it| it.to.iter());
+                let groups = plan.round.participants.iter().chain(receivers);
+                groups.filter_map(|group| plan.lane[group.index()]).collect()
+            }
             _ => Vec::new(),
         }
     }
@@ -210,7 +254,12 @@ impl World {
     fn finish_together(&mut self, collective_peers: Vec<Peer>) {
         let nodes: Vec<_> = collective_peers.into_iter().map(Self::node_of).collect();
         nodes.iter().for_each(|&node| self.report_collective(node, false));
-        let results: Vec<_> = nodes.iter().map(|&node| self.perform(node, &nodes)).collect();
+        let mut results: Vec<_> = nodes.iter().map(|&node| self.perform(node, &nodes)).collect();
+        if results.iter().any(|done| matches!(done, Done::Sent))
+            && self.rng.chance(self.shape.transfer_abort_chance)
+        {
+            abort_last_collective(&mut results, self.rng.index(nodes.len()));
+        }
         nodes.into_iter().zip(results).for_each(|(node, done)| self.answer(node, done));
     }
 
@@ -265,7 +314,9 @@ impl World {
     /// Tells the host about the one collective with which the simulated trainer ends a task.
     fn report_collective(&mut self, node: Node, is_blocked: bool) {
         let running = self.hosts[node.0].trainer.running.as_mut();
-        if let Some(running) = running.filter(|it| !matches!(it.task, Task::Exchange { .. })) {
+        if let Some(running) = running.filter(|it| {
+            !matches!(it.task, Task::Exchange { .. } | Task::Send { .. } | Task::Receive(_))
+        }) {
             let blocked = self.now - *running.blocked_since.get_or_insert(self.now);
             let event = Event::Progress(TaskProgress {
                 collectives: 1 + running.probed_for.div_duration_f32(POLL) as u32,
@@ -289,7 +340,12 @@ impl World {
     }
 
     fn answer(&mut self, node: Node, done: Done) {
-        self.hosts[node.0].trainer.running = None;
+        let trainer = &mut self.hosts[node.0].trainer;
+        if let (Some(Task::Send { plan, .. } | Task::Receive(plan)), Done::Failed) =
+            (trainer.running.take().map(|it| it.task), &done)
+        {
+            trainer.aborted_lane = Some(plan.round.next_generation);
+        }
         self.after(
             Duration::ZERO,
             node,
@@ -354,6 +410,9 @@ impl World {
                     norm_squared: slice.norm_squared(&words),
                 })
             }
+            Task::Connect(_) => Done::Connected,
+            Task::Send { .. } => Done::Sent,
+            Task::Receive(_) => self.receive_state(node, collective_peers),
             Task::Apply { step, sum, norm_squared, .. } => {
                 let version = trainer.settings_until.iter().filter(|&&last| last < step).count();
                 let before = slice.digest();
@@ -404,6 +463,24 @@ impl World {
     fn rounding_error(&self, step: Step) -> f32 {
         let is_replay = step <= self.committed() && self.checker.position < self.committed();
         if is_replay { self.shape.determinism.noise(step, self.checker.restore) } else { 0.0 }
+    }
+
+    /// The state comes from the first sender. Nothing arrives unless all of them vote alike.
+    fn receive_state(&mut self, node: Node, collective_peers: &[Node]) -> Done {
+        let offer = |sender: &Node| {
+            let HostNode { trainer, machine, .. } = &self.hosts[sender.0];
+            let Task::Send { sum, .. } = &trainer.running.as_ref()?.task else { return None };
+            let digest = machine.as_ref()?.holds()?.1;
+            Some((trainer.slice.snapshot(Chunk { index: 0, of: 1 }).bytes, digest, sum.clone()))
+        };
+        let offers: Vec<_> = collective_peers.iter().filter_map(offer).collect();
+        let is_agreed = |first: &&(_, Digest, _)| offers.iter().all(|it| it.1 == first.1);
+        let Some((state, expected, sum)) = offers.first().filter(is_agreed).cloned() else {
+            return Done::Failed;
+        };
+        let slice = &mut self.hosts[node.0].trainer.slice;
+        slice.install(&state);
+        Done::Received { digest: slice.digest(), expected, state_bytes: state.len() as u64, sum }
     }
 
     fn exchanged(&self, node: Node, collective_peers: &[Node]) -> Vec<u32> {

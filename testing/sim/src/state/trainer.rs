@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_host_core::{GroupMembers, Task};
-use spareline_protocol::{Slot, Step};
+use spareline_protocol::{Generation, Slot, Step};
 
 use crate::{model::Slice, state::node::Node, time::Time};
 
@@ -27,6 +27,8 @@ pub struct Trainer {
     pub members: Option<GroupMembers>,
     /// The last step that it could not apply with that group.
     pub given_up: Step,
+    /// The generation whose communicator it has aborted in a transfer.
+    pub aborted_lane: Option<Generation>,
     pub stop: Stop,
     pub running: Option<Running>,
     pub tasks_begun: u64,

@@ -1,6 +1,6 @@
 //! Admits and dismisses hosts, opens their sessions, and calls groups to their rendezvous.
 
-use std::collections::BTreeMap;
+use std::{cell::LazyCell, collections::BTreeMap};
 
 use spareline_protocol::{
     Down, Ending, Hello, Holding, HostId, Incarnation, NeedsGroup, Notice, Now, Refusal,
@@ -228,9 +228,27 @@ impl Leader {
         );
         self.notify_changes(run_state, host);
         let records = run_state.records_since(hello.heard);
-        self.tell(run_state, host, Notice::Advance { log_id, records, round: run_state.round() });
+        self.tell(
+            run_state,
+            host,
+            Notice::Advance { log_id, records, round: run_state.round().into() },
+        );
         self.discard_if_outvoted(run_state, host);
         self.notify_if_dismissed(run_state, host);
+    }
+
+    /// Tells the groups that will get no transfer to resync in chunks. That is always safe, so it need
+    /// not be in the log.
+    pub(super) fn start_resyncs(&mut self, now: Now, run_state: &RunState) {
+        let view = self.sessions.view(now, run_state);
+        let groups = view.absent_groups().filter(|&it| self.transfers.must_resync(view, it));
+        let hosts = groups.flat_map(|it| view.members(it)).filter(|&it| view.awaits_transfer(it));
+        for host in Vec::from_iter(hosts) {
+            let group_version = run_state.group_version_of(host).unwrap_or_default();
+            if self.sessions[host].told_resync.replace(group_version) != Some(group_version) {
+                self.tell(run_state, host, Notice::Resync { group_version });
+            }
+        }
     }
 
     /// Calls each group to its rendezvous once all of its hosts are ready for it. A host cannot
@@ -243,7 +261,11 @@ impl Leader {
             // A standby that follows a single participant is current only for an instant, so one
             // step behind is near enough.
             let is_near = |held: Holding| held.reach.next() >= run_state.position();
-            let meets_first = |host| view.needs_group(host) == NeedsGroup::ToUpdate;
+            let gets_transfer = LazyCell::new(|| !self.transfers.must_resync(view, group));
+            let meets_first = |host| {
+                view.needs_group(host) == NeedsGroup::ToUpdate
+                    || view.awaits_transfer(host) && *gets_transfer
+            };
             let is_there = |host| {
                 view.is_alive(host)
                     && (meets_first(host) || view.assigned_holding(host).is_some_and(is_near))

@@ -2,8 +2,9 @@
 //!
 //! - **A step** ends in `tally_votes`, which calls `commit` if the digests agree.
 //! - **An eviction** is `fence`: it starts a new generation of the same step without the group.
-//! - **A rejoin** begins in `schedule`, which gives a spare the slot. It ends in `commit`, which
-//!   adds each group that has the current state to the participants of the next step.
+//! - **A rejoin** begins in `schedule`, which gives a spare the slot. `transfers` decides how its
+//!   group gets the state. It ends in `commit`, which adds each group that has the current state to
+//!   the participants of the next step.
 
 use std::time::Duration;
 
@@ -54,7 +55,10 @@ impl Leader {
         } else if let Some(results) = StepResults::gather(view) {
             match review::review(view, &results) {
                 Need::Entry(entry) => return Some(*entry),
-                Need::Nothing if self.votes.is_complete() => {
+                Need::Nothing
+                    if self.votes.is_complete()
+                        && !self.transfers.delays_commit(view, &self.votes) =>
+                {
                     return Some(self.tally_votes(now, run_state, &results));
                 }
                 Need::Nothing | Need::Time => {}
@@ -63,6 +67,7 @@ impl Leader {
         self.recovery.observe(self.sessions.view(now, run_state));
         let mut suspicions = detect(self.sessions.view(now, run_state), &self.stragglers);
         self.fence(now, run_state, &mut suspicions)
+            .or_else(|| self.transfers.decide(self.sessions.view(now, run_state)))
             .or_else(|| review::check_early(self.sessions.view(now, run_state)))
             .or_else(|| self.admit(now, run_state))
             .or_else(|| self.review_sums(now, run_state))
@@ -162,6 +167,7 @@ impl Leader {
             batch_norms,
             written_sums: self.sums.unlogged(run_state, run_state.position().next()),
             timings: self.sessions.timing.summary(),
+            transfer: self.transfers.on_commit(view, &self.votes, &membership.participants),
         };
         Entry::Commit { vote_result, membership }
     }

@@ -30,6 +30,7 @@ mod sum_holders;
 #[cfg(test)]
 mod testing;
 mod timing;
+mod transfers;
 mod votes;
 
 use std::{
@@ -53,6 +54,7 @@ use self::{
     stored_sums::SumTracker,
     sum_holders::SumHolders,
     timing::TimingStats,
+    transfers::Transfers,
     votes::Votes,
 };
 use crate::{
@@ -103,6 +105,7 @@ pub struct Leader {
     hellos: BTreeSet<(LinkId, Incarnation)>,
     checkpoint_manager: CheckpointManager,
     recovery: Recovery,
+    transfers: Transfers,
     /// A newer checkpoint than the one that is loaded is being verified. The replay does not begin
     /// meanwhile, because with kernels that are not deterministic it could halt or diverge.
     may_choose_again: bool,
@@ -164,6 +167,7 @@ impl Leader {
             hellos: BTreeSet::new(),
             checkpoint_manager: CheckpointManager::new(now, term),
             recovery: Recovery::new(now, run_state),
+            transfers: Transfers::default(),
             may_choose_again: false,
             rewind: None,
             sums: SumTracker::default(),
@@ -350,6 +354,7 @@ impl Leader {
                 checkpoint_manager.poll(now, cluster)
             });
             self.send_checkpoint_actions(run_state, actions);
+            self.start_resyncs(now, run_state);
             self.start_rendezvous(now, run_state);
         }
         self.poll_at
@@ -430,6 +435,8 @@ impl Leader {
         }
         if is_new_round || is_new_step {
             self.open_round(now, run_state, is_new_step);
+        } else if let [Change::TransferBegun(_) | Change::TransferCancelled(_)] = changes {
+            self.announce_round(run_state, run_state.position());
         }
         if !is_routine {
             self.start_rendezvous(now, run_state);
@@ -449,10 +456,7 @@ impl Leader {
     fn open_round(&mut self, now: Now, run_state: &RunState, is_new_step: bool) {
         let heard =
             if is_new_step { run_state.position().previous() } else { run_state.position() };
-        let records = run_state.records_since((run_state.restore(), heard));
-        let advance =
-            Notice::Advance { log_id: run_state.log_id(), records, round: run_state.round() };
-        self.actions.push(Action::Broadcast(Down::All(advance)));
+        self.announce_round(run_state, heard);
         self.votes = Votes::new(run_state);
         self.voted_at = None;
         if is_new_step {
@@ -460,6 +464,17 @@ impl Leader {
             self.step_began = run_state.phase().is_working().then_some(now);
             self.has_announced_step = true;
         }
+    }
+
+    /// Sends every host the round in flight, and the steps after `heard`.
+    fn announce_round(&mut self, run_state: &RunState, heard: Step) {
+        let records = run_state.records_since((run_state.restore(), heard));
+        let advance = Notice::Advance {
+            log_id: run_state.log_id(),
+            records,
+            round: run_state.round().into(),
+        };
+        self.actions.push(Action::Broadcast(Down::All(advance)));
     }
 
     fn with_cluster<T>(

@@ -83,7 +83,9 @@ impl Leader {
         if report.computed > computed || report.ready_for > ready_for || awaits_review {
             session.finished_at = now;
         }
-        let is_urgent = awaits_review || report.trouble != session.report.trouble;
+        let is_urgent = awaits_review
+            || report.trouble != session.report.trouble
+            || report.reception != session.report.reception && self.votes.is_complete();
         session.has_had_state |= report.holding.is_some();
         session.report = report;
         if is_urgent {

@@ -143,7 +143,8 @@ impl Scheduler<'_> {
                 || view.is_leaving(to.host)
         };
         let is_set = |host| {
-            view.has_copy(host) && view.session(host).report.activity.phase != HostPhase::Init
+            (view.has_copy(host) || view.awaits_transfer(host))
+                && view.session(host).report.activity.phase != HostPhase::Init
         };
         // A holder that is merely slow keeps its slot if it is ready before the replacement is.
         let rival = |to: &Move| {

@@ -57,13 +57,14 @@ pub struct Session {
     /// When the host last failed, and for how many steps it is quarantined from then on.
     pub(super) quarantine: (Now, u32),
     /// What the host was last sent: its role with its group's version and, below, the version of
-    /// its lane, its relay and the group version of its rendezvous.
+    /// its lane, its relay and the group versions of its rendezvous and its resync.
     pub(super) told_assignment: Option<(Role, u64)>,
     pub(super) told_lane: u64,
     /// The rank whose stored sums the host has been told of, and the version of that list.
     pub(super) told_sum_sources: Option<(Rank, u64)>,
     pub(super) told_relay: Option<Option<Incarnation>>,
     pub(super) told_rendezvous: Option<u64>,
+    pub(super) told_resync: Option<u64>,
 }
 
 /// Whether the leader is hearing from a host.

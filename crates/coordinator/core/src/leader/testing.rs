@@ -101,6 +101,7 @@ impl Cluster {
             norm_squared: 0.0,
             loss: None,
             batch_norms: None,
+            transfer: Default::default(),
             written_sums: Vec::new(),
             timings: Timings { step: ms(1000), ..Timings::default() },
         };

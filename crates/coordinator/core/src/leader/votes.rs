@@ -100,6 +100,11 @@ impl Votes {
         self.all().filter_map(|vote| vote.stop_asked_in).max()
     }
 
+    /// Whether every voter has sent its part of a state transfer.
+    pub fn have_all_transferred(&self) -> bool {
+        self.all().all(|vote| vote.has_transferred)
+    }
+
     pub fn check_digests(&self, run_state: &RunState) -> DigestCheck {
         DigestCheck::of(run_state, |rank| {
             let vote = |group: GroupId| {

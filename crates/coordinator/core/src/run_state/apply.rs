@@ -36,6 +36,7 @@ impl RunState {
             }
             Entry::Commit { vote_result, membership } if self.may_commit(&vote_result) => {
                 let is_new = vote_result.step > self.committed();
+                self.advance_transfer(vote_result.transfer, out);
                 self.apply_commit(vote_result, out);
                 self.change_membership(membership, out);
                 if is_new {
@@ -109,6 +110,10 @@ impl RunState {
                 self.stored_sums.on_diverged();
                 self.set_participants(GroupSet::default(), true, out);
             }
+            Entry::BeginTransfer(to) if self.transfer.is_none() && self.phase().is_working() => {
+                self.begin_transfer(to, out)
+            }
+            Entry::CancelTransfer => self.cancel_transfer(out),
             Entry::End(ending) => self.end(ending, out),
             Entry::Stop { main_group } => {
                 let step = self.position;
@@ -136,6 +141,7 @@ impl RunState {
             | Entry::SkipAbandonedSteps(_)
             | Entry::Recompute(_)
             | Entry::RetryReplay(_)
+            | Entry::BeginTransfer(_)
             | Entry::Restore { .. } => {}
         }
         changes
@@ -457,7 +463,8 @@ impl RunState {
             }
             (self.participants_before_pause, self.starting_up) = (participants.clone(), false);
         }
-        self.generation.0 += 1;
+        self.cancel_transfer(out);
+        (self.generation, self.cancelled_transfers) = (self.next_generation(), 0);
         self.connected_in = self.generation;
         self.participants = participants.clone();
         out.push(Change::Participants { generation: self.generation, participants, left, entered });

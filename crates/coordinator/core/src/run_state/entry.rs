@@ -116,6 +116,10 @@ pub enum Entry {
     /// Computing this step again has given another state than the log has. The run restores once
     /// more, and then waits for the hosts that may have the stored sum.
     RetryReplay(Step),
+    /// These groups are to get the state from the participants' trainers.
+    BeginTransfer(GroupSet),
+    /// Gives up the state transfer. The round goes on.
+    CancelTransfer,
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.
@@ -148,6 +152,20 @@ pub struct VoteResult {
     pub written_sums: Vec<WrittenSum>,
     /// What the leader has measured so far.
     pub timings: Timings,
+    /// How far the state transfer to a returning group has come.
+    pub transfer: TransferProgress,
+}
+
+/// What a commit says about the transfer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransferProgress {
+    /// There is none, or it is still connecting. If it was due, it has failed.
+    #[default]
+    None,
+    /// It is due in the next round.
+    Connected,
+    /// The commit admits the receivers, and the new generation takes over the communicator.
+    Complete,
 }
 
 /// The measurements behind the failure detector's deadlines. A new leader starts with those of the
@@ -192,6 +210,10 @@ pub enum Change {
     Began,
     /// A new process of this host was admitted.
     Joined(HostId),
+    /// These groups are to get the state from the participants' trainers.
+    TransferBegun(GroupSet),
+    /// The state transfer to these groups has been given up.
+    TransferCancelled(GroupSet),
     /// A host has taken a slot, or has lost it.
     Assigned {
         /// The host whose role changed.

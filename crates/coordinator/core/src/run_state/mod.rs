@@ -18,6 +18,7 @@ mod resizes;
 mod review;
 mod step_log;
 mod stored_sums;
+mod transfers;
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -30,7 +31,7 @@ pub use review::*;
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
     Ending, FinalState, Generation, GroupId, GroupSet, LogId, Model, Part, RestoreId, Round, RunId,
-    RunSpec, Step, StepRecord, StoredSum, StoredSumsMode, SumPlan,
+    RunSpec, Step, StepRecord, StoredSum, StoredSumsMode, SumPlan, Transfer,
 };
 pub use step_log::*;
 pub use stored_sums::*;
@@ -54,6 +55,10 @@ pub struct RunState {
     generation: Generation,
     /// See [`Round::connected_in`].
     connected_in: Generation,
+    /// How many transfers have been given up in this generation. Each has used up a number.
+    #[serde(default)]
+    cancelled_transfers: u64,
+    transfer: Option<Transfer>,
     participants: GroupSet,
     /// The last participant set that was not empty.
     participants_before_pause: GroupSet,
@@ -144,6 +149,8 @@ impl RunState {
             stored_sums: StoredSums::default(),
             generation: Generation(0),
             connected_in: Generation(0),
+            cancelled_transfers: 0,
+            transfer: None,
             participants: GroupSet::default(),
             participants_before_pause: GroupSet::default(),
             starting_up: true,
@@ -377,6 +384,8 @@ impl RunState {
             unused_steps: rewinds.unused_steps(self.position),
             rewound_to: is_at_rewind.then_some(self.restored_from),
             dealt: Vec::new(),
+            next_generation: self.next_generation(),
+            transfer: self.transfer.clone(),
         };
         let deal = |(part, _): (Part, _)| self.plan.resizes.deal(step, part.group, part.batch);
         round.dealt = round.parts().map_while(deal).collect();

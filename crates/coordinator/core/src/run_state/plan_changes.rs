@@ -194,6 +194,7 @@ impl RunState {
             record.role.target_slot().is_some_and(|slot| slot.group.0 >= groups)
         });
         let removed: Vec<_> = removed.map(|(host, _)| host).collect();
+        self.cancel_transfer(out);
         self.set_participants(staying, false, out);
         removed.into_iter().for_each(|host| self.release(host, out));
         self.participants_before_pause =

@@ -7,10 +7,10 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Activity, Assignment, Blocker, CheckpointCommand, Digest, Ending, Hello, Holding, HostPhase,
-    Identity, Incarnation, LastSeen, LogId, Model, Notice, Now, PassOutcome, Peer, PeerMessage,
-    Report, Request, Round, RunId, SaveBudget, StateId, StepRecord, StoredBlock, Timeouts,
-    TroubleKind,
+    Activity, Assignment, Blocker, CheckpointCommand, Digest, Ending, Generation, Hello, Holding,
+    HostPhase, Identity, Incarnation, LastSeen, LogId, Model, Notice, Now, PassOutcome, Peer,
+    PeerMessage, Reception, Report, Request, Round, RunId, SaveBudget, StateId, StepRecord,
+    StoredBlock, Timeouts, TroubleKind,
 };
 
 use super::{
@@ -28,6 +28,7 @@ use super::{
     stored_sums::StoredSums,
     task::{Done, GroupMembers, Layout, Purpose, Task},
     trainer::{InFlight, Job, Order, Status, Trainer},
+    transfer::Transfers,
     view::ClusterView,
 };
 
@@ -61,6 +62,7 @@ pub struct Host {
     replica: Replica,
     snapshots: Snapshots,
     rendezvous: Rendezvous,
+    transfers: Transfers,
     /// The gradients, their exchange and the vote.
     step: CurrentStep,
     /// The sums on this host's disk, and the loading of one in a replay.
@@ -85,6 +87,7 @@ impl Host {
             replica: Replica::default(),
             snapshots: Snapshots::default(),
             rendezvous: Rendezvous::default(),
+            transfers: Transfers::new(config.exchange.is_none()),
             step: CurrentStep::new(config.exchange.map(|new| new())),
             stored_sums: StoredSums::default(),
             backpressure: Backpressure::default(),
@@ -266,13 +269,14 @@ impl Host {
                 self.reporter.on_welcome();
             }
             Notice::Advance { log_id, records, round } => {
-                self.on_advance(now, log_id, records, round)
+                self.on_advance(now, log_id, records, *round)
             }
             Notice::Assignment(assignment) => self.on_assigned(assignment),
             Notice::Lane(lane) => self.view.set_lane(lane),
             Notice::UnassignedSources(sources) => self.view.outside_sources = sources,
             Notice::Relay(relay) => self.control.assign_relay(relay),
             Notice::Rendezvous { group_version: version } => self.rendezvous.on_called(version),
+            Notice::Resync { group_version } => self.transfers.on_declined(group_version),
             Notice::Discard { step, digest } => {
                 if self.replica.verified().is_some_and(|it| (it.step, it.digest) == (step, digest))
                 {
@@ -334,7 +338,9 @@ impl Host {
             if commit.step == committed.next() && commit.restore == former.restore {
                 committed = commit.step;
                 let staged = self.step.take_committed(&commit);
-                if let Err(reason) = self.replica.on_commit(&self.view, commit, staged) {
+                let transferred = self.transfers.take_committed(&self.view, &commit);
+                if let Err(reason) = self.replica.on_commit(&self.view, commit, staged, transferred)
+                {
                     self.discard(reason);
                 }
             }
@@ -488,6 +494,16 @@ impl Host {
                 out.extend(others.map(|&peer| Effect::message(peer, PeerMessage::OutOfStep)));
                 return Err(Discard::OutOfStep);
             }
+            (Job::Send(name), done) => self.transfers.on_sent(name, matches!(done, Done::Sent)),
+            (Job::Connect(name), Done::Connected) => self.transfers.on_connected(name),
+            (Job::Receive(_), Done::Received { digest, expected, state_bytes, sum })
+                if task.status == Status::Wanted && digest == expected =>
+            {
+                self.snapshots.on_state_verified();
+                self.replica.on_transferred(now, view, (digest, state_bytes), out);
+                self.transfers.on_received(view, sum);
+            }
+            (Job::Connect(name) | Job::Receive(name), _) => self.transfers.on_failed(name),
             _ if task.status != Status::Wanted => {}
 
             (Job::Seed, Done::Changed) => self.replica.on_seeded(view),
@@ -591,8 +607,9 @@ impl Host {
     fn advance(&mut self, now: Now) {
         self.replica.record_move(&self.view, self.step.vote().is_some(), &mut self.out);
         self.review_step(now);
+        let awaits_transfer = self.awaits_transfer();
         if !self.must_meet_before_resync(now)
-            && let Err(reason) = self.replica.fetch(now, &self.view, &mut self.out)
+            && let Err(reason) = self.replica.fetch(now, &self.view, awaits_transfer, &mut self.out)
         {
             self.discard(reason);
         }
@@ -640,6 +657,20 @@ impl Host {
             && self.rendezvous.ready_for(now) != self.view.group_version()
     }
 
+    fn reception(&self) -> Reception {
+        self.transfers.reception(
+            &self.view,
+            self.replica.layout(),
+            self.rendezvous.has_met(&self.view),
+        )
+    }
+
+    /// Whether a host without the state must not begin a resync.
+    fn awaits_transfer(&self) -> bool {
+        self.reception() != Reception::Unwanted
+            || matches!(self.trainer.job(), Some(Job::Receive(_)))
+    }
+
     fn update_needs_group(&self) -> bool {
         self.replica.layout().is_some_and(Layout::update_needs_group)
     }
@@ -681,6 +712,12 @@ impl Host {
             Job::Rendezvous(version) => {
                 self.view.group_version() == Some(version) && self.lifecycle.is_running()
             }
+            Job::Send(name) => self.is_transfer(name) && self.step.reduced().is_some(),
+            Job::Connect(name) | Job::Receive(name) => {
+                self.is_transfer(name)
+                    && self.reception() != Reception::Unwanted
+                    && self.lifecycle.is_running()
+            }
             // The other tasks cannot be interrupted.
             Job::Prepare(_)
             | Job::WarmUp(_)
@@ -689,6 +726,11 @@ impl Host {
             | Job::Verify
             | Job::Apply(_) => true,
         }
+    }
+
+    /// Whether the log still has this transfer. It has none beyond the round in which that is due.
+    fn is_transfer(&self, name: Generation) -> bool {
+        self.view.round.transfer.is_some() && self.view.round.next_generation == name
     }
 
     /// Whether the host has the state that the round starts from, and no trouble that stops it.
@@ -701,6 +743,7 @@ impl Host {
         self.step.stage() == Some(Stage::Reduced)
             && self.can_contribute()
             && !self.backpressure.delays_vote(&self.view)
+            && !self.transfers.delays_vote(&self.view)
             && self.stored_sums.writer.vote_delayed_until().is_none()
     }
 
@@ -740,7 +783,8 @@ impl Host {
 
     fn vote(&mut self) {
         if let (Some(slot), Some(state)) = (self.view.active_slot(), self.replica.verified())
-            && let Some(vote) = self.step.cast_vote(slot, state.digest)
+            && let Some(vote) =
+                self.step.cast_vote(slot, state.digest, self.transfers.has_sent(&self.view))
         {
             self.control.send(Request::Vote(vote), &mut self.out);
         }
@@ -767,16 +811,32 @@ impl Host {
         if !self.lifecycle.is_running() || self.replica.layout().is_none() {
             return None;
         }
-        let may_meet = self.replica.verified().is_some() || self.update_needs_group();
+        // Only simulated hosts get the state before they meet, unless they update it together.
+        let may_meet = self.replica.verified().is_some()
+            || self.update_needs_group()
+            || self.config.exchange.is_none();
         if !has_trouble && let Some(order) = self.rendezvous.next_task(&self.view, may_meet) {
             return Some(order);
         }
         // A fenced host hears of its group's new version before it hears of the new round. This
         // check keeps it from computing in between.
-        if self.rendezvous.ready_for(now)? != self.view.group_version()? || !self.can_contribute() {
+        if self.rendezvous.ready_for(now)? != self.view.group_version()? {
             return None;
         }
-        self.step.compute_task(now, &self.view)
+        if let Some(order) = self.transfers.receiver_task(&self.view, self.replica.layout()) {
+            if order.0.changes_state() {
+                if self.snapshots.is_copying() {
+                    return None;
+                }
+                self.discard(Discard::Overwritten);
+            }
+            return Some(order);
+        }
+        if !self.can_contribute() {
+            return None;
+        }
+        let order = self.step.compute_task(now, &self.view);
+        order.or_else(|| self.transfers.sender_task(&self.view, self.step.reduced()?))
     }
 
     fn is_checksum_due(&self, now: Now) -> bool {
@@ -861,6 +921,7 @@ impl Host {
             activity: self.current_activity(now),
             received_permille,
             recovery_source: source,
+            reception: self.reception(),
             unanswered: self.probe.unanswered(now, self.control.heartbeat_timeout()),
             deaf: self.control.leader_silent_for(now) > self.control.heartbeat_timeout(),
             trouble: self.reporter.trouble().cloned(),
@@ -882,6 +943,7 @@ impl Host {
             self.replica.verified().is_none_or(|it| it.step < self.view.last_committed());
         match self.step.stage() {
             _ if self.replica.has_update_ready() => (HostPhase::Snapshot, None),
+            _ if self.replica.is_empty() && self.awaits_transfer() => (HostPhase::Idle, None),
             _ if is_behind && !self.view.is_spare() => (HostPhase::Resync, Some(Blocker::Peers)),
             Some(Stage::Reducing) => (HostPhase::Reduce, Some(Blocker::Peers)),
             // The vote is delayed for a standby that lags, or for the disk.

@@ -50,6 +50,7 @@ impl Fixture {
         });
         it.tell(Notice::Lane(lane(&[0, 1, 2])));
         it.tell(Notice::Assignment(Some(assignment())));
+        it.tell(Notice::Resync { group_version: 1 });
         assert!(matches!(it.answer(Done::Prepared(layout)), Task::Prepare { .. }));
         assert!(matches!(it.answer(Done::Rendezvous { after: ms(0) }), Task::Rendezvous(_)));
         it
@@ -101,7 +102,11 @@ impl Fixture {
     }
 
     fn advance(&mut self, commits: &[StepRecord], round: Round) {
-        self.tell(Notice::Advance { log_id: LogId::default(), records: commits.to_vec(), round });
+        self.tell(Notice::Advance {
+            log_id: LogId::default(),
+            records: commits.to_vec(),
+            round: round.into(),
+        });
     }
 
     fn restore(&mut self, step: u64) {

@@ -14,6 +14,8 @@ pub enum Discard {
     TooFarBehind,
     /// No peer can supply the sum of a step that the host missed.
     SumUnavailable,
+    /// A transfer is about to overwrite the state.
+    Overwritten,
     /// The chunks or shards do not add up to the expected digest.
     BadCopy,
     /// The trainer failed in a task that changes or checks the state.
@@ -38,6 +40,7 @@ impl Discard {
             Self::Outdated => "the host is a spare, and a step committed without it",
             Self::TooFarBehind => "the host fell too many steps behind the run",
             Self::SumUnavailable => "no peer has the gradient sum of a step that the host missed",
+            Self::Overwritten => "the whole group gets the state by a transfer",
             Self::BadCopy => "the copied state does not have the expected digest",
             Self::TrainerFailed => "the trainer failed while it changed or checked the state",
             Self::OutOfStep => "the update needs all ranks of the group at the same step",

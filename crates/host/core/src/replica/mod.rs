@@ -3,7 +3,8 @@
 //! ```text
 //!            ┌─► Seeded ─────┐   the run starts
 //!    Empty ──┼─► Loading ────┼─► Verified ◄─┐ applies each committed sum
-//!      ▲     └─► Resyncing ──┘      │ └─────┘
+//!      ▲     ├─► Resyncing ──┤      │ └─────┘
+//!      │     └── a transfer ─┘      │
 //!      └────────── Discard ─────────┘
 //! ```
 //!
@@ -242,16 +243,21 @@ impl Replica {
         if state.has_unrecorded_move && !has_voted && !is_voted(state.step.next()) {
             state.has_unrecorded_move = false;
             let Verified { step, digest, .. } = *state;
-            view.record(Record::Resynced { step, slot: *slot, digest, bytes: 0 }, out);
+            view.record(
+                Record::Resynced { step, slot: *slot, digest, bytes: 0, is_transfer: false },
+                out,
+            );
         }
     }
 
     /// Queues a committed step. `staged` is its sum, if this host voted for the step in that slot.
+    /// It may also have been `transferred`.
     pub fn on_commit(
         &mut self,
         view: &ClusterView,
         commit: StepRecord,
         staged: Option<(Slot, Sum)>,
+        transferred: Option<Bytes>,
     ) -> Result<(), Discard> {
         if staged.is_none() && view.is_spare() {
             return Err(Discard::Outdated);
@@ -262,9 +268,12 @@ impl Replica {
         }
         let at = view.state_id(slot.rank, commit.step);
         if let Some((voted_as, sum)) = staged {
-            self.sums.push_staged(commit, at, voted_as, sum);
+            self.sums.push_staged(commit, at, Some(voted_as), sum.blocks);
         } else if let Some(blocks) = view.blocks(layout, slot.rank, commit.participants.len()) {
-            self.sums.push_missed(commit, at, blocks);
+            match transferred {
+                Some(sum) => self.sums.push_staged(commit, at, None, blocks.cut(&sum)),
+                None => self.sums.push_missed(commit, at, blocks),
+            }
         }
         Ok(())
     }
@@ -349,6 +358,7 @@ impl Replica {
         &mut self,
         now: Now,
         view: &ClusterView,
+        awaits_transfer: bool,
         out: &mut Vec<Effect>,
     ) -> Result<(), Discard> {
         self.fetch_shards(now, view, out);
@@ -358,7 +368,11 @@ impl Replica {
         };
         let at = view.state_id(slot.rank, view.last_committed());
         let has_heard_of_round = view.round.step > Step(0);
-        if matches!(state, State::Empty) && !view.is_spare() && has_heard_of_round {
+        if matches!(state, State::Empty)
+            && !view.is_spare()
+            && has_heard_of_round
+            && !awaits_transfer
+        {
             if !view.round.loading {
                 let mut layout = *layout;
                 if std::mem::take(&mut self.resyncs_in_one_chunk) {
@@ -541,7 +555,7 @@ impl Replica {
         }
     }
 
-    /// The trainer has taken the state's digest. This is the only way for a state to become verified.
+    /// The trainer has taken the state's digest. Only a digest makes a state verified.
     pub fn on_digest(
         &mut self,
         now: Now,
@@ -564,7 +578,7 @@ impl Replica {
             }
             State::Resyncing(resync) if resync.expected_digest() == digest => {
                 let (step, bytes) = (resync.step(), resync.received_bytes());
-                (step, Record::Resynced { step, slot, digest, bytes })
+                (step, Record::Resynced { step, slot, digest, bytes, is_transfer: false })
             }
             State::Resyncing(_) if layout.update_may_span_chunks => {
                 self.resyncs_in_one_chunk = true;
@@ -575,6 +589,22 @@ impl Replica {
         *state = State::Verified(Verified::new(now, step, digest));
         view.record(record, out);
         Ok(())
+    }
+
+    /// A transfer has brought the state that the round starts from, with the digest that its senders
+    /// vote with. The leader compares that with the vote before it admits the host.
+    pub fn on_transferred(
+        &mut self,
+        now: Now,
+        view: &ClusterView,
+        (digest, bytes): (Digest, u64),
+        out: &mut Vec<Effect>,
+    ) {
+        let Some(Memory { slot, state, .. }) = &mut self.memory else { return };
+        let step = view.last_committed();
+        *state = State::Verified(Verified::new(now, step, digest));
+        self.prefetch = None;
+        view.record(Record::Resynced { step, slot: *slot, digest, bytes, is_transfer: true }, out);
     }
 
     /// The trainer has applied `step`, and has taken the state's digest before and after.
@@ -615,7 +645,7 @@ mod tests {
     /// Starts a resync whose digest then turns out wrong. Returns how many chunks it was cut into.
     fn fail_a_resync(replica: &mut Replica, view: &ClusterView) -> u32 {
         let mut out = Vec::new();
-        replica.fetch(ms(0), view, &mut out).unwrap();
+        replica.fetch(ms(0), view, false, &mut out).unwrap();
         let Some((_, PeerMessage::WantState { chunk, .. })) = sent(&mut out).pop() else {
             panic!("no chunk was requested");
         };

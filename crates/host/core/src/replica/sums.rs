@@ -214,10 +214,16 @@ impl Sums {
         self.needs_requests
     }
 
-    /// Adds a step whose sum the host has from its own exchange.
-    pub fn push_staged(&mut self, record: StepRecord, at: StateId, voted_as: Slot, sum: Sum) {
-        let content = Content::Complete(sum.blocks);
-        self.steps.push_back(Committed { record, at, voted_as: Some(voted_as), content });
+    /// Adds a step whose sum the host has from its own exchange, or else from a transfer.
+    pub fn push_staged(
+        &mut self,
+        record: StepRecord,
+        at: StateId,
+        voted_as: Option<Slot>,
+        blocks: Vec<Bytes>,
+    ) {
+        let content = Content::Complete(blocks);
+        self.steps.push_back(Committed { record, at, voted_as, content });
     }
 
     /// Adds a step whose sum the host must fetch.

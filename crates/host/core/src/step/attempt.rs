@@ -131,7 +131,7 @@ impl Attempt {
             Exchange::InHost(all_reduce) => all_reduce.sum()?,
             // Standbys fetch a sum by blocks, whoever has added it up.
             Exchange::ByTrainer(blocks, TrainerExchange::Done(Reduced { sum, .. })) => {
-                (0..blocks.count()).map(|block| sum.slice(blocks.range(block))).collect()
+                blocks.cut(sum)
             }
             Exchange::ByTrainer(..) => return None,
             Exchange::Stored(_, load) => load.sum.clone()?,

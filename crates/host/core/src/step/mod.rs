@@ -23,12 +23,13 @@ pub use self::{
     attempt::Stage,
     host_exchange::{AllReduce, HostExchange},
     participants::Participants,
+    plan::plan,
 };
 use self::{
     attempt::{Attempt, CastVote},
     early_frames::{EarlyFrames, Frame},
     gradients::Gradients,
-    plan::{PlanAnnouncer, plan},
+    plan::PlanAnnouncer,
 };
 use super::{
     io::Effect,
@@ -267,6 +268,11 @@ impl CurrentStep {
         }
     }
 
+    /// The staged sum of the trainer's own exchange.
+    pub fn reduced(&self) -> Option<&Bytes> {
+        Some(&self.attempt.as_ref()?.reduced()?.sum)
+    }
+
     /// A block of the sum that the current round computes, as soon as it is final.
     pub fn block(&self, block: usize) -> Option<Bytes> {
         self.attempt.as_ref()?.block(block)
@@ -283,7 +289,7 @@ impl CurrentStep {
     }
 
     /// Votes for the staged sum. `digest` is that of the state that the gradient was computed from.
-    pub fn cast_vote(&mut self, slot: Slot, digest: Digest) -> Option<Vote> {
+    pub fn cast_vote(&mut self, slot: Slot, digest: Digest, has_transferred: bool) -> Option<Vote> {
         let attempt = self.attempt.as_mut().filter(|it| it.stage() == Stage::Reduced)?;
         let (gradients, (generation, step)) = (self.gradients.as_ref()?, attempt.round);
         let took = gradients.took.unwrap_or_default();
@@ -299,6 +305,7 @@ impl CurrentStep {
             blocked: took.min(gradients.blocked),
             waited: attempt.straggler(),
             stop_asked_in: gradients.stop_asked_in,
+            has_transferred,
         };
         attempt.set_vote(Some(CastVote { slot, vote }));
         Some(vote)
@@ -405,7 +412,7 @@ mod tests {
         work(&mut step, &view(&[0], 5));
         finish_exchange(&mut step);
         assert!(step.take_committed(&commit).is_none());
-        step.cast_vote(SLOT, DIGEST).unwrap();
+        step.cast_vote(SLOT, DIGEST, false).unwrap();
         assert!(
             step.take_committed(&StepRecord { generation: Generation(2), ..commit.clone() })
                 .is_none()

@@ -7,17 +7,21 @@ use spareline_protocol::{Generation, Slot, Step};
 
 use crate::{io::Effect, task::ExchangePlan, view::ClusterView};
 
+/// The generation and the step, then the next generation and whether there is a transfer.
+type RoundVersion = (Generation, Step, Generation, bool);
+
 #[derive(Debug, Default)]
 pub struct PlanAnnouncer {
     /// All that the latest plan depends on: its round, the lane's version, the host's slot, and
     /// whether the host had an attempt.
-    announced: Option<(Generation, Step, u64, Option<Slot>, bool)>,
+    announced: Option<(RoundVersion, u64, Option<Slot>, bool)>,
 }
 
 impl PlanAnnouncer {
     pub fn update(&mut self, view: &ClusterView, has_attempt: bool, out: &mut Vec<Effect>) {
         let (round, lane) = (&view.round, view.lane());
-        let current = Some((round.generation, round.step, lane.version, view.slot(), has_attempt));
+        let round = (round.generation, round.step, round.next_generation, round.transfer.is_some());
+        let current = Some((round, lane.version, view.slot(), has_attempt));
         if std::mem::replace(&mut self.announced, current) != current {
             out.push(Effect::Plan(Box::new(plan(view, has_attempt))));
         }

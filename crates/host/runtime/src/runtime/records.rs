@@ -16,9 +16,9 @@ pub(super) fn write(
             tracing::debug!(%step, %digest, contributed, "applied a step");
             Event::Applied { step, group, rank, digest, contributed }
         }
-        Record::Resynced { step, slot, digest, bytes } => {
+        Record::Resynced { step, slot, digest, bytes, is_transfer } => {
             tracing::info!(%step, %slot, bytes, "resynced");
-            Event::Resynced { step, group: slot.group, rank: slot.rank, digest, bytes }
+            Event::Resynced { step, group: slot.group, rank: slot.rank, digest, bytes, is_transfer }
         }
         Record::Restored { step, slot, digest } => {
             tracing::info!(%step, %slot, "loaded the state");

@@ -69,7 +69,11 @@ impl Trainer {
         self.progress.on_task_issued();
         self.is_changing = matches!(
             task,
-            Task::Prepare { .. } | Task::Seed | Task::Install(_) | Task::Apply { .. }
+            Task::Prepare { .. }
+                | Task::Seed
+                | Task::Install(_)
+                | Task::Apply { .. }
+                | Task::Receive(_)
         );
         if self.is_changing && self.is_inspected {
             self.deferred = Some((task, false));

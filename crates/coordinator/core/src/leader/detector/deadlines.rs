@@ -103,7 +103,10 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
             let is_pending = |&it: &_| {
                 // A host whose pass has failed waits for the leader's review.
                 !(view.has_gradient(it) || view.passes(it).is_some_and(Passes::has_failed))
-                    || !matches!(view.activity(it).phase, HostPhase::Idle | HostPhase::Reduce)
+                    || !matches!(
+                        view.activity(it).phase,
+                        HostPhase::Idle | HostPhase::Reduce | HostPhase::Transfer
+                    )
             };
             let ranks = view
                 .members(group)
@@ -154,6 +157,8 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
                 ));
             }
             HostPhase::Idle | HostPhase::Compute | HostPhase::Reduce if view.is_current(host) => {}
+            // A transfer has its own deadlines.
+            HostPhase::Idle | HostPhase::Transfer if view.awaits_transfer(host) => {}
             // It has idled through a long step, and has not reported on that step's commit yet.
             HostPhase::Idle
                 if view.now < view.timing().step_began_at + stall && is_one_behind(host) => {}

@@ -144,7 +144,10 @@ fn is_everyone_stalled(view: View) -> bool {
         let Activity { phase, elapsed, waits_for, .. } = view.activity(host);
         // A lone group holds back its vote on purpose while a standby catches up.
         let is_holding_back = (phase, waits_for) == (HostPhase::Idle, Some(Blocker::Peers));
-        view.has_gradient(host) && elapsed > limit && !is_holding_back
+        view.has_gradient(host)
+            && elapsed > limit
+            && !is_holding_back
+            && phase != HostPhase::Transfer
     };
     view.now > timing.round_began_at + limit && view.workers().all(|(_, host)| is_stalled(host))
 }

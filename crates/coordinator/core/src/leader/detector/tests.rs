@@ -73,6 +73,7 @@ fn vote(cluster: &Cluster, took_ms: u64, excused_ms: u64, blocked_ms: u64) -> Vo
         blocked: ms(blocked_ms),
         waited: None,
         stop_asked_in: None,
+        has_transferred: false,
     }
 }
 

@@ -50,6 +50,7 @@ fn commit(run_state: &RunState, digest: u64) -> Entry {
         norm_squared: 0.0,
         loss: None,
         batch_norms: None,
+        transfer: Default::default(),
         written_sums: Vec::new(),
         timings: Timings::default(),
     };

@@ -1,0 +1,65 @@
+"""Gives a returning group its stream's resume point before it gets the state.
+
+The point is part of the state, but the group is admitted in the round in which that arrives. If it
+began to seek only then, every group would wait for it. So the first sender puts the point in its
+store while the transfer's communicator connects.
+"""
+
+from collections.abc import Callable
+from concurrent.futures import wait
+
+import torch.distributed as dist
+
+from spareline._native import Plan
+from spareline.background import exiting, in_background
+from spareline.data.resume_points import ResumePoints
+from spareline.tcp_store import store_of
+
+# A TCPStore takes values of up to 8 MiB. A group with a larger point waits in vain, and resyncs.
+_POINT_BYTES_MAX = 8_000_000
+_POLL_S = 0.02
+
+
+def offer_points(plan: Plan, points: ResumePoints, store: dist.Store) -> None:
+    if plan.lane and plan.lane[1] == _first_sender(plan):
+        for group in plan.receivers.values():
+            if len(point := points.encoded(group)) <= _POINT_BYTES_MAX:
+                store.set(_key(group), _stamp(plan) + point)  # type: ignore[arg-type]
+
+
+def fetch_point(plan: Plan, points: ResumePoints, is_cancelled: Callable[[], bool]) -> bool:
+    """Returns whether `points` now has the point of this host's group."""
+    if plan.lane is None:
+        return False
+    (peers, rank), is_wanted = plan.lane, True
+    group = plan.receivers[rank]
+
+    def fetch() -> bytes | None:
+        with store_of(peers[_first_sender(plan)], lambda: is_wanted, "resume point") as store:
+            while is_wanted and not exiting.wait(_POLL_S):
+                value = store.get(_key(group)) if store.check([_key(group)]) else b""
+                if value.startswith(_stamp(plan)):
+                    return value.removeprefix(_stamp(plan))
+        return None
+
+    fetched = in_background("resume point", fetch)
+    while not (wait([fetched], _POLL_S).done or is_cancelled()):
+        pass
+    is_wanted = False
+    if not fetched.done() or fetched.exception() or (point := fetched.result()) is None:
+        return False
+    points.put(group, point)
+    return True
+
+
+def _first_sender(plan: Plan) -> int:
+    return min(set(range(len(plan.receivers) + 1)) - plan.receivers.keys())
+
+
+def _key(group: int) -> str:
+    return f"resume_point/{group}"
+
+
+def _stamp(plan: Plan) -> bytes:
+    """Tells the point for this transfer from one that an earlier transfer has left."""
+    return f"{plan.next_generation}:".encode()
