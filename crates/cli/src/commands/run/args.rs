@@ -27,7 +27,7 @@ pub struct Args {
     /// Data-parallel replicas [default: 2]
     #[arg(long, value_name = "N")]
     groups: Option<u32>,
-    /// Processes that shard one replica with FSDP2 [default: 1]
+    /// Processes that hold one replica together, as under FSDP2 [default: 1]
     #[arg(long, value_name = "N")]
     hosts_per_group: Option<u32>,
     /// Processes that wait, with the model built, to take a failed one's place
