@@ -1,4 +1,5 @@
-# `make test` sets up what it needs and runs every test. `make check` adds formats and lints.
+# `make test` sets up what it needs and runs all but the long suites.
+# `make check` adds formats and lints.
 
 PYTHON ?= python3
 VENV := .venv

@@ -23,7 +23,7 @@ parser.add_argument("--device", default="cpu")
 parser.add_argument("--bfloat16-wire", action="store_true", help="halve the bytes between groups")
 args = parser.parse_args()
 
-# After a restore, Spareline replays the steps since the checkpoint. They must come out the same.
+# This is optional. It lets a restore compute a step again if the stored gradient is lost too.
 os.environ.setdefault("CUBLAS_WORKSPACE_CONFIG", ":4096:8")
 torch.use_deterministic_algorithms(True)
 

@@ -22,6 +22,7 @@ jobs:
           - test-seeds
           - test-model
           - test-mesh
+          - test-fakegpu-full
           - test-random
           - test-older-torch
           - test-torchtitan-full
