@@ -61,4 +61,5 @@ other lasting faults, would leave the ranks waiting for a new rendezvous after t
   had just widened the margin to its bound of 20 s. Time that a step has lost before a redo now comes off that bound.
 - **A group that restarted for nothing.** A host lost its slot and later got it back. The group then had exactly its first
   processes again, and rank 0 still held their first request to run set-up together. A process now remembers every
-  set of members that it has met. This could happen on CPUs too.
+  set of members that it has met. A spare that prepared to replace a slow host saw the same request, and started over
+  without end, so only members look for one now. Both could happen on CPUs too.

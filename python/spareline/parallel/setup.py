@@ -259,7 +259,8 @@ class GroupSetup:
         watched = None
         while not exiting.wait(_POLL_S):
             assignment = self._host.assignment()
-            peers = [] if assignment is None else assignment.peers
+            # A request among the group's present processes is not for one that prepares to join it.
+            peers = assignment.peers if assignment is not None and assignment.is_member else []
             if peers and (members := identify(peers)) not in {watched, *self._settled_members}:
                 # On a thread of its own, because rank 0 may be paused.
                 watched = members
