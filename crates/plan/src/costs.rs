@@ -31,6 +31,8 @@ pub struct Costs {
     pub rejoin_steps: f64,
     /// The fraction of a link's or a disk's bandwidth that a resync or a restore achieves.
     pub bulk_fraction: f64,
+    /// The fraction of `link_gbit` that a state transfer achieves. With 0, groups resync in chunks.
+    pub transfer_fraction: f64,
     /// The most state that one host takes in over TCP, in GB/s, however fast its link.
     pub bulk_gb_s: f64,
 }
@@ -88,6 +90,7 @@ impl Default for Costs {
             rendezvous_s: 30.0,
             rejoin_steps: 1.0,
             bulk_fraction: 0.7,
+            transfer_fraction: 0.7,
             bulk_gb_s: 1.9,
         }
     }

@@ -93,6 +93,7 @@ const ROWS: &[Row] = rows! {
     costs.rendezvous_s: Assumed, Some([15.0, 45.0]), "NCCL, with 512 ranks";
     costs.rejoin_steps: Measured, None, "scenarios/one-group.toml";
     costs.bulk_fraction: Measured, Some([0.9, 0.5]), "resyncs and restores over TCP";
+    costs.transfer_fraction: Assumed, Some([0.9, 0.3]), "NCCL, from 47 senders";
     costs.bulk_gb_s: Measured, Some([2.4, 1.3]), "a slice of 8 GB on loopback";
     rollback.save_s: Assumed, None, "6 TB at 50 GB/s";
     rollback.write_s: Assumed, None, "the save has ended when training goes on";

@@ -1,5 +1,7 @@
 //! How long a step, the detection of a fault and a resync take, given a plan's costs.
 
+use spareline_protocol::Timeouts;
+
 use crate::{Costs, Kind, Plan};
 
 /// A host that lengthens the step by less than this fraction is never evicted as a straggler.
@@ -80,8 +82,20 @@ impl Plan {
         self.cluster.slice_gb() / (self.costs.bulk_fraction * link_gb_s).min(self.costs.bulk_gb_s)
     }
 
-    /// How long a host takes to receive its slice from its peers.
+    /// How long all groups wait for a transfer to a returning one, if that gets the state so.
+    ///
+    /// The sum adds a third to the slice. Before the copy the new communicator connects each pair,
+    /// which is taken to be half of a reconnect.
+    pub(crate) fn transfer_s(&self) -> Option<f64> {
+        let link_gb_s = self.costs.transfer_fraction * self.cluster.link_gbit / 8.0;
+        let copy_s = self.cluster.slice_gb() * 4.0 / 3.0 / link_gb_s;
+        let limit_s = Timeouts::default().transfer.as_secs_f64().max(self.period_s());
+        (copy_s <= limit_s).then_some(copy_s + self.costs.reconnect_s / 2.0)
+    }
+
+    /// How long a host takes to receive its slice from its peers. For a transfer that is the step
+    /// in which its communicator starts, and the others' wait is counted apart.
     pub(crate) fn resync_s(&self) -> f64 {
-        self.slice_over_tcp_s()
+        self.transfer_s().map_or(self.slice_over_tcp_s(), |_| self.period_s())
     }
 }

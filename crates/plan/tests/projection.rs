@@ -14,7 +14,7 @@ fn small() -> Plan {
         cluster = { groups = 4, hosts_per_group = 4, hosts_per_domain = 2, min_groups = 2, \
                     spares_per_domain = 1, hosts_per_machine = 1, hosts_per_block = 1, \
                     state_gb = 1e-9, step_s = 1, spare_warmup_s = 0, borrowed_link_s = 0 }
-        costs = { rejoin_steps = 2, reconnect_s = 0, rendezvous_s = 0 }";
+        costs = { rejoin_steps = 2, reconnect_s = 0, rendezvous_s = 0, transfer_fraction = 0 }";
     Plan { days: 1000.0 / DAY_S, overhead: Overhead::of(0.0), ..Plan::parse(text).unwrap() }
 }
 
@@ -43,6 +43,16 @@ fn a_crash_with_a_spare_costs_its_group_the_steps_to_rejoin() {
     let projection = Projection::new(small(), &faults).unwrap();
     assert_near(projection.share_of_plain, 1.0 - 2.0 / 4.0 / 1000.0, 1e-8);
     assert_eq!(projection.outcome(Policy::Borrow).spares_min, 7);
+}
+
+#[test]
+fn a_transfer_costs_its_group_a_further_step_and_all_groups_a_wait() {
+    let [in_chunks, by_transfer] = [0.0, 1.0].map(|fraction| {
+        let (mut plan, slot) = (small(), Target::Slot("g1r2".parse().unwrap()));
+        (plan.costs.transfer_fraction, plan.costs.reconnect_s) = (fraction, 0.5);
+        Projection::new(plan, &[crash(10.0, slot, 100.0)]).unwrap().share_of_plain
+    });
+    assert_near(in_chunks - by_transfer, (1.0 / 4.0 + 0.25) / 1000.0, 1e-8);
 }
 
 #[test]

@@ -169,6 +169,9 @@ impl<'a> Run<'a> {
             Event::Rejoin(group) if self.rejoining.get(&group) == Some(&self.now_s) => {
                 self.rejoining.remove(&group);
                 self.fleet.occupancy.training.insert(group);
+                if let Some(for_s) = self.plan.transfer_s() {
+                    self.stall(Loss::Stalls, for_s);
+                }
             }
             Event::Rejoin(_) | Event::Resume => {}
         }
@@ -220,7 +223,9 @@ impl<'a> Run<'a> {
     fn resync(&mut self, host: HostId) {
         let block = &mut self.fleet.blocks[host.index()];
         block.holds = block.assignment.map(|slot| slot.rank);
-        block.ready_s = self.now_s + self.plan.resync_s();
+        // A transfer follows the warm-up, whereas chunks can travel during it.
+        let begins_in_s = self.plan.transfer_s().map_or(0.0, |_| self.plan.warmup_s());
+        block.ready_s = self.now_s + begins_in_s + self.plan.resync_s();
     }
 
     fn review(&mut self, group: GroupId) {
