@@ -32,7 +32,7 @@ pub struct RunSpec {
     pub hosts_per_domain: u32,
     /// How many consecutive ranks must share a machine. By default, as many as the launchers start
     /// on each.
-    pub hosts_per_machine: Option<u32>,
+    pub hosts_per_block: Option<u32>,
     /// Below this many groups, training pauses.
     pub min_groups: u32,
     /// Whether a domain whose spares are used up may take another's.
@@ -126,7 +126,7 @@ impl Default for RunSpec {
             groups: 1,
             hosts_per_group: 1,
             hosts_per_domain: 1,
-            hosts_per_machine: None,
+            hosts_per_block: None,
             min_groups: 1,
             borrow_spares: true,
             parameters: None,
@@ -184,10 +184,10 @@ impl RunSpec {
                 ),
                 format!("set hosts_per_domain to a divisor of {hosts_per_group}"),
             )
-        } else if let Some(size) = self.hosts_per_machine.filter(|&it| !self.fits_blocks_of(it)) {
+        } else if let Some(size) = self.hosts_per_block.filter(|&it| !self.fits_blocks_of(it)) {
             (
                 format!(
-                    "hosts_per_machine is {size}, but hosts_per_group = {hosts_per_group} and \
+                    "hosts_per_block is {size}, but hosts_per_group = {hosts_per_group} and \
                      hosts_per_domain = {hosts_per_domain}"
                 ),
                 format!(
@@ -230,7 +230,7 @@ impl RunSpec {
             accept_divergence: wanted.accept_divergence,
             borrow_spares: wanted.borrow_spares,
             checkpoint_every_steps: wanted.checkpoint_every_steps,
-            hosts_per_machine: wanted.hosts_per_machine,
+            hosts_per_block: wanted.hosts_per_block,
             keep_last_checkpoints: wanted.keep_last_checkpoints,
             pin_checkpoint_every_steps: wanted.pin_checkpoint_every_steps,
             // The run may have been resized to fewer groups than its configuration knows.

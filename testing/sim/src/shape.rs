@@ -222,7 +222,7 @@ impl Shape {
         }
         self.machine_size = rng.pick(&[block, block, domain, domain + self.spares_per_domain]);
         let is_uniform = self.machine_size == block && self.spares_per_domain.is_multiple_of(block);
-        self.spec.hosts_per_machine = match rng.within(1..=8) {
+        self.spec.hosts_per_block = match rng.within(1..=8) {
             1 => Some(1),
             2..=5 if is_uniform => None,
             _ => Some(block),
@@ -231,7 +231,7 @@ impl Shape {
 
     /// How many consecutive ranks must share a machine.
     pub(crate) fn machine_block(&self) -> u32 {
-        self.spec.hosts_per_machine.unwrap_or(self.machine_size)
+        self.spec.hosts_per_block.unwrap_or(self.machine_size)
     }
 
     /// Whether a returning group can get the state over its trainers' own network.

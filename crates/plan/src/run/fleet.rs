@@ -36,7 +36,7 @@ impl<'a> Fleet<'a> {
         let mut fleet = Self {
             occupancy: Occupancy {
                 spec,
-                hosts_per_machine: 1,
+                hosts_per_block: 1,
                 assigned_slots: vec![None; spec.slot_count()],
                 spares: Vec::new(),
                 training: spec.group_ids().collect(),

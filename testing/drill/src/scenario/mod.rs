@@ -136,7 +136,7 @@ impl Scenario {
             groups: cluster.groups,
             hosts_per_group: cluster.hosts_per_group,
             hosts_per_domain: cluster.hosts_per_domain,
-            hosts_per_machine: cluster.hosts_per_machine,
+            hosts_per_block: cluster.hosts_per_machine,
             min_groups: cluster.min_groups,
             borrow_spares: cluster.borrow_spares.unwrap_or(default.borrow_spares),
             parameters: Some(self.model.parameters),

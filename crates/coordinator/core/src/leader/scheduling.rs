@@ -121,12 +121,12 @@ impl Scheduler<'_> {
     }
 
     /// Postpones the moves that would discard the last copy of a rank's state, until another host
-    /// has resynced from it. The other moves of the same block wait too, or the block would span
-    /// two machines or domains.
+    /// has resynced from it. The other moves of its machine block or segment wait too, or that would
+    /// span two machines or domains.
     fn protect_last_copies(&self, copies: &mut Copies, mut moves: Vec<Move>) -> Vec<Move> {
         let spec = self.view.run_state.spec();
         let size = if spec.borrow_spares { 1 } else { spec.hosts_per_domain };
-        let size = size.max(self.view.run_state.hosts_per_machine());
+        let size = size.max(self.view.run_state.hosts_per_block());
         let block = |to: &Move| (to.slot.group, to.slot.rank.0 / size);
         let wasteful = moves.iter().filter(|to| !copies.release(to.host, Some(to.slot.rank)));
         let held_back: BTreeSet<_> = wasteful.map(block).collect();
@@ -267,8 +267,8 @@ impl Scheduler<'_> {
             failure_count: record.weighted_failures()
                 + FAILURES_TOLERATED_MAX * u32::from(view.is_known_slow(host)),
         });
-        // Once blocks have been repacked, following a late host's placement hint could put two
-        // domains in one block.
+        // Once segments have been repacked, following a late host's placement hint could put two
+        // domains in one segment.
         let is_displaced = |(_, record): (_, &HostRecord)| {
             record.placement_hint != PlacementHint::Any
                 && record.slot().map(PlacementHint::Slot) != Some(record.placement_hint)
@@ -276,8 +276,8 @@ impl Scheduler<'_> {
         let starting_up = self.starting_up && (spec.borrow_spares || !assigned().any(is_displaced));
         let (assigned_slots, spares) = (spec.slots().map(occupant).collect(), spares.collect());
         let training = run_state.participants().clone();
-        let hosts_per_machine = run_state.hosts_per_machine();
-        Occupancy { spec, hosts_per_machine, assigned_slots, spares, training, starting_up }
+        let hosts_per_block = run_state.hosts_per_block();
+        Occupancy { spec, hosts_per_block, assigned_slots, spares, training, starting_up }
             .without_unreliable_spares()
     }
 

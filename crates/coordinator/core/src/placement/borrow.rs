@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use spareline_protocol::{GroupSet, HostId, Rank};
 
-use super::blocks::{Broken, Opening, assign};
 use super::pool::Pool;
+use super::segments::{Broken, Opening, assign};
 use super::{Move, Occupancy};
 
 pub(super) fn fill(occupancy: &Occupancy, broken: Vec<Broken>) -> Vec<Move> {
@@ -49,7 +49,7 @@ pub(super) fn fill(occupancy: &Occupancy, broken: Vec<Broken>) -> Vec<Move> {
     moves
 }
 
-/// Borrows spares from other domains. A block that has lost all its hosts is refilled from as few
+/// Borrows spares from other domains. A segment that has lost all its hosts is refilled from as few
 /// domains as possible.
 fn take_loans(
     occupancy: &Occupancy,
@@ -59,14 +59,16 @@ fn take_loans(
 ) {
     let mut last_loan = None;
     assign(open, moves, |open| {
-        let block = occupancy.block_of(open.slot);
-        let again = last_loan.filter(|&(lent_to, _)| lent_to == block);
+        let segment = occupancy.segment_of(open.slot);
+        let again = last_loan.filter(|&(lent_to, _)| lent_to == segment);
         if let Some(host) = again.and_then(|(_, domain)| pool.take_from(domain)) {
             return Some(host);
         }
         let (host, domain) = pool.take_borrowed()?;
-        last_loan =
-            occupancy.slots(block).all(|slot| occupancy.is_open(slot)).then_some((block, domain));
+        last_loan = occupancy
+            .slots(segment)
+            .all(|slot| occupancy.is_open(slot))
+            .then_some((segment, domain));
         Some(host)
     });
 }

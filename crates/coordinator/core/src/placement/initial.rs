@@ -4,32 +4,33 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use spareline_protocol::{DomainId, PlacementHint};
 
-use super::blocks::{Block, Broken};
 use super::pool::Pool;
+use super::segments::{Broken, Segment};
 use super::{Move, Occupancy};
 
 pub(super) fn fill(occupancy: &Occupancy, broken: &[Broken]) -> Vec<Move> {
     let (mut moves, mut pool) = grant_hints(occupancy);
     let granted: BTreeSet<_> = moves.iter().map(|granted| granted.slot).collect();
-    let open =
-        |block| occupancy.slots(block).filter(|s| occupancy.is_open(*s) && !granted.contains(s));
-    let mut blocks: Vec<_> =
-        broken.iter().flat_map(|broken| occupancy.blocks(broken.group)).collect();
-    blocks.sort_by_key(|block| block.group);
-    let (empty, begun): (Vec<Block>, Vec<Block>) =
-        blocks.iter().partition(|&&block| open(block).count() == occupancy.block_size());
-
-    let mut fill_block = |block, domain, pool: &mut Pool| {
-        let hosts = std::iter::from_fn(|| pool.take_from(domain));
-        moves.extend(open(block).zip(hosts).map(|(slot, host)| Move { host, slot }));
+    let open = |segment| {
+        occupancy.slots(segment).filter(|s| occupancy.is_open(*s) && !granted.contains(s))
     };
-    for block in begun {
-        if let Some(home) = occupancy.home(block) {
-            fill_block(block, home, &mut pool);
+    let mut segments: Vec<_> =
+        broken.iter().flat_map(|broken| occupancy.segments(broken.group)).collect();
+    segments.sort_by_key(|segment| segment.group);
+    let (empty, begun): (Vec<Segment>, Vec<Segment>) =
+        segments.iter().partition(|&&segment| open(segment).count() == occupancy.segment_size());
+
+    let mut fill_segment = |segment, domain, pool: &mut Pool| {
+        let hosts = std::iter::from_fn(|| pool.take_from(domain));
+        moves.extend(open(segment).zip(hosts).map(|(slot, host)| Move { host, slot }));
+    };
+    for segment in begun {
+        if let Some(home) = occupancy.home(segment) {
+            fill_segment(segment, home, &mut pool);
         }
     }
-    for (&block, domain) in empty.iter().zip(choose_domains(occupancy, &pool, empty.len())) {
-        fill_block(block, domain, &mut pool);
+    for (&segment, domain) in empty.iter().zip(choose_domains(occupancy, &pool, empty.len())) {
+        fill_segment(segment, domain, &mut pool);
     }
     moves
 }
@@ -57,16 +58,16 @@ fn grant_hints(occupancy: &Occupancy) -> (Vec<Move>, Pool) {
     (moves, Pool::new(willing.into_iter()))
 }
 
-/// Chooses a domain for each of up to `wanted` blocks.
+/// Chooses a domain for each of up to `wanted` segments.
 ///
-/// Domains get blocks in turn, so that each keeps some spares. The result is sorted, so that a
-/// domain's blocks are in as few groups as possible and its loss takes out few groups.
+/// Domains get segments in turn, so that each keeps some spares. The result is sorted, so that a
+/// domain's segments are in as few groups as possible and its loss takes out few groups.
 fn choose_domains(occupancy: &Occupancy, pool: &Pool, wanted: usize) -> Vec<DomainId> {
     let mut assigned = BTreeMap::<DomainId, usize>::new();
     for occupant in occupancy.assigned_slots.iter().flatten() {
         *assigned.entry(occupant.domain).or_default() += 1;
     }
-    let size = occupancy.block_size();
+    let size = occupancy.segment_size();
     let bids = pool.counts_by_domain().flat_map(|(domain, left)| {
         let has = assigned.get(&domain).map_or(0, |hosts| hosts / size);
         (has..has + left / size).map(move |nth| (nth, domain))

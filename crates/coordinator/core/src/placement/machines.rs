@@ -1,4 +1,4 @@
-//! Keeps each `hosts_per_machine` consecutive ranks, a *machine block*, on one machine.
+//! Keeps each `hosts_per_block` consecutive ranks, a *machine block*, on one machine.
 //!
 //! A machine block with an open slot is repaired with the spares of its own machine if there are
 //! enough. Everything else is the same problem one level up. Each machine block counts as a single
@@ -55,7 +55,7 @@ impl<'a> Units<'a> {
     }
 
     fn new(hosts: &'a Occupancy<'a>) -> Self {
-        let size = hosts.hosts_per_machine;
+        let size = hosts.hosts_per_block;
         let spec = RunSpec {
             hosts_per_group: hosts.spec.hosts_per_group / size,
             hosts_per_domain: hosts.spec.hosts_per_domain.div_ceil(size),
@@ -160,7 +160,7 @@ impl<'a> Units<'a> {
         };
         Occupancy {
             spec: &self.spec,
-            hosts_per_machine: 1,
+            hosts_per_block: 1,
             assigned_slots: (0..).zip(self.spec.slots()).map(occupant).collect(),
             spares: (self.spec.slot_count() as u32..).zip(&self.free).map(spare).collect(),
             training: self.hosts.training.clone(),

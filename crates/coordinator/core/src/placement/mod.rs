@@ -1,6 +1,6 @@
 //! Decides which host takes which slot.
 //!
-//! A *block* is `hosts_per_domain` consecutive ranks of a group, which normally share a domain. A
+//! A *segment* is `hosts_per_domain` consecutive ranks of a group, which normally share a domain. A
 //! slot is *open* if it is vacant or its occupant has failed. A group is *broken* if it is not
 //! participating and has an open slot.
 //!
@@ -9,13 +9,13 @@
 //! After start-up, a host is moved only to complete a broken group, and never out of a complete
 //! one. Every set of moves therefore gains a whole group, and only a new fault can undo it.
 
-mod blocks;
 mod borrow;
 mod initial;
 mod machines;
 mod occupancy;
 mod pool;
 mod repack;
+mod segments;
 #[cfg(test)]
 mod tests;
 
@@ -33,7 +33,7 @@ impl Occupancy<'_> {
         let broken = self.broken_groups();
         if broken.is_empty() {
             Vec::new()
-        } else if self.hosts_per_machine > 1 {
+        } else if self.hosts_per_block > 1 {
             let units = Units::repaired(self);
             units.moves_of_hosts(&units.occupancy().fill())
         } else if self.starting_up {
@@ -52,7 +52,7 @@ impl Occupancy<'_> {
             return Vec::new();
         };
         let to = |host| Move { host, slot };
-        if self.hosts_per_machine == 1 {
+        if self.hosts_per_block == 1 {
             return Vec::from_iter(self.best_spare(slot).map(to));
         }
         let neighbours = self.spares.iter().filter(|it| it.machine == holder.machine);
@@ -65,7 +65,7 @@ impl Occupancy<'_> {
 
     fn best_spare(&self, slot: Slot) -> Option<HostId> {
         let mut pool = Pool::new(self.spares.iter().map(Into::into));
-        let own = self.home(self.block_of(slot)).and_then(|home| {
+        let own = self.home(self.segment_of(slot)).and_then(|home| {
             pool.take_holder(slot.rank, Some(home)).or_else(|| pool.take_from(home))
         });
         if own.is_some() || !self.spec.borrow_spares {

@@ -13,7 +13,7 @@ pub struct Occupancy<'a> {
     /// The run's shape and its rule for borrowing spares.
     pub spec: &'a RunSpec,
     /// How many consecutive ranks must share a machine.
-    pub hosts_per_machine: u32,
+    pub hosts_per_block: u32,
     /// The occupant of each slot, by [`RunSpec::slot_index`].
     pub assigned_slots: Vec<Option<Occupant>>,
     /// Live hosts without a slot that may be given one.
@@ -38,7 +38,7 @@ impl Occupancy<'_> {
     #[must_use]
     pub fn without_unreliable_spares(mut self) -> Self {
         // Whether enough remain then depends on their machines, so `machines` does this for units.
-        if self.hosts_per_machine > 1 {
+        if self.hosts_per_block > 1 {
             return self;
         }
         let is_open = |it: &&Option<Occupant>| it.is_none_or(|it| it.health == Health::Failed);

@@ -12,7 +12,7 @@ use super::Spare;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Candidate {
     pub domain: DomainId,
-    /// Whether the host has a slot in a broken block, and would lose its state by taking another
+    /// Whether the host has a slot in a broken segment, and would lose its state by taking another
     /// rank.
     pub assigned: bool,
     pub failure_count: u32,

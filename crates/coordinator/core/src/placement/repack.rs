@@ -1,6 +1,6 @@
-//! Completes groups when a block must stay within one domain.
+//! Completes groups when a segment must stay within one domain.
 //!
-//! A group is completed with the spares of its own domains if there are enough. The blocks of the
+//! A group is completed with the spares of its own domains if there are enough. The segments of the
 //! remaining broken groups are then recombined into as many whole groups as possible:
 //!
 //! ```text
@@ -12,8 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use spareline_protocol::{DomainId, GroupId, Slot};
 
-use super::blocks::{Block, Broken, Opening, assign};
 use super::pool::{Candidate, Pool};
+use super::segments::{Broken, Opening, Segment, assign};
 use super::{Move, Occupancy};
 
 pub(super) fn fill(occupancy: &Occupancy, mut broken: Vec<Broken>) -> Vec<Move> {
@@ -55,30 +55,30 @@ fn assign_from_home(pool: &mut Pool, open: &mut Vec<Opening>, moves: &mut Vec<Mo
 }
 
 fn repack(occupancy: &Occupancy, mut groups: Vec<GroupId>, spares: &Pool) -> Vec<Move> {
-    let blocks = |groups: &[GroupId], whole: bool| -> Vec<Block> {
-        let all = groups.iter().flat_map(|&group| occupancy.blocks(group));
-        all.filter(|&block| occupancy.is_whole(block) == whole).collect()
+    let segments = |groups: &[GroupId], whole: bool| -> Vec<Segment> {
+        let all = groups.iter().flat_map(|&group| occupancy.segments(group));
+        all.filter(|&segment| occupancy.is_whole(segment) == whole).collect()
     };
     if groups.is_empty() {
         return Vec::new();
     }
-    let loose = blocks(&groups, false).into_iter().flat_map(|block| occupancy.slots(block));
+    let loose = segments(&groups, false).into_iter().flat_map(|segment| occupancy.slots(segment));
     let mut pool =
         Pool::new(spares.rest().chain(loose.filter_map(|slot| unassign(occupancy, slot))));
-    // How many blocks each domain could form from its spares and the hosts of broken blocks.
+    // How many segments each domain could form from its spares and the hosts of broken segments.
     let mut capacity: BTreeMap<DomainId, usize> = (pool.counts_by_domain())
-        .map(|(domain, hosts)| (domain, hosts / occupancy.block_size()))
-        .filter(|&(_, blocks)| blocks > 0)
+        .map(|(domain, hosts)| (domain, hosts / occupancy.segment_size()))
+        .filter(|&(_, segments)| segments > 0)
         .collect();
-    let supply = blocks(&groups, true).len() + capacity.values().sum::<usize>();
+    let supply = segments(&groups, true).len() + capacity.values().sum::<usize>();
 
-    groups.sort_by_cached_key(|&group| blocks(&[group], false).len());
+    groups.sort_by_cached_key(|&group| segments(&[group], false).len());
     let (chosen, given_up) =
-        groups.split_at(groups.len().min(supply / occupancy.blocks_per_group()));
-    let (mut gaps, mut salvage) = (blocks(chosen, false), blocks(given_up, true));
+        groups.split_at(groups.len().min(supply / occupancy.segments_per_group()));
+    let (mut gaps, mut salvage) = (segments(chosen, false), segments(given_up, true));
 
     // Each gap is filled in the cheapest way that works: from its home domain, so that most hosts
-    // stay; with a whole block of the same ranks, which keep their state; or with hosts that all
+    // stay; with a whole segment of the same ranks, which keep their state; or with hosts that all
     // resync.
     let (mut rebuilt, mut moves) = (Vec::new(), Vec::new());
     gaps.retain(|&gap| {
@@ -87,7 +87,7 @@ fn repack(occupancy: &Occupancy, mut groups: Vec<GroupId>, spares: &Pool) -> Vec
         home.is_none()
     });
     gaps.retain(|&gap| {
-        let twin = salvage.iter().rposition(|block| block.position == gap.position);
+        let twin = salvage.iter().rposition(|segment| segment.position == gap.position);
         twin.map(|twin| moves.extend(shift(occupancy, salvage.remove(twin), gap))).is_none()
     });
     let mut roomy = capacity.into_iter().flat_map(|(domain, n)| std::iter::repeat_n(domain, n));
@@ -95,8 +95,8 @@ fn repack(occupancy: &Occupancy, mut groups: Vec<GroupId>, spares: &Pool) -> Vec
         if let Some(domain) = roomy.next() {
             rebuilt.push((gap, domain));
         } else {
-            let block = salvage.pop().expect("groups are chosen by the blocks that there are");
-            moves.extend(shift(occupancy, block, gap));
+            let segment = salvage.pop().expect("groups are chosen by the segments that there are");
+            moves.extend(shift(occupancy, segment, gap));
         }
     }
     rebuild(occupancy, &rebuilt, &mut pool, &mut moves);
@@ -110,25 +110,29 @@ fn unassign(occupancy: &Occupancy, slot: Slot) -> Option<Candidate> {
 }
 
 fn claim(capacity: &mut BTreeMap<DomainId, usize>, domain: DomainId) -> bool {
-    capacity.get_mut(&domain).filter(|blocks| **blocks > 0).map(|blocks| *blocks -= 1).is_some()
+    capacity
+        .get_mut(&domain)
+        .filter(|segments| **segments > 0)
+        .map(|segments| *segments -= 1)
+        .is_some()
 }
 
-/// Moves a whole block.
-fn shift(occupancy: &Occupancy, from: Block, to: Block) -> impl Iterator<Item = Move> {
+/// Moves a whole segment.
+fn shift(occupancy: &Occupancy, from: Segment, to: Segment) -> impl Iterator<Item = Move> {
     let hosts = occupancy.slots(from).filter_map(|slot| occupancy.occupant(slot));
     hosts.zip(occupancy.slots(to)).map(|(assigned, slot)| Move { host: assigned.host, slot })
 }
 
-/// Fills each block from its domain. Hosts that are in the right place already stay.
+/// Fills each segment from its domain. Hosts that are in the right place already stay.
 fn rebuild(
     occupancy: &Occupancy,
-    blocks: &[(Block, DomainId)],
+    segments: &[(Segment, DomainId)],
     pool: &mut Pool,
     moves: &mut Vec<Move>,
 ) {
     let mut open = Vec::new();
-    for &(block, domain) in blocks {
-        for slot in occupancy.slots(block) {
+    for &(segment, domain) in segments {
+        for slot in occupancy.slots(segment) {
             let stays = occupancy
                 .healthy(slot)
                 .filter(|assigned| assigned.domain == domain)

@@ -29,7 +29,7 @@ fn empty(spec: &RunSpec, spares: Vec<Spare>, starting_up: bool) -> Occupancy<'_>
     let assigned_slots = vec![None; spec.slot_count()];
     Occupancy {
         spec,
-        hosts_per_machine: 1,
+        hosts_per_block: 1,
         assigned_slots,
         spares,
         training: GroupSet::default(),
@@ -37,7 +37,7 @@ fn empty(spec: &RunSpec, spares: Vec<Spare>, starting_up: bool) -> Occupancy<'_>
     }
 }
 
-/// Host i has slot i, and each block is a domain. Groups without a failed host train.
+/// Host i has slot i, and each segment is a domain. Groups without a failed host train.
 fn running<'a>(spec: &'a RunSpec, failed: &[&str], spares: Vec<Spare>) -> Occupancy<'a> {
     let mut occupancy = empty(spec, spares, false);
     occupancy.training = spec.group_ids().collect();
@@ -66,17 +66,16 @@ fn apply(occupancy: &mut Occupancy, moves: &[Move]) {
     for &Move { host, slot } in moves {
         let (domain, machine) =
             idle.remove(&host).map(|spare| (spare.domain, spare.machine)).unwrap_or_else(|| {
-                let fill_block = occupancy
+                let occupant = occupancy
                     .assigned_slots
                     .iter_mut()
-                    .find(|fill_block| fill_block.is_some_and(|s| s.host == host));
-                let assigned = fill_block.unwrap().take().unwrap();
+                    .find(|occupant| occupant.is_some_and(|s| s.host == host));
+                let assigned = occupant.unwrap().take().unwrap();
                 assert_eq!(assigned.health, Health::Healthy, "only sound hosts move");
                 (assigned.domain, assigned.machine)
             });
-        let fill_block = &mut occupancy.assigned_slots[occupancy.spec.slot_index(slot)];
-        let former =
-            fill_block.replace(Occupant { host, domain, machine, health: Health::Healthy });
+        let occupant = &mut occupancy.assigned_slots[occupancy.spec.slot_index(slot)];
+        let former = occupant.replace(Occupant { host, domain, machine, health: Health::Healthy });
         if let Some(former) = former.filter(|former| former.health != Health::Failed) {
             assert_eq!(former.health, Health::Healthy, "a doubtful host keeps its slot");
             let freed = Spare {
@@ -108,9 +107,9 @@ fn whole_groups(occupancy: &Occupancy) -> usize {
     occupancy.spec.group_ids().filter(whole).count()
 }
 
-fn blocks_keep_to_one_domain(occupancy: &Occupancy) -> bool {
-    occupancy.assigned_slots.chunks(occupancy.block_size()).all(|block| {
-        let live = block.iter().flatten().filter(|assigned| assigned.health != Health::Failed);
+fn segments_keep_to_one_domain(occupancy: &Occupancy) -> bool {
+    occupancy.assigned_slots.chunks(occupancy.segment_size()).all(|segment| {
+        let live = segment.iter().flatten().filter(|assigned| assigned.health != Health::Failed);
         live.map(|assigned| assigned.domain).collect::<BTreeSet<_>>().len() <= 1
     })
 }
@@ -173,7 +172,7 @@ fn eight_broken_domains_cost_one_group_and_nobody_changes_rank() {
 }
 
 #[test]
-fn a_block_is_rebuilt_in_a_domain_with_enough_free_hosts() {
+fn a_segment_is_rebuilt_in_a_domain_with_enough_free_hosts() {
     let spec = spec(2, 2, 2, false);
     let occupancy = running(&spec, &["g0r0"], vec![spare(10, 1), spare(11, 7), spare(12, 7)]);
     assert_eq!(told(&occupancy), ["h11 g0r0", "h12 g0r1"]);
@@ -207,13 +206,13 @@ fn ten_times_the_reference_cluster_is_assigned_in_one_call() {
         let spares = (0..34_560).map(|host| spare(host, host / hosts_per_domain)).collect();
         let mut occupancy = empty(&spec, spares, starting_up);
         assert_eq!((settle(&mut occupancy), whole_groups(&occupancy)), (1, 480));
-        assert!(hosts_per_domain == 1 || blocks_keep_to_one_domain(&occupancy));
+        assert!(hosts_per_domain == 1 || segments_keep_to_one_domain(&occupancy));
     }
 }
 
 /// The same hosts on machines of this many, which their ranks must share in blocks of `block`.
 fn on_machines(mut occupancy: Occupancy, hosts: u32, block: u32) -> Occupancy {
-    occupancy.hosts_per_machine = block;
+    occupancy.hosts_per_block = block;
     for it in occupancy.assigned_slots.iter_mut().flatten() {
         it.machine = MachineId(it.host.0 / hosts);
     }
@@ -222,7 +221,7 @@ fn on_machines(mut occupancy: Occupancy, hosts: u32, block: u32) -> Occupancy {
 }
 
 fn blocks_keep_to_one_machine(occupancy: &Occupancy) -> bool {
-    occupancy.assigned_slots.chunks(occupancy.hosts_per_machine as usize).all(|block| {
+    occupancy.assigned_slots.chunks(occupancy.hosts_per_block as usize).all(|block| {
         block.iter().flatten().map(|it| it.machine).collect::<BTreeSet<_>>().len() <= 1
     })
 }
@@ -275,7 +274,7 @@ fn time_the_reference_cluster() {
     }
 }
 
-/// A floor at any moment of a run. A `tidy` one has no doubt, and each block in one domain.
+/// A floor at any moment of a run. A `tidy` one has no doubt, and each segment in one domain.
 #[derive(Clone, Debug)]
 struct Moment {
     spec: RunSpec,
@@ -301,9 +300,9 @@ fn moments(tidy: bool) -> impl Strategy<Value = Moment> {
     let spares = prop::collection::vec((0..8u32, 0..12u32, 0..3u32), 0..8);
     (shape, assigned_slots, spares, any::<bool>()).prop_map(
         move |(shape, assigned_slots, spares, paused)| {
-            let (groups, blocks, size, borrow, domains) = shape;
-            let spec = spec(groups, blocks * size, size, borrow);
-            let fill_block = |(i, (fate, stray)): (u32, (u32, u32))| {
+            let (groups, segments, size, borrow, domains) = shape;
+            let spec = spec(groups, segments * size, size, borrow);
+            let occupant = |(i, (fate, stray)): (u32, (u32, u32))| {
                 let health = match fate {
                     0 => return None,
                     1..4 => Health::Failed,
@@ -323,7 +322,7 @@ fn moments(tidy: bool) -> impl Strategy<Value = Moment> {
                 Spare { holds, failure_count, ..spare(host, domain) }
             };
             let assigned_slots =
-                (0..).zip(assigned_slots).take(spec.slot_count()).map(fill_block).collect();
+                (0..).zip(assigned_slots).take(spec.slot_count()).map(occupant).collect();
             Moment { assigned_slots, spares: (100..).zip(spares).map(idle).collect(), spec, paused }
         },
     )
@@ -366,7 +365,7 @@ proptest! {
         for domain in healthy.chain(occupancy.spares.iter().map(|spare| spare.domain)) {
             *live.entry(domain).or_default() += 1;
         }
-        let size = if spec.borrow_spares { 1 } else { occupancy.block_size() };
+        let size = if spec.borrow_spares { 1 } else { occupancy.segment_size() };
         let usable: usize = live.values().map(|hosts| hosts / size * size).sum();
         let most = (usable / spec.hosts_per_group as usize).min(spec.groups as usize);
         // Without one whole group, repacking may have to hold back for the sake of a lane.
@@ -374,7 +373,7 @@ proptest! {
 
         prop_assert!(settle(&mut occupancy) <= 1 || !unhindered);
         prop_assert!(whole_groups(&occupancy) == most || !unhindered);
-        prop_assert!(spec.borrow_spares || blocks_keep_to_one_domain(&occupancy));
+        prop_assert!(spec.borrow_spares || segments_keep_to_one_domain(&occupancy));
     }
 
     /// Each machine has `hosts` hosts, and each domain has two machines.
@@ -415,7 +414,7 @@ proptest! {
     }
 
     #[test]
-    fn domains_get_whole_blocks_in_any_order_of_arrival(
+    fn domains_get_whole_segments_in_any_order_of_arrival(
         arrivals in Just((0..24).collect::<Vec<u32>>()).prop_shuffle(),
     ) {
         let spec = spec(3, 6, 3, true);
@@ -425,7 +424,7 @@ proptest! {
             settle(&mut occupancy);
         }
         prop_assert_eq!(whole_groups(&occupancy), 3);
-        prop_assert!(blocks_keep_to_one_domain(&occupancy));
+        prop_assert!(segments_keep_to_one_domain(&occupancy));
     }
 }
 

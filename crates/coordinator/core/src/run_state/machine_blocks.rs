@@ -8,13 +8,13 @@ use crate::placement::Move;
 
 impl RunState {
     /// The holders of this many consecutive slots, a *machine block*, are always on one machine.
-    pub fn hosts_per_machine(&self) -> u32 {
+    pub fn hosts_per_block(&self) -> u32 {
         self.machine_blocks.size
     }
 
     /// The slots of the machine block that this slot is in.
     pub fn machine_block(&self, slot: Slot) -> impl Iterator<Item = Slot> + Clone + use<> {
-        let size = self.hosts_per_machine() as usize;
+        let size = self.hosts_per_block() as usize;
         self.spec.members(slot.group).skip(slot.rank.index() / size * size).take(size)
     }
 
@@ -22,7 +22,7 @@ impl RunState {
     pub fn handovers(&self) -> Vec<Handover> {
         let replacements = self.assignments.replacements().iter();
         let moves: Vec<_> = replacements.map(|(&slot, &host)| Move { host, slot }).collect();
-        let size = self.hosts_per_machine();
+        let size = self.hosts_per_block();
         let block = |to: &Move| (to.slot.group, to.slot.rank.0 / size);
         let mut handovers = Vec::new();
         for moves in moves.chunk_by(|a, b| block(a) == block(b)) {
@@ -54,8 +54,7 @@ impl RunState {
     /// only shrink to a divisor, which leaves each block on one machine.
     pub(super) fn size_machine_blocks(&mut self) {
         let (spec, MachineBlocks { size, launched }) = (&self.spec, self.machine_blocks);
-        let mut wanted =
-            spec.hosts_per_machine.unwrap_or(gcd(launched.max(1), spec.hosts_per_group));
+        let mut wanted = spec.hosts_per_block.unwrap_or(gcd(launched.max(1), spec.hosts_per_group));
         if self.assignments.hosts().any(|(_, record)| record.role.target_slot().is_some()) {
             wanted = gcd(wanted, size);
         }
@@ -68,7 +67,7 @@ impl RunState {
     /// Whether a host that has started again may keep its slot in the place where it is now.
     pub(super) fn is_in_place(&self, before: &HostRecord, now: &HostRecord) -> bool {
         let is_domain_bound = !self.spec.borrow_spares && self.spec.hosts_per_domain > 1;
-        (self.hosts_per_machine() == 1 || now.machine == before.machine)
+        (self.hosts_per_block() == 1 || now.machine == before.machine)
             && (!is_domain_bound || now.domain == before.domain)
     }
 }

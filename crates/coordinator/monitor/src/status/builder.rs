@@ -354,7 +354,7 @@ fn of_run(status: &Status, run_state: &RunState) -> Diagnosis {
         if min_groups == 1 { "is" } else { "are" }
     );
     // A spare that may take a vacant slot does so within a second or two.
-    let block = run_state.hosts_per_machine();
+    let block = run_state.hosts_per_block();
     let will_be_filled = run_state.spec().borrow_spares
         && block == 1
         && host_counts.spare >= host_counts.vacant_slots;
@@ -363,7 +363,7 @@ fn of_run(status: &Status, run_state: &RunState) -> Diagnosis {
             format!("start or repair hosts; slots without one: {}", host_counts.vacant_slots);
         match block {
             1 => hint,
-            _ => format!("{hint}. Each {block} ranks need one machine (hosts_per_machine)"),
+            _ => format!("{hint}. Each {block} ranks need one machine (hosts_per_block)"),
         }
     });
     match run_state.phase() {

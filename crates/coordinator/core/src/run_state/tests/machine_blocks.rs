@@ -22,24 +22,24 @@ fn assigned(spec: RunSpec) -> RunState {
 #[test]
 fn only_the_launchers_that_a_run_begins_with_size_its_blocks() {
     let mut run_state = assigned(RunSpec::default());
-    assert_eq!(run_state.hosts_per_machine(), 4);
+    assert_eq!(run_state.hosts_per_block(), 4);
     join(&mut run_state, 4, "b", 6);
-    assert_eq!(run_state.hosts_per_machine(), 2);
+    assert_eq!(run_state.hosts_per_block(), 2);
     reconfigure(&mut run_state, &[0]);
     join(&mut run_state, 5, "c", 7);
-    assert_eq!(run_state.hosts_per_machine(), 2);
+    assert_eq!(run_state.hosts_per_block(), 2);
 }
 
 #[test]
 fn a_larger_block_waits_for_the_next_start() {
-    let mut run_state = assigned(RunSpec { hosts_per_machine: Some(2), ..RunSpec::default() });
-    let wanted = RunSpec { hosts_per_machine: Some(4), ..run_state.spec().clone() };
+    let mut run_state = assigned(RunSpec { hosts_per_block: Some(2), ..RunSpec::default() });
+    let wanted = RunSpec { hosts_per_block: Some(4), ..run_state.spec().clone() };
     append(&mut run_state, Entry::Amend(wanted));
-    assert_eq!(run_state.hosts_per_machine(), 2);
+    assert_eq!(run_state.hosts_per_block(), 2);
     append(&mut run_state, Entry::Stop { main_group: None });
     append(&mut run_state, Entry::Resume);
     join(&mut run_state, 0, "a", 8);
-    assert_eq!(run_state.hosts_per_machine(), 4);
+    assert_eq!(run_state.hosts_per_block(), 4);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Queries on an [`Occupancy`]: its blocks, their home domains, and the open slots of each group.
+//! Queries on an [`Occupancy`]: its segments, their home domains, and the open slots of each group.
 
 use std::cmp::Reverse;
 
@@ -8,9 +8,9 @@ use super::{Health, Move, Occupancy, Occupant};
 
 /// The ranks of one group that belong in one domain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Block {
+pub(super) struct Segment {
     pub group: GroupId,
-    /// The block's index within its group. Blocks with the same position hold the same ranks.
+    /// The segment's index within its group. Segments with the same position hold the same ranks.
     pub position: u32,
 }
 
@@ -58,35 +58,35 @@ impl Occupancy<'_> {
         self.occupant(slot).is_none_or(|assigned| assigned.health == Health::Failed)
     }
 
-    pub(super) fn block_size(&self) -> usize {
+    pub(super) fn segment_size(&self) -> usize {
         self.spec.hosts_per_domain as usize
     }
 
-    pub(super) fn blocks_per_group(&self) -> usize {
-        self.spec.hosts_per_group as usize / self.block_size()
+    pub(super) fn segments_per_group(&self) -> usize {
+        self.spec.hosts_per_group as usize / self.segment_size()
     }
 
-    pub(super) fn block_of(&self, slot: Slot) -> Block {
-        Block { group: slot.group, position: slot.rank.0 / self.spec.hosts_per_domain }
+    pub(super) fn segment_of(&self, slot: Slot) -> Segment {
+        Segment { group: slot.group, position: slot.rank.0 / self.spec.hosts_per_domain }
     }
 
-    pub(super) fn blocks(&self, group: GroupId) -> impl Iterator<Item = Block> + use<> {
-        (0..self.blocks_per_group() as u32).map(move |position| Block { group, position })
+    pub(super) fn segments(&self, group: GroupId) -> impl Iterator<Item = Segment> + use<> {
+        (0..self.segments_per_group() as u32).map(move |position| Segment { group, position })
     }
 
-    pub(super) fn slots(&self, block: Block) -> impl Iterator<Item = Slot> + Clone + use<> {
+    pub(super) fn slots(&self, segment: Segment) -> impl Iterator<Item = Slot> + Clone + use<> {
         let size = self.spec.hosts_per_domain;
-        let ranks = block.position * size..(block.position + 1) * size;
-        ranks.map(move |rank| Slot { group: block.group, rank: Rank(rank) })
+        let ranks = segment.position * size..(segment.position + 1) * size;
+        ranks.map(move |rank| Slot { group: segment.group, rank: Rank(rank) })
     }
 
-    pub(super) fn is_whole(&self, block: Block) -> bool {
-        !self.slots(block).any(|slot| self.is_open(slot))
+    pub(super) fn is_whole(&self, segment: Segment) -> bool {
+        !self.slots(segment).any(|slot| self.is_open(slot))
     }
 
-    /// The domain that most of a block's live hosts are in, or else most of its failed ones.
-    pub(super) fn home(&self, block: Block) -> Option<DomainId> {
-        let occupants = self.slots(block).filter_map(|slot| self.occupant(slot));
+    /// The domain that most of a segment's live hosts are in, or else most of its failed ones.
+    pub(super) fn home(&self, segment: Segment) -> Option<DomainId> {
+        let occupants = self.slots(segment).filter_map(|slot| self.occupant(slot));
         let mut votes: Vec<_> = occupants
             .map(|assigned| (assigned.health != Health::Failed, assigned.domain))
             .collect();
@@ -98,9 +98,9 @@ impl Occupancy<'_> {
 
     /// The open slots of a group, by rank.
     pub(super) fn openings(&self, group: GroupId) -> impl Iterator<Item = Opening> {
-        self.blocks(group).filter(|&block| !self.is_whole(block)).flat_map(|block| {
-            let home = self.home(block);
-            let open = self.slots(block).filter(|&slot| self.is_open(slot));
+        self.segments(group).filter(|&segment| !self.is_whole(segment)).flat_map(|segment| {
+            let home = self.home(segment);
+            let open = self.slots(segment).filter(|&slot| self.is_open(slot));
             open.map(move |slot| Opening { slot, home })
         })
     }
