@@ -66,7 +66,7 @@ fn the_commands_of_the_runbook_work_as_written() {
         cluster.start_with(name, &format!("--set store={}", cluster.path("store").display()));
     }
     cluster.run("init");
-    cluster.start(&["h0", "h1", "gpu-17"]);
+    cluster.start(&["h0", "h1", "gpu-17-0"]);
     cluster.until_whole();
     cluster.start(&["h3"]);
     cluster.until("h3 is a spare", |status| status.host_counts.spare == 1);
