@@ -28,11 +28,16 @@ def test_the_commands_of_the_guide_work_as_written(tmp_path):
     assert (tmp_path / "gpt.safetensors").exists()
 
 
-def test_running_again_resumes(cluster: Cluster):
+@pytest.mark.parametrize("is_upgrade", [False, True])
+def test_running_again_resumes(cluster: Cluster, is_upgrade: bool):
     cluster.start("--groups 2 --spares 1", "--steps 12")
     cluster.finish()
     assert len(cluster.log()) == 12
     assert len(list(cluster.out.glob("*.final.pt"))) == 2, "a spare has no weights to save"
+    if is_upgrade:
+        # A release with another format cannot use these either.
+        for name in ("c0", "c1", "c2"):
+            (cluster.dir / "nodes" / name / "log.redb").unlink()
     cluster.start("", "--steps 20")
     cluster.finish()
     assert len(cluster.log()) == 20

@@ -97,3 +97,22 @@ fn rebuild(
     fs::File::open(folder)?.sync_all()?;
     Ok(fs::remove_dir(scratch)?)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each release adds a file there, and none is ever changed. If this fails, give the new field a
+    /// `#[serde(default)]`, or the renamed one a `#[serde(alias)]`.
+    #[test]
+    fn the_stopped_run_of_every_release_can_be_rebuilt() {
+        for release in fs::read_dir("golden/stopped").unwrap() {
+            let folder = tempfile::tempdir().unwrap();
+            fs::copy(release.unwrap().path(), folder.path().join(FILE)).unwrap();
+            let (_, SavedLog { image, label }) = open(folder.path(), &Hooks::default()).unwrap();
+            assert!(label.is_some() && image.snapshot.log_id.index > 0);
+            postcard::from_bytes::<ReplicatedState>(&image.snapshot.data).unwrap();
+            assert!(!folder.path().join(FILE).exists());
+        }
+    }
+}
