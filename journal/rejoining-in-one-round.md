@@ -43,6 +43,11 @@ A receiver that is at fault shows it afterwards, when it does not abort or does 
 - **Too few transfers.** At first 3,000 random seeds had 163 receivers. Half of the shapes had a cap on their links, and few faults fell into the one
   round. Seeds now restart a host and wait for its transfer before they strike.
 
+After these changes 40,000 new seeds passed, in which 7,240 hosts got their state by a transfer. On the model of a GPU, with one hardware
+queue, `make test-fakegpu-full` kills, pauses and hangs a receiver in mid-copy, hangs its GPU, and kills a sender, in each of five layouts. Its
+first run failed once on an overloaded machine: a group was late in its first step after a return, and sat out one more. The test had demanded
+an exact list of evictions, which asserts a speed. It now demands that no other group is evicted.
+
 ## Over Gloo it loses
 
 We expected to use one way everywhere. `python benchmarks/capped_links/rejoin.py` kills three hosts in turn, in runs of four groups on
@@ -58,7 +63,8 @@ capped links. These figures are from one run each, on 32 cores that were heavily
 
 Gloo uses the same links as the chunks do, and those travel during the pass. A transfer also needs a commit before its round. So
 a trainer asks for one only on NCCL. What a CPU takes from this design is its order: the group meets first and resyncs in chunks
-afterwards, so a slow rendezvous costs it no second resync either.
+afterwards, so a slow rendezvous costs it no second resync either. In a later run of the second shape, with steps of 1.25 s, that order took
+2.3, 3.4 and 3.3 s and stalled the others for 0.16, 0.22 and 0.06 s. We have not timed a sharded group, because the benchmark restarts no process.
 
 ## What still waits
 

@@ -18,7 +18,6 @@ from workload import WARMUP_STEPS, Shape
 SHAPES = {
     "fast": Shape(groups=4, gradient_mib=16, compute_s=1, gbit=10),
     "even": Shape(groups=4, gradient_mib=32, compute_s=1, gbit=2),
-    "sharded": Shape(groups=3, gradient_mib=32, compute_s=1, gbit=2, ranks=2),
     "tight": Shape(groups=4, gradient_mib=32, compute_s=0.3, gbit=1),
     "frozen": Shape(groups=4, gradient_mib=4, frozen_mib=256, compute_s=0.5, gbit=0.5),
 }
