@@ -24,10 +24,12 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [A host made of components](a-host-made-of-components.md) | From 44 fields to 14, with the simulator's traces as the proof. |
 | [Borrow spares by default](spare-policy.md) | What decides six weeks. |
 | [What the planner lacked](what-the-planner-lacked.md) | Why it was up to 8 points off a drill. |
+| [The planner answers the user's question](the-share-of-plain.md) | From 99.93% to the share of plain PyTorch, with a range. |
 | **The log** | |
 | [The Raft library](raft-library.md) | One without I/O, so that it can be simulated. |
 | [A run begins only when an operator says so](beginning-a-run.md) | `spareline init`, and the store's veto. |
 | [A damaged log must not open as an older one](a-damaged-log.md) | Why every write is committed twice. |
+| [Upgrading a stopped run](upgrading-a-stopped-run.md) | The run's state crosses a change of format, and its entries do not. |
 | [Count disks, and let hosts only veto](counting-disks.md) | Raft on disks that forget, and its model check. |
 | [Attacking the new gate and its vetoes](attacking-the-gate.md) | Two ways past the store's veto, and what held. |
 | [The rejoin gate](rejoin-gate.md) | The first rule for such disks, which lost commits. |
