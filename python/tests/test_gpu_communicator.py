@@ -83,9 +83,19 @@ def test_a_communicator_is_freed_only_after_its_last_use(connect):
         assert fakegpu.resources().communicators == held
 
 
-def test_an_old_lack_of_memory_does_not_hide_a_network_error():
-    text = "remote process exited or there was a network error\nNCCL Last Error: 'out of memory'"
-    assert backends.is_network_error(RuntimeError(text))
+@pytest.mark.parametrize(
+    ("result", "is_network_error"),
+    [
+        ("remote process exited or there was a network error", True),
+        ("unhandled system error", True),
+        ("internal error - please report this issue", True),
+        ("unhandled cuda error", False),
+    ],
+)
+def test_an_old_lack_of_memory_does_not_hide_a_network_error(result, is_network_error):
+    error = RuntimeError(f"NCCL operation failed: {result}\nNCCL Last Error: 'out of memory'")
+    assert backends.is_network_error(error) == is_network_error
+    assert backends.is_out_of_memory(error) != is_network_error
 
 
 def test_work_can_be_waited_for_after_its_communicator_is_freed(connect):

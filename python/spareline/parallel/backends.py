@@ -35,9 +35,10 @@ _NCCL_ENVIRONMENT = {
 # Both backends raise a plain RuntimeError for most things, so only the message shows a network
 # error. NCCL's other errors are those of CUDA and of invalid use, which a new connection would
 # meet again.
+_NCCL_NETWORK_RESULT = "remote process exited|unhandled system error|internal error - please report"
 _NETWORK_ERROR = re.compile(
     r"gloo/transport/|pair closure|connectFullMesh|Connection (closed|reset|refused)|Broken pipe"
-    r"|remote process exited|unhandled system error|internal error - please report"
+    f"|{_NCCL_NETWORK_RESULT}"
     r"|NCCL operation failed|NCCL Async Error|NCCL .* timed out|communicator was aborted"
 )
 _UNUSED_TAG = 1 << 30
@@ -201,7 +202,8 @@ def with_split_sizes(arguments: tuple[Any, ...], ranks: int) -> tuple[Any, ...]:
 def is_out_of_memory(error: BaseException) -> bool:
     text = str(error).lower()
     # PyTorch appends the last warning of any NCCL communicator in the process, however old that is.
-    if "remote process exited" in text:
+    # NCCL gives a lack of memory as an error of CUDA's, so it explains none of these results.
+    if re.search(_NCCL_NETWORK_RESULT, text):
         return False
     return isinstance(error, torch.OutOfMemoryError) or any(
         words in text for words in ("out of memory", "can't allocate memory")
