@@ -1,12 +1,22 @@
 //! The operators' questions and commands that wait for an answer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use spareline_coordinator_core::machine::CommandId;
 use spareline_protocol::{Refusal, RefusalKind};
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{admin::messages::Reply, status::Detail};
+
+/// After answering queries, the driver waits this many times as long as that took before it answers
+/// more. This bounds their cost, however many clients ask.
+const REST_FACTOR: u32 = 20;
+/// An answer that seems to take long may have been interrupted by a pause of the whole process.
+/// Every command begins with a query, so a long rest would lock operators and launchers out.
+const REST_MAX: Duration = Duration::from_secs(2);
 
 pub type Query = (Question, oneshot::Sender<Reply>);
 
@@ -21,7 +31,7 @@ pub enum Question {
 pub struct AdminHandler {
     pub waiting: Vec<Query>,
     pub check: Option<LeadershipCheck>,
-    pub rest_until: Option<Instant>,
+    rest_until: Option<Instant>,
     pub commands: BTreeMap<CommandId, oneshot::Sender<Reply>>,
     commands_issued: u64,
 }
@@ -44,6 +54,10 @@ impl AdminHandler {
             None if self.waiting.is_empty() => None,
             None => Some(self.rest_until.unwrap_or_else(Instant::now)),
         }
+    }
+
+    pub fn rest_after(&mut self, answering: Duration) {
+        self.rest_until = Some(Instant::now() + (REST_FACTOR * answering).min(REST_MAX));
     }
 
     pub fn hear(&mut self, peer: usize, probe: u64, term: Option<u64>) {
@@ -71,5 +85,18 @@ impl AdminHandler {
 
     pub fn forget_commands(&mut self) {
         self.commands.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pause_in_the_middle_of_an_answer_does_not_put_off_the_next_for_long() {
+        let mut handler = AdminHandler::default();
+        handler.rest_after(Duration::from_secs(40));
+        handler.waiting.push((Question::Log, oneshot::channel().0));
+        assert!(handler.wake_at().unwrap() <= Instant::now() + REST_MAX);
     }
 }

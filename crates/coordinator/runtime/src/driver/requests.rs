@@ -27,9 +27,6 @@ use crate::{
 
 const WAITING_MAX: usize = 1024;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
-/// After answering queries, the driver waits this many times as long as that took before it answers
-/// more. This bounds their cost, however many clients ask.
-const REST_FACTOR: u32 = 20;
 
 impl Driver {
     /// Takes one request. If too many are waiting, `asker` is dropped, which closes the client's
@@ -119,7 +116,7 @@ impl Driver {
             self.admin_handler.check.take_if(|check| current || !leads || now >= check.until)
         {
             self.answer(check.queries, current);
-            self.admin_handler.rest_until = Some(Instant::now() + REST_FACTOR * now.elapsed());
+            self.admin_handler.rest_after(now.elapsed());
         }
     }
 
