@@ -47,3 +47,23 @@ fn a_stopped_run_is_upgraded_with_its_whole_log_and_a_running_one_is_refused() {
     make_foreign(&cluster, "c0");
     assert!(cluster.refusal("coordinator --name c0 --dir c0").contains("has format 1"));
 }
+
+#[test]
+fn a_stopped_run_whose_logs_are_all_damaged_goes_on_from_its_other_copy() {
+    let mut cluster = Cluster::training();
+    cluster.run("stop --wait");
+    assert_eq!(HOSTS.map(|host| cluster.exit_code(host)), [Some(0); 3]);
+    let log = cluster.run("log --json");
+    COORDINATORS.iter().for_each(|name| cluster.signal(name, Signal::TERM));
+    for name in COORDINATORS {
+        assert_eq!(cluster.exit_code(name), Some(0));
+        fs::write(cluster.path(&format!("{name}/log.redb")), [7; 8192]).unwrap();
+    }
+    fs::write(cluster.path("c2/stopped.cbor"), [7; 8192]).unwrap();
+
+    cluster.start(&COORDINATORS);
+    cluster.start(&HOSTS);
+    cluster.until_whole();
+    assert!(cluster.run("log --json").starts_with(&log));
+    cluster.audit();
+}

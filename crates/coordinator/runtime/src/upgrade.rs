@@ -44,15 +44,20 @@ pub fn prepare(folder: &Path, coordinator: &Coordinator, names: &[String]) -> io
     write_atomically(&folder.join(FILE), &[blake3::hash(&body).as_bytes(), &body[..]].concat())
 }
 
-/// Opens the log. One that is missing or has another format is first rebuilt from the file.
+/// Opens the log. One that is missing, damaged or of another format is first rebuilt from the file.
 pub fn open(folder: &Path, hooks: &Hooks) -> Result<(Disk, SavedLog), OpenError> {
     let path = folder.join(FILE);
     if path.try_exists()? {
-        let is_readable = folder.join(disk::FILE).try_exists()?
-            && !matches!(Disk::open(folder, hooks), Err(OpenError::OtherFormat(_)));
-        if !is_readable {
-            rebuild(folder, read(&path)?, hooks)?;
-            tracing::info!("rebuilt the log from {}", path.display());
+        // The file may be the run's only log, so it goes only once the other is known to be sound.
+        match Disk::open(folder, hooks).map(|(_, saved)| saved.label) {
+            Ok(Some(_)) => {}
+            // Both are damaged, so the disk counts as empty, and the others supply the log.
+            Ok(None) if checked(&fs::read(&path)?).is_none() => {}
+            Ok(None) | Err(OpenError::OtherFormat(_)) => {
+                rebuild(folder, read(&path)?, hooks)?;
+                tracing::info!("rebuilt the log from {}", path.display());
+            }
+            Err(error) => return Err(error),
         }
         fs::remove_file(path)?;
     }
@@ -65,12 +70,14 @@ fn read(path: &Path) -> Result<StoppedRun<ReplicatedState>, OpenError> {
         let hint = "start the release that wrote it, and end it with SIGTERM to write it again";
         OpenError::OtherFormat(Refusal::new(format!("cannot use {}: {why}", path.display()), hint))
     };
-    match fs::read(path)?.split_first_chunk() {
-        Some((checksum, body)) if blake3::hash(body) == *checksum => {
-            ciborium::from_reader(body).map_err(|error| refuse(error.to_string()))
-        }
-        _ => Err(refuse("its checksum is wrong".into())),
-    }
+    let file = fs::read(path)?;
+    let body = checked(&file).ok_or_else(|| refuse("its checksum is wrong".into()))?;
+    ciborium::from_reader(body).map_err(|error| refuse(error.to_string()))
+}
+
+fn checked(file: &[u8]) -> Option<&[u8]> {
+    let (checksum, body) = file.split_first_chunk()?;
+    (blake3::hash(body) == *checksum).then_some(body)
 }
 
 /// The new log takes the old one's place only when it is complete and durable.
@@ -90,9 +97,7 @@ fn rebuild(
     disk.persist(&Write { state, snapshot: Some(snapshot), entries, ..Write::default() })?;
     disk.label(&label)?;
     drop(disk);
-    if log.try_exists()? {
-        fs::rename(&log, disk::unused_name(folder, "upgraded"))?;
-    }
+    fs::rename(&log, disk::unused_name(folder, "upgraded"))?;
     fs::rename(scratch.join(disk::FILE), log)?;
     fs::File::open(folder)?.sync_all()?;
     Ok(fs::remove_dir(scratch)?)
