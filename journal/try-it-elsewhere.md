@@ -50,6 +50,12 @@ its neighbour's pings had gone unanswered meanwhile. Such silence now counts onl
 The outside audit found that `spareline log --json` gave earlier steps a `batches` field once a later batch was
 skipped, so that an answer was no longer the beginning of the next. The field now begins at the first skip.
 
+**Two machines that are wrong alike.** To survive a checker that hangs, we later gave a doubtful batch to two groups at once. The outside audit's
+`miscompute-majority` then committed gradients that were a thousand times too large. Two of three groups had the same fault, the second checker was the other
+bad group, and the pair outvoted the sound one, which was evicted. The simulator could not see it, because it gave each bad machine another factor, and the
+outside audit was not yet part of CI. Now a group whose own gradient is an outlier cannot vouch for an outlier while any group is ordinary. The price is
+one more pass when real outliers outnumber the ordinary groups of a step.
+
 ## What is caught in a real model's gradients
 
     PYTHONPATH=examples python experiments/wrong_gradients/offline.py 1500 16 1

@@ -116,6 +116,19 @@ fn two_machines_that_are_wrong_by_similar_factors_do_not_confirm_each_other() {
 }
 
 #[test]
+fn machines_that_are_wrong_alike_do_not_outvote_a_sound_one() {
+    for slots in [&["g0r0", "g1r0"][..], &["g0r0", "g2r0", "g3r0"]] {
+        let mut world = start(shape());
+        for slot in slots {
+            world.inflict(Fault::MiscomputeAlike(holder(&world, slot)), FOR_GOOD);
+        }
+        let mut found = Vec::from_iter(blamed(&commit(&mut world, 6)).into_iter().map(|it| it.0));
+        found.sort();
+        assert_eq!(found, slots);
+    }
+}
+
+#[test]
 fn the_log_names_the_steps_that_a_caught_machine_has_worked_on() {
     let mut world = start(shape());
     world.inflict(Fault::Miscompute(holder(&world, "g0r0")), FOR_GOOD);

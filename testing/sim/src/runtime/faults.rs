@@ -247,6 +247,9 @@ impl World {
     /// The factor by which the host's gradients are too large. Each fault has another, which is
     /// close to its neighbours' but outside the tolerance.
     pub(crate) fn miscomputes(&self, node: Node) -> Option<f32> {
+        if self.has(|it| *it == Fault::MiscomputeAlike(node)) {
+            return Some(1e7);
+        }
         let (number, _) = self.faults.iter().find(|(_, it)| *it == Fault::Miscompute(node))?;
         Some(1e7 * 1.03f32.powi((number % 1024) as i32))
     }

@@ -83,6 +83,8 @@ pub enum Fault {
     Nan(Node),
     /// The host's gradients are finite, but far too large.
     Miscompute(Node),
+    /// The same, by one factor on every such host, as with a bug in a driver.
+    MiscomputeAlike(Node),
     /// The host's gradients have the wrong sign. Only a sampled check can catch that.
     WrongSign(Node),
     /// The group's next batch has this flaw for good.
@@ -149,6 +151,7 @@ impl Fault {
             | Self::BadUpdate(node, _)
             | Self::Nan(node)
             | Self::Miscompute(node)
+            | Self::MiscomputeAlike(node)
             | Self::WrongSign(node)
             | Self::Rot(node)
             | Self::DiskFull(node)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use spareline_protocol::{Check, GroupId, Part, PassOutcome, Passes};
+use spareline_protocol::{Check, GroupId, GroupSet, Part, PassOutcome, Passes};
 
 use super::compare::{GroupResult, Limits};
 use crate::leader::View;
@@ -59,7 +59,24 @@ impl StepResults {
                 }
             }
         }
-        Self { limits: limits(view, &batches), batches, controls }
+        let mut step = Self { limits: limits(view, &batches), batches, controls };
+        let (limits, suspects) = (step.limits, step.suspects());
+        for batch in &mut step.batches {
+            let own = batch.own().by;
+            batch.results.retain(|it| {
+                let is_outlier = it.norm().is_some() && !limits.is_plausible(it);
+                it.by == own || !(is_outlier && suspects.contains(it.by))
+            });
+        }
+        step
+    }
+
+    /// The groups whose own gradient is an outlier, if some other group's is not. They are no
+    /// witnesses for an outlier, or two machines that are wrong alike would outvote a sound one.
+    pub fn suspects(&self) -> GroupSet {
+        let owns = self.batches.iter().map(Batch::own);
+        let (usual, others): (Vec<_>, Vec<_>) = owns.partition(|it| self.limits.is_plausible(it));
+        others.iter().filter(|_| !usual.is_empty()).map(|it| it.by).collect()
     }
 
     /// The smallest and the largest norm among the gradients that go into the sum.

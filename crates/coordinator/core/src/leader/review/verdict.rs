@@ -70,10 +70,12 @@ impl Verdict {
     }
 }
 
-/// The groups that have a finite gradient of their own, and have not computed this batch.
+/// The groups with a finite gradient of their own that could vouch for this batch, and have not
+/// computed it.
 fn checkers(view: View, step: &StepResults, batch: &Batch) -> Vec<GroupId> {
     let owns = step.batches.iter().map(Batch::own);
-    let is_new = |group| batch.results.iter().all(|result| result.by != group);
+    let suspects = step.suspects();
+    let is_new = |group| !suspects.contains(group) && batch.results.iter().all(|it| it.by != group);
     let mut fit = Vec::from_iter(owns.filter(|own| own.norm().is_some() && is_new(own.by)));
     fit.sort_by_key(|own| !step.limits.is_plausible(own) || is_on_probation(view, own.by));
     fit.into_iter().map(|own| own.by).collect()
