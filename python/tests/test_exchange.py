@@ -207,6 +207,11 @@ def test_gradients_are_added_in_ascending_order(lane_of, hosts, workers, wire_dt
         lane.run_step(workers=workers)
 
 
+def test_a_replay_whose_blocks_do_not_fit_at_once_gives_the_same_sum(lane_of, monkeypatch):
+    monkeypatch.setattr(Host, "WIDTH", 128)
+    lane_of(3).run_step(workers=[1, 0, 1, 1, 0, 1, 1, 0])
+
+
 @pytest.mark.parametrize(("hosts", "workers"), [(4, [0, 1, 2, 3]), (3, [1, 0, 1, 1, 0])])
 def test_the_backends_all_reduce_gives_every_host_the_average(lane_of, hosts, workers):
     def body(host: Host) -> None:
@@ -619,8 +624,9 @@ def test_a_sum_that_is_on_its_way_to_a_gpu_is_not_overwritten_by_the_next(lane_o
 
 @ONLY_ON_NCCL
 @pytest.mark.parametrize("wire_dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("workers", [[0, 1], [0, 1, 0, 0, 1, 0], [0, 0, 0, 0]])
 def test_the_warm_up_holds_all_the_memory_that_the_exchange_takes_later(
-    lane_of, wire_dtype, monkeypatch
+    lane_of, workers, wire_dtype, monkeypatch
 ):
     in_warm_up, connect = [], Gradients.connect
 
@@ -632,7 +638,7 @@ def test_the_warm_up_holds_all_the_memory_that_the_exchange_takes_later(
     monkeypatch.setattr(Host, "WIDTH", 512)
     monkeypatch.setattr(layout, "_BUCKETS_WANTED", 8)
     gc.collect()
-    lane = lane_of(2, wire_dtype=wire_dtype)
+    lane = lane_of(len(set(workers)), wire_dtype=wire_dtype)
     before, beyond = torch.cuda.memory_allocated(0), []
 
     def body(host: Host) -> None:
@@ -642,9 +648,10 @@ def test_the_warm_up_holds_all_the_memory_that_the_exchange_takes_later(
             beyond.append(torch.cuda.memory_allocated(0))
 
     # A first round exchanges after the pass, so the peak is that of the exchange alone.
-    lane.exchange(lane.announce(), body)
-    temporaries = torch.cuda.max_memory_allocated(0) - beyond[0]
+    results = lane.exchange(lane.announce(workers), body)
+    temporaries = torch.cuda.max_memory_allocated(0) - beyond[-1]
     assert before + temporaries <= in_warm_up[0]
+    lane.check(results)
 
 
 @pytest.mark.parametrize("size", [2, 3, 4, 7, 48])

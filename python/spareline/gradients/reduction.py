@@ -34,6 +34,9 @@ from spareline.gradients.stream import Progress, wait_for_device
 from spareline.gradients.sum_buffer import SumBuffer
 from spareline.tensors import all_finite, to_device
 
+# Over Gloo, an ordinary round has this many slices on their way.
+_IN_FLIGHT_MAX = 2
+
 #: Launches collectives, and yields their works each time that it needs their results.
 _Steps = Iterator[list[dist.Work | None]]
 
@@ -94,7 +97,10 @@ class Reduction(ABC):
             self._buffer.stream.wait_for(offer.event)
         # The loop's gradients stay as they are, so that a round can be redone without a new pass.
         target = layout.gradients(self._staging())[bucket.start : bucket.stop]
-        sources = [torch.zeros_like(target) if nth else target for nth in range(len(offers))]
+        # The further gradients of a replay stay in host memory: the warm-up left no room for them.
+        sources = [
+            torch.zeros_like(target, device="cpu") if nth else target for nth in range(len(offers))
+        ]
         guess = None
         for source, offer in zip(sources, offers, strict=True):
             copies = _pack(layout.views(source, bucket.members, bucket.start), offer.tensors)
@@ -202,6 +208,9 @@ class Reduction(ABC):
             self._advance_oldest()
         # The new slice has come to the front.
         self._in_flight.rotate(-1)
+        # Each holds scratch memory, and in a replay it may take many steps.
+        while len(self._in_flight) > _IN_FLIGHT_MAX:
+            self._advance_oldest()
 
     def _advance_oldest(self) -> None:
         steps, works = self._in_flight.popleft()
@@ -244,17 +253,29 @@ class Reduction(ABC):
 
 class OrderedExchange(Reduction):
     def _average(self, start: int, sources: list[Tensor], target: Tensor) -> _Steps:
+        """In a replay with more gradients than hosts, only a part of a slice's blocks fits."""
+        size = self._lane.size
+        floats = size * (self._buffer.scratch_floats // max(size, len(self._workers)))
+        if len(target) <= floats:
+            yield from self._exchange(start, sources, target)
+            return
+        for first in range(0, len(target), floats):
+            part = slice(first, first + floats)
+            yield from self._exchange(start + first, [each[part] for each in sources], target[part])
+
+    def _exchange(self, start: int, sources: list[Tensor], target: Tensor) -> _Steps:
         lane, wire = self._lane, self._settings.wire_dtype
         width = -(-len(target) // lane.size)
         widths = [max(0, min(width, len(target) - rank * width)) for rank in range(lane.size)]
         mine = widths[lane.rank]
-        with self._buffer.scratch(max(self._counts)) as scratch:
-            arrived, works = [], []
-            for turn, memory in enumerate(scratch):
+        with self._buffer.scratch() as floats:
+            scratch, used, arrived, works = floats.view(wire), 0, [], []
+            for turn in range(max(self._counts)):
                 expected = [mine if turn < count else 0 for count in self._counts]
-                incoming = memory.view(wire)[: sum(expected)]
+                incoming = scratch[used : used + sum(expected)]
+                used += len(incoming)
                 has_part = turn < len(sources)
-                outgoing = (sources[turn] if has_part else target[:0]).to(wire)
+                outgoing = (sources[turn] if has_part else target[:0]).to(target.device, wire)
                 sent = widths if has_part else [0] * lane.size
                 works.append(lane.all_to_all(incoming, outgoing, expected, sent))
                 arrived.append(incoming.split(expected))
@@ -262,7 +283,7 @@ class OrderedExchange(Reduction):
 
             average = target.narrow(0, sum(widths[: lane.rank]), mine)
             _mean([arrived[turn][rank] for rank, turn in self._parts], out=average)
-            copies = scratch[0].view(wire)[: lane.size * mine].view(lane.size, mine).copy_(average)
+            copies = scratch[: lane.size * mine].view(lane.size, mine).copy_(average)
             if mine:
                 self._is_finite[start] = all_finite(copies[0])
             result = target if wire == torch.float32 else torch.empty_like(target, dtype=wire)
@@ -291,7 +312,7 @@ def _add_up(parts: Sequence[Tensor]) -> Tensor:
     """The sum in float32, from the first to the last. It may overwrite the first."""
     total = parts[0].float()
     for part in parts[1:]:
-        total += part
+        total += part.to(total.device)
     return total
 
 

@@ -46,7 +46,7 @@ class SumBuffer:
         #: The ranges that `show_final` has not shown, each with the event that ends its copy.
         self._unshown: deque[tuple[int, np.ndarray, Event]] = deque()
         self._unshown_lock = threading.Lock()
-        self._scratch_floats = layout.slice_floats + _GROUPS_MAX
+        self.scratch_floats = layout.slice_floats + _GROUPS_MAX
         # The warm-up sends nothing during its pass, but must run with the memory for that taken.
         self._scratch = [self._new_scratch()]
         self._for_temporaries = self._new_scratch(_TEMPORARY_SLICES * (device.type == "cuda"))
@@ -69,19 +69,18 @@ class SumBuffer:
         self._free += [self._take() for _ in range(2 if self._on_gpu is None else 3)]
 
     @contextmanager
-    def scratch(self, count: int) -> Iterator[list[Tensor]]:
-        """Lends `count` float32 tensors, each with room for what arrives of one slice.
+    def scratch(self) -> Iterator[Tensor]:
+        """Lends a float32 tensor with room for what arrives of one slice.
 
-        They are reused. With fresh memory for each slice, small allocations split up what was
+        It is reused. With fresh memory for each slice, small allocations split up what was
         freed, and glibc's heap grows by a whole gradient.
         """
         free = self._scratch
-        lent = [free.pop() if free else self._new_scratch() for _ in range(count)]
+        lent = free.pop() if free else self._new_scratch()
         try:
             yield lent
         finally:
-            # Only a replay needs more than one at a time.
-            free.append(lent[0])
+            free.append(lent)
 
     def begin(self) -> Tensor:
         """The bytes to build a sum in, on the device. Their padding is zero."""
@@ -161,7 +160,7 @@ class SumBuffer:
         return block if self._on_gpu is None else self._on_gpu
 
     def _new_scratch(self, slices: int = 1) -> Tensor:
-        floats = slices * self._scratch_floats
+        floats = slices * self.scratch_floats
         with self.stream.as_current():
             return torch.empty(floats, dtype=torch.float32, device=self.device)
 

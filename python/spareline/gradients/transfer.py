@@ -113,7 +113,7 @@ class Transfer:
     def _move(self, tensors: Sequence[Tensor], size_bytes: int, senders: Sequence[int]) -> None:
         """Copies the tensors to all receivers, in windows of which each sender has a share."""
         lane, receivers, run = self._lane, self._receivers, _Concatenated(tensors)
-        with self._buffer.scratch(1) as (floats,):
+        with self._buffer.scratch() as floats:
             scratch = floats.view(torch.uint8)
             share = len(scratch) // max(len(senders), len(receivers))
             share = share - share % _ALIGNMENT_BYTES or share
