@@ -7,7 +7,7 @@ sets FULL_FAULTS, for every layout with one hardware queue and with eight.
 import shutil
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager, nullcontext
 from importlib.util import find_spec
 from itertools import pairwise, product
 from random import Random
@@ -261,6 +261,15 @@ class LaneFaults:
         with self._blaming(1), fault(cluster, "path", victim, self._host(0)):
             cluster.until("the lane stood still", self._stands_still)
             cluster.send(SIGKILL, victim)
+            self._train_without_one()
+
+    def hang_in_a_collective(self) -> None:
+        """The GPU hangs after its pass, so to the other groups it looks like a dead NIC."""
+        cluster, victim = self._cluster, self._host(1)
+        with self._blaming(1), ExitStack() as faults:
+            with fault(cluster, "path", victim, self._host(0)):
+                cluster.until("the lane stood still", self._stands_still)
+                faults.enter_context(fault(cluster, "gpu-hang", victim))
             self._train_without_one()
 
     def long_pause(self) -> None:

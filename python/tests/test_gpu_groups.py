@@ -43,12 +43,12 @@ def replacing_first(cluster: Cluster, group: int, *suspects: str) -> Iterator[Ca
 
     The faults of the block last until it ends, and so it must call what this yields.
     """
-    before = slots(cluster).items()
+    before, groups = slots(cluster).items(), max(map(len, cluster.commits().values()))
     with costing_only(cluster, group):
         yield lambda: cluster.until("a host was replaced", lambda: before - slots(cluster).items())
         gone = {name for name, _ in before - slots(cluster).items()}
         assert gone and gone <= set(suspects), evictions(cluster)
-        cluster.train(groups=GROUPS, steps=3)
+        cluster.train(groups=groups, steps=3)
 
 
 def strike(kind: str, content: str = "") -> Callable[[Cluster, int], None]:
@@ -84,8 +84,8 @@ def a_stuck_script(cluster: Cluster, ranks: int) -> None:
         wait()
 
 
-def a_dead_nic(cluster: Cluster, ranks: int) -> None:
-    """It is the one inside the group. With two ranks, nothing shows which end is at fault."""
+def dead_paths_to_all_mates(cluster: Cluster, ranks: int) -> None:
+    """With two ranks, nothing shows which end is at fault."""
     host, *mates = (cluster.holder(0, (1 + rank) % ranks) for rank in range(ranks))
     suspects = [host, *mates * (ranks == 2)]
     with replacing_first(cluster, 0, *suspects) as wait, ExitStack() as faults:
@@ -145,7 +145,7 @@ def a_pause(cluster: Cluster, ranks: int) -> None:
 
 
 SUITES = {
-    "short": [strike("gpu-slow", "3000"), a_dead_nic],
+    "short": [strike("gpu-slow", "3000"), dead_paths_to_all_mates],
     "gpus": [
         strike("gpu-slow", "10000"),
         strike("gpu-hang"),
@@ -156,8 +156,8 @@ SUITES = {
         a_kill,
         a_pause,
     ],
-    "errors": [a_dead_nic, a_dead_path],
-    "paths": [a_dead_nic, a_dead_path, a_slow_connect, a_hanging_connect],
+    "errors": [dead_paths_to_all_mates, a_dead_path],
+    "paths": [dead_paths_to_all_mates, a_dead_path, a_slow_connect, a_hanging_connect],
     "stragglers": [strike("gpu-slow", "3000")],
 }
 
@@ -176,12 +176,38 @@ def test_the_host_at_fault_among_a_groups_gpus_is_replaced_first(
     monkeypatch.setenv("FAKEGPU_GARBAGE", "127")
     if suite == "errors":
         monkeypatch.setenv("FAKEGPU_RETRY_MS", "0")
+    with training(cluster, layout, GROUPS):
+        for case in SUITES[suite]:
+            case(cluster, RANKS[layout])
+
+
+@NEEDS_NEW_TORCH
+@pytest.mark.parametrize(("layout", "queues"), [in_full("fsdp+tp", 1), in_full("fsdp+pp", 8)])
+def test_a_gpu_whose_nic_is_dead_is_replaced_first(cluster: Cluster, layout: str):
+    """It takes three groups and three ranks to tell a dead NIC from the other end of its path."""
+    with training(cluster, layout, groups=3):
+        # The NIC dies at any moment, which is mostly in a pass.
+        host = cluster.holder(0, 1)
+        with replacing_first(cluster, 0, host) as wait, fault(cluster, "nic", host):
+            wait()
+        # A dead path holds this host in the exchange until its NIC has died.
+        host = cluster.holder(1, 2)
+        with replacing_first(cluster, 1, host) as wait, ExitStack() as faults:
+            with fault(cluster, "path", host, cluster.holder(2, 2)):
+                generation = cluster.status()["generation"]
+                cluster.until("a redo", lambda: cluster.status()["generation"] > generation)
+                time.sleep(1)
+                faults.enter_context(fault(cluster, "nic", host))
+            wait()
+
+
+@contextmanager
+def training(cluster: Cluster, layout: str, groups: int) -> Iterator[None]:
     ranks = RANKS[layout]
-    options = f"--groups {GROUPS} --hosts-per-group {ranks} --spares 2 {OPTIONS}"
+    options = f"--groups {groups} --hosts-per-group {ranks} --spares 2 {OPTIONS}"
     cluster.launch(options, HERE / "gpu_script.py", cluster.out, layout)
-    cluster.train(groups=GROUPS, steps=7)
-    for case in SUITES[suite]:
-        case(cluster, ranks)
+    cluster.train(groups=groups, steps=7)
+    yield
     cluster.stop()
     assert not cluster.events("restore")
-    assert_identical(cluster.export(), follow_log(cluster, layout, "adamw", GROUPS, ranks, "cuda"))
+    assert_identical(cluster.export(), follow_log(cluster, layout, "adamw", groups, ranks, "cuda"))
