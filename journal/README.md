@@ -78,6 +78,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Separate machines](separate-machines.md) | What real networks and power cuts showed, and where a step goes on 211 machines. |
 | [Tests that fit a laptop](tests-that-fit.md) | Half the build, and what crowding them found. |
 | [A first reader](a-first-reader.md) | Where the overview and the code misled someone new. |
+| [Checking the documents against the code](checking-the-documents.md) | Which claims were wrong, and why. |
 | [Fewer settings, and an all-reduce that moves out](the-house-again.md) | What a review's deletions came to. |
 | **Speed** | |
 | [The baseline, and where the time went](baseline.md) | From the first whole version to this one. |
