@@ -38,3 +38,7 @@ the runbook's commands on a live cluster. Tests also read PYTORCH.md, TUTORIAL.m
 **Without root.** As the user `nobody`, in a fresh clone, `cargo run --release -- demo` built and passed. As that user, but with
 builds from another folder, we also ran the Rust tests that start processes or use sockets and disks, the launchers' and the Kubernetes
 tests, and those of the fake GPU's own rules. The Slurm tests skip themselves. We did not run the whole of `make test` that way.
+
+One launcher test failed, for a reason that had nothing to do with the user. Two hosts raised in the evaluations of steps 10 and 20,
+and on a busy machine the second was reported first. The leader took the distance between them to be 0, so a run that had lost
+all of its evaluations exited with 0. The distance no longer depends on the order of the reports.

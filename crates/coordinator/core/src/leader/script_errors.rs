@@ -76,7 +76,8 @@ impl ScriptErrors {
             batches: BTreeSet::new(),
         });
         let series = self.0.entry(key).or_insert(series);
-        series.gap = series.gap.max(step.0.saturating_sub(series.step.0));
+        // A crash is reported once its process has ended, which may be after a later one has.
+        series.gap = series.gap.max(step.0.abs_diff(series.step.0));
         (series.interval, series.step) = (interval, series.step.max(step));
         if series.hosts.len().max(series.batches.len()) < KEPT_MAX {
             series.hosts.insert(error.host.clone());
@@ -211,6 +212,14 @@ mod tests {
             });
             assert_eq!(has_halted, *halts, "{name}");
         }
+    }
+
+    #[test]
+    fn an_error_recurs_also_if_its_reports_arrive_out_of_order() {
+        let (run_state, mut errors) = (Cluster::new().run_state, ScriptErrors::default());
+        errors.note(Now::ZERO, &run_state, error(1, after(20), false));
+        errors.note(Now::ZERO, &run_state, error(0, after(10), false));
+        assert!(errors.recurring(&run_state).is_some());
     }
 
     #[test]
