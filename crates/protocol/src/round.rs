@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Generation, GroupId, GroupSet, RestoreId, Step, SumPlan, Transfer};
+use crate::{Digest, Generation, GroupId, GroupSet, RestoreId, Step, SumHandling, Transfer};
 
 /// One attempt at one step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +43,7 @@ pub struct Round {
     /// For each of `groups`, which batch of the data it uses. Empty unless the run has been resized.
     pub dealt: Vec<DealtBatch>,
     /// Whether the sum is computed or loaded, and whether it is stored.
-    pub sum: SumPlan,
+    pub sum: SumHandling,
     /// Hosts may delete the stored sums of the steps up to this one.
     pub sums_retired: Step,
     /// The number that the next generation will have, for which trainers may connect in advance.

@@ -10,7 +10,7 @@ use crate::{Chunk, Generation, Peer, Rank, RestoreId, Step};
 
 /// Where the sum of a round comes from, and whether it is stored.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SumPlan {
+pub enum SumHandling {
     /// The participants compute the sum, and do not store it.
     #[default]
     Compute,
@@ -23,7 +23,7 @@ pub enum SumPlan {
     Load(StoredSum),
 }
 
-impl SumPlan {
+impl SumHandling {
     /// Whether the round replays a stored sum, so that nobody computes a gradient.
     pub fn is_load(&self) -> bool {
         matches!(self, Self::Load(_))

@@ -68,7 +68,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
-    let (mut plan, faults) = args.load_plan()?;
+    let (mut plan, faults) = args.load_sources()?;
     if let Some(ms) = args.step_overhead_ms {
         plan.overhead = Overhead::of(ms / 1000.0);
         plan.measured.push("overhead".into());
@@ -91,7 +91,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
 }
 
 impl Args {
-    fn load_plan(&self) -> anyhow::Result<(Plan, Vec<Fault>)> {
+    fn load_sources(&self) -> anyhow::Result<(Plan, Vec<Fault>)> {
         if let Some(path) = &self.scenario {
             let mut scenario = Scenario::read(path)?;
             scenario.seed = self.seed.unwrap_or(scenario.seed);

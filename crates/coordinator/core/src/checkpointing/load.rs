@@ -9,7 +9,7 @@ use spareline_protocol::{HostId, Job, Now, Rank, RestoreId, Shard};
 
 use super::{
     CheckpointAction, CheckpointManager, ClusterView,
-    load_plan::{Holders, LaneSources},
+    load_sources::{Holders, LaneSources},
 };
 use crate::run_state::{Checkpoint, PlacedShard};
 
@@ -34,16 +34,16 @@ impl CheckpointManager {
             missing.retain(|placed| !self.bad_in_store.contains_key(&placed.shard.id));
             self.download(now, cluster, &missing);
         }
-        self.load_plan.set_target(cluster.restore, checkpoint.step);
+        self.load_sources.set_target(cluster.restore, checkpoint.step);
         for (rank, shards) in by_rank(checkpoint) {
             let holders =
                 find(cluster, shards, |placed| self.inventories.sources(cluster, &placed.shard));
-            let lane = self.load_plan.lanes.entry(rank).or_default();
+            let lane = self.load_sources.lanes.entry(rank).or_default();
             if lane.holders != holders {
                 *lane = LaneSources { holders, told: BTreeSet::new() };
             }
         }
-        self.load_plan.send(cluster.restore, cluster, actions);
+        self.load_sources.send(cluster.restore, cluster, actions);
     }
 
     /// Lets hosts start fetching the checkpoint that is likely to be chosen, while its holders
@@ -54,7 +54,7 @@ impl CheckpointManager {
             return;
         };
         let restore = RestoreId(cluster.restore.0 + 1);
-        self.load_plan.set_target(restore, checkpoint.step);
+        self.load_sources.set_target(restore, checkpoint.step);
         let likely = |placed: &PlacedShard| {
             let checking =
                 self.inventories.silent(cluster, placed).filter(|&host| cluster.is_alive(host));
@@ -63,14 +63,14 @@ impl CheckpointManager {
         // While hosts return from a blackout, the holders keep changing. So each lane is told only
         // once, as soon as each of its shards has a holder. The restore itself corrects the list.
         for (rank, shards) in by_rank(checkpoint) {
-            if let Entry::Vacant(lane) = self.load_plan.lanes.entry(rank) {
+            if let Entry::Vacant(lane) = self.load_sources.lanes.entry(rank) {
                 let holders = find(cluster, shards, likely);
                 if holders.iter().all(|(_, hosts)| !hosts.is_empty()) {
                     lane.insert(LaneSources { holders, told: BTreeSet::new() });
                 }
             }
         }
-        self.load_plan.send(restore, cluster, actions);
+        self.load_sources.send(restore, cluster, actions);
     }
 
     /// Has one host download each missing shard from the store. That host then serves it like any

@@ -9,7 +9,7 @@ mod departures;
 mod inventories;
 mod jobs;
 mod load;
-mod load_plan;
+mod load_sources;
 mod maintenance;
 mod model;
 mod pending;
@@ -40,7 +40,7 @@ pub use self::{
 use self::{
     inventories::Inventories,
     jobs::{Ended, Jobs},
-    load_plan::LoadPlan,
+    load_sources::LoadSources,
     pending::{BadRead, Departures, Purpose, Save, SaveProgress, Search, Upload},
     proposals::Proposals,
     spread::RoundRobin,
@@ -95,7 +95,7 @@ pub struct CheckpointManager {
     occupied: BTreeSet<Step>,
 
     search: Option<Search>,
-    load_plan: LoadPlan,
+    load_sources: LoadSources,
     /// The checkpoint of the last restore. It is kept in both tiers until a newer one is on the
     /// disks, in case the replay fails too.
     last_loaded: Option<Step>,
@@ -148,7 +148,7 @@ impl CheckpointManager {
             progress: SaveProgress::default(),
             occupied: BTreeSet::new(),
             search: None,
-            load_plan: LoadPlan::default(),
+            load_sources: LoadSources::default(),
             last_loaded: None,
             store_down_since: None,
             bad_in_store: BTreeMap::new(),
@@ -183,7 +183,7 @@ impl CheckpointManager {
     pub fn on_welcome(&mut self, host: HostId) {
         self.inventories.forget(host);
         self.jobs.resend(host);
-        self.load_plan.forget(host);
+        self.load_sources.forget(host);
         self.welcomed.insert(host);
     }
 
@@ -285,7 +285,7 @@ impl CheckpointManager {
         self.committed = Some(cluster.committed);
         if self.restore.replace(cluster.restore) != Some(cluster.restore) {
             self.saves.clear();
-            self.load_plan = LoadPlan::default();
+            self.load_sources = LoadSources::default();
             self.search.iter_mut().for_each(|search| search.candidate = None);
             // An operator who has rewound a halted run may have repaired the store first.
             self.bad_in_store.retain(|id, _| Some(id.step) != cluster.loading);

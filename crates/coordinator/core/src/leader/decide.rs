@@ -90,7 +90,7 @@ impl Leader {
             }
             // The replay has left the logged states, so the stored sums no longer apply to it.
             DigestCheck::Agreed(digests)
-                if run_state.sum_plan().is_load()
+                if run_state.sum_handling().is_load()
                     && run_state.steps().digests(step).is_some_and(|logged| logged != digests) =>
             {
                 Entry::Recompute(step.next())
@@ -121,7 +121,7 @@ impl Leader {
         batch_norms: Option<(f64, f64)>,
     ) -> Entry {
         // A loaded sum says nothing about how long steps take.
-        if run_state.sum_plan().is_load() {
+        if run_state.sum_handling().is_load() {
             self.sums.reset_wait();
         } else if let Some(began) = self.step_began {
             let (took, usual) = (now.saturating_sub(began), self.sessions.timing.step.get());
@@ -288,7 +288,7 @@ impl Leader {
     ) -> Option<Entry> {
         let view = self.sessions.view(now, run_state);
         let mut membership = Membership::of(run_state);
-        self.scheduler(view, suspicions).plan(&mut membership);
+        self.scheduler(view, suspicions).schedule(&mut membership);
         let leavers = std::mem::take(&mut membership.dismissed);
         membership.dismissed = self.release_disks(now, run_state, leavers);
         if !membership.dismissed.is_empty() {

@@ -31,7 +31,7 @@ pub(super) struct Scheduler<'a> {
 impl Scheduler<'_> {
     /// Adds the necessary changes to `membership`. The hosts that it dismisses may still have to
     /// wait for the sake of their disks.
-    pub fn plan(&self, membership: &mut Membership) {
+    pub fn schedule(&self, membership: &mut Membership) {
         let view = self.view;
         let run_state = view.run_state;
         let is_whole = run_state.participants().len() == run_state.spec().groups as usize;

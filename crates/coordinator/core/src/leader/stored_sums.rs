@@ -15,7 +15,7 @@ use std::{
 
 use spareline_protocol::{
     Generation, HostId, Notice, Now, Rank, Reduction, Refusal, RestoreId, Step, StoredLane,
-    StoredSumsMode, SumFile, SumPlan, SumReport, SumSource, Timeouts,
+    StoredSumsMode, SumFile, SumHandling, SumReport, SumSource, Timeouts,
 };
 
 use super::View;
@@ -202,7 +202,7 @@ impl SumTracker {
 
     fn obstacle(&self, view: View) -> Option<Obstacle> {
         let (run_state, step) = (view.run_state, view.run_state.position().next());
-        let SumPlan::Load(sum) = run_state.sum_plan() else { return None };
+        let SumHandling::Load(sum) = run_state.sum_handling() else { return None };
         let live = self.inventories.iter().filter(|&(&host, _)| self.is_reachable(view, host));
         let spans = live.flat_map(|(_, (_, source))| &source.spans);
         let at_hand: BTreeSet<_> = spans.filter_map(|span| span.file(step)).collect();
@@ -288,7 +288,7 @@ fn is_inexact(run_state: &RunState) -> bool {
 /// would show a difference. That is the last step, when its sum is lost.
 pub(super) fn check_replay_is_verifiable(run_state: &RunState) -> Result<(), Refusal> {
     let (spec, step) = (run_state.spec(), run_state.position().next());
-    let is_recomputed = step <= run_state.committed() && !run_state.sum_plan().is_load();
+    let is_recomputed = step <= run_state.committed() && !run_state.sum_handling().is_load();
     let is_unchecked = is_recomputed && run_state.steps().digests(step).is_none();
     if spec.reduction == Reduction::Ordered || spec.accept_divergence || !is_unchecked {
         return Ok(());

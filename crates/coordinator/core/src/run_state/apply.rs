@@ -96,10 +96,14 @@ impl RunState {
                 self.skip_abandoned_steps(out)
             }
             Entry::Amend(wanted) => {
-                let plan = self.sum_plan();
+                let before = self.sum_handling();
                 self.amend(&wanted, out);
                 self.size_machine_blocks();
-                self.set_participants(self.participants.clone(), plan != self.sum_plan(), out);
+                self.set_participants(
+                    self.participants.clone(),
+                    before != self.sum_handling(),
+                    out,
+                );
             }
             Entry::SumsWritten(sums) => self.list_sums(sums),
             Entry::Recompute(step) if step == self.position.next() => {
@@ -189,7 +193,7 @@ impl RunState {
     }
 
     fn apply_commit(&mut self, vote_result: VoteResult, out: &mut Vec<Change>) {
-        let is_loaded = self.sum_plan().is_load();
+        let is_loaded = self.sum_handling().is_load();
         self.note_digests(&vote_result.digests, out);
         let VoteResult {
             generation, step, digests, loss, batch_norms, timings, written_sums, ..

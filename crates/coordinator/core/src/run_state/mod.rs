@@ -31,7 +31,7 @@ pub use review::*;
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
     Ending, FinalState, Generation, GroupId, GroupSet, LogId, Model, Part, RestoreId, Round, RunId,
-    RunSpec, Step, StepRecord, StoredSum, StoredSumsMode, SumPlan, Transfer,
+    RunSpec, Step, StepRecord, StoredSum, StoredSumsMode, SumHandling, Transfer,
 };
 pub use step_log::*;
 pub use stored_sums::*;
@@ -379,7 +379,7 @@ impl RunState {
             checks: self.reviews.checks.iter().map(|it| (part_of(it.of), it.by)).collect(),
             groups,
             loading: self.loading,
-            sum: self.sum_plan(),
+            sum: self.sum_handling(),
             sums_retired: self.stored_sums.retired(),
             unused_steps: rewinds.unused_steps(self.position),
             rewound_to: is_at_rewind.then_some(self.restored_from),
@@ -393,17 +393,17 @@ impl RunState {
     }
 
     /// Where the sum of the round in flight comes from, and whether it is stored.
-    pub fn sum_plan(&self) -> SumPlan {
+    pub fn sum_handling(&self) -> SumHandling {
         let (step, sums, mode) = (self.position.next(), &self.stored_sums, self.spec.stored_sums);
         if mode == StoredSumsMode::Off || self.participants.is_empty() {
-            SumPlan::Compute
+            SumHandling::Compute
         } else if let Some(sum) = self.loadable_sum() {
-            SumPlan::Load(sum.clone())
+            SumHandling::Load(sum.clone())
         } else if self.steps.digests(step).is_none() && step > sums.retired() {
-            SumPlan::Store { always_syncs: mode == StoredSumsMode::Sync }
+            SumHandling::Store { always_syncs: mode == StoredSumsMode::Sync }
         } else {
             // This sum may turn out to differ from the original, which it must then not replace.
-            SumPlan::Compute
+            SumHandling::Compute
         }
     }
 

@@ -48,7 +48,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 /// How the state is cut and paced. It follows from the state's size and the speed of the link.
 #[derive(Debug)]
-struct Plan {
+struct Chunking {
     chunks: u32,
     window_max: usize,
     /// The time that one chunk takes under the run's bandwidth limit for resyncs.
@@ -57,7 +57,7 @@ struct Plan {
     chunks_per_sum: u64,
 }
 
-impl Plan {
+impl Chunking {
     fn new(layout: &Layout, spec: &RunSpec) -> Self {
         // A chunk takes at most 20 ms, so even on a slow link it arrives within a part of a step.
         let limits = [spec.link_mbit, spec.resync_mbit].into_iter().filter(|&mbit| mbit > 0);
@@ -101,7 +101,7 @@ impl PeerRequest for ChunkRequest {
 /// Every chunk is in one of four places: `wanted`, `requests`, `arrived`, or installed.
 #[derive(Debug)]
 pub struct Resync {
-    plan: Plan,
+    chunking: Chunking,
     /// The step of the installed chunks.
     step: Step,
     wanted: VecDeque<u32>,
@@ -125,11 +125,11 @@ pub struct Resync {
 impl Resync {
     /// Hosts of one lane pass different values as `turn`, so that they start at different sources.
     pub fn new(now: Now, step: Step, layout: &Layout, spec: &RunSpec, turn: usize) -> Self {
-        let (plan, mut requests) = (Plan::new(layout, spec), Fetcher::new());
-        requests.wait_until(now + plan.pace);
+        let (chunking, mut requests) = (Chunking::new(layout, spec), Fetcher::new());
+        requests.wait_until(now + chunking.pace);
         Self {
             step,
-            wanted: (0..plan.chunks).collect(),
+            wanted: (0..chunking.chunks).collect(),
             requests,
             pieces: Reassembly::default(),
             arrived: BTreeMap::new(),
@@ -139,10 +139,10 @@ impl Resync {
             window: 1,
             turn,
             // Unless the link is known to be slow, applying a sum takes as long as fetching it.
-            restart_below: plan.chunks_per_sum * if spec.link_mbit == 0 { 2 } else { 1 },
+            restart_below: chunking.chunks_per_sum * if spec.link_mbit == 0 { 2 } else { 1 },
             received_bytes: 0,
             last_source: None,
-            plan,
+            chunking,
         }
     }
 
@@ -155,11 +155,11 @@ impl Resync {
     }
 
     pub fn is_one_chunk(&self) -> bool {
-        self.plan.chunks == 1
+        self.chunking.chunks == 1
     }
 
     pub fn is_complete(&self) -> bool {
-        self.installed == self.plan.chunks
+        self.installed == self.chunking.chunks
     }
 
     /// The digest that the state must have once it is complete.
@@ -176,17 +176,17 @@ impl Resync {
     }
 
     pub fn permille(&self) -> u16 {
-        (u64::from(self.installed) * 1000 / u64::from(self.plan.chunks)) as u16
+        (u64::from(self.installed) * 1000 / u64::from(self.chunking.chunks)) as u16
     }
 
     /// Whether the current step has brought fewer bytes of state than the next sum will take.
     pub fn is_starved(&self) -> bool {
-        u64::from(self.installed_in_step) < self.plan.chunks_per_sum && !self.is_complete()
+        u64::from(self.installed_in_step) < self.chunking.chunks_per_sum && !self.is_complete()
     }
 
     pub fn accounts_for_every_chunk(&self) -> bool {
         let on_the_way = self.wanted.len() + self.requests.in_flight() + self.arrived.len();
-        on_the_way + self.installed as usize == self.plan.chunks as usize
+        on_the_way + self.installed as usize == self.chunking.chunks as usize
     }
 
     /// When [`Self::request`] has something to do. Chunk 0 is fetched alone, because the updates
@@ -217,14 +217,14 @@ impl Resync {
             && let Some(index) = self.wanted.pop_front()
         {
             self.turn = self.turn.wrapping_add(1);
-            let (peer, pace) = (sources[self.turn % sources.len()], self.plan.pace);
+            let (peer, pace) = (sources[self.turn % sources.len()], self.chunking.pace);
             self.requests.start(
                 now,
                 index,
                 ChunkRequest { source: peer.incarnation, step: at.step },
             );
             self.requests.wait_until(self.requests.ready_at().max(now.saturating_sub(pace)) + pace);
-            let chunk = Chunk { index, of: self.plan.chunks };
+            let chunk = Chunk { index, of: self.chunking.chunks };
             out.push(Effect::message(peer, PeerMessage::WantState { at, chunk }));
         }
     }
@@ -244,7 +244,7 @@ impl Resync {
     /// A chunk has come from `source`, `age` steps after it was copied.
     pub fn adapt_window(&mut self, now: Now, source: Incarnation, age: u64, backlog_max: u64) {
         if age.saturating_mul(4) < backlog_max {
-            self.window = self.plan.window_max.min(self.window + 1);
+            self.window = self.chunking.window_max.min(self.window + 1);
         } else if age.saturating_mul(2) > backlog_max {
             self.window = (self.window - 1).max(1);
         }
@@ -253,7 +253,7 @@ impl Resync {
 
     pub fn on_chunk(&mut self, source: Incarnation, chunk: ReceivedChunk) {
         let which = chunk.which;
-        let is_usable = which.of == self.plan.chunks && chunk.at.step >= self.step;
+        let is_usable = which.of == self.chunking.chunks && chunk.at.step >= self.step;
         if is_usable && (self.requests.remove(&which.index) || self.accept_late(which.index)) {
             self.received_bytes += chunk.bytes.len() as u64;
             self.arrived.insert(which.index, chunk);
@@ -265,9 +265,9 @@ impl Resync {
     /// A chunk that comes after its request timed out is still used, if there is room for it.
     fn accept_late(&mut self, index: u32) -> bool {
         let has_room =
-            self.arrived.len() < self.plan.window_max && (index == 0 || self.has_chunks());
+            self.arrived.len() < self.chunking.window_max && (index == 0 || self.has_chunks());
         let position =
-            self.wanted.iter().take(2 * self.plan.window_max).position(|&it| it == index);
+            self.wanted.iter().take(2 * self.chunking.window_max).position(|&it| it == index);
         position.filter(|_| has_room).and_then(|nth| self.wanted.remove(nth)).is_some()
     }
 
@@ -276,7 +276,8 @@ impl Resync {
         let in_flight = self.requests.in_flight();
         self.give_up(|request| request.source == source);
         // No bytes will come for those requests, so they do not count against the bandwidth limit.
-        self.requests.wait_less(self.plan.pace * (in_flight - self.requests.in_flight()) as u32);
+        self.requests
+            .wait_less(self.chunking.pace * (in_flight - self.requests.in_flight()) as u32);
     }
 
     /// A source with one overdue request loses all of its requests. Otherwise the rest would fill
@@ -339,7 +340,7 @@ impl Resync {
             && !self.is_complete()
         {
             (self.step, self.installed, self.installed_in_step) = (committed, 0, 0);
-            self.wanted = (0..self.plan.chunks).collect();
+            self.wanted = (0..self.chunking.chunks).collect();
             self.requests.remove_all();
             self.arrived.clear();
         }

@@ -10,7 +10,8 @@ use std::{
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Incarnation, Now, Peer, RestoreId, Step, StoredBlock, SumFile, SumPlan, SumReport, SumSource,
+    Incarnation, Now, Peer, RestoreId, Step, StoredBlock, SumFile, SumHandling, SumReport,
+    SumSource,
 };
 
 use crate::{blocks::Blocks, task::Layout, view::ClusterView};
@@ -92,7 +93,7 @@ impl Loader {
     /// `layout` is given if the host takes part in the round.
     pub(super) fn begin_round(&mut self, view: &ClusterView, layout: Option<&Layout>) {
         let round = &view.round;
-        let (SumPlan::Load(sum), Some(layout), Some(slot)) =
+        let (SumHandling::Load(sum), Some(layout), Some(slot)) =
             (&round.sum, layout, view.active_slot())
         else {
             self.current = None;
@@ -241,7 +242,7 @@ mod tests {
         let (mut loader, mut view) = (Loader::default(), view(&[0, 1], 5));
         let lanes = vec![StoredLane { stripes: 1, checksum: 7 }];
         view.round.sum =
-            SumPlan::Load(StoredSum { generation: Generation(1), participants: 2, lanes });
+            SumHandling::Load(StoredSum { generation: Generation(1), participants: 2, lanes });
         let spans = vec![SumSpan { first: sum_file(1), last: Step(9) }];
         loader.sources =
             [1, 2].map(|it| SumSource { holder: peer(it), spans: spans.clone() }).into();

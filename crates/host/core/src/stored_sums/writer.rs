@@ -10,7 +10,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use spareline_protocol::{Now, Round, SumDiskTask, SumFile, SumPlan, SumReport};
+use spareline_protocol::{Now, Round, SumDiskTask, SumFile, SumHandling, SumReport};
 
 use super::placement::{stripe_of, stripes_wanted};
 use crate::{blocks::Blocks, io::Effect, task::Layout, view::ClusterView};
@@ -122,7 +122,7 @@ impl Writer {
         out: &mut Vec<Effect>,
     ) -> Option<SumReport> {
         let (round, slot) = (&view.round, view.active_slot()?);
-        let SumPlan::Store { always_syncs } = round.sum else { return None };
+        let SumHandling::Store { always_syncs } = round.sum else { return None };
         let (hosts, link_mbit) = (round.participants.len(), view.spec()?.link_mbit);
         let blocks = view.blocks(layout, slot.rank, hosts)?;
         let domains = round.participants.iter().map(|it| *view.lane().domains.get(it.index())?);
@@ -199,7 +199,7 @@ impl Writer {
 
     fn vote_deadline(&self, view: &ClusterView) -> Option<Now> {
         let (finished, oldest) = (self.finished?, self.unsynced.front()?);
-        let SumPlan::Store { always_syncs } = view.round.sum else { return None };
+        let SumHandling::Store { always_syncs } = view.round.sum else { return None };
         let longest = view.timeouts().sum_write;
         let for_sync = self.sync_cost.limit(finished.sync_allowance());
         let limit = match oldest.stage {
@@ -275,7 +275,7 @@ mod tests {
         let (mut disk, mut disk_free_at) = (VecDeque::<(u64, SumFile, bool)>::new(), 0);
         let step = |step| {
             let (mut view, out) = (view(&[0, 1], step), &mut Vec::new());
-            view.round.sum = SumPlan::Store { always_syncs };
+            view.round.sum = SumHandling::Store { always_syncs };
             writer.end_round(&std::mem::replace(&mut former, view.round.clone()), &view.round);
             let is_stored = writer.begin_round(ms(now), &view, &layout(), out).is_none();
             let finished_at = now + 1000;

@@ -55,11 +55,14 @@ fn recomputing_replaces_the_sum_of_the_last_step_only() {
     let mut run_state = replaying(false);
     let plans = [1, 2, 3].map(|nth| {
         append(&mut run_state, Entry::Recompute(Step(nth)));
-        let plan = run_state.sum_plan();
+        let plan = run_state.sum_handling();
         step(&mut run_state, 9 + nth);
         plan
     });
-    assert_eq!(plans, [SumPlan::Compute, SumPlan::Compute, SumPlan::Store { always_syncs: false }]);
+    assert_eq!(
+        plans,
+        [SumHandling::Compute, SumHandling::Compute, SumHandling::Store { always_syncs: false }]
+    );
     assert_eq!([1, 2, 3].map(|step| checksum(&run_state, step)), [Some(1), Some(2), None]);
 }
 

@@ -8,8 +8,8 @@ use super::{CheckpointAction, ClusterView, HostView};
 
 /// The shard locations that have been sent to hosts for the current restore.
 #[derive(Default)]
-pub struct LoadPlan {
-    /// The restore and the checkpoint that the plan is for.
+pub struct LoadSources {
+    /// The restore and the checkpoint that they are for.
     pub target: Option<(RestoreId, Step)>,
     pub lanes: BTreeMap<Rank, LaneSources>,
 }
@@ -23,7 +23,7 @@ pub struct LaneSources {
     pub told: BTreeSet<HostId>,
 }
 
-impl LoadPlan {
+impl LoadSources {
     pub fn forget(&mut self, host: HostId) {
         self.lanes.values_mut().for_each(|lane| _ = lane.told.remove(&host));
     }
