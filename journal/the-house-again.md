@@ -17,7 +17,7 @@ the network. We took out two too many, and a test of a hundred faults needed the
 - The host can call it through an interface. That keeps 82 lines, and the two kinds of frame. The simulator's traces of twelve seeds stayed
   the same, byte for byte.
 
-The host's unit tests now take the path that PyTorch takes. The pings of `link_monitor.rs` stayed, since a failed collective needs them too.
+The host's unit tests now take the path that PyTorch takes. Its pings stayed in the host, since a failed collective needs them too.
 
 **The store** took five types from the host. They are in `protocol` now.
 

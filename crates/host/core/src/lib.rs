@@ -42,7 +42,7 @@ mod control;
 mod io;
 mod lifecycle;
 mod machine;
-mod probe;
+mod pings;
 mod rendezvous;
 mod replica;
 mod reporter;

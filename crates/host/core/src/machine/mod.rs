@@ -19,7 +19,7 @@ use super::{
     control::{ControlPlane, NewSession},
     io::{Effect, Event},
     lifecycle::Lifecycle,
-    probe::Probe,
+    pings::{Pings, neighbours},
     rendezvous::Rendezvous,
     replica::{Discard, ReceivedChunk, Replica, ShardLocations},
     reporter::Reporter,
@@ -55,7 +55,7 @@ pub struct Host {
     control: ControlPlane,
     reporter: Reporter,
     activity: ActivityTracker,
-    probe: Probe,
+    pings: Pings,
     /// The task in flight.
     trainer: Trainer,
     /// This host's copy of the model state, and the committed sums that advance it.
@@ -82,7 +82,7 @@ impl Host {
             control: ControlPlane::new(me.incarnation),
             reporter: Reporter::default(),
             activity: ActivityTracker::new(),
-            probe: Probe::default(),
+            pings: Pings::default(),
             trainer: Trainer::default(),
             replica: Replica::default(),
             snapshots: Snapshots::default(),
@@ -216,8 +216,10 @@ impl Host {
             Event::FromMember(member, up) => self.control.on_member(now, member, up, out),
             Event::MemberClosed(member) => self.control.on_member_closed(member, out),
             Event::FromPeer { peer, message, payload } => {
-                self.step.on_heard(now, peer.incarnation, self.control.heartbeat_timeout(), out);
-                self.probe.on_heard(peer.incarnation);
+                self.pings.on_heard(now, peer.incarnation);
+                if !payload.is_empty() {
+                    self.pings.on_data(now, self.control.heartbeat_timeout(), peer, out);
+                }
                 self.on_frame(now, peer, message, payload);
             }
             Event::PeerLost(peer) => self.on_connection_lost(peer),
@@ -353,6 +355,7 @@ impl Host {
 
         // Begin the new one.
         self.reporter.on_new_round();
+        self.pings.on_new_round();
         let has_missed_commits = committed != self.view.last_committed();
         let is_applying = self.trainer.applying().is_some();
         if let Err(reason) =
@@ -556,7 +559,6 @@ impl Host {
     fn on_heartbeat(&mut self, now: Now) {
         let (last_seen, timeout) = (self.last_seen(), self.control.heartbeat_timeout());
         let (activity, view, out) = (self.current_activity(now), &self.view, &mut self.out);
-        self.probe.on_heartbeat(now, timeout, &activity, view, out);
         if self.step.stage() == Some(Stage::Reduced) && activity.elapsed > view.timeouts().late_max
         {
             self.backpressure.give_up(view);
@@ -565,8 +567,13 @@ impl Host {
         self.control.on_heartbeat(now, &last_seen, out);
         self.replica.expire(now, timeout);
         self.stored_sums.loader.expire(now, timeout);
+        let awaited = self.step.check_exchange(now, timeout, out);
+        let watched = awaited.iter().copied().chain(neighbours(view, &activity, timeout));
+        self.pings.watch(now, timeout, watched, out);
         if self.step.stage().is_some() {
-            self.reporter.set_link_trouble(view, self.step.check_links(now, timeout, out));
+            let silent = self.pings.unanswered(now, timeout).into_iter().map(|(peer, _)| peer);
+            let silent = silent.filter(|&peer| awaited.iter().any(|it| it.incarnation == peer));
+            self.reporter.set_link_trouble(view, self.step.link_trouble(silent.collect()));
         }
         self.reporter.on_heartbeat(view);
         if view.spec().is_none() || self.control.leader_silent_for(now) > Timeouts::LEAVE {
@@ -581,8 +588,7 @@ impl Host {
         if pause > self.view.heartbeat() {
             self.next_heartbeat = now;
             self.control.on_process_paused(now, pause);
-            self.step.on_process_paused();
-            self.probe.reset();
+            self.pings.on_process_paused();
             self.activity.on_process_paused(now, pause);
         }
     }
@@ -922,7 +928,7 @@ impl Host {
             received_permille,
             recovery_source: source,
             reception: self.reception(),
-            unanswered: self.probe.unanswered(now, self.control.heartbeat_timeout()),
+            unanswered: self.pings.unanswered(now, self.control.heartbeat_timeout() / 3),
             deaf: self.control.leader_silent_for(now) > self.control.heartbeat_timeout(),
             trouble: self.reporter.trouble().cloned(),
             unsaved: self.snapshots.failed_save(),

@@ -8,12 +8,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Generation, GroupId, Incarnation, Now, PeerMessage, Slot, Step, TroubleKind, Vote,
+    Generation, GroupId, Incarnation, Now, Peer, PeerMessage, Slot, Step, TroubleKind, Vote,
 };
 
 use super::{
     host_exchange::{AllReduce, HostExchange},
-    link_monitor::LinkMonitor,
     participants::Participants,
 };
 use crate::{
@@ -79,7 +78,6 @@ pub struct Attempt {
     /// The number of groups whose gradients make up the sum.
     group_count: u32,
     exchange: Exchange,
-    links: LinkMonitor,
     vote: Option<CastVote>,
 }
 
@@ -104,7 +102,6 @@ impl Attempt {
             round: (round.generation, round.step),
             group_count: round.groups.len() as u32,
             exchange,
-            links: LinkMonitor::new(&hosts),
             hosts,
             vote: None,
         })
@@ -240,16 +237,6 @@ impl Attempt {
         all_reduce.receive(now, &self.hosts, from, message, payload, out)
     }
 
-    pub fn on_heard(
-        &mut self,
-        now: Now,
-        from: Incarnation,
-        timeout: Duration,
-        out: &mut Vec<Effect>,
-    ) {
-        self.links.on_heard(now, &self.hosts, from, timeout, out);
-    }
-
     pub fn on_connection_lost(&mut self, peer: Incarnation) {
         if let (Exchange::InHost(all_reduce), Some(host)) =
             (&mut self.exchange, self.hosts.index_of(peer))
@@ -258,52 +245,49 @@ impl Attempt {
         }
     }
 
-    pub fn on_process_paused(&mut self) {
-        self.links.on_process_paused();
-    }
-
-    /// Resends what may have been lost, and names the peers that the exchange cannot reach.
-    pub fn check_links(
+    /// Resends what may have been lost, and returns the peers that the exchange has long waited for.
+    pub fn check_exchange(
         &mut self,
         now: Now,
         timeout: Duration,
         out: &mut Vec<Effect>,
-    ) -> Option<TroubleKind> {
-        let Self { hosts, links, .. } = self;
-        match &mut self.exchange {
-            Exchange::InHost(all_reduce) if all_reduce.has_overflowed() => None,
+    ) -> Vec<Peer> {
+        let hosts = &self.hosts;
+        let is_late = match &mut self.exchange {
+            Exchange::InHost(all_reduce) if all_reduce.has_overflowed() => false,
             Exchange::InHost(all_reduce) => {
-                let sent_at = all_reduce.sent_at()?;
+                let Some(sent_at) = all_reduce.sent_at() else { return Vec::new() };
                 all_reduce.resend(hosts, out);
-                if all_reduce.is_complete() || now < sent_at + timeout / 3 {
-                    return None;
-                }
-                links.probe(now, hosts, all_reduce.awaited(hosts), timeout, out)
+                !all_reduce.is_complete() && now >= sent_at + timeout / 3
             }
             // A host that is cut off from its lane must be evicted, or the sum would be given up.
             Exchange::Stored(_, Load { ready_at, sum }) => {
-                let is_late = sum.is_none() && ready_at.is_some_and(|at| now > at + timeout);
-                let others = (0..hosts.count()).filter(|&it| is_late && it != hosts.me);
-                links.probe(now, hosts, others, timeout, out)
+                sum.is_none() && ready_at.is_some_and(|at| now > at + timeout)
             }
-            Exchange::ByTrainer(_, TrainerExchange::NotStarted) => None,
-            Exchange::ByTrainer(_, TrainerExchange::Failed { unreachable })
-                if !unreachable.is_empty() =>
-            {
-                Some(TroubleKind::Unreachable { peers: unreachable.clone() })
+            Exchange::ByTrainer(_, TrainerExchange::Running { since }) => now > *since + timeout,
+            Exchange::ByTrainer(_, TrainerExchange::Failed { unreachable }) => {
+                unreachable.is_empty()
             }
-            // A collective cannot say which link is broken, so the host pings every participant.
-            // Its pings most likely cross the same link.
-            Exchange::ByTrainer(_, state) => {
-                let has_failed = matches!(state, TrainerExchange::Failed { .. });
-                let is_late =
-                    matches!(*state, TrainerExchange::Running { since } if now > since + timeout);
-                let others =
-                    (0..hosts.count()).filter(|&it| (has_failed || is_late) && it != hosts.me);
-                let unnamed = TroubleKind::Unreachable { peers: Vec::new() };
-                links.probe(now, hosts, others, timeout, out).or(has_failed.then_some(unnamed))
-            }
+            Exchange::ByTrainer(..) => false,
+        };
+        if !is_late {
+            return Vec::new();
         }
+        // A collective cannot say which link is broken, so the host pings every participant. Its
+        // pings most likely cross the same link.
+        let awaited =
+            self.all_reduce().map_or_else(|| hosts.others().collect(), |it| it.awaited(hosts));
+        awaited.into_iter().map(|it| hosts.peer(it)).collect()
+    }
+
+    /// What the leader must know, given the awaited peers that do not answer pings.
+    pub fn link_trouble(&self, silent: Vec<Incarnation>) -> Option<TroubleKind> {
+        let peers = match &self.exchange {
+            _ if !silent.is_empty() => silent,
+            Exchange::ByTrainer(_, TrainerExchange::Failed { unreachable }) => unreachable.clone(),
+            _ => return None,
+        };
+        Some(TroubleKind::Unreachable { peers })
     }
 }
 
@@ -337,8 +321,8 @@ mod tests {
         let (mut attempt, peers) = (by_trainer(), vec![peer(1).incarnation]);
         assert!(attempt.hand_to_trainer(ms(0)));
         attempt.on_exchanged(Err(peers.clone()));
-        attempt.on_heard(ms(0), peers[0], TIMEOUT, &mut Vec::new());
-        let trouble = attempt.check_links(ms(0), TIMEOUT, &mut Vec::new());
+        assert_eq!(attempt.check_exchange(ms(0), TIMEOUT, &mut Vec::new()), []);
+        let trouble = attempt.link_trouble(Vec::new());
         assert_eq!(trouble, Some(TroubleKind::Unreachable { peers }));
     }
 
@@ -348,7 +332,8 @@ mod tests {
         assert!(attempt.hand_to_trainer(ms(0)));
         attempt.on_exchanged(Err(Vec::new()));
         assert!(!attempt.hand_to_trainer(ms(0)));
-        let trouble = attempt.check_links(ms(0), TIMEOUT, &mut Vec::new());
+        assert_eq!(attempt.check_exchange(ms(0), TIMEOUT, &mut Vec::new()), [peer(1)]);
+        let trouble = attempt.link_trouble(Vec::new());
         assert!(
             matches!(trouble, Some(TroubleKind::Unreachable { peers, .. }) if peers.is_empty())
         );

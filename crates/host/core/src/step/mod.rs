@@ -7,7 +7,6 @@ mod attempt;
 mod early_frames;
 mod gradients;
 mod host_exchange;
-mod link_monitor;
 mod participants;
 mod plan;
 
@@ -341,32 +340,23 @@ impl CurrentStep {
         self.host_exchange.iter_mut().for_each(|it| it.on_dropped(view, peer, round, out));
     }
 
-    pub fn on_heard(
-        &mut self,
-        now: Now,
-        from: Incarnation,
-        timeout: Duration,
-        out: &mut Vec<Effect>,
-    ) {
-        self.attempt.iter_mut().for_each(|attempt| attempt.on_heard(now, from, timeout, out));
-    }
-
     pub fn on_connection_lost(&mut self, peer: Incarnation) {
         self.attempt.iter_mut().for_each(|attempt| attempt.on_connection_lost(peer));
     }
 
-    pub fn on_process_paused(&mut self) {
-        self.attempt.iter_mut().for_each(Attempt::on_process_paused);
-    }
-
-    /// Resends what may have been lost, and names the peers that the exchange cannot reach.
-    pub fn check_links(
+    /// Resends what may have been lost, and returns the peers that the exchange has long waited for.
+    pub fn check_exchange(
         &mut self,
         now: Now,
         timeout: Duration,
         out: &mut Vec<Effect>,
-    ) -> Option<TroubleKind> {
-        self.attempt.as_mut()?.check_links(now, timeout, out)
+    ) -> Vec<Peer> {
+        self.attempt.as_mut().map(|it| it.check_exchange(now, timeout, out)).unwrap_or_default()
+    }
+
+    /// What the leader must know, given the awaited peers that do not answer pings.
+    pub fn link_trouble(&self, silent: Vec<Incarnation>) -> Option<TroubleKind> {
+        self.attempt.as_ref()?.link_trouble(silent)
     }
 }
 
