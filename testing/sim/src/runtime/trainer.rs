@@ -52,8 +52,9 @@ fn is_same_call(one: &Task, other: &Task) -> bool {
             Task::Compute { step: s, part: p, members: c, .. },
         ) => (step, part, members.version) == (s, p, c.version),
         (Task::Exchange { plan: a, .. }, Task::Exchange { plan: b, .. }) => {
-            let name = |it: &Round| (it.restore, it.generation, it.step);
-            name(&a.round) == name(&b.round)
+            // Only these two fields may change during a round.
+            let Round { next_generation, transfer, .. } = a.round.clone();
+            a.round == Round { next_generation, transfer, ..b.round.clone() }
         }
         (
             Task::Send { plan: a, .. } | Task::Receive(a),
