@@ -232,6 +232,15 @@ class LaneFaults:
             self._cluster.train(groups=self._groups, steps=2)
         assert self._cluster.status()["generation"] == generation, "a communicator was thrown away"
 
+    def slow_connect_after_a_kill(self) -> None:
+        cluster, generation = self._cluster, self._cluster.status()["generation"]
+        with self._blaming(2), fault(cluster, "connect-slow", self._host(0), content="4500"):
+            cluster.send(SIGKILL, self._host(2))
+            self._train_without_one()
+            cluster.train(groups=self._groups, steps=2)
+        # One generation for the eviction and one for the return, so no round was redone.
+        assert cluster.status()["generation"] == generation + 2
+
     def hanging_connect(self) -> None:
         with self._blaming(1), fault(self._cluster, "connect-hang", self._host(1)):
             self._redo_a_round()
@@ -301,7 +310,7 @@ class LaneFaults:
 ALL_FAULTS = [name for name in vars(LaneFaults) if name != "strike" and name[0] != "_"]
 SHORT_CHOICE = [
     ("ddp", 1, ["dead_paths_of_one_host", "dead_path", "ruined_context"]),
-    ("ddp", 1, ["slow_connect", "hanging_connect", "full_device"]),
+    ("ddp", 1, ["slow_connect", "slow_connect_after_a_kill", "hanging_connect", "full_device"]),
     ("fsdp+ep", 8, ["hang_in_python", "kill_in_a_collective", "dead_path"]),
 ]
 MATRIX = [(*each, ALL_FAULTS) for each in product(["ddp", *RANKS], [1, 8])]
