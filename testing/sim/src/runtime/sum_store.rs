@@ -11,7 +11,7 @@ use crate::{
     state::{
         event::{BackgroundWork, Local},
         node::Node,
-        sum_disk::SumFileContent,
+        sum_disk::{SumFileContent, TrimmedBlock},
     },
     world::World,
 };
@@ -21,6 +21,18 @@ fn checksum(file: SumFile, block: u32, bytes: &[u8]) -> u32 {
     let tag = mix(mix(file.step.0) ^ file.generation.0) ^ u64::from(block);
     let words = bytes[..bytes.len().min(WORDS_BYTES_MAX)].as_chunks().0.iter();
     words.fold(mix(tag), |hash, &word| mix(hash ^ u64::from(u32::from_le_bytes(word)))) as u32
+}
+
+fn trim(bytes: &[u8], checksum: u32) -> TrimmedBlock {
+    let words = &bytes[..bytes.len().min(WORDS_BYTES_MAX)];
+    let end = words.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+    TrimmedBlock { start: words[..end].to_vec(), size_bytes: bytes.len(), checksum }
+}
+
+fn pad(block: u32, trimmed: &TrimmedBlock) -> StoredBlock {
+    let mut bytes = vec![0; trimmed.size_bytes];
+    bytes[..trimmed.start.len()].copy_from_slice(&trimmed.start);
+    StoredBlock { block, checksum: trimmed.checksum, bytes: bytes.into() }
 }
 
 impl World {
@@ -101,7 +113,7 @@ impl World {
                 return drop(files.insert(file, content));
             }
             SumDiskTask::Write { file, block, bytes } => {
-                let stored = StoredBlock { block, checksum: checksum(file, block, &bytes), bytes };
+                let stored = trim(&bytes, checksum(file, block, &bytes));
                 return drop(files.get_mut(&file).map(|it| it.blocks.insert(block, stored)));
             }
             SumDiskTask::Finish(file) => {
@@ -121,7 +133,7 @@ impl World {
                 return self.check_sum_removals(node, retired);
             }
             SumDiskTask::Read { file, blocks, reader, .. } => {
-                let read = |block| files.get(&file)?.blocks.get(block).cloned();
+                let read = |&block: &u32| Some(pad(block, files.get(&file)?.blocks.get(&block)?));
                 SumDiskEvent::Read { file, reader, blocks: blocks.iter().map(read).collect() }
             }
         };

@@ -2,12 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use spareline_protocol::{StoredBlock, SumFile};
+use spareline_protocol::SumFile;
+
+/// A block without the zeros at its end. With those, one long run could fill the machine's memory.
+#[derive(Clone)]
+pub struct TrimmedBlock {
+    pub start: Vec<u8>,
+    pub size_bytes: usize,
+    pub checksum: u32,
+}
 
 #[derive(Clone, Default)]
 pub struct SumFileContent {
     /// The blocks that would pass their checksums.
-    pub blocks: BTreeMap<u32, StoredBlock>,
+    pub blocks: BTreeMap<u32, TrimmedBlock>,
     /// How many blocks it is to have.
     pub block_count: usize,
     /// It was finished, and has lost no block since.
