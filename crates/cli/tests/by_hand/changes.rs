@@ -202,7 +202,10 @@ fn export_does_not_guess_which_checkpoints_are_abandoned() {
     cluster.run(&format!("rewind --to {good}"));
     cluster.kill(&COORDINATORS);
 
-    fs::write(cluster.path(&format!("store/{run}/run.json")), "{").unwrap();
+    let files = fs::read_dir(cluster.path(&format!("store/{run}"))).unwrap();
+    let files = files.map(|file| file.unwrap().path());
+    let revised = files.filter(|file| file.to_string_lossy().ends_with(".run.json"));
+    revised.for_each(|file| fs::write(file, "{").unwrap());
     assert!(cluster.refusal("checkpoint export out --store store").contains("run.json"));
     cluster.run(&format!("checkpoint export out --store store --step {good}"));
 }

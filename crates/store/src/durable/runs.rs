@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use object_store::ObjectStoreExt;
+use object_store::{ObjectStoreExt, path::Path};
 use spareline_protocol::{LogId, RunId, RunRecord, Step};
 
-use super::store::{Store, StoreError, record_path, unavailable};
+use super::store::{Store, StoreError, unavailable};
 use crate::blocking::blocking;
+
+const RECORD: &str = "run.json";
 
 /// A run of which the store has a complete checkpoint, or a record that it has begun.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -80,7 +82,7 @@ impl RunIndex {
 impl Store {
     /// The run's record, if the store has one.
     pub async fn record(&self, run: RunId) -> Result<Option<RunRecord>, StoreError> {
-        let path = record_path(run);
+        let Some(path) = self.latest_record(run).await? else { return Ok(None) };
         let bytes = match self.client()?.get(&path).await {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             found => found?.bytes().await?,
@@ -89,7 +91,16 @@ impl Store {
             .map_err(|error| StoreError::Damaged(format!("cannot read {path}: {error}")))
     }
 
-    /// Writes or replaces a run's record. The caller must know that this is the run's store.
+    /// The object that has the run's record as of the latest log entry.
+    pub(super) async fn latest_record(&self, run: RunId) -> Result<Option<Path>, StoreError> {
+        let folder = Path::from(run.to_string());
+        let listing = self.client()?.list_with_delimiter(Some(&folder)).await;
+        let paths = listing.map_err(unavailable)?.objects.into_iter().map(|it| it.location);
+        let records = paths.filter_map(|path| Some((log_id_in(path.filename()?)?, path)));
+        Ok(records.max().map(|(_, path)| path))
+    }
+
+    /// Writes a run's record. The caller must know that this is the run's store.
     pub async fn write_record(&self, record: &RunRecord) -> Result<(), StoreError> {
         // A write would recreate the folder if it has disappeared, as on an unmounted volume.
         if let Some(folder) = self.folder.clone()
@@ -97,13 +108,25 @@ impl Store {
         {
             return Err(unavailable("its folder does not exist; is it mounted?"));
         }
-        // A host that was paused may run an old job after a newer record has been written.
-        let is_newer = |it: RunRecord| it.log_id > record.log_id;
-        if self.record(record.run).await.ok().flatten().is_some_and(is_newer) {
-            return Ok(());
-        }
         let json = serde_json::to_vec(record).expect("a record has only strings as keys");
-        self.client()?.put(&record_path(record.run), json.into()).await.map_err(unavailable)?;
+        self.client()?.put(&record_path(record), json.into()).await.map_err(unavailable)?;
         Ok(())
     }
+}
+
+/// Each version of a record has a name of its own. A host may be paused in the middle of a write,
+/// and must not replace a later version when it wakes.
+fn record_path(record: &RunRecord) -> Path {
+    let version = record.log_id.map(|it| format!("term-{}-index-{}.", it.term, it.index));
+    Path::from(format!("{}/{}{RECORD}", record.run, version.unwrap_or_default()))
+}
+
+/// The `log_id` of the record with this name, or `None` if the name is not a record's.
+fn log_id_in(name: &str) -> Option<Option<LogId>> {
+    if name == RECORD {
+        return Some(None);
+    }
+    let version = name.strip_suffix(RECORD)?.strip_prefix("term-")?.strip_suffix('.')?;
+    let (term, index) = version.split_once("-index-")?;
+    Some(Some(LogId { term: term.parse().ok()?, index: index.parse().ok()? }))
 }

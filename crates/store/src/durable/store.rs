@@ -94,7 +94,7 @@ impl Store {
                 return Ok(());
             }
         }
-        if listed.is_empty() && self.size_of(&record_path(run)).await?.is_some() {
+        if listed.is_empty() && self.latest_record(run).await?.is_some() {
             return Ok(());
         }
         for step in self.steps(run).await?.into_iter().filter(|step| Some(step) > listed.last()) {
@@ -351,10 +351,6 @@ impl Drop for AbortOnDrop {
 /// checkpoint of this step counts.
 fn is_retired(step: Step, found: Option<CheckpointId>, retired: &[CheckpointId]) -> bool {
     retired.iter().any(|&id| found.map_or(id.step == step, |found| found == id))
-}
-
-pub(super) fn record_path(run: RunId) -> Path {
-    Path::from(format!("{run}/run.json"))
 }
 
 fn folder(run: RunId, step: Step) -> Path {

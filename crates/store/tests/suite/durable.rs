@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use spareline_protocol::{LogId, Manifest, Origin, Step};
+use spareline_protocol::{LogId, Manifest, Origin, RunRecord, Step};
 use spareline_store::{RateLimit, RunIndex, Store, StoreError, read_origin};
 use tempfile::tempdir;
 
@@ -21,6 +21,12 @@ async fn exercise(store: &Store) {
     assert!(matches!(store.check_present(RUN, &[]).await, Err(StoreError::Unavailable(_))));
     store.write_record(&crate::record()).await.unwrap();
     store.check_present(RUN, &[]).await.unwrap();
+    let record_at =
+        |term, index| RunRecord { log_id: Some(LogId { term, index }), ..crate::record() };
+    for record in [record_at(10, 10), record_at(10, 9), record_at(9, 50), crate::record()] {
+        store.write_record(&record).await.unwrap();
+        assert_eq!(store.record(RUN).await.unwrap(), Some(record_at(10, 10)));
+    }
     // Step 3 goes in parts. Steps 2 and 5 get no manifest.
     for (step, size_bytes) in [(1, 1000), (2, 1000), (3, 17_000_001), (4, 1000), (5, 1000)] {
         let (shard, snapshot) = shard(step, size_bytes);
@@ -187,4 +193,18 @@ async fn a_later_manifest_does_not_hide_the_log_id_of_a_lost_one() {
     }
     let run = RunIndex::default().read(&store, RUN).await.unwrap().unwrap();
     assert_eq!((run.step, run.log_ids), (Some(Step(20)), log_ids.into()));
+}
+
+/// A host may be paused between any two of its requests, so no read can make its write safe.
+#[tokio::test]
+async fn a_write_that_lands_after_that_of_a_later_record_changes_nothing() {
+    let [late, dir] = [(); 2].map(|()| tempdir().unwrap());
+    let record_at = |index| RunRecord { log_id: Some(LogId { term: 1, index }), ..crate::record() };
+    let store = Store::open(dir.path().to_str().unwrap()).unwrap();
+    store.write_record(&record_at(20)).await.unwrap();
+    Store::open(late.path().to_str().unwrap()).unwrap().write_record(&record_at(9)).await.unwrap();
+    for file in fs::read_dir(late.path().join(RUN.to_string())).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), dir.path().join(RUN.to_string()).join(file.file_name())).unwrap();
+    }
+    assert_eq!(store.record(RUN).await.unwrap(), Some(record_at(20)));
 }
