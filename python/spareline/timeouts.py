@@ -35,6 +35,8 @@ RENDEZVOUS_PROBE_S = 2 * NCCL_CONNECT_S
 REPLACEMENT_S = 60.0
 #: A rank that catches up waits at least this long for the others, if they must update together.
 LOCKSTEP_MIN_S = 0.3
+#: That wait doubles with each miss, by this much at most. After `stall_s` the rank would be blamed.
+LOCKSTEP_EXTRA_MAX_S = 5.0
 #: A collective that the leader does not watch is aborted after this long.
 UNWATCHED_COLLECTIVE_S = 30.0
 #: A process that starts over waits this long for its message to leave. If that is lost, a spare

@@ -55,6 +55,8 @@ class Sharding:
         #: Whether the optimizer or `on_step` communicates, so that all ranks must update together.
         self.collective_update = collective_update and group.size > 1
         self._task_began_at, self._task_s = 0.0, 0.0
+        #: How often the ranks have missed each other for an update, since they last took a step.
+        self._updates_missed = 0
         #: What a pass changes in PyTorch's objects, as a new rank has it.
         self._before_first_pass: list[FsdpSettings | Pipelines] = []
         #: Whether this process has yet to finish a pass, since it began or since one was aborted.
@@ -115,12 +117,17 @@ class Sharding:
         if not self.collective_update:
             with self.group.updating_alone():
                 return update()
-        # Ranks that began their resyncs together finish them within about one pass of each other.
-        patience_s = max(self._task_s, timeouts.LOCKSTEP_MIN_S)
+        # Ranks that began their resyncs together mostly finish them within one pass of each other.
+        # If one has a busier link, the others must wait longer, or they would miss it every time.
+        pass_s = max(self._task_s, timeouts.LOCKSTEP_MIN_S)
+        patience_s = min(
+            pass_s * 2 ** min(self._updates_missed, 5), pass_s + timeouts.LOCKSTEP_EXTRA_MAX_S
+        )
         try:
             is_due = task.is_participant or self.group.all_wait_at(task.step, patience_s)
         except GroupBroken:
             return Done.Failed()  # The leader answers this with a new rendezvous.
+        self._updates_missed = 0 if task.is_participant else self._updates_missed + (not is_due)
         try:
             if not (task.whole and is_due and self.group.all_have(task.step, _UPDATE_BEGINS)):
                 return Done.OutOfStep()

@@ -68,3 +68,21 @@ fn the_wait_for_missing_hosts_after_a_resume_does_not_depend_on_the_leaders_age(
     let stopped_at = world.committed();
     assert_eq!(world.run_until(secs(15), |world| world.committed() > stopped_at), Ok(true));
 }
+
+#[test]
+fn ranks_that_update_together_wait_for_one_whose_state_always_comes_later() {
+    for seed in 0..10 {
+        let mut shape = Shape { ballast_bytes: 1_100_000, ..Shape::plain(2, 4) };
+        (shape.has_collectives, shape.needs_group) = (true, Some(NeedsGroup::ToUpdate));
+        (shape.compute_time, shape.own_exchange) = (Duration::from_millis(320), true);
+        (shape.link_bytes_per_s, shape.spec.link_mbit) = (Some(7_375_000), 59);
+        (shape.spec.checkpoint_every_steps, shape.spec.store) = (1, Some("store".into()));
+        (shape.spec.min_groups, shape.spec.hosts_per_domain) = (1, 1);
+        (shape.parameters, shape.spares_per_domain) = (1000, 0);
+        let mut world = at_step(shape, seed, 4);
+        let bad = holder(&world, "g0r1");
+        crash(&mut world, bad, secs(2));
+        assert_eq!(world.run_for(secs(2)), Ok(()));
+        assert_eq!(world.run_until(secs(20), is_whole), Ok(true), "seed {seed}");
+    }
+}

@@ -18,7 +18,7 @@ use crate::{
         node::Node,
         trainer::{Running, Trainer},
     },
-    time::ms,
+    time::{ms, secs},
     world::World,
 };
 
@@ -265,7 +265,7 @@ impl World {
     }
 
     /// An update that is a collective, as in the Python package. A participant waits for its group
-    /// until that breaks up, and a standby for about one pass. Each gives up its state otherwise.
+    /// until that breaks up, and a standby for one pass at first. Each gives up its state otherwise.
     fn go_on_with_group_update(&mut self, node: Node) {
         let HostNode { trainer, machine, .. } = &self.hosts[node.0];
         let Some(Running { task: Task::Apply { step, whole, role, .. }, done_at, .. }) =
@@ -289,18 +289,28 @@ impl World {
         let is_apart = trainers()
             .any(|other| other.given_up == step || other.applying().is_some_and(|it| it != step));
 
-        if !whole
-            || is_standby
-                && (is_outdated
-                    || is_apart
-                    || self.now > done_at + self.shape.compute_time.max(ms(300)))
-        {
-            self.hosts[node.0].trainer.given_up = step;
+        let pass = self.shape.compute_time.max(ms(300));
+        let patience = (pass * (1 << trainer.updates_missed.min(5))).min(pass + secs(5));
+
+        if !whole || is_standby && (is_outdated || is_apart || self.now > done_at + patience) {
+            // The ranks that are waiting share one verdict, whichever steps they wait at.
+            if is_standby && !is_outdated {
+                for &peer in &collective_peers {
+                    let other = &mut self.hosts[Self::node_of(peer).0].trainer;
+                    other.given_up = other.applying().unwrap_or(other.given_up);
+                }
+            }
+            let trainer = &mut self.hosts[node.0].trainer;
+            (trainer.given_up, trainer.updates_missed) = (step, trainer.updates_missed + 1);
             self.answer(node, Done::OutOfStep);
         } else if !is_broken
             && collective_peers.iter().all(|peer| self.is_in_call(*peer, node) && is_linked(peer))
             && !self.has_dead_path(&collective_peers)
         {
+            if !is_standby {
+                let nodes = collective_peers.iter().map(|&peer| Self::node_of(peer));
+                nodes.for_each(|node| self.hosts[node.0].trainer.updates_missed = 0);
+            }
             self.finish_together(collective_peers);
         } else if is_broken || is_outdated && self.now > done_at + STANDSTILL {
             // An update that is broken off may have changed some of the state, which is then lost.

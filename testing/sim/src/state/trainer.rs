@@ -27,6 +27,8 @@ pub struct Trainer {
     pub members: Option<GroupMembers>,
     /// The last step that it could not apply with that group.
     pub given_up: Step,
+    /// How often that has happened since it last applied a step as a participant.
+    pub updates_missed: u32,
     /// The generation whose communicator it has aborted in a transfer.
     pub aborted_lane: Option<Generation>,
     pub stop: Stop,
