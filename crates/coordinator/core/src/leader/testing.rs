@@ -146,8 +146,13 @@ impl Cluster {
 
     /// Logs an earlier eviction of one host for a broken link to another.
     pub fn had_broken_link(&mut self, evicted: &str, peer: &str) {
+        self.had_broken_links(evicted, peer, 1);
+    }
+
+    /// The same for a host that had several, of which the log names one.
+    pub fn had_broken_links(&mut self, evicted: &str, peer: &str, broken_links: u32) {
         let evidence =
-            Evidence::BrokenLink { peer: self.host(peer), peer_slot: None, broken_links: 1 };
+            Evidence::BrokenLink { peer: self.host(peer), peer_slot: None, broken_links };
         let faults = vec![Fault { host: self.host(evicted), cause: Cause::Unreachable, evidence }];
         let membership = Membership {
             participants: self.run_state.participants().clone(),

@@ -1,6 +1,9 @@
 //! Links that only their two ends see as broken, and reductions that stall for no known reason.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use spareline_protocol::{Activity, Blocker, HostId, HostPhase, TroubleKind};
 
@@ -34,21 +37,36 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
     };
     let recent =
         |it: &&FaultRecord| !needed.is_empty() && age(it.after.0) < view.timeouts().link_memory;
+    let mut evictions = BTreeMap::<(HostId, HostId), u32>::new();
+    let mut broken_at_eviction = BTreeMap::<HostId, u32>::new();
     for record in run_state.faults().iter().rev().take_while(recent) {
-        if let Evidence::BrokenLink { peer, .. } = record.fault.evidence {
-            known.extend([(record.fault.host, peer), (peer, record.fault.host)]);
+        if let Evidence::BrokenLink { peer, broken_links, .. } = record.fault.evidence {
+            let host = record.fault.host;
+            known.extend([(host, peer), (peer, host)]);
+            *evictions.entry((host, peer)).or_default() += 1;
+            broken_at_eviction.entry(host).or_insert(broken_links);
         }
     }
     let mut counts = BTreeMap::<HostId, u32>::new();
     known.union(&needed).for_each(|&(end, _)| *counts.entry(end).or_default() += 1);
-    let blame_order = |&(host, _): &(HostId, HostId)| {
+    // A link says nothing against a host if its other end has been evicted with more broken links.
+    let mut unexplained = counts.clone();
+    for (host, peer) in known.difference(&needed) {
+        if broken_at_eviction.get(peer).is_some_and(|&it| it > counts[host]) {
+            unexplained.entry(*host).and_modify(|count| *count -= 1);
+        }
+    }
+    let blame_order = |&(host, peer): &(HostId, HostId)| {
         let mut group = view.group(host).into_iter().flat_map(|group| view.members(group));
         // Evicting a group costs little if it does not hear the leader, or has not finished its
         // gradient.
         let is_deaf = group.clone().any(|member| view.session(member).report.deaf);
         let is_unfinished = group.any(|member| !view.has_gradient(member));
+        // If evicting one end has not helped, the other end is tried. It may have a better spare.
+        let tried = Reverse(evictions.get(&(host, peer)).copied());
         // A host that waits has pinged its neighbours, so its count is known to be no higher.
-        (is_deaf, counts[&host], is_unfinished, view.activity(host).waits_for.is_none())
+        let may_have_more = view.activity(host).waits_for.is_none();
+        (is_deaf, unexplained[&host], tried, is_unfinished, may_have_more)
     };
     while let Some((host, peer)) = needed.iter().copied().max_by_key(blame_order) {
         needed.retain(|&(a, b)| ![view.group(a), view.group(b)].contains(&view.group(host)));

@@ -291,6 +291,15 @@ fn the_end_of_a_broken_link_with_more_broken_links_is_named() {
         ("it was in a broken link before",
             |c| { unreachable(c, "g2r1", &["g1r1"]); c.had_broken_link("g7r1", "g1r1") },
             &[("g1r1", Unreachable, Blocking)]),
+        ("evicting the accuser has not helped",
+            |c| { unreachable(c, "g2r1", &["g1r1"]); c.had_broken_link("g2r1", "g1r1") }, &[("g1r1", Unreachable, Blocking)]),
+        ("nor is it held against the accuser that it could not reach a host that reaches nobody",
+            |c| {
+                unreachable(c, "g2r1", &["g1r1"]);
+                c.had_broken_link("g2r1", "g1r1");
+                c.had_broken_links("g7r1", "g2r1", 3);
+            },
+            &[("g1r1", Unreachable, Blocking)]),
         ("the accuser has tested its other links, and the accused has not",
             |c| { unreachable(c, "g2r1", &["g1r1"]); c.session("g2r1").report.activity.waits_for = Some(Blocker::Peers) },
             &[("g1r1", Unreachable, Blocking)]),
