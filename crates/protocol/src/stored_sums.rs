@@ -117,6 +117,11 @@ pub enum SumReport {
         /// The files.
         spans: Vec<SumSpan>,
     },
-    /// The host has tried every holder of this step's sum without success. It keeps trying.
-    Unreadable(Step),
+    /// The host has tried every holder of a sum without getting all of it. It keeps trying.
+    Unreadable {
+        /// The step of that sum.
+        step: Step,
+        /// Whether it has got further than at its last such report, so that holders are only slow.
+        has_progressed: bool,
+    },
 }

@@ -259,3 +259,36 @@ fn a_new_leader_waits_for_the_last_copy_if_the_other_hosts_have_discarded_theirs
     train(&mut world, 1);
     assert_eq!(recovery(&mut world), (vec![], 0));
 }
+
+#[test]
+fn a_new_leader_waits_for_the_last_copy_if_another_host_is_resyncing_from_it() {
+    let mut world = start(0, 7, |shape| {
+        (shape.spares_per_domain, shape.chunks_max, shape.spec.resync_mbit) = (0, 24, 10);
+    });
+    let [source, restarted] = assigned(&world);
+    crash(&mut world, [restarted], Disk::Kept, SECOND);
+    world.run_for(4 * SECOND).unwrap();
+    let (to, leader) = (world.coordinator_nodes().collect(), world.leader());
+    let cut = Fault::Cut { from: vec![source], to, is_one_way: false, severs: false };
+    world.inflict(cut, 5 * SECOND);
+    crash(&mut world, leader, Disk::Kept, SECOND);
+    train(&mut world, 3);
+    assert_eq!(recovery(&mut world), (vec![], 0));
+}
+
+#[test]
+fn a_restore_does_not_go_further_back_while_the_host_that_has_loaded_may_return() {
+    let mut world = start(0, 7, |shape| shape.spec.min_groups = 2);
+    let [loaded, _] = assigned(&world);
+    rewind(&mut world, 5);
+    until(&mut world, |run| run.restore().0 == 1);
+    let others: Vec<_> = world.host_nodes().filter(|&node| node != loaded).collect();
+    crash(&mut world, others, Disk::Empty, 2 * SECOND);
+    world.run_for(SECOND).unwrap();
+    // That is longer than its shards are waited for, but not as long as its state is.
+    let to = world.nodes().filter(|&node| node != loaded).collect();
+    let cut = Fault::Cut { from: vec![loaded], to, is_one_way: false, severs: false };
+    world.inflict(cut, 14 * SECOND);
+    train(&mut world, 1);
+    assert_eq!(recovery(&mut world).0, [5]);
+}

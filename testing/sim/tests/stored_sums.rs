@@ -279,3 +279,21 @@ fn a_sum_that_is_listed_but_damaged_on_every_disk_is_computed_again() {
     train(&mut world, 2);
     assert!(world.counts().loaded_steps < 3);
 }
+
+/// The lost shards are copied again during the replay, and requests for the sum time out behind them.
+#[test]
+fn a_sum_is_not_given_up_while_its_holders_are_sending_it() {
+    for nth in 0..6 {
+        let mut shape = Shape { ballast_bytes: 1_100_000, ..Shape::plain(3, 2) };
+        (shape.determinism, shape.spares_per_domain) = (Determinism::Never, 0);
+        (shape.link_bytes_per_s, shape.spec.link_mbit) = (Some(250_000), 2);
+        (shape.compute_time, shape.spec.checkpoint_every_steps) = (SECOND * 18, 2);
+        (shape.spec.min_groups, shape.spec.hosts_per_domain) = (3, 1);
+        (shape.spec.timeouts.sum_holder, shape.parameters) = (SECOND * 10, 1000);
+        let mut world = trained(shape, 4);
+        let wiped = world.host_nodes().nth(nth).unwrap();
+        black_out(&mut world, |it| (if it == wiped { Disk::Empty } else { Disk::Kept }, SECOND));
+        train(&mut world, 1);
+        assert_eq!(restores(&mut world), 1);
+    }
+}

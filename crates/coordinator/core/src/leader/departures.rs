@@ -95,3 +95,27 @@ impl Leader {
         ))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::{RestoreId, SumReport};
+
+    use super::*;
+    use crate::leader::testing::{Cluster, NOW};
+
+    /// A host may have come back with other files than its earlier process had.
+    #[test]
+    fn a_host_keeps_its_disk_until_its_present_process_has_listed_its_sums() {
+        let (mut cluster, host) = (Cluster::new(), HostId(0));
+        let may_go = |cluster: &mut Cluster| {
+            cluster.leader.release_disks(NOW, &cluster.run_state, vec![host]) == [host]
+        };
+        assert!(!may_go(&mut cluster));
+        let Cluster { leader, run_state } = &mut cluster;
+        let listing = SumReport::Inventory { restore: RestoreId(0), spans: Vec::new() };
+        leader.sum_holders.on_report(leader.sessions.view(NOW, run_state), host, &listing);
+        assert!(may_go(&mut cluster));
+        cluster.restart(0);
+        assert!(!may_go(&mut cluster));
+    }
+}

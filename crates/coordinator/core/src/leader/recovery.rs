@@ -114,16 +114,16 @@ pub(super) fn ready_groups(view: View) -> GroupSet {
     view.run_state.spec().group_ids().filter(|&group| view.is_group_ready(group)).collect()
 }
 
-/// Whether enough slots for a quorum are vacant or have a live host, and no host has reported any
-/// state to this leader. The hosts that it has not heard from have then most likely lost power too,
-/// and are not merely cut off.
+/// Whether enough slots for a quorum are vacant or have a live host, and no host has told this
+/// leader of any state, be it a peer's. The hosts that it has not heard from have then most likely lost
+/// power too, and are not merely cut off.
 fn is_blackout(view: View) -> bool {
     let (spec, assignments) = (view.run_state.spec(), view.run_state.assignments());
     let emptied = spec
         .slots()
         .filter(|&slot| assignments.holder(slot).is_none_or(|host| view.is_alive(host)));
     emptied.count() >= spec.quorum_hosts()
-        && assignments.hosts().all(|(host, _)| !view.session(host).has_had_state)
+        && assignments.hosts().all(|(host, _)| !view.session(host).has_seen_state)
 }
 
 /// A rank whose state no live host has, and no absent host is expected to bring back.

@@ -86,7 +86,7 @@ impl Leader {
         let is_urgent = awaits_review
             || report.trouble != session.report.trouble
             || report.reception != session.report.reception && self.votes.is_complete();
-        session.has_had_state |= report.holding.is_some();
+        session.has_seen_state |= report.shows_state();
         session.report = report;
         if is_urgent {
             self.wake_now();

@@ -132,3 +132,54 @@ impl Leader {
         Some((id, Entry::Plan(PlanChange::Rewind { to, earlier_rewinds })))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::{Chunk, Digest, Ending, HostId, Rank, Shard, ShardId};
+
+    use super::*;
+    use crate::{
+        leader::testing::{Cluster, NOW, ms},
+        run_state::{CatalogEntry, PlacedShard},
+    };
+
+    /// A run at step 2 that lists a checkpoint of step 1.
+    fn saved() -> Cluster {
+        let (mut cluster, step) = (Cluster::new(), Step(1));
+        let id = ShardId { step, rank: Rank(0), chunk: Chunk { index: 0, of: 1 } };
+        let shard =
+            Shard { id, start: 0, stop: 1, size_bytes: 1, digest: Digest(0), checksum: [0; 32] };
+        let shards = vec![PlacedShard { shard, holders: vec![HostId(0), HostId(4)] }];
+        cluster.append(Entry::Catalog(CatalogEntry::Complete { step, term: 1, shards }));
+        cluster.commit();
+        cluster.leader.clock = NOW;
+        cluster
+    }
+
+    fn is_logged_unread(cluster: &mut Cluster) -> bool {
+        cluster.leader.on_rewind(&cluster.run_state, CommandId(0), Step(1), 0).unwrap().is_some()
+    }
+
+    #[test]
+    fn a_rewind_is_logged_before_its_target_is_read_only_if_no_state_can_be_lost() {
+        assert!(!is_logged_unread(&mut saved()));
+
+        let mut cut_off = saved();
+        cut_off.leader.sessions.all.iter_mut().for_each(|it| it.heard_at = NOW - ms(5000));
+        assert!(!is_logged_unread(&mut cut_off));
+
+        let mut stopped = saved();
+        stopped.append(Entry::End(Ending::Stopped(Step(2))));
+        assert!(is_logged_unread(&mut stopped));
+
+        let mut resumed = saved();
+        resumed.append(Entry::End(Ending::Stopped(Step(2))));
+        resumed.append(Entry::Resume);
+        resumed.restart(0);
+        assert!(!is_logged_unread(&mut resumed));
+
+        let mut repeated = saved();
+        repeated.append(Entry::Plan(PlanChange::Rewind { to: Step(1), earlier_rewinds: 0 }));
+        assert!(is_logged_unread(&mut repeated), "its entry changes nothing");
+    }
+}

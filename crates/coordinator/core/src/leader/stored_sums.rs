@@ -114,10 +114,10 @@ impl SumTracker {
                     spans.for_each(|span| *self.versions.entry(span.first.rank).or_default() += 1);
                 }
             }
-            SumReport::Unreadable(step) if view.participates(host) => {
-                self.unreadable = Some((step, view.now));
-            }
-            SumReport::Unreadable(_) => {}
+            SumReport::Unreadable { .. } if !view.participates(host) => {}
+            // A sum is given up only after a whole wait in which no more of it has arrived.
+            SumReport::Unreadable { has_progressed: true, .. } => self.reset_wait(),
+            SumReport::Unreadable { step, .. } => self.unreadable = Some((step, view.now)),
         }
     }
 
@@ -185,7 +185,7 @@ impl SumTracker {
         Notice::SumSources(self.inventories.values().filter_map(of_rank).collect())
     }
 
-    /// A sum has been loaded or the run has restored, so the next obstacle gets a wait of its own.
+    /// The replay has got further or the run has restored, so the next obstacle gets a wait of its own.
     pub fn reset_wait(&mut self) {
         (self.blocked_since, self.listed_after, self.unreadable) = Default::default();
     }
@@ -244,9 +244,7 @@ impl SumTracker {
         let is_needed = is_inexact(run_state) || is_any_unheard && is_synced;
         match may_pass {
             true if is_needed && !may_diverge => timeouts.sum_holder,
-            true if is_any_unheard && is_unchecked(run_state) && !may_diverge => {
-                timeouts.holder_wait
-            }
+            true if is_unchecked(run_state) && !may_diverge => timeouts.holder_wait,
             true if may_pass_soon => self.listed_after + Timeouts::CHUNK_REPLY,
             _ => Duration::ZERO,
         }
@@ -356,10 +354,11 @@ pub(super) fn on_divergence(view: View, rank: Rank) -> Result<Entry, Refusal> {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::Chunk;
+    use spareline_protocol::{Chunk, GroupId, SumSpan};
 
     use super::*;
-    use crate::leader::testing::{Cluster, NOW};
+    use crate::leader::testing::{Cluster, NOW, ms};
+    use crate::run_state::Membership;
 
     /// Whether the step in flight is logged as stored, if ranks 1 and 2 have written it and there are
     /// these reports on rank 0: by whom, which of one stripe, and with which checksum.
@@ -382,5 +381,46 @@ mod tests {
         assert!(!is_stored(&[("g0r0", 0, 7), ("g1r0", 0, 8)]));
         assert!(!is_stored(&[("g0r1", 0, 7)]));
         assert!(!is_stored(&[("g0r0", 1, 7)]));
+    }
+
+    /// Replays step 1 without group 7, and every host has its sum. The host in `slot` reports every
+    /// 500 ms whether it has got any further. Returns the report after which the sum is given up.
+    fn given_up_after(slot: &str, step: u64, has_progressed: impl Fn(u64) -> bool) -> Option<u64> {
+        let (mut cluster, mut tracker) = (Cluster::new(), SumTracker::default());
+        let generation = cluster.run_state.generation();
+        let lanes = vec![StoredLane { stripes: 1, checksum: 0 }; 3];
+        cluster.append(Entry::SumsWritten(vec![WrittenSum { step: Step(1), generation, lanes }]));
+        cluster.commit();
+        cluster.append(Entry::Restore { step: Step(0) });
+        let participants = (0..7).map(GroupId).collect();
+        let membership = Membership { participants, ..Membership::default() };
+        let next = cluster.run_state.generation();
+        cluster.append(Entry::Reconfigure { generation: next, membership });
+
+        let (run_state, stripe) = (&cluster.run_state, Chunk { index: 0, of: 1 });
+        for (host, record) in run_state.assignments().hosts() {
+            let first = SumFile { step: Step(1), generation, rank: record.slot()?.rank, stripe };
+            let (restore, spans) = (run_state.restore(), vec![SumSpan { first, last: Step(1) }]);
+            let view = cluster.leader.view(NOW, run_state);
+            tracker.on_report(view, host, SumReport::Inventory { restore, spans });
+        }
+        (0..40).find(|&nth| {
+            let (now, host) = (NOW + ms(500 * nth), cluster.host(slot));
+            cluster.leader.sessions.all.iter_mut().for_each(|it| it.heard_at = now);
+            let view = cluster.leader.view(now, &cluster.run_state);
+            let report =
+                SumReport::Unreadable { step: Step(step), has_progressed: has_progressed(nth) };
+            tracker.on_report(view, host, report);
+            tracker.give_up(view, false).is_some()
+        })
+    }
+
+    #[test]
+    fn a_sum_is_given_up_only_when_a_participant_has_got_no_more_of_it_for_a_whole_wait() {
+        assert_eq!(given_up_after("g0r0", 1, |_| false), Some(6));
+        assert_eq!(given_up_after("g0r0", 1, |nth| nth == 5), Some(12));
+        assert_eq!(given_up_after("g0r0", 1, |nth| nth % 5 == 4), None);
+        assert_eq!(given_up_after("g7r0", 1, |_| false), None, "a standby");
+        assert_eq!(given_up_after("g0r0", 2, |_| false), None, "another step");
     }
 }

@@ -44,7 +44,7 @@ impl SumHolders {
                     }
                 }
             }
-            SumReport::NotWritten(_) | SumReport::Unreadable(_) => {}
+            SumReport::NotWritten(_) | SumReport::Unreadable { .. } => {}
         }
     }
 

@@ -23,6 +23,23 @@ pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
+fn identity(n: usize) -> Identity {
+    Identity {
+        name: format!("h{n}"),
+        domain: "d".into(),
+        machine: format!("m{n}"),
+        machine_hosts: 1,
+        run_name: None,
+        peer: Peer {
+            incarnation: Incarnation(n as u64),
+            address: ([127, 0, 0, 1], 1).into(),
+            trainer_port: 0,
+        },
+        placement_hint: PlacementHint::Any,
+        last_step: None,
+    }
+}
+
 /// Eight groups of three ranks on a quiet network, with a quorum of six and steps of 1 s. The
 /// second step began 2 s ago, and every host has its gradient.
 pub struct Cluster {
@@ -35,20 +52,6 @@ impl Cluster {
         let spec = RunSpec { groups: 8, hosts_per_group: 3, min_groups: 6, ..RunSpec::default() };
         let run_state = RunState::new(RunId(1), spec.clone(), LogId::default());
         let mut cluster = Self { leader: Leader::new(Now::ZERO, 1, &run_state, false), run_state };
-        let identity = |n: usize| Identity {
-            name: format!("h{n}"),
-            domain: "d".into(),
-            machine: format!("m{n}"),
-            machine_hosts: 1,
-            run_name: None,
-            peer: Peer {
-                incarnation: Incarnation(n as u64),
-                address: ([127, 0, 0, 1], 1).into(),
-                trainer_port: 0,
-            },
-            placement_hint: PlacementHint::Any,
-            last_step: None,
-        };
         cluster.append(Entry::Join {
             hosts: (0..spec.slot_count()).map(identity).collect(),
             model: None,
@@ -108,7 +111,14 @@ impl Cluster {
         self.append(Entry::Commit { vote_result, membership: Membership::of(&self.run_state) });
     }
 
-    fn append(&mut self, entry: Entry) {
+    /// Logs that a new process of this host has joined.
+    pub fn restart(&mut self, host: usize) {
+        let mut identity = identity(host);
+        identity.peer.incarnation.0 += 1000;
+        self.append(Entry::Join { hosts: vec![identity], model: None });
+    }
+
+    pub fn append(&mut self, entry: Entry) {
         self.run_state.apply(LogId { term: 1, index: self.run_state.log_id().index + 1 }, entry);
     }
 

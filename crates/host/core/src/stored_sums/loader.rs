@@ -52,6 +52,8 @@ struct Download {
     stripes: BTreeMap<SumFile, Stripe>,
     blocks: Vec<Option<StoredBlock>>,
     missing: usize,
+    /// The fewest blocks that were missing when the host reported the sum as unreadable.
+    reported_missing: Option<usize>,
     /// After every holder of a stripe has failed, no request is sent before this time.
     retry_at: Now,
 }
@@ -112,6 +114,7 @@ impl Loader {
                 stripes: files.map(|file| (file, Stripe::default())).collect(),
                 blocks: Vec::new(),
                 missing: 0,
+                reported_missing: None,
                 retry_at: Now::ZERO,
             };
             download.start_over();
@@ -137,7 +140,8 @@ impl Loader {
         let mut requests = Vec::new();
         let Some((_, content)) = &mut self.current else { return requests };
         let Content::Fetching(download) = content else { return requests };
-        let mut is_unreadable = download.missing == 0;
+        let missing = download.missing;
+        let mut is_unreadable = missing == 0;
         if download.missing == 0 && download.has_logged_checksum() {
             let blocks = download.blocks.drain(..).flatten().map(|it| it.bytes);
             *content = Content::Complete(blocks.collect());
@@ -174,23 +178,34 @@ impl Loader {
         }
         if is_unreadable {
             download.retry_at = now + view.heartbeat() * 2;
-            reports.push(SumReport::Unreadable(view.round.step));
+            let before = download.reported_missing.unwrap_or(missing);
+            download.reported_missing = Some(before.min(missing));
+            let has_progressed = missing < before;
+            reports.push(SumReport::Unreadable { step: view.round.step, has_progressed });
         }
         requests
     }
 
+    /// A block counts even if its request has timed out. On a busy link the answers to the next
+    /// request would queue behind it, and come later still.
     pub fn on_block(&mut self, now: Now, from: Incarnation, file: SumFile, it: StoredBlock) {
         let Some(download) = self.download() else { return };
-        let stripe = download.stripes.get_mut(&file).filter(|stripe| stripe.is_asking(from));
-        let Some(stripe) = stripe.filter(|stripe| stripe.requested.contains(&it.block)) else {
-            return;
-        };
+        // A holder answers in order, so any block shows that it is at work on all of its stripes.
+        let holders = download.stripes.values_mut().filter_map(|stripe| stripe.holder.as_mut());
+        holders.filter(|(peer, _)| peer.incarnation == from).for_each(|(_, at)| *at = now);
+        let Some(stripe) = download.stripes.get_mut(&file) else { return };
         let block = it.block as usize;
-        if download.layout.range(block).len() != it.bytes.len() {
-            return stripe.give_up_holder();
+        if download.blocks.get(block).is_none_or(Option::is_some)
+            || it.block % file.stripe.of != file.stripe.index
+        {
+            return;
         }
-        stripe.requested.remove(&it.block);
-        stripe.holder.iter_mut().for_each(|(_, heard_at)| *heard_at = now);
+        if download.layout.range(block).len() != it.bytes.len() {
+            return self.on_refused(from, file);
+        }
+        if !stripe.requested.remove(&it.block) {
+            stripe.unrequested.retain(|&other| other != it.block);
+        }
         download.blocks[block] = Some(it);
         download.missing -= 1;
     }
@@ -237,6 +252,8 @@ mod tests {
     use super::*;
     use crate::testing::{TIMEOUT, float, layout, ms, peer, sum_file, view};
 
+    const STUCK: SumReport = SumReport::Unreadable { step: Step(5), has_progressed: false };
+
     /// A host that replays step 5, whose only block has the checksum 7 and is on hosts 1 and 2.
     fn loading() -> (Loader, ClusterView) {
         let (mut loader, mut view) = (Loader::default(), view(&[0, 1], 5));
@@ -268,8 +285,18 @@ mod tests {
         loader.expire(ms(1000), TIMEOUT);
         assert_eq!(asked(&mut loader, &view, 1000), (vec![peer(2)], vec![]));
         loader.on_refused(peer(2).incarnation, sum_file(5));
-        assert_eq!(asked(&mut loader, &view, 1000), (vec![], vec![SumReport::Unreadable(Step(5))]));
+        assert_eq!(asked(&mut loader, &view, 1000), (vec![], vec![STUCK]));
         assert_eq!(asked(&mut loader, &view, 2000), (vec![peer(2)], vec![]));
+    }
+
+    #[test]
+    fn a_block_that_comes_after_its_request_has_timed_out_counts() {
+        let (mut loader, view) = loading();
+        asked(&mut loader, &view, 0);
+        loader.expire(ms(1000), TIMEOUT);
+        send(&mut loader, 1, 7);
+        assert_eq!(asked(&mut loader, &view, 1000), (vec![], vec![]));
+        assert_eq!(loader.sum(), Some(&[float(1.0)][..]));
     }
 
     #[test]
@@ -277,7 +304,7 @@ mod tests {
         let (mut loader, view) = loading();
         asked(&mut loader, &view, 0);
         send(&mut loader, 1, 8);
-        assert_eq!(asked(&mut loader, &view, 0).1, [SumReport::Unreadable(Step(5))]);
+        assert_eq!(asked(&mut loader, &view, 0).1, [STUCK]);
         assert_eq!((asked(&mut loader, &view, 1000).0, loader.sum()), (vec![peer(2)], None));
         send(&mut loader, 2, 7);
         asked(&mut loader, &view, 1000);

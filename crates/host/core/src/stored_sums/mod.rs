@@ -189,10 +189,10 @@ fn spans(files: &BTreeSet<SumFile>) -> Vec<SumSpan> {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::Generation;
+    use spareline_protocol::{Generation, SumPlan};
 
     use super::*;
-    use crate::testing::sum_file;
+    use crate::testing::{layout, ms, sum_file, view};
 
     #[test]
     fn consecutive_steps_of_one_generation_share_a_span() {
@@ -200,5 +200,50 @@ mod tests {
         let files = [1, 2, 3, 5].map(sum_file).into_iter().chain([redone]).collect();
         let steps: Vec<_> = spans(&files).iter().map(|it| (it.first.step.0, it.last.0)).collect();
         assert_eq!(steps, [(2, 2), (1, 3), (5, 5)]);
+    }
+
+    /// Has the host finish its stripe of this step's sum, which the disk has yet to write.
+    fn finish(sums: &mut StoredSums, step: u64) -> ClusterView {
+        let (former, mut view, out) = (view(&[0, 1], step - 1), view(&[0, 1], step), &mut vec![]);
+        view.round.sum = SumPlan::Store { always_syncs: true };
+        sums.begin_round(ms(0), &view, &former.round, Some(&layout()), out);
+        sums.writer.finish(ms(0), ms(1000), out);
+        view
+    }
+
+    fn written(step: u64) -> SumDiskEvent {
+        SumDiskEvent::Written { file: sum_file(step), checksum: 0 }
+    }
+
+    #[test]
+    fn a_new_leader_hears_of_the_latest_files_but_not_of_one_whose_sync_has_failed() {
+        let mut sums = StoredSums::default();
+        for step in 1..=100 {
+            let (view, file) = (finish(&mut sums, step), sum_file(step));
+            let synced = match step {
+                99 => SumDiskEvent::Failed { file, why: String::new() },
+                _ => SumDiskEvent::Synced(file),
+            };
+            for event in [written(step), synced] {
+                sums.on_disk_event(ms(0), &view, event, &mut Vec::new());
+            }
+        }
+        let reports: Vec<_> = sums.writer.latest_reports().collect();
+        let has =
+            |step| reports.contains(&SumReport::Written { file: sum_file(step), checksum: 0 });
+        assert_eq!([1, 98, 99, 100].map(has), [false, true, false, true]);
+    }
+
+    #[test]
+    fn a_file_that_is_written_only_after_a_restore_is_listed_for_that_restore() {
+        let mut sums = StoredSums::default();
+        let mut view = finish(&mut sums, 1);
+        sums.on_disk_event(ms(0), &view, SumDiskEvent::Listed(Vec::new()), &mut Vec::new());
+        (view.round.restore.0, view.round.generation) = (1, Generation(2));
+        sums.take_reports(&view);
+        sums.on_disk_event(ms(0), &view, written(1), &mut Vec::new());
+        let spans = vec![SumSpan { first: sum_file(1), last: Step(1) }];
+        let listing = SumReport::Inventory { restore: view.round.restore, spans };
+        assert_eq!(sums.take_reports(&view).last(), Some(&listing));
     }
 }

@@ -209,3 +209,14 @@ fn a_shrink_leaves_no_removed_group_among_the_last_participants() {
     step(&mut run_state, 0);
     assert_eq!(run_state.last_participants(), &set(&[0, 1]));
 }
+
+#[test]
+fn a_resize_deals_out_the_batches_that_an_absent_group_has_left_unread() {
+    let mut run_state = training(false);
+    reconfigure(&mut run_state, &[0, 1]);
+    (0..2).for_each(|_| drop(step(&mut run_state, 0)));
+    assert_eq!(run_state.unread_batches(), 2);
+    append(&mut run_state, Entry::Plan(PlanChange::Resize(4)));
+    step(&mut run_state, 0);
+    assert_eq!((run_state.spec().groups, run_state.unread_batches()), (4, 0));
+}
