@@ -23,6 +23,14 @@ from workload import WARMUP_STEPS, Shape, expected_sample
 
 WORKER = Path(__file__).with_name("worker.py")
 SPARELINE = Path(sys.executable).with_name("spareline")
+#: One for the training loop, and one for the collectives and all else.
+CORES_PER_HOST = 2
+# What a Spareline host sets for itself with `mallopt`. It saves any system page faults.
+_ALLOCATOR = {
+    "MALLOC_TOP_PAD_": str(64 << 20),
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(2**31 - 1),
+}
 _PATIENCE_S = 180
 _PORTS = count(20000, 10)
 
@@ -44,6 +52,12 @@ class Settings:
     transfers: bool = False
 
 
+def cores_of(host: int) -> list[int]:
+    """Of the cores that this process may use. If they are too few, hosts share them."""
+    cores = sorted(os.sched_getaffinity(0))
+    return [cores[(CORES_PER_HOST * host + nth) % len(cores)] for nth in range(CORES_PER_HOST)]
+
+
 class Job:
     def __init__(self, scratch: Path, settings: Settings) -> None:
         self.settings, self.shape = settings, settings.shape
@@ -54,13 +68,16 @@ class Job:
         self._read: dict[Path, int] = defaultdict(int)
         self._events: list[dict] = []
         self._environment = os.environ | {
+            **_ALLOCATOR,
             "OMP_NUM_THREADS": "1",
             "GLOO_SOCKET_IFNAME": "eth0",
             "MASTER_PORT": str(self._port),
             "SPARELINE_COORDINATORS": ",".join(f"{HUB}:{self._port + i}" for i in range(3)),
             "SPARELINE_CREDENTIALS": str(self.folder / "keys"),
         }
-        (self.folder / "job.json").write_text(json.dumps(asdict(settings)))
+        hosts = range((self.shape.groups + settings.spares) * self.shape.ranks)
+        cores = {"cores": list(map(cores_of, hosts))}
+        (self.folder / "job.json").write_text(json.dumps(asdict(settings) | cores))
 
     def __enter__(self) -> "Job":
         self.start()
@@ -125,6 +142,8 @@ class Job:
         shape = self.shape
         self._wait(lambda: len(self.events("result")) >= shape.groups * shape.ranks)
         results = self.events("result")
+        if len(self.groups_by_step()) != self.settings.steps:
+            raise AssertionError("a step is missing from the record")
         if len({(result["rank"], result["digest"]) for result in results}) != shape.ranks:
             raise AssertionError("the replicas' weights differ")
         if not shape.is_noisy:

@@ -1,21 +1,23 @@
 """Times a step under Spareline and under plain PyTorch, in turns, on capped links."""
 
 import argparse
+import os
 from dataclasses import dataclass, replace
 from pathlib import Path
 from statistics import mean
 
-from job import Job, Settings
+from job import CORES_PER_HOST, Job, Settings
 from network import isolate, network
 from workload import WARMUP_STEPS, Shape
 
 SHAPES = {
     "ddp4": Shape(groups=4, gradient_mib=64, compute_s=1.5, gbit=2),
     "ddp8": Shape(groups=8, gradient_mib=128, compute_s=3, gbit=1.5),
-    "hsdp4": Shape(groups=4, ranks=4, gradient_mib=64, compute_s=1.5, gbit=2),
-    "hsdp8": Shape(groups=8, ranks=4, gradient_mib=128, compute_s=3, gbit=1.5),
+    "hsdp2": Shape(groups=2, ranks=2, gradient_mib=64, compute_s=1.5, gbit=2, small=8),
+    "hsdp4": Shape(groups=4, ranks=4, gradient_mib=64, compute_s=1.5, gbit=2, small=8),
     # Spareline is expected to lose these.
-    "short": Shape(groups=4, gradient_mib=8, compute_s=0.1, gbit=10),
+    "short": Shape(groups=4, gradient_mib=8, compute_s=0.1, gbit=10, bucket_mib=4),
+    "launch-bound": Shape(groups=4, gradient_mib=32, compute_s=0, gbit=10, launches=600),
     "link-bound": Shape(groups=4, gradient_mib=64, compute_s=0.3, gbit=1),
     "large-state": Shape(groups=4, gradient_mib=64, compute_s=1.5, gbit=2, frozen_mib=1024),
 }
@@ -49,6 +51,8 @@ def measure(scratch: Path, settings: Settings) -> Timing:
         resident = max(event["peak_kib"] for event in events) / 1024
         missing = len(steps) * settings.shape.groups * settings.shape.ranks - len(events)
         remarks = f", {missing} batches left out" if missing else ""
+        if collections := sum(event["collections"] for event in events):
+            remarks += f", {collections} full garbage collections"
         return Timing(job.seconds_per_step(), phases, allocated, resident, remarks)
 
 
@@ -97,6 +101,8 @@ def main() -> None:
     for name in args.shapes:
         shape = SHAPES[name]
         print(f"{name}: {shape}")
+        if (wanted := CORES_PER_HOST * shape.groups * shape.ranks) > len(os.sched_getaffinity(0)):
+            print(f"  warning: this shape needs {wanted} cores, so the hosts will share some")
         with network(shape.groups, shape.ranks, shape.gbit):
             compare(scratch, shape, args)
 

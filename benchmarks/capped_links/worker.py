@@ -1,6 +1,7 @@
 """One host's training loop, under each system. `job.py` starts it as `worker.py FOLDER`."""
 
 import ctypes
+import gc
 import hashlib
 import json
 import os
@@ -53,8 +54,13 @@ class Recorder:
         self._file = (FOLDER / f"{HOST}.jsonl").open("a", buffering=1)
         self._phases: Counter[str] = Counter()
         self._since = time.monotonic()
-        self._step = 0
+        self._step = self._collections = 0
         self.write("started", pid=os.getpid())
+        gc.callbacks.append(self._on_collection)
+
+    def _on_collection(self, phase: str, info: dict) -> None:
+        if phase == "start" and info["generation"] == 2 and self._step >= WARMUP_STEPS:
+            self._collections += 1
 
     def write(self, event: str, **fields: object) -> None:
         line = {"event": event, "host": HOST, "t": time.monotonic(), **fields}
@@ -71,14 +77,15 @@ class Recorder:
     def end_step(self, step: int, group: int) -> None:
         peak_kib = re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[1]
         Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.
-        self.write("step", step=step, group=group, peak_kib=int(peak_kib), phases=self._phases)
+        figures = {"peak_kib": int(peak_kib), "collections": self._collections}
+        self.write("step", step=step, group=group, phases=self._phases, **figures)
         self._phases.clear()
-        self._step = step
+        self._step, self._collections = step, 0
 
     def finish(self, model: Model, rank: int = RANK) -> None:
         weights, digest = [local(layer.weight.detach()) for layer in model.layers], hashlib.sha256()
-        for weight in weights:
-            digest.update(weight.numpy())
+        for parameter in model.layers.parameters():
+            digest.update(local(parameter.detach()).numpy())
         self.write("result", rank=rank, digest=digest.hexdigest(), sample=sample(weights).tolist())
 
 
@@ -110,10 +117,13 @@ def shard(model: Model, mesh: DeviceMesh) -> None:
 def overlap(model: Model, all_reduce: Callable[[Tensor], dist.Work]) -> Callable[[], None]:
     """Starts each layer's all-reduce as soon as it has a gradient. The result waits for them."""
     works = []
+
+    def start(weight: Tensor) -> None:
+        # FSDP2 keeps all of a layer's gradients in one storage, which HSDP reduces at once.
+        works.append(all_reduce(torch.empty(0).set_(local(weight.grad).untyped_storage())))
+
     for layer in model.layers:
-        layer.weight.register_post_accumulate_grad_hook(
-            lambda weight: works.append(all_reduce(local(weight.grad)))
-        )
+        layer.weight.register_post_accumulate_grad_hook(start)
 
     def wait() -> None:
         while works:
@@ -291,5 +301,6 @@ def under_torchrun(model: Model) -> None:
 
 
 LOOPS = {"spareline": under_spareline, "torchft": under_torchft, "torchrun": under_torchrun}
+os.sched_setaffinity(0, JOB["cores"][GROUP * SHAPE.ranks + RANK])
 socket.sethostname(HOST)  # torchft gives its peers this name to connect to.
 LOOPS.get(JOB["system"], plain)(Model(SHAPE))

@@ -1,4 +1,7 @@
-"""A model whose layers sleep while an accelerator would compute, and the weights it should reach.
+"""A model that leaves the CPU as an accelerator would, and the weights that it should reach.
+
+Its layers either sleep, as a loop does that waits for its device, or launch small operations from
+Python without a pause, as a loop does that its device waits for.
 
 Each layer's gradient depends on its weights, the step, the group and the rank. So a gradient that
 is lost, stale or counted twice changes the final weights.
@@ -17,7 +20,8 @@ from torch import Tensor, nn
 LAYERS = 32
 WIDTH = 1024
 #: These steps are not timed. DDP rebuilds its buckets in them, and TCP finds its windows.
-WARMUP_STEPS = 3
+#: Spareline searches the heap in the fourth, and later once in about a thousand steps.
+WARMUP_STEPS = 4
 #: Every system pays for clipping, but it never takes effect. Each weight then develops on its own,
 #: and `expected_sample` can follow a sample of them.
 CLIP_NORM = 1e9
@@ -34,6 +38,10 @@ class Shape:
     ranks: int = 1
     #: Parameters that have no gradient.
     frozen_mib: int = 0
+    #: How many small parameters each layer has beside its weight.
+    small: int = 0
+    #: How many operations each layer launches in the forward pass. Its backward has twice as many.
+    launches: int = 0
     #: The best size of DDP's buckets that `steps.py --sweep` has found.
     bucket_mib: int = 1
     #: Adds noise that no seed fixes to each gradient, as atomic additions on a GPU do.
@@ -42,8 +50,11 @@ class Shape:
     def __str__(self) -> str:
         ranks = f" of {self.ranks} ranks" if self.ranks > 1 else ""
         frozen = f", {self.frozen_mib} MiB frozen" if self.frozen_mib else ""
-        size = f"{self.gradient_mib} MiB{frozen}"
-        return f"{self.groups} groups{ranks}, {size}, {self.compute_s:g} s, {self.gbit:g} Gbit/s"
+        size = f"{self.gradient_mib} MiB in {LAYERS * (1 + self.small)} parameters{frozen}"
+        work = (
+            f"{3 * LAYERS * self.launches} launches" if self.launches else f"{self.compute_s:g} s"
+        )
+        return f"{self.groups} groups{ranks}, {size}, {work}, {self.gbit:g} Gbit/s"
 
     def pattern(self) -> Tensor:
         rows = (self.ranks * self.gradient_mib << 20) // (4 * LAYERS * WIDTH)
@@ -55,22 +66,33 @@ def target(step: int, group: int, rank: int, layer: int) -> float:
     return math.sin(7 * step + 3 * group + 5 * rank + layer)
 
 
-class _Sleep(torch.autograd.Function):
+def _launch(count: int) -> None:
+    """Each takes about 10 us of the interpreter and the dispatcher, as in an eager model."""
+    operand = torch.zeros(4)
+    for _ in range(count):
+        sum(range(400))
+        operand.add_(0)
+
+
+class _Work(torch.autograd.Function):
     @staticmethod
-    def forward(context, batch: Tensor, weight: Tensor, layer: "Layer") -> Tensor:
+    def forward(context, layer: "Layer", batch: Tensor, *parameters: Tensor) -> Tensor:
         context.layer = layer
-        context.save_for_backward(batch, weight)
+        context.save_for_backward(batch, *parameters)
+        _launch(layer.shape.launches)
         time.sleep(layer.shape.compute_s / LAYERS / 3)
         return batch.clone()
 
     @staticmethod
-    def backward(context, upstream: Tensor) -> tuple[Tensor, Tensor, None]:
-        layer, (batch, weight) = context.layer, context.saved_tensors
+    def backward(context, upstream: Tensor) -> tuple[Tensor | None, ...]:
+        layer, (batch, weight, *small) = context.layer, context.saved_tensors
         done_at = time.monotonic() + layer.shape.compute_s / LAYERS * 2 / 3
         noise = random.SystemRandom().random() / 1000 if layer.shape.is_noisy else 0
-        gradient = weight.add(layer.pattern, alpha=noise - target(*batch.tolist(), layer.index))
+        pull = noise - target(*batch.tolist(), layer.index)
+        gradients = [weight.add(layer.pattern, alpha=pull), *(each + pull for each in small)]
+        _launch(2 * layer.shape.launches)
         time.sleep(max(0, done_at - time.monotonic()))
-        return upstream, gradient, None
+        return None, upstream, *gradients
 
 
 class Layer(nn.Module):
@@ -78,6 +100,7 @@ class Layer(nn.Module):
         super().__init__()
         self.shape, self.index, self._pattern = shape, index, lambda: pattern
         self.weight = nn.Parameter(torch.zeros_like(pattern))
+        self.small = nn.ParameterList(torch.zeros(8, 8) for _ in range(shape.small))
 
     @property
     def pattern(self) -> Tensor:
@@ -85,7 +108,7 @@ class Layer(nn.Module):
         return self._pattern()
 
     def forward(self, batch: Tensor) -> Tensor:
-        return _Sleep.apply(batch, self.weight, self)
+        return _Work.apply(self, batch, self.weight, *self.small)
 
 
 class Model(nn.Module):
