@@ -352,7 +352,10 @@ class Run:
             batches for one step, as in a replay or a check, gets the `Commit` with the last.
         """
         batch_id, self._batch_id = self.batch_id, None
-        commit = self._step(batch_id, Metrics(loss, divide_by, stats or {}))
+        try:
+            commit = self._step(batch_id, Metrics(loss, divide_by, stats or {}))
+        finally:
+            self._trainer.return_to_loop()
         self._trainer.checks.after_step(is_warmup=batch_id is self._warmup_id)
         return commit
 

@@ -2,7 +2,8 @@
 
 import sys
 from collections.abc import Sequence
-from typing import TypeAlias
+from operator import attrgetter
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 import torch
@@ -41,9 +42,31 @@ def is_sharded(tensor: Tensor) -> bool:
 
 def local(tensor: Tensor, *, detach: bool = True) -> Tensor:
     """The elements of `tensor` that this process holds."""
-    if is_sharded(tensor):
-        tensor = torch_compat.local_tensor(tensor)
+    tensor = torch_compat.local_tensor(tensor)
     return tensor.detach() if detach else tensor
+
+
+#: `local` for many tensors, without detaching them.
+local_pieces = torch_compat.local_tensors
+
+
+class MemoryLayout(NamedTuple):
+    """Where some tensors are. Each field has an item for each tensor."""
+
+    addresses: list[int]
+    sizes_bytes: list[int]
+    dtypes: list[torch.dtype]
+    is_contiguous: list[bool]
+
+
+def memory_layout(pieces: Sequence[Tensor]) -> MemoryLayout:
+    """A GPU may be idle while this runs, so it has no Python call and no tuple for each tensor."""
+    return MemoryLayout(
+        list(map(Tensor.data_ptr, pieces)),
+        list(map(attrgetter("nbytes"), pieces)),
+        list(map(attrgetter("dtype"), pieces)),
+        list(map(Tensor.is_contiguous, pieces)),
+    )
 
 
 def spread(tensor: Tensor, count: int) -> Tensor:

@@ -81,7 +81,7 @@ def check_sharding() -> None:
         _require(state, "_fsdp_param_groups")
 
     tensor = _module("torch.distributed.tensor", "DTensor Shard")
-    _require(tensor.DTensor, "_local_tensor")
+    _require(tensor.DTensor, "_local_tensor _spec")
     _require(import_module("torch.distributed.device_mesh").DeviceMesh, "_get_root_mesh")
     _require(tensor.Shard, "_split_tensor")
     _module("torch.distributed.tensor._random", "_rng_tracker OffsetBasedRNGTracker")
@@ -116,6 +116,10 @@ WRAPPER_NAMES = {"_orig_mod", "_checkpoint_wrapped_module"}
 def count_writes(tensor: Tensor) -> int:
     """Autograd's count of the writes in place. It misses those through `.data` and numpy."""
     return tensor._version
+
+
+def count_all_writes(tensors: Iterable[Tensor]) -> list[int]:
+    return [each._version for each in tensors]
 
 
 def own_buffers(module: nn.Module) -> dict[str, Tensor | None]:
@@ -282,10 +286,22 @@ def redirect_new_groups(backend: str, on_request: Callable[[str, Any, Any], None
 # DTensor
 
 
-def local_tensor(dtensor: Any) -> Tensor:
-    """Unlike `to_local`, this gives the same object each time, and records nothing for autograd."""
-    tensor: Tensor = dtensor._local_tensor
-    return tensor
+def local_tensor(tensor: Tensor) -> Tensor:
+    """Unlike `to_local`, this gives the same object each time, and records nothing for autograd.
+
+    Any other tensor than a DTensor is its own local tensor.
+    """
+    return getattr(tensor, "_local_tensor", tensor)
+
+
+def local_tensors(tensors: Iterable[Tensor]) -> list[Tensor]:
+    return [getattr(each, "_local_tensor", each) for each in tensors]
+
+
+def sharded_like(dtensor: Any, piece: Tensor) -> Tensor:
+    """`from_local` would build a new spec, which each operator then compares field by field."""
+    sharded: Tensor = type(dtensor)(piece, dtensor._spec, requires_grad=False)
+    return sharded
 
 
 def is_shard(placement: Any) -> bool:

@@ -9,6 +9,7 @@ Start with `averaging`, which follows one gradient from the backward pass to the
 - `lane`, the communicator, and `probe`, which finds the broken path when that does not work.
 - `stream`, on which all of this runs, and `sum_buffer`, which holds the result until its commit.
 - `transfer`, which sends the state and that sum to a returning group, after the exchange.
+- `views`, through which each parameter's gradient goes into that buffer and comes out of it.
 
 `headroom` keeps room on a GPU for the communicators of later generations.
 

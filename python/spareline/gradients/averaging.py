@@ -13,11 +13,13 @@ from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
 from functools import partial
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
+import numpy as np
 import torch
 from torch import Tensor
 
+from spareline import torch_compat
 from spareline._native import Done, Plan, Sum
 from spareline.errors import refusal
 from spareline.gradients.fingerprint import inspect
@@ -33,7 +35,7 @@ from spareline.gradients.transfer import Transfer
 from spareline.parallel.backends import Backends
 from spareline.parallel.communicator import PeerLostError
 from spareline.state.state import State
-from spareline.tensors import all_finite, is_sharded, local, memory, to_device
+from spareline.tensors import all_finite, local, memory, to_device
 
 Loss = Tensor | float | None
 
@@ -174,10 +176,7 @@ class Gradients:
     def end_backward(self) -> None:
         """The gradients must not change any more, so the remaining buckets can leave."""
         gradient, self._is_in_pass = self._gradient, False
-        final = [
-            [None if p.grad is None else local(p.grad).to_dense() for p in bucket]
-            for bucket in self._buckets
-        ]
+        final = [[_final(parameter.grad) for parameter in bucket] for bucket in self._buckets]
         # Making a sparse gradient dense queues work, so the event must come after that.
         event = record_event(self._device)
         gradient.final = [Offer(tensors, event) for tensors in final]
@@ -189,10 +188,10 @@ class Gradients:
     def collect(self, loss: Loss, metrics: Tensor | None = None) -> Collected:
         """Checks the gradients, and keeps them with the buffers. This waits for the device."""
         gradient, layout, device = self._gradient, self.layout, self._device
-        flags = [float(parameter.grad is not None) for parameter in self.parameters]
-        flags += map(float, self._attributes.modes())
+        flags = [parameter.grad is not None for parameter in self.parameters]
+        flags += self._attributes.modes()
         plain_loss = 0.0 if loss is None or isinstance(loss, Tensor) else float(loss)
-        notes = to_device([*flags, plain_loss], device)
+        notes = to_device(torch.from_numpy(np.append(flags, plain_loss)), device)
         if isinstance(loss, Tensor):
             notes[-1] = local(loss).mean()
         extra = notes.new_zeros(layout.metrics_floats)
@@ -275,7 +274,7 @@ class Gradients:
     @contextmanager
     def averaged(self, total: Sum) -> Iterator[Average]:
         """Sets every `grad` to the groups' average. It writes to no part of the state."""
-        self.clear()
+        self._forget_pass()
         self._kept.clear()
         if self._rounds is not None:
             self._rounds.release_buffer()
@@ -283,12 +282,11 @@ class Gradients:
         flat = self._buffer.load(total)
         *shares, loss = self._mean_notes(total)
         flags = shares[: len(self.parameters)]
-        floats = layout.gradients(flat)
         if divisor != 1:
-            floats.div_(divisor)
-        views = layout.views(floats, range(len(self.parameters)))
-        for parameter, view, flag in zip(self.parameters, views, flags, strict=True):
-            parameter.grad = _as_gradient(parameter, view) if flag else None
+            layout.gradients(flat).div_(divisor)
+        gradients = self._buffer.views(flat).as_gradients(flags)
+        for parameter, gradient in zip(self.parameters, gradients, strict=True):
+            parameter.grad = gradient
         yield Average(loss / divisor, layout.carried(flat))
         self._detach()
 
@@ -307,10 +305,13 @@ class Gradients:
             return 1
         return float(self.summed_metrics(total, 1)) / total.count or 1
 
+    def storages(self) -> list[int]:
+        """The memory of the tensors that serve as `grad` in an update. They outlive it."""
+        return self._buffer.storages()
+
     def clear(self) -> None:
         """Drops the gradient of a pass that has not been collected."""
-        self._buffer.stream.keep_until_read(self._gradient.tensors())
-        self._gradient, self._is_in_pass = Gradient(None), False
+        self._forget_pass()
         self._detach()
 
     def close(self) -> None:
@@ -320,6 +321,10 @@ class Gradients:
             hook.remove()
         self._kept.clear()
         self.clear()
+
+    def _forget_pass(self) -> None:
+        self._buffer.stream.keep_until_read(self._gradient.tensors())
+        self._gradient, self._is_in_pass = Gradient(None), False
 
     def _mean_notes(self, total: Sum) -> list[float]:
         """The flags, the modes and the loss."""
@@ -345,26 +350,17 @@ def _can_leave_early(parameter: Tensor) -> bool:
     )
 
 
+def _final(gradient: Tensor | None) -> Tensor | None:
+    if gradient is None:
+        return None
+    piece = torch_compat.local_tensor(gradient)
+    piece = piece.detach() if piece.requires_grad else piece
+    return piece if piece.layout == torch.strided else piece.to_dense()
+
+
 def _read(total: Sum, offset_bytes: int, floats: int) -> Tensor:
     """These come from the host's copy, so that nothing waits for a GPU."""
     values = torch.empty(floats, dtype=torch.float32, device="cpu")
     if floats:
         total.copy_into(memory(values), offset_bytes)
     return values
-
-
-def _as_gradient(parameter: Tensor, average: Tensor) -> Tensor:
-    """`average` with the parameter's type, strides and sharding; a view where it has them."""
-    if parameter.dtype == average.dtype and local(parameter).is_contiguous():
-        return _sharded_like(parameter, average) if is_sharded(parameter) else average
-    gradient = torch.empty_like(parameter)
-    local(gradient).copy_(average)
-    return gradient
-
-
-def _sharded_like(parameter: Any, piece: Tensor) -> Tensor:
-    mesh, placements = parameter.device_mesh, parameter.placements
-    sharded: Tensor = parameter.from_local(
-        piece, mesh, placements, run_check=False, shape=parameter.shape, stride=parameter.stride()
-    )
-    return sharded

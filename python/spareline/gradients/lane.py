@@ -121,7 +121,11 @@ class Lane:
     def wait(self, work: dist.Work | None) -> None:
         if work is not None and self._communicator is not None:
             with self._communicator.use():
-                self._communicator.wait(work)
+                # Most works have ended by now. To wait for another takes a second thread.
+                if work.is_completed():
+                    work.wait()
+                else:
+                    self._communicator.wait(work)
             self._unfinished.remove(work)
 
     def drain(self) -> bool:

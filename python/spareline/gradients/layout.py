@@ -23,7 +23,8 @@ from spareline.tensors import local
 # CUDA kernels add in another order when a tensor is not aligned as a fresh one would be.
 _ALIGNMENT_FLOATS = 64
 _BUCKETS_WANTED = 32
-_BUCKET_FLOATS_MIN = 1 << 18
+# Each bucket takes a millisecond or more from a loop that is bound by Python.
+_BUCKET_FLOATS_MIN = 1 << 20
 _BUCKET_FLOATS_MAX = 1 << 24
 _VECTOR_FLOATS_MAX = 1 << 16
 
@@ -62,9 +63,10 @@ class Layout:
         self.bucket_floats = min(
             max(end // _BUCKETS_WANTED, _BUCKET_FLOATS_MIN), _BUCKET_FLOATS_MAX
         )
-        #: The most that one collective carries.
-        self.slice_floats = min(2 * self.bucket_floats, max(end, 1))
         self.buckets = list(self._cut(order))
+        largest = max([1, *(bucket.stop - bucket.start for bucket in self.buckets)])
+        #: The most that one collective carries.
+        self.slice_floats = min(2 * self.bucket_floats, largest)
         self.metrics_offset = 4 * (end + len(self.parameters) + modes + 1)
         self.metrics_floats = metrics_floats
         self.summed_bytes = self.metrics_offset + 4 * metrics_floats

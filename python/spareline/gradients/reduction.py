@@ -17,6 +17,8 @@ from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
+from functools import cached_property
+from itertools import chain
 from typing import NamedTuple
 
 import torch
@@ -36,6 +38,8 @@ from spareline.tensors import all_finite, to_device
 
 # Over Gloo, an ordinary round has this many slices on their way.
 _IN_FLIGHT_MAX = 2
+# A norm in float64 converts its input first, which takes memory.
+_JOINED_FLOATS_MAX = 1 << 22
 
 #: Launches collectives, and yields their works each time that it needs their results.
 _Steps = Iterator[list[dist.Work | None]]
@@ -49,6 +53,17 @@ class Settings:
     wire_dtype: torch.dtype = torch.float32
     #: The parameters whose averaged gradients count towards `Report.norm_squared`, by index.
     measured: Collection[int] = ()
+
+    @cached_property
+    def measured_spans(self) -> list[list[tuple[int, int]]]:
+        """For each bucket. Each span costs launches, so those of small neighbours are joined."""
+        by_bucket: list[list[tuple[int, int]]] = [[] for _ in self.layout.buckets]
+        for spans, bucket in zip(by_bucket, self.layout.buckets, strict=True):
+            for first, last in (self.layout.spans[i] for i in bucket.members if i in self.measured):
+                if spans and spans[-1][1] == first and last - spans[-1][0] <= _JOINED_FLOATS_MAX:
+                    first, _ = spans.pop()
+                spans.append((first, last))
+        return by_bucket
 
 
 class _Sent(NamedTuple):
@@ -83,8 +98,8 @@ class Reduction(ABC):
         self._parts = [(rank, self._workers[:nth].count(rank)) for nth, rank in enumerate(workers)]
         self._flat: Tensor | None = None
         self._sent: dict[int, _Sent] = {}
-        #: By slice: whether the part of the average that this host checks is finite.
-        self._is_finite: dict[int, Tensor] = {}
+        #: By slice: the least and the greatest of the part of the average that this host checks.
+        self._extremes: dict[int, Sequence[Tensor]] = {}
         #: By slice: the squared norm of the average.
         self._squares: dict[int, Tensor] = {}
         #: The slices that are on their way, oldest first, each with the works that it waits for.
@@ -103,14 +118,20 @@ class Reduction(ABC):
         ]
         guess = None
         for source, offer in zip(sources, offers, strict=True):
-            copies = _pack(layout.views(source, bucket.members, bucket.start), offer.tensors)
+            if source is target:
+                in_buffer = self._buffer.views(self._staging()).plain
+                views = [in_buffer[member] for member in bucket.members]
+            else:
+                views = layout.views(source, bucket.members, bucket.start)
+            copies = _pack(views, offer.tensors)
             guess = (offer.reached, fingerprint(copies, target.device)) if is_guess else None
         self._sent[index] = _Sent([offer.serial for offer in offers], guess)
         # A very large parameter goes in slices, which bounds the memory for incoming blocks.
         for start in range(0, len(target), layout.slice_floats):
             piece = slice(start, start + layout.slice_floats)
             parts = [source[piece] for source in sources]
-            self._start(self._reduce(index, bucket.start + start, parts, target[piece]))
+            into = parts[0] if parts else target[piece]
+            self._start(self._reduce(index, bucket.start + start, parts, into))
             self._on_slice()
 
     def start_report(self, gradients: Sequence[Gradient], wish: Schedule) -> Callable[[], Report]:
@@ -119,12 +140,12 @@ class Reduction(ABC):
         self._finish_all()
         summaries = [each.summary for each in gradients if each.summary is not None]
         notes, carried = layout.notes(flat), layout.carried(flat)
-        is_finite = torch.stack([notes.new_ones((), dtype=torch.bool), *self._is_finite.values()])
+        extremes = list(chain.from_iterable(self._extremes.values())) or [notes.new_zeros(())]
         header = Header(
             is_stale=self._stale(gradients),
             places=self._integers(wish.places),
             turns=self._integers(wish.turns),
-            is_finite=is_finite.all(),
+            is_finite=all_finite(torch.stack(extremes)),
             seal=self._integers([SEAL]),
         ).encode()
         all_notes = [each.notes for each in summaries]
@@ -173,15 +194,22 @@ class Reduction(ABC):
         if self._lane.size > 1:
             yield from self._average(start, sources, target)
         elif len(sources) > 1 or wire != torch.float32:
-            _mean([source.to(wire) for source in sources], out=target)
-            self._is_finite[start] = all_finite(target.copy_(target.to(wire)))
+            self._mean([source.to(wire) for source in sources], out=target)
+            self._extremes[start] = target.copy_(target.to(wire)).aminmax()
         self._buffer.mark_final(4 * start, 4 * (start + len(target)))
-        members = [i for i in self._layout.buckets[index].members if i in self._settings.measured]
-        spans = (self._layout.spans[member] for member in members)
+        spans = self._settings.measured_spans[index]
         pieces = [target[max(first - start, 0) : max(last - start, 0)] for first, last in spans]
-        if pieces := [piece for piece in pieces if len(piece)]:
+        if pieces := list(filter(Tensor.numel, pieces)):
             norms = torch_compat.foreach_norm(pieces, 2, dtype=torch.float64)
             self._squares[start] = torch.stack(norms).square().sum()
+
+    @cached_property
+    def _divisor(self) -> Tensor:
+        # Given a number, CUDA would multiply by its inverse, which rounds differently.
+        return torch.full((), len(self._workers), dtype=torch.float32, device=self._buffer.device)
+
+    def _mean(self, parts: Sequence[Tensor], out: Tensor) -> None:
+        torch.div(_add_up(parts), self._divisor, out=out)
 
     def _share(self, row: Tensor, rows: Tensor, carried: Tensor) -> _Steps:
         if self._lane.size == 1:
@@ -282,10 +310,10 @@ class OrderedExchange(Reduction):
             yield works
 
             average = target.narrow(0, sum(widths[: lane.rank]), mine)
-            _mean([arrived[turn][rank] for rank, turn in self._parts], out=average)
+            self._mean([arrived[turn][rank] for rank, turn in self._parts], out=average)
             copies = scratch[: lane.size * mine].view(lane.size, mine).copy_(average)
             if mine:
-                self._is_finite[start] = all_finite(copies[0])
+                self._extremes[start] = (average if wire == torch.float32 else copies[0]).aminmax()
             result = target if wire == torch.float32 else torch.empty_like(target, dtype=wire)
             yield [lane.all_to_all(result, copies.view(-1), widths, [mine] * lane.size)]
         if result is not target:
@@ -300,7 +328,7 @@ class BackendAllReduce(Reduction):
         # Only in a replay does a host have several gradients, or none.
         total = _add_up(sources) if sources else target.zero_()
         yield [self._lane.all_reduce(total)]
-        self._is_finite[start] = all_finite(total.div_(total.new_full((), len(self._workers))))
+        self._extremes[start] = total.div_(self._divisor).aminmax()
 
     def _gather(self, row: Tensor, rows: Tensor) -> dist.Work | None:
         """An all-to-all would make NCCL connect to every peer. Integers add up exactly."""
@@ -314,11 +342,6 @@ def _add_up(parts: Sequence[Tensor]) -> Tensor:
     for part in parts[1:]:
         total += part.to(total.device)
     return total
-
-
-def _mean(parts: Sequence[Tensor], out: Tensor) -> None:
-    # Given a number, CUDA would multiply by its inverse, which rounds differently.
-    torch.div(_add_up(parts), out.new_full((), len(parts)), out=out)
 
 
 def _pack(views: Sequence[Tensor], gradients: Sequence[Tensor | None]) -> list[Tensor]:

@@ -22,6 +22,8 @@ from torch import Tensor
 from spareline import _native
 from spareline.gradients.layout import Layout
 from spareline.gradients.stream import Event, Stream
+from spareline.gradients.views import Views
+from spareline.tensors import storage_address
 
 # Cutting a slice into one block for each group rounds its length up by less than this.
 _GROUPS_MAX = 4096
@@ -53,7 +55,8 @@ class SumBuffer:
         self.resize(layout)
 
     def resize(self, layout: Layout) -> None:
-        self._size_bytes, self._free = layout.size_bytes, []
+        self._layout, self._size_bytes, self._free = layout, layout.size_bytes, []
+        self._views: dict[int, Views] = {}
         self._block = self._on_gpu = self._mirrored = self._handed_over = None
         if self.device.type == "cuda":
             self._on_gpu = torch.zeros(self._size_bytes, dtype=torch.uint8, device=self.device)
@@ -91,10 +94,20 @@ class SumBuffer:
         # An aborted collective may have left anything in the padding.
         return flat.zero_() if was_aborted else flat
 
+    def views(self, flat: Tensor) -> Views:
+        """Those of the bytes that `begin` or `load` has given."""
+        if (address := storage_address(flat)) not in self._views:
+            self._views[address] = Views(self._layout, flat)
+        return self._views[address]
+
+    def storages(self) -> list[int]:
+        """The `storage_address` of each tensor that `views` has made."""
+        return list(self._views)
+
     def abandon(self) -> None:
         """Gives up the memory of the sum in progress, which a stuck collective may yet write to."""
         if self._on_gpu is None:
-            self._block, self._scratch = None, []
+            self._block, self._scratch, self._views = None, [], {}
 
     def mark_final(self, start: int, stop: int) -> Event:
         """Spareline's stream has queued all work on these bytes. The event ends their copy."""

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
+from operator import attrgetter
 
 from torch import nn
 from torch.optim import Optimizer
@@ -44,14 +45,17 @@ class Attributes:
         self._default_modes = dict(zip(self.mode_names, self.modes(), strict=True))
 
     def modes(self) -> list[bool]:
-        training = [bool(each.training) for each in self._modules.values()]
-        return training + [each.requires_grad for each in self._parameters.values()]
+        training = map(bool, map(attrgetter("training"), self._modules.values()))
+        return [*training, *map(attrgetter("requires_grad"), self._parameters.values())]
 
     def commit_modes(self, shares: Sequence[float]) -> None:
         """`shares` has, for each mode, the share of the groups whose pass ended with it on."""
+        names = self.mode_names
+        before = list(map(self._changed.get, names, map(self._initial.get, names)))
+        if before == shares == self.modes():
+            return
         modes = []
-        for name, share in zip(self.mode_names, shares, strict=True):
-            was_on = self._changed.get(name, self._initial.get(name))
+        for name, was_on, share in zip(names, before, shares, strict=True):
             modes.append(is_on := share == 1 if was_on else share > 0)
             if is_on != was_on:
                 self._changed[name] = is_on

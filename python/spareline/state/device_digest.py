@@ -4,9 +4,11 @@ import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from functools import cache, partial
+from itertools import accumulate, chain
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 
 from spareline import torch_compat
@@ -26,26 +28,43 @@ _MULTIPLIER = 0x5851F42D4C957F2D
 _log = logging.getLogger(__name__)
 
 
-def prepare(runs: Sequence[Run], *, scrambled: bool = False) -> Launch:
-    """The runs are on one device, and must stay where they are.
+def prepare(runs: Sequence[Run]) -> Launch:
+    """The runs are on one device, and must stay where they are."""
+    return (with_kernel if _has_kernel(runs[0][1].device) else with_torch)(runs)
 
-    With `scrambled`, each weight is hashed first, so that regular edits cannot cancel out.
+
+def hash_each(lists: Sequence[Sequence[Tensor]], device: torch.device) -> Tensor:
+    """Queues one int64 for each list of contiguous float32 tensors.
+
+    The digest is *scrambled*: each weight is hashed first, so regular edits cannot cancel out.
     """
-    return (with_kernel if _has_kernel(runs[0][1].device) else with_torch)(runs, scrambled)
+    keys = [np.arange(len(each)) << 40 | 1 for each in lists]
+    # Triton would compile the kernel a second time for a total that is not aligned to 16 bytes.
+    totals = torch.zeros((len(lists), 2), dtype=torch.int64, device=device)[:, 0]
+    if not _has_kernel(device):
+        for total, own_keys, tensors in zip(totals, keys, lists, strict=True):
+            words = (each.view(-1).view(torch.int32) for each in tensors)
+            if runs := list(zip(own_keys.tolist(), words, strict=True)):
+                total.copy_(with_torch(runs, scrambled=True)())
+        return totals
+    tiles, counts = _tiles(np.concatenate(keys), list(chain.from_iterable(lists)), device)
+    firsts = list(accumulate(map(len, lists), initial=0))
+    lengths = np.diff(np.append(0, counts.cumsum())[firsts]).tolist()
+    with torch.cuda.device(device):
+        for total, own_tiles in zip(totals, tiles.split(lengths), strict=True):
+            _add_tiles(own_tiles, total, scrambled=True)
+    return totals
 
 
 def with_kernel(runs: Sequence[Run], scrambled: bool = False) -> Launch:
     """One launch that reads each word once, however many tensors there are."""
-    from spareline.state.digest_kernel import add_tiles
-
-    device = runs[0][1].device
-    tiles = torch.from_numpy(_tiles(runs)).pin_memory().to(device, non_blocking=True)
+    device, keys = runs[0][1].device, np.array([_signed(key) for key, _ in runs], np.int64)
+    tiles, _ = _tiles(keys, [words for _, words in runs], device)
 
     def launch(_keep_alive: Sequence[Run] = runs) -> Tensor:
         total = torch.zeros((), dtype=torch.int64, device=device)
         with torch.cuda.device(device):
-            # There are no floats, but Triton 3.9 warns unless it is told.
-            add_tiles[(len(tiles),)](tiles, total, scrambled, enable_fp_fusion=False)
+            _add_tiles(tiles, total, scrambled)
         return total
 
     return launch
@@ -70,17 +89,31 @@ def _has_kernel(device: torch.device) -> bool:
     return True
 
 
-def _tiles(runs: Sequence[Run]) -> np.ndarray[tuple[int, ...], np.dtype[np.int64]]:
-    """A row for each tile: its address, its number of words, their width and the first weight."""
-    rows = [(words.data_ptr(), len(words), words.element_size(), _signed(k)) for k, words in runs]
-    table = np.array(rows, np.int64)
+def _add_tiles(tiles: Tensor, total: Tensor, scrambled: bool) -> None:
+    from spareline.state.digest_kernel import add_tiles
+
+    if count := tiles.shape[0]:
+        # There are no floats, but Triton 3.9 warns unless it is told.
+        add_tiles[(count,)](tiles, total, scrambled, enable_fp_fusion=False)
+
+
+def _tiles(
+    keys: NDArray[np.int64], words: Sequence[Tensor], device: torch.device
+) -> tuple[Tensor, NDArray[np.int64]]:
+    """A row for each tile: its address, its number of words, their width and the first weight.
+
+    Also gives the number of tiles of each tensor.
+    """
+    columns = [list(map(it, words)) for it in (Tensor.data_ptr, Tensor.numel, Tensor.element_size)]
+    table = np.array([*columns, keys], np.int64).T
     counts = -(-table[:, 1] // _TILE_WORDS)
     tiles = table.repeat(counts, axis=0)
     starts = (np.arange(len(tiles)) - (counts.cumsum() - counts).repeat(counts)) * _TILE_WORDS
     tiles[:, 0] += starts * tiles[:, 2]
     tiles[:, 1] = np.minimum(tiles[:, 1] - starts, _TILE_WORDS)
     tiles[:, 3] += 2 * starts
-    return tiles
+    on_host = torch.from_numpy(np.ascontiguousarray(tiles)).pin_memory()
+    return on_host.to(device, non_blocking=True), counts
 
 
 def _batches(runs: Sequence[Run]) -> Iterator[list[Run]]:

@@ -13,6 +13,8 @@ from concurrent.futures import Future
 from dataclasses import dataclass
 from functools import cache, partial
 from hashlib import blake2b
+from itertools import compress
+from operator import not_
 
 import torch
 from torch import Tensor
@@ -20,7 +22,7 @@ from torch import Tensor
 from spareline import _native
 from spareline.background import in_background
 from spareline.state import device_digest
-from spareline.tensors import as_bytes, local, memory
+from spareline.tensors import as_bytes, local, local_pieces, memory, memory_layout
 
 MODULUS = 1 << 64
 
@@ -59,20 +61,27 @@ class Reader:
 
     def __init__(self) -> None:
         self._places: list[object] = []
-        self._runs = _Runs({})
+        self._runs, self._are_dense = _Runs({}), False
 
-    def start(self, tensors: Mapping[str, Tensor]) -> Pending:
-        """Begins a digest: behind a GPU's queued work, or on another thread for a CPU."""
-        dense: dict[str, Tensor] = {}
-        strided: dict[str, Tensor] = {}
-        for name, tensor in tensors.items():
-            piece = local(tensor, detach=False)
-            (dense if piece.is_contiguous() else strided)[name] = piece
-        places: list[object] = [(k, t.data_ptr(), t.nbytes, t.dtype) for k, t in dense.items()]
-        if places != self._places:
-            self._runs, self._places = _Runs(dense), places
+    def start(self, tensors: Mapping[str, Tensor], *, are_in_place: bool = False) -> Pending:
+        """Begins a digest: behind a GPU's queued work, or on another thread for a CPU.
+
+        With `are_in_place`, the caller knows that no tensor has moved since the last call. To find
+        that out takes a microsecond for each.
+        """
+        if are_in_place and self._are_dense:
+            return self._runs.start()
+        names, pieces = list(tensors), local_pieces(tensors.values())
+        layout = memory_layout(pieces)
+        if [names, layout] != self._places:
+            dense = dict(compress(zip(names, pieces, strict=True), layout.is_contiguous))
+            self._runs, self._places = _Runs(dense), [names, layout]
+        self._are_dense = all(layout.is_contiguous)
+        if self._are_dense:
+            return self._runs.start()
         # Non-contiguous tensors are read from row-major copies, which are made anew each time.
-        return self._runs.start() + _Runs(strided).start()
+        strided = compress(zip(names, pieces, strict=True), map(not_, layout.is_contiguous))
+        return self._runs.start() + _Runs(dict(strided)).start()
 
 
 class _Runs:

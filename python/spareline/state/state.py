@@ -4,7 +4,7 @@ import logging
 from bisect import bisect_left
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import asdict
-from itertools import accumulate, islice
+from itertools import accumulate, chain, islice
 from typing import Any, NamedTuple
 
 import torch
@@ -30,6 +30,7 @@ from spareline.tensors import Staging, as_bytes, is_sharded, local
 _STATE_PER_PARAMETER = 3
 # Where a shard says how the script that began the run had set things up.
 _SETUP = "spareline.setup.record"
+_NOTHING: Mapping[object, object] = {}
 
 _log = logging.getLogger(__name__)
 
@@ -77,6 +78,9 @@ class State:
         self._frozen_reader = Reader()
         self._frozen_digest = Pending()
         self._units: dict[str, _Unit] = {}
+        self._owned = [(self.parameters[name], owner) for name, owner in self._owners.items()]
+        #: What `_Unit.entries` says of one parameter, for all of them together.
+        self._entries: list[object] | None = None
         self._staging = Staging(self.device)
         self.number_from(0)
         self.refresh()
@@ -106,25 +110,24 @@ class State:
 
     def refresh(self) -> None:
         """Notes the state after a change."""
-        self._units = {name: self._unit(name) for name in self.parameters}
         self._extras = self.extras.read()
-        self._tensors = self._chunk(0, len(self._units), with_rest=True).tensors
-        self._changing = {k: t for k, t in self._tensors.items() if k not in self.frozen}
-        self._values_digest = self._setup_digest
-        self._values_digest += sum(unit.values_digest for unit in self._units.values())
+        self._refresh_units()
+        rest = self._chunk(0, 0, with_rest=True).tensors
+        self._tensors, self._changing = self._of_units | rest, self._changing_of_units | rest
+        self._values_digest = self._setup_digest + self._units_digest
         self._values_digest += sum(of_values(extra.values) for extra in self._extras.values())
 
-    def digest(self) -> Pending:
-        """Reads all of the state."""
-        self._frozen_digest = self._frozen_reader.start(self.frozen)
-        return self.digest_changing()
+    def digest(self, *, is_in_place: bool = False) -> Pending:
+        """Reads all of the state. `is_in_place` says that nothing has moved since the last time."""
+        self._frozen_digest = self._frozen_reader.start(self.frozen, are_in_place=is_in_place)
+        return self.digest_changing(is_in_place=is_in_place)
 
-    def digest_changing(self) -> Pending:
+    def digest_changing(self, *, is_in_place: bool = False) -> Pending:
         """Reads only what an update changes, which in fine-tuning is a small part.
 
         The rest counts as the last `digest` found it, so the next will show any damage there.
         """
-        changing = self._reader.start(self._changing)
+        changing = self._reader.start(self._changing, are_in_place=is_in_place)
         return changing + self._frozen_digest + Pending(self._values_digest)
 
     def size_bytes(self) -> int:
@@ -147,7 +150,8 @@ class State:
 
     def versions(self) -> dict[str, int]:
         """Autograd's count of the writes to each tensor."""
-        return {name: torch_compat.count_writes(tensor) for name, tensor in self._tensors.items()}
+        counts = torch_compat.count_all_writes(self._tensors.values())
+        return dict(zip(self._tensors, counts, strict=True))
 
     def view(self, index: int, of: int) -> _native.View:
         first, last = self._cut(index, of), self._cut(index + 1, of)
@@ -235,6 +239,19 @@ class State:
         for part in [*(unit.content for unit in units), *(rest if with_rest else [])]:
             content.update(part)
         return content
+
+    def _refresh_units(self) -> None:
+        """Usually no unit has changed, which one look at all the optimizers' entries shows."""
+        held = [owner.state.get(parameter, _NOTHING) for parameter, owner in self._owned]
+        values = [id(value) for each in held for value in each.values()]
+        entries: list[object] = [list(map(len, held)), list(chain.from_iterable(held)), values]
+        if entries == self._entries:
+            return
+        units = self._units = {name: self._unit(name) for name in self.parameters}
+        self._entries = None if any(it.entries is None for it in units.values()) else entries
+        self._of_units = self._chunk(0, len(units), with_rest=False).tensors
+        self._changing_of_units = {k: t for k, t in self._of_units.items() if k not in self.frozen}
+        self._units_digest = sum(unit.values_digest for unit in units.values())
 
     def _unit(self, name: str) -> _Unit:
         """Most optimizers change their tensors in place, and then the last note still holds."""

@@ -38,7 +38,10 @@ _log = logging.getLogger(__name__)
 
 
 class LoopChecks:
-    def __init__(self, model: nn.Module, state: State, probes: Probes) -> None:
+    def __init__(
+        self, model: nn.Module, state: State, probes: Probes, own_storages: Callable[[], list[int]]
+    ) -> None:
+        self._own_storages = own_storages
         self._model, self._state, self._probes = model, state, probes
         #: These exist once this process has run a pass.
         self._attributes: UnsavedAttributes | None = None
@@ -159,7 +162,7 @@ class LoopChecks:
                     _log.exception("the script's variables are not watched")
             if Check.UNSAVED_TENSORS.is_on:
                 with self._watching_tensors():
-                    self._tensors = UnsavedTensors(self._model, self._state)
+                    self._tensors = UnsavedTensors(self._model, self._state, self._own_storages)
                     self._tensors.search()
 
     def ignore_attributes(self, names: Iterable[str]) -> None:

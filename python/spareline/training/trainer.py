@@ -83,7 +83,7 @@ class Trainer:
         self.stream_floats = 0
         gather = (lambda ours: [ours]) if setup.group is None else setup.group.gather
         self.probes = Probes(self.state, gather)
-        self.checks = LoopChecks(setup.model, self.state, self.probes)
+        self.checks = LoopChecks(setup.model, self.state, self.probes, self.gradients.storages)
         #: What the first warm-up pass showed about the script. `None` before that pass.
         self.findings: dict[str, Any] | None = None
         #: Whether probes must come before the pass that `begin` was asked for.
@@ -102,6 +102,8 @@ class Trainer:
         #: `None` while the state is being put together, when a pass over all of it would be wasted.
         self._digest: int | None = self.state.digest().wait()
         self._versions = self.state.versions()
+        #: Whether nothing has run since the vote's digest that could give a tensor other memory.
+        self._is_in_place = False
         # A snapshot does not wait for the device, so it must come after the digest, which does.
         self._initial = InitialState(self.state, folder)
         self._slot: Task.Prepare | None = None
@@ -256,7 +258,7 @@ class Trainer:
 
     def begin_pass(self, task: Task.Compute | None = None) -> None:
         """For the task's batch, or else for a warm-up pass."""
-        self.clear()
+        self._reset_model()
         if task is None:
             self.gradients.begin()
         else:
@@ -265,6 +267,9 @@ class Trainer:
     def clear(self) -> None:
         """Undoes what earlier passes left behind, an evaluation's included."""
         self.gradients.clear()
+        self._reset_model()
+
+    def _reset_model(self) -> None:
         self.state.buffers.reset()
         # Around the whole loop, autocast would keep its casts of weights that a resync replaces.
         torch.clear_autocast_cache()
@@ -298,7 +303,12 @@ class Trainer:
         divisor = 1 if floats is None else float(floats[0]) or 1
         reported = None if loss is None else gradient.loss / divisor
         summary = gradient.norm_squared / divisor**2, gradient.sum / divisor
+        self._is_in_place = True
         return Done.Computed(summary, digest, reported, stop_asked_in)
+
+    def return_to_loop(self) -> None:
+        """Follows `finish`, before any code of the script's runs again."""
+        self._is_in_place = False
 
     def finish_warmup_pass(self, metrics: Metrics) -> None:
         """Tries the optimizers too, whose state exists only after a step, and undoes it all.
@@ -453,6 +463,7 @@ class Trainer:
 
     def _forget_step(self) -> None:
         self._digest, self.commit, self.is_main_group = None, None, False
+        self._is_in_place = False
 
     def _origin(self) -> Origin | None:
         return None if self._slot is None else self._slot.origin
@@ -472,6 +483,7 @@ class Trainer:
 
     def _apply_here(self, task: Task.Apply) -> Done:
         self.commit, self.is_main_group = None, task.is_first_participant
+        is_in_place, self._is_in_place = self._is_in_place, False
         if self.stream_floats:
             summed = self.gradients.summed_metrics(task.total)
             self.state.resume_points.receive(summed[self._stream_offset() :])
@@ -481,7 +493,7 @@ class Trainer:
         # Without this, a bit that flipped since the vote would pass for part of the update.
         # Only user code can read or change a frozen parameter during an update.
         digest = self.state.digest if self._update.runs_user_code else self.state.digest_changing
-        expected, pending = self._digest, digest()
+        expected, pending = self._digest, digest(is_in_place=is_in_place)
         commit = self._queue_update(task, pending)
         # The loop must not go on before this digest ends. A write of the loop's own through `.data`
         # would race with it, and could pass for part of the update.

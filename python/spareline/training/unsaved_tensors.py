@@ -60,8 +60,11 @@ def find_instances(*bases: type) -> list[list[Any]]:
 class UnsavedTensors:
     """Watches the tensors of modules outside the model, and all that resemble a weight."""
 
-    def __init__(self, model: nn.Module, state: State) -> None:
-        self._model, self._state = model, state
+    def __init__(
+        self, model: nn.Module, state: State, own_storages: Callable[[], list[int]]
+    ) -> None:
+        """`own_storages` has the memory of Spareline's tensors, which may resemble a weight."""
+        self._model, self._state, self._own_storages = model, state, own_storages
         self._watched: dict[tuple[int, str], _Watched] = {}
         trained = [k for k, p in state.parameters.items() if k not in state.frozen]
         trained = [k for k in trained if any(_sample(state.parameters[k]) or ())]
@@ -85,7 +88,7 @@ class UnsavedTensors:
         modules, tensors = find_instances(nn.Module, Tensor)
         inside = set(map(id, self._model.modules()))
         ours = [*self._state.tensors.values(), *self._model.buffers()]
-        saved = set(map(storage_address, ours))
+        saved = {*map(storage_address, ours), *self._own_storages()}
         ignored: set[int] = set()
         for module in modules:
             if not torch_compat.is_initialized(module):

@@ -19,7 +19,7 @@ from spareline.state.digest import Pending
 from spareline.state.optimizers import unsaved_tensors, with_wrapped
 from spareline.state.settings import Settings, rescale_learning_rates
 from spareline.state.state import State
-from spareline.tensors import local
+from spareline.tensors import local_pieces
 from spareline.training.metrics import MetricsFormat
 from spareline.training.schedulers import Schedulers
 
@@ -219,7 +219,7 @@ class Update:
             return torch.nn.utils.clip_grad_norm_(parameters, clip_norm)
         norm = torch.tensor(math.sqrt(norm_squared), dtype=torch.float32)
         factor = float((clip_norm / (norm + 1e-6)).clamp(max=1.0))
-        if gradients := [local(p.grad) for p in parameters if p.grad is not None]:
+        if gradients := local_pieces([g for p in parameters if (g := p.grad) is not None]):
             torch_compat.foreach_mul_(gradients, factor)
         return norm
 

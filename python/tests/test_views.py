@@ -1,0 +1,35 @@
+"""The gradients of an update are made once, whatever an optimizer does to them."""
+
+import pytest
+import torch
+from torch import nn
+
+from spareline.gradients.layout import Layout
+from spareline.gradients.views import Views
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda _, gradient: setattr(gradient, "data", gradient + 1),
+        lambda _, gradient: gradient.t_(),
+        lambda _, gradient: gradient.unsqueeze_(0),
+        lambda parameter, _: setattr(parameter, "data", parameter.t().contiguous().t()),
+    ],
+)
+def test_a_gradient_is_made_again_if_it_no_longer_fits(device, change):
+    kinds = torch.float32, torch.bfloat16, torch.float32
+    parameters = [nn.Parameter(torch.zeros(3, 3, dtype=kind, device=device)) for kind in kinds]
+    layout = Layout(parameters)
+    flat = torch.zeros(layout.size_bytes, dtype=torch.uint8, device=device)
+    views = Views(layout, flat)
+    first = views.as_gradients([1, 1, 1])[0]
+    assert views.as_gradients([1, 1, 1])[0] is first
+
+    change(parameters[0], first)
+    layout.gradients(flat).copy_(torch.arange(layout.gradient_floats))
+    *gradients, unreached = views.as_gradients([1, 0.5, 0])
+    assert unreached is None
+    for parameter, gradient, view in zip(parameters, gradients, views.plain, strict=False):
+        assert (gradient.dtype, gradient.stride()) == (parameter.dtype, parameter.stride())
+        assert gradient.equal(view.to(parameter.dtype))
