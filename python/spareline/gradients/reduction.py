@@ -134,10 +134,16 @@ class Reduction(ABC):
             self._start(self._reduce(index, bucket.start + start, parts, into))
             self._on_slice()
 
+    def finish_slices(self) -> None:
+        """Over Gloo a slice moves on only when the next one starts, so call this after the last."""
+        while self._in_flight:
+            self._advance_oldest()
+            self._on_slice()
+
     def start_report(self, gradients: Sequence[Gradient], wish: Schedule) -> Callable[[], Report]:
         """Launches the last collectives. Returns a function that waits for the device."""
         layout, flat, buckets = self._layout, self._staging(), len(self._layout.buckets)
-        self._finish_all()
+        self.finish_slices()
         summaries = [each.summary for each in gradients if each.summary is not None]
         notes, carried = layout.notes(flat), layout.carried(flat)
         extremes = list(chain.from_iterable(self._extremes.values())) or [notes.new_zeros(())]
@@ -155,7 +161,7 @@ class Reduction(ABC):
             carried.copy_(summaries[0].carried)
         rows = row.new_zeros(self._lane.size, len(row))
         self._start(self._share(row, rows, carried))
-        self._finish_all()
+        self.finish_slices()
 
         by_rank = rows.view(torch.float32)[:, len(header) :].unflatten(1, (-1, len(notes)))
         notes.copy_(_add_up([by_rank[rank, turn] for rank, turn in self._parts]))
@@ -246,11 +252,6 @@ class Reduction(ABC):
             self._lane.wait(work)
         if (following := next(steps, None)) is not None:
             self._in_flight.append((steps, following))
-
-    def _finish_all(self) -> None:
-        while self._in_flight:
-            self._advance_oldest()
-            self._on_slice()
 
     def _staging(self) -> Tensor:
         """The buffer is taken late, because the previous step's update uses it until the pass."""

@@ -110,11 +110,14 @@ class Round:
         return list(self._unsent)
 
     def send(self, index: int, offers: Sequence[Offer], *, is_guess: bool) -> None:
+        is_last = len(self._unsent) == 1
         if self._unsent:
             assert self._unsent.popleft() == index, "buckets leave in the agreed order"
         if is_guess:
             self.guesses.add(offers[0].serial)
         self._launch(partial(self.reduction.send, index, offers, is_guess=is_guess))
+        if is_last:
+            self._launch(self.reduction.finish_slices)
 
     def report(self, gradients: Sequence[Gradient], wish: Schedule) -> Report:
         """Waits for the sum. It is complete unless the report names stale buckets."""
