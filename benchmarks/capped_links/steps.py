@@ -3,8 +3,9 @@
 import argparse
 import os
 from dataclasses import dataclass, replace
+from itertools import pairwise
 from pathlib import Path
-from statistics import mean
+from statistics import mean, median
 
 from job import CORES_PER_HOST, Job, Settings
 from network import isolate, network
@@ -17,7 +18,9 @@ SHAPES = {
     "hsdp4": Shape(groups=4, ranks=4, gradient_mib=64, compute_s=1.5, gbit=2, small=8),
     # Spareline is expected to lose these.
     "short": Shape(groups=4, gradient_mib=8, compute_s=0.1, gbit=10, bucket_mib=4),
-    "launch-bound": Shape(groups=4, gradient_mib=32, compute_s=0, gbit=10, launches=600),
+    "launch-bound": Shape(
+        groups=4, gradient_mib=32, compute_s=0, gbit=10, launches=600, bucket_mib=4
+    ),
     "link-bound": Shape(groups=4, gradient_mib=64, compute_s=0.3, gbit=1),
     "large-state": Shape(groups=4, gradient_mib=64, compute_s=1.5, gbit=2, frozen_mib=1024),
 }
@@ -27,6 +30,8 @@ PHASES = ("passes", "exchange", "checksums", "commit", "update", "other")
 @dataclass(frozen=True)
 class Timing:
     step_s: float
+    #: Unlike that mean, this leaves out the steps with a save.
+    median_s: float
     #: The mean seconds of each phase, over all hosts and steps.
     phases: dict[str, float]
     #: The most that any host had allocated at the end of any phase of a step without a save.
@@ -38,7 +43,8 @@ class Timing:
 
     def __str__(self) -> str:
         phases = ", ".join(f"{name} {s * 1000:.1f}" for name, s in self.phases.items() if s)
-        return f"{self.step_s * 1000:.1f} ms ({phases}){self.remarks}"
+        times = f"{self.step_s * 1000:.1f} ms, median {self.median_s * 1000:.1f}"
+        return f"{times} ({phases}){self.remarks}"
 
 
 def measure(scratch: Path, settings: Settings) -> Timing:
@@ -53,7 +59,9 @@ def measure(scratch: Path, settings: Settings) -> Timing:
         remarks = f", {missing} batches left out" if missing else ""
         if collections := sum(event["collections"] for event in events):
             remarks += f", {collections} full garbage collections"
-        return Timing(job.seconds_per_step(), phases, allocated, resident, remarks)
+        ends = {e["step"]: e["t"] for e in job.events("step") if e["step"] >= WARMUP_STEPS}
+        median_s = median(later - earlier for earlier, later in pairwise(ends.values()))
+        return Timing(job.seconds_per_step(), median_s, phases, allocated, resident, remarks)
 
 
 def sweep(scratch: Path, shape: Shape) -> Settings:
@@ -80,11 +88,13 @@ def compare(scratch: Path, shape: Shape, args: argparse.Namespace) -> None:
         print("  Spareline", mine := measure(scratch, ours))
         turns.append((theirs, mine))
     ratios = ", ".join(f"{mine.step_s / theirs.step_s:.3f}" for theirs, mine in turns)
+    medians = ", ".join(f"{mine.median_s / theirs.median_s:.3f}" for theirs, mine in turns)
     allocated = max(mine.allocated_mib - theirs.allocated_mib for theirs, mine in turns)
     resident = max(mine.resident_mib - theirs.resident_mib for theirs, mine in turns)
     print(
-        f"  ratio {ratios}; extra memory in gradients: {allocated / shape.gradient_mib:.2f} "
-        f"allocated, {resident / shape.gradient_mib:.2f} resident"
+        f"  ratio {ratios}; of the medians {medians}; extra memory in gradients: "
+        f"{allocated / shape.gradient_mib:.2f} allocated, "
+        f"{resident / shape.gradient_mib:.2f} resident"
     )
 
 

@@ -75,6 +75,7 @@ class Recorder:
             self.write("allocated", mib=allocated_mib())
 
     def end_step(self, step: int, group: int) -> None:
+        self.end_phase("other")
         peak_kib = re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[1]
         Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.
         figures = {"peak_kib": int(peak_kib), "collections": self._collections}
