@@ -81,6 +81,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [A first reader](a-first-reader.md) | Where the overview and the code misled someone new. |
 | [Checking the documents against the code](checking-the-documents.md) | Which claims were wrong, and why. |
 | [Fewer settings, and an all-reduce that moves out](the-house-again.md) | What a review's deletions came to. |
+| [The product grew, and little of it could go](the-product-grew.md) | Its lines before and after, and the words that got one meaning. |
 | **Speed** | |
 | [The baseline, and where the time went](baseline.md) | From the first whole version to this one. |
 | [Buckets during the backward pass](buckets-during-backward.md) | Early buckets as checked guesses, over NCCL or Gloo. |

@@ -71,3 +71,23 @@ as from a CPU quota or a hypervisor, which is what the hiccups imitate.
 **What remains.** The adaptive rule learns from gaps that it has seen. The first freeze of over
 0.35 s on a cluster that was quiet, if it falls on the end of a step, fences a healthy group for
 two steps.
+
+## Steps of 40 ms to 20 s, again
+
+After the detector's limits had become a table, we ran the default timeouts on four lengths of step:
+
+    experiments/eviction/step-lengths.sh target/release/spareline 7001 40 400 4000 20000
+
+Each length has a run without faults, and one with a kill, a hang and a pause. There are 8 groups of 4 simulated hosts.
+Seed 7001 ran before the host's two ways of pinging were merged, and seed 7002 after. The machine had 32 cores and a load of 95 to 250
+from other work. So the goodput of short steps says nothing about the product, but a wrong guess was as likely as it gets.
+
+| Step | Run, s | Healthy hosts evicted | Stall for a kill, s | For a hang, s | For a pause, s | Goodput without faults, % |
+|---|--:|---|---|---|---|---|
+| 40 ms | 48 | 0, 0 | 0.00, 0.13 | 0.31, 0.25 | 0.25, 0.70 | 54.9, 28.7 |
+| 400 ms | 56 | 0, 0 | 0.00, 0.01 | 0.27, 0.16 | 0.42, 0.00 | 88.4, 89.4 |
+| 4 s | 128 | 0, 0 | 0.01, 0.00 | 1.19, 1.16 | 0.00, 0.01 | 99.0, 99.3 |
+| 20 s | 448 | 0, 0 | 0.02, 0.00 | 0.05, 5.24 | 0.00, 2.25 | 99.8, 99.7 |
+
+All sixteen runs kept every promise without a restore, and each of the 24 faults evicted exactly the group that it struck. A run with steps
+of 20 s has only 22 of them, and PyTorch was not tried.
