@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The product's lines at a commit, by crate: Rust and Python with their comments, and without tests.
 #
-#   benchmarks/count-lines.sh [COMMIT]    from the repository's root
+#   experiments/count-lines.sh [COMMIT]    from the repository's root
 set -euo pipefail
 commit=${1:-HEAD}
 git ls-tree -r --name-only "$commit" crates python/spareline |
