@@ -7,9 +7,8 @@ import sys
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
-import service
 from cases import CASES, case_from_file
-from checker import check_case
+from checker import LEADS, check_case
 from generate import random_case
 from workload import Model
 
@@ -40,10 +39,10 @@ def main() -> int:
     parser.add_argument(
         "--only-breaches",
         action="store_true",
-        help="print unexplained stalls and evictions, but do not fail for them",
+        help="print findings that a busy machine can cause, such as stalls, but pass",
     )
     args = parser.parse_args()
-    leads = tuple(f"{check.__name__}:" for check in service.CHECKS if args.only_breaches)
+    leads = tuple(f"{kind}:" for kind in LEADS if args.only_breaches)
 
     check_own_replay()
     patterns = args.names or ([] if args.random or args.files else ["*"])

@@ -15,6 +15,12 @@ from cases import Case
 from record import FILES, Record, check_ending, check_format
 from watch import Seen, Watcher
 
+#: The expectations that a busy machine can miss while every promise holds.
+SPEEDS = ("goodput", "longest_stall_s", "checkpoint_age", "groups_at_end")
+#: The kinds of finding that are no broken promise. A zombie may hear that it is fenced before the
+#: thread that writes its frames gets a CPU, and then there is nothing to reject.
+LEADS = ("speed", "zombie", *(check.__name__ for check in service.CHECKS))
+
 
 def to_toml(scenario: dict) -> str:
     def pairs(table: dict) -> list[str]:
@@ -56,18 +62,27 @@ def last_checkpoint_is_on_disk(record: Record) -> Iterator[str]:
             yield f"not on that node's disk: {e}"
 
 
-def only_missed_moments(folder: Path) -> bool:
-    if not (path := folder / "report.json").exists():
-        return False
-    report = json.loads(path.read_text())
-    is_sound = report["goodput"] > 0 and all(it["met"] for it in report["expectations"])
-    return is_sound and all("never struck" in failure for failure in report["failures"])
+def why_it_failed(case: Case, folder: Path) -> Iterator[tuple[str, str]]:
+    """For a drill that should have passed, and exited with 1."""
+    path = folder / "report.json"
+    if not path.exists() or (report := json.loads(path.read_text()))["goodput"] == 0:
+        yield "exit code", "1, because a promise is broken or nothing has committed"
+        return
+    missed = [it for it in report["expectations"] if not it["met"]]
+    if not (missed or report["failures"]):
+        yield "exit code", "1, and the report does not say why"
+    for expectation in missed:
+        yield "speed" if expectation["name"] in SPEEDS else "exit code", f"missed {expectation}"
+    for failure in report["failures"]:
+        if not (case.may_miss and "never struck" in failure):
+            yield "exit code", failure
 
 
 def findings(case: Case, program: Path, folder: Path, seen: Seen) -> Iterator[tuple[str, str]]:
     yield from (("process", complaint) for complaint in seen.complaints)
-    has_missed = case.may_miss and seen.exit_code == 1 and only_missed_moments(folder)
-    if seen.exit_code != case.exit_code and not has_missed:
+    if (seen.exit_code, case.exit_code) == (1, 0):
+        yield from why_it_failed(case, folder)
+    elif seen.exit_code != case.exit_code:
         yield "exit code", f"{seen.exit_code}, where {case.exit_code} is due"
     if case.exit_code not in (0, 1):
         return

@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use crate::{
     launch::Launcher,
@@ -67,6 +67,17 @@ impl Fleet {
             process.stopped = stopped;
             process.signal(if stopped { Signal::STOP } else { Signal::CONT });
         }
+    }
+
+    /// Whether the node has been sent SIGSTOP or SIGKILL, and some of its threads may still run.
+    /// They do until the one thread that takes the signal gets a CPU.
+    pub fn is_stopping(&self, node: NodeId) -> bool {
+        let Process { child: Some(child), stopped: true, .. } = &self.processes[node.0] else {
+            return false;
+        };
+        let peek = WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | peek;
+        matches!(waitid(WaitId::Pid(Pid::from_child(child)), options), Ok(None))
     }
 
     /// Kills them at the same instant, as far as any of them can tell.

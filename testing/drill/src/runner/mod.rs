@@ -21,7 +21,7 @@ use spareline_protocol::{Command, Refusal};
 use tokio::{
     signal::unix::{self, SignalKind},
     task::{self, JoinSet},
-    time::sleep_until,
+    time::{sleep, sleep_until},
 };
 
 use crate::{
@@ -41,6 +41,9 @@ use crate::{
     usage::{self, Sample},
 };
 
+/// How long a node is held at a moment until its SIGSTOP takes effect. A thread that is in an fsync
+/// can delay that.
+const STOPPING_MAX: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(20);
 /// Hosts' histories only add to the progress output, so they are followed only in a small cluster.
 const FOLLOWED_HOSTS_MAX: usize = 64;
@@ -274,6 +277,10 @@ impl Drill {
         self.director.on_moment(now, (node, moment), &mut self.stage, &cluster_view)?;
         // Let other nodes' new switches go out before this one is released.
         task::yield_now().await;
+        let deadline = Instant::now() + STOPPING_MAX;
+        while self.stage.fleet.is_stopping(node) && Instant::now() < deadline {
+            sleep(Duration::from_millis(1)).await;
+        }
         drop(reached);
         Ok(())
     }
