@@ -299,17 +299,21 @@ impl RunRecord {
         self.rewinds.0.len() + self.divergences.len()
     }
 
-    /// Whether a replay has gone on from other weights than this checkpoint has.
+    /// Whether the run has gone on from other weights than this checkpoint has.
     pub fn is_diverged(&self, manifest: &Manifest) -> bool {
         self.divergences.iter().any(|it| it.step <= manifest.step && manifest.log_id < it.log_id)
     }
 }
 
-/// A replay reached another state than the log had, and went on from it under `accept_divergence`.
+/// From some step on, the run has other weights than it once had. Either a replay reached another
+/// state and went on from it under `accept_divergence`, or `accept-loss` gave up the log's end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Divergence {
-    /// The first step that was found to differ.
+    /// The first step that was found to differ, or was given up.
     pub step: Step,
     /// The entry that accepted it. Checkpoints that were completed later have the new weights.
     pub log_id: LogId,
+    /// Whether `accept-loss` is the cause.
+    #[serde(default)]
+    pub is_loss: bool,
 }

@@ -167,6 +167,20 @@ fn a_log_that_is_behind_the_store_is_not_led_from_even_after_a_stop() {
 }
 
 #[test]
+fn export_passes_over_the_checkpoints_that_accept_loss_gave_up() {
+    let (mut cluster, _) = with_old_logs_of_a_stopped_run();
+    cluster.start(&COORDINATORS);
+    until_the_store_vetoes(&cluster);
+    cluster.run("accept-loss --yes");
+    cluster.until("the store knows of the loss", |status| {
+        status.current && cluster.run("checkpoint list --store store").contains("loss was accepted")
+    });
+    let kept = cluster.run("log --json").lines().count();
+    let exported = cluster.try_run("checkpoint export out --store store").stderr;
+    assert!(String::from_utf8_lossy(&exported).contains(&format!("step {kept} ")));
+}
+
+#[test]
 fn a_store_that_is_mounted_late_stops_a_leader_whose_log_is_behind() {
     let (mut cluster, stored) = with_old_logs_of_a_stopped_run();
     fs::rename(cluster.path("store"), cluster.path("unmounted")).unwrap();

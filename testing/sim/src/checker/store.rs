@@ -13,7 +13,8 @@ impl World {
         {
             self.checker.store.log_id = record.log_id;
             self.checker.store.rewinds = record.rewinds.0.len();
-            self.checker.store.divergence = record.divergences.last().map(|it| it.step);
+            let replayed = record.divergences.iter().rfind(|it| !it.is_loss);
+            self.checker.store.divergence = replayed.map(|it| it.step);
         }
         let (record, log) = (&mut self.checker.store, &self.checker.log);
         let heard = self.hosts[node.0].disk.log_id().unwrap_or_default();

@@ -50,7 +50,7 @@ pub struct Found {
     pub is_pinned: bool,
     /// Whether a rewind has abandoned this step.
     pub is_abandoned: bool,
-    /// Whether a replay has gone on from other weights.
+    /// Whether the run has gone on from other weights, after a replay or `accept-loss`.
     pub is_diverged: bool,
     /// Whether a host has failed to read a shard from the store. Only a live run knows.
     pub has_failed_read: bool,

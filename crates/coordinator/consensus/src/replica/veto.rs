@@ -78,6 +78,11 @@ impl Replica {
         Ok(())
     }
 
+    /// See [`Provenance::waived_before`].
+    pub fn waived_before(&self) -> u64 {
+        self.provenance.waived_before
+    }
+
     /// The commits that a log must hold to get our vote. Other replicas are told of them too.
     pub(super) fn known_commits(&self) -> Vec<CommitEvidence> {
         let source = "a coordinator".into();

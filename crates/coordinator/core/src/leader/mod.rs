@@ -133,6 +133,8 @@ pub struct Leader {
     stopping_since: Option<Now>,
     /// Whether the run had already ended when this coordinator's process started.
     inherited_ending: bool,
+    /// The term in which an operator last accepted a loss of commits, or 0.
+    waived_before: u64,
 
     commands: VecDeque<(CommandId, Entry)>,
     /// `Some` while a proposal is open. It holds the operator's command that the proposal is for,
@@ -156,7 +158,13 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub(crate) fn new(now: Now, term: u64, run_state: &RunState, inherited_ending: bool) -> Self {
+    pub(crate) fn new(
+        now: Now,
+        term: u64,
+        run_state: &RunState,
+        inherited_ending: bool,
+        waived_before: u64,
+    ) -> Self {
         let hosts = run_state.assignments().hosts().len();
         let heard_at = now + HELLO_TIME_PER_HOST * hosts as u32;
         let timing = TimingStats::new(now, run_state.spec(), run_state.timings());
@@ -184,6 +192,7 @@ impl Leader {
             unreplaced: GroupSet::default(),
             stopping_since: None,
             inherited_ending,
+            waived_before,
             commands: VecDeque::new(),
             proposal: None,
             has_announced_step: false,

@@ -408,6 +408,7 @@ impl Coordinator {
                 leadership.term,
                 run_state,
                 inherited_ending,
+                self.replica.waived_before(),
             ));
             self.links.hung_up().for_each(|name| leader.on_hung_up(run_state, name));
             self.effects.extend(self.announcement().map(Effect::Broadcast));

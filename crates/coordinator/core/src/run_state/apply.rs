@@ -117,6 +117,10 @@ impl RunState {
             Entry::BeginTransfer(to) if self.transfer.is_none() && self.phase().is_working() => {
                 self.begin_transfer(to, out)
             }
+            Entry::LossAccepted => {
+                let step = self.committed().next();
+                self.catalog.note_divergence(Divergence { step, log_id, is_loss: true });
+            }
             Entry::CancelTransfer => self.cancel_transfer(out),
             Entry::End(ending) => self.end(ending, out),
             Entry::Stop { main_group } => {
@@ -185,7 +189,8 @@ impl RunState {
             // the run no longer has.
             self.steps.forget_digests_from(self.position);
             self.stored_sums.forget_from(self.position);
-            self.catalog.note_divergence(Divergence { step: self.position, log_id: self.log_id });
+            let (step, log_id) = (self.position, self.log_id);
+            self.catalog.note_divergence(Divergence { step, log_id, is_loss: false });
             out.push(Change::Diverged { step: self.position });
         }
         self.steps.note_digests(self.position, digests);

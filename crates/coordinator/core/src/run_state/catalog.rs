@@ -249,7 +249,7 @@ impl Catalog {
         swept.into_iter().for_each(|id| self.note_retired(id));
     }
 
-    /// Labels the checkpoints from that step on, because a replay has reached another state there.
+    /// Labels the checkpoints from that step on, because the run now has another state there.
     pub(crate) fn note_divergence(&mut self, divergence: Divergence) {
         self.checkpoints.range_mut(divergence.step..).for_each(|(_, it)| it.is_diverged = true);
         self.divergences.push(divergence);

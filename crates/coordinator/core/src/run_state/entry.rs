@@ -120,6 +120,9 @@ pub enum Entry {
     BeginTransfer(GroupSet),
     /// Gives up the state transfer. The round goes on.
     CancelTransfer,
+    /// An operator has given up whatever was committed after this point. The store may have
+    /// checkpoints of those steps, which must not pass for the run's newest.
+    LossAccepted,
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.

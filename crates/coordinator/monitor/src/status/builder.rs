@@ -255,7 +255,8 @@ impl StatusBuilder<'_> {
             warnings.push(Checkpoints::STORE_OUTDATED.into());
         }
         warnings.extend(status.script_error.clone());
-        if let Some(step) = run_state.catalog().divergences().last().map(|it| it.step) {
+        let replayed = run_state.catalog().divergences().iter().rfind(|it| !it.is_loss);
+        if let Some(step) = replayed.map(|it| it.step) {
             warnings.push(format!("a replay diverged from the logged state at step {step}"));
         }
         if let Some(groups) = run_state.wanted_groups() {

@@ -524,7 +524,11 @@ fn diverged_checkpoints_replace_nothing_and_expire_unless_they_are_pinned() {
     rig.catalog.set_pinned(Step(30), true);
     let pinned = rig.first_shard(30).shard;
     rig.position = Step(20);
-    rig.catalog.note_divergence(Divergence { step: Step(21), log_id: LogId::default() });
+    rig.catalog.note_divergence(Divergence {
+        step: Step(21),
+        log_id: LogId::default(),
+        is_loss: false,
+    });
     rig.checkpoint_manager.request_save();
     rig.run_to(22);
     rig.checkpoint_manager.request_save();
