@@ -121,6 +121,33 @@ def changes_in_a_storm(seed: int) -> Case:
     return drawn
 
 
+def blocks_and_slow_machines(seed: int) -> Case:
+    draw = random.Random(seed)
+    storms = [random_storm(draw, True, 3) for _ in range(draw.randint(1, 3))]
+    targets = ["any-host", "any-host", "any-domain", "any-spare"]
+    slow = [
+        fault(draw.randrange(STORM_S), "slow", draw.choice(targets), for_s, factor=factor)
+        for for_s, factor in ((None, draw.choice([1.5, 3])), (10, draw.choice([3, 20])))
+    ]
+    groups = draw.randint(2, 4)
+    return case(
+        f"blocks-{seed}",
+        *storms,
+        *slow,
+        seed=seed,
+        seconds=STORM_S + 25,
+        may_miss=True,
+        groups=groups,
+        min_groups=draw.randint(1, groups),
+        hosts_per_group=4,
+        hosts_per_domain=draw.choice([2, 4]),
+        hosts_per_machine=2,
+        spares_per_domain=draw.choice([1, 2, 2]),
+        borrow_spares=draw.random() < 0.7,
+        compute_ms=200,
+    )
+
+
 FAMILIES = (
     small_case,
     large_case,
@@ -132,6 +159,7 @@ FAMILIES = (
     lasting,
     changes,
     changes_in_a_storm,
+    blocks_and_slow_machines,
 )
 
 

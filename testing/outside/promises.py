@@ -241,7 +241,19 @@ def only_bad_batches_are_skipped(record: Record) -> Iterator[str]:
         yield f"sound batches of {list(extra)} are among the skipped, {record.skipped}"
 
 
+def blocks_stay_on_one_machine(record: Record) -> Iterator[str]:
+    size, first_seen = record.cluster.get("hosts_per_machine", 1), {}
+    for event in record.events("applied"):
+        if event["contributed"]:
+            domain, _, number = event["node"].partition("h")
+            block = event["index"], event["group"], event["rank"] // size
+            machine = domain, int(number) // size
+            if first_seen.setdefault(block, machine) != machine:
+                yield f"another rank of this block is on the machine {first_seen[block]}: {event}"
+
+
 CHECKS = (
+    blocks_stay_on_one_machine,
     only_bad_batches_are_skipped,
     commits_once,
     checkpoints_are_whole,

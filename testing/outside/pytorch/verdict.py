@@ -4,6 +4,7 @@ It reads their diaries, the printed log and the exported files, and none of the 
 """
 
 import copy
+import re
 from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
@@ -139,14 +140,21 @@ def one_failure_costs_under_30_s(record: Record) -> Iterator[str]:
 
 
 def exports_equal_a_replay(record: Record) -> Iterator[str]:
-    """The last step, and each checkpoint whose pin was confirmed."""
+    """The last step, each checkpoint whose pin was confirmed, and the newest after a loss."""
     for reply in record.replies("checkpoint", "export"):
         file = record.folder / Path(reply["words"][2]).name
         name = file.stem.removeprefix("export-")
         if reply["code"] != 0:
             yield f"a confirmed checkpoint is lost: {reply}"
             continue
-        expected = record.states[-1 if name == "last" else int(name)].model.state_dict()
+        step = int(re.search(r"wrote step (\d+)", reply["errors"])[1])
+        told = [it["step"] for it in record.valid if it["t"] < reply["t"]]
+        wanted = len(record.log) if name == "last" else int(name) if name.isdigit() else step
+        # A rewind's step is told to no script.
+        if step != wanted or step > max(told) + 1:
+            yield f"the run was at step {max(told)}, and this is another step: {reply}"
+            continue
+        expected = record.states[step].model.state_dict()
         found = load_file(file)
         if not all(torch.equal(tensor, found[key]) for key, tensor in expected.items()):
             yield f"{file.name} differs from the replay"
