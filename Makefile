@@ -26,7 +26,8 @@ CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 
 .PHONY: test test-rust test-python test-fakegpu test-mesh test-random test-torchtitan \
 	test-torchtitan-full test-deploy test-outside test-seeds test-model fuzz build extension wheel \
-	test-fakegpu-full test-older-torch test-older-torch-short docs check lint licenses advisories format golden
+	test-outside-pytorch test-fakegpu-full test-older-torch \
+	test-older-torch-short docs check lint licenses advisories format golden
 
 test: build extension $(TORCHTITAN)/.ready
 	$(CARGO_TEST) --no-fail-fast
@@ -90,6 +91,11 @@ test-outside: $(VENV)/.ready
 	cargo build --release --locked
 	python testing/outside/audit.py --jobs $$(nproc) --only-breaches \
 		--program $(TARGET)/release/spareline
+
+# The same for PyTorch runs, on CPUs and on the fake GPU. Each run takes a few minutes.
+test-outside-pytorch: extension
+	python testing/outside/pytorch --seeds 0..6
+	testing/fakegpu/run python testing/outside/pytorch --seeds 6..12 --device cuda
 
 # The simulator, on 100,000 seeds that depend on the day.
 test-seeds:

@@ -24,6 +24,7 @@ jobs:
           - test-mesh
           - test-fakegpu-full
           - test-random
+          - test-outside-pytorch
           - test-older-torch
           - test-torchtitan-full
           - fuzz

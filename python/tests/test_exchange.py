@@ -18,7 +18,7 @@ from torch import nn
 
 from conftest import NEEDS_GPU
 from spareline._native import BadInputError, Bytes, Done, Peer, Plan, Sum
-from spareline.gradients import layout, probe, reduction
+from spareline.gradients import layout, probe, reduction, transfer
 from spareline.gradients.averaging import Gradients
 from spareline.gradients.reduction import Reduction
 from spareline.gradients.stream import Stream
@@ -680,3 +680,15 @@ with Communicator("left open", peer, 0, 1, backends).use():
 print("met", flush=True)
 """
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "met\n"
+
+
+def test_a_transfer_fills_tensors_of_any_strides_from_windows_of_any_size():
+    """Its digest would refuse a wrong copy, and every group would then resync in chunks."""
+    sent = [torch.randn(2, 3, 2, 2), torch.empty(0), torch.randn(5).bfloat16(), torch.randn(3, 4).T]
+    sent[0] = sent[0].contiguous(memory_format=torch.channels_last)
+    received, size = list(map(torch.zeros_like, sent)), sum(each.nbytes for each in sent)
+    for start in range(0, size, 16):
+        rows = torch.empty(1, min(16, size - start), dtype=torch.uint8)
+        transfer._Concatenated(sent).read(start, rows)
+        transfer._Concatenated(received).write(start, rows[0])
+    assert all(map(torch.equal, sent, received))

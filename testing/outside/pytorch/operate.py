@@ -109,7 +109,8 @@ class Operator:
         self.dice.choice([self.kill_host, self.pause_host, self.kill_leader])()
 
     def break_nic(self) -> None:
-        switch = self.folder / f"nic-{self.pids()[self.dice.choice(self.workers())]}"
+        pid = self.until("a live host", lambda: self.pids().get(self.dice.choice(self.workers())))
+        switch = self.folder / f"nic-{pid}"
         switch.touch()
         time.sleep(self.dice.uniform(2, 12))
         switch.unlink()
