@@ -189,7 +189,7 @@ fn spans(files: &BTreeSet<SumFile>) -> Vec<SumSpan> {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::{Generation, SumPlan};
+    use spareline_protocol::{Generation, SumHandling};
 
     use super::*;
     use crate::testing::{layout, ms, sum_file, view};
@@ -205,7 +205,7 @@ mod tests {
     /// Has the host finish its stripe of this step's sum, which the disk has yet to write.
     fn finish(sums: &mut StoredSums, step: u64) -> ClusterView {
         let (former, mut view, out) = (view(&[0, 1], step - 1), view(&[0, 1], step), &mut vec![]);
-        view.round.sum = SumPlan::Store { always_syncs: true };
+        view.round.sum = SumHandling::Store { always_syncs: true };
         sums.begin_round(ms(0), &view, &former.round, Some(&layout()), out);
         sums.writer.finish(ms(0), ms(1000), out);
         view
