@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    net::TcpListener,
+    net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener},
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     time::{Duration, Instant},
@@ -21,7 +21,7 @@ use tempfile::TempDir;
 use crate::history::{self, Line};
 
 pub const COORDINATORS: [&str; 3] = ["c0", "c1", "c2"];
-const WAIT_MAX: Duration = Duration::from_secs(120);
+const WAIT_MAX: Duration = Duration::from_secs(300);
 const POLL_GAP: Duration = Duration::from_millis(20);
 
 /// The executable and the folder with which clusters are started.
@@ -48,28 +48,46 @@ pub struct Cluster {
     nodes: BTreeMap<String, Process>,
     dir: TempDir,
     keeps_histories: bool,
+    /// The flags that every `spareline` command needs in order to use the coordinators' addresses.
+    network_flags: &'static [&'static str],
+    /// The lines that `follow_histories` has read, and how far it has come in each history.
+    followed: (Vec<Line>, BTreeMap<String, u64>),
 }
 
 impl Cluster {
     /// Starts the coordinators and begins the run. A store in `spec` is relative to the cluster's
     /// folder.
-    pub fn start(site: &Site, mut spec: RunSpec, keeps_histories: bool) -> Result<Self> {
+    pub fn start(site: &Site, spec: RunSpec, keeps_histories: bool) -> Result<Self> {
+        Self::start_at(site, spec, keeps_histories, None)
+    }
+
+    /// With an `ip`, the coordinators listen there, without TLS, for hosts on other machines.
+    pub fn start_at(
+        site: &Site,
+        mut spec: RunSpec,
+        keeps_histories: bool,
+        ip: Option<IpAddr>,
+    ) -> Result<Self> {
         let mut builder = tempfile::Builder::new();
         let dir = builder.prefix("spareline-bench-").disable_cleanup(site.keep);
         let dir = dir.tempdir_in(&site.dir)?;
         spec.store = spec.store.map(|store| dir.path().join(store).display().to_string());
-        let addresses = free_addresses()?;
+        let addresses = free_addresses(ip.unwrap_or(Ipv4Addr::LOCALHOST.into()))?;
         let mut config = toml::Table::new();
         config.insert("run".into(), toml::Value::try_from(spec)?);
         let by_name: BTreeMap<_, _> = COORDINATORS.iter().zip(&addresses).collect();
         config.insert("coordinators".into(), toml::Value::try_from(by_name)?);
         fs::write(dir.path().join("run.toml"), config.to_string())?;
 
-        let client = Client::new(addresses.clone(), Network::new("bench", Security::Loopback));
-        let mut cluster = Self { addresses, client, nodes: BTreeMap::new(), dir, keeps_histories };
+        let client = Client::new(addresses.clone(), Network::new("bench", Security::Insecure));
+        let network_flags: &[_] = if ip.is_some() { &["--insecure-network"] } else { &[] };
+        let (nodes, followed) = Default::default();
+        let mut cluster =
+            Self { addresses, client, nodes, dir, keeps_histories, network_flags, followed };
         COORDINATORS.into_iter().try_for_each(|name| cluster.start_coordinator(name))?;
         let mut init = Command::new(std::env::current_exe()?.with_file_name("spareline"));
-        let init = init.arg("init").arg("--config").arg(cluster.file("run", "toml")).output()?;
+        init.arg("init").args(network_flags);
+        let init = init.arg("--config").arg(cluster.file("run", "toml")).output()?;
         anyhow::ensure!(init.status.success(), "{}", String::from_utf8_lossy(&init.stderr));
         Ok(cluster)
     }
@@ -103,6 +121,7 @@ impl Cluster {
         let mut command = Command::new(&program);
         command.args([role, "--name", name]).args(flags).stdin(Stdio::null()).stderr(log);
         command.arg("--config").arg(self.file("run", "toml")).arg("--dir").arg(self.folder(name));
+        command.args(self.network_flags);
         if self.keeps_histories {
             command.arg("--history").arg(self.file(name, "jsonl"));
         }
@@ -131,6 +150,17 @@ impl Cluster {
 
     pub fn history(&self, name: &str) -> Vec<Line> {
         history::read(&self.file(name, "jsonl"))
+    }
+
+    /// The lines of these histories. Each is read only once, because a large run's are long.
+    pub fn follow_histories(&mut self, names: &[&str]) -> &[Line] {
+        for &name in names {
+            let path = self.file(name, "jsonl");
+            let (lines, offsets) = &mut self.followed;
+            let offset = offsets.entry(name.into()).or_default();
+            lines.extend(history::read_on(&path, offset).unwrap_or_default());
+        }
+        &self.followed.0
     }
 
     /// The status of the leader, once there is one.
@@ -169,8 +199,9 @@ pub fn files_under(folder: &Path) -> Vec<PathBuf> {
 }
 
 /// Below the ephemeral range, or a connection could take the port of a coordinator that is down.
-fn free_addresses() -> Result<Vec<String>> {
-    let addresses = (rand::random_range(10_000..19_000)..).map(|port| format!("127.0.0.1:{port}"));
+fn free_addresses(ip: IpAddr) -> Result<Vec<String>> {
+    let addresses =
+        (rand::random_range(10_000..15_000)..).map(|port| SocketAddr::new(ip, port).to_string());
     let free = addresses.take(1000).filter(|address| TcpListener::bind(address).is_ok());
     let free: Vec<_> = free.take(COORDINATORS.len()).collect();
     ensure!(free.len() == COORDINATORS.len(), "there are no free ports");

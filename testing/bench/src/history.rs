@@ -1,6 +1,11 @@
 //! What the benchmarks read in the nodes' histories. `docs/DRILLS.md` describes the format.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, Read, Seek, SeekFrom},
+    path::Path,
+};
 
 use anyhow::{Result, ensure};
 use serde::Deserialize;
@@ -13,11 +18,25 @@ pub struct Line {
     pub step: u64,
     pub digest: Option<String>,
     pub groups: Vec<u32>,
+    pub host: String,
 }
 
 /// Reads a history. A missing file is empty, and an unfinished line is ignored.
 pub fn read(path: &Path) -> Vec<Line> {
-    let text = fs::read_to_string(path).unwrap_or_default();
+    parse(&fs::read_to_string(path).unwrap_or_default())
+}
+
+/// Reads the whole lines after `offset`, and moves it past them.
+pub fn read_on(path: &Path, offset: &mut u64) -> io::Result<Vec<Line>> {
+    let (mut file, mut text) = (File::open(path)?, String::new());
+    file.seek(SeekFrom::Start(*offset))?;
+    file.read_to_string(&mut text)?;
+    text.truncate(text.rfind('\n').map_or(0, |end| end + 1));
+    *offset += text.len() as u64;
+    Ok(parse(&text))
+}
+
+fn parse(text: &str) -> Vec<Line> {
     text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
 }
 

@@ -13,7 +13,6 @@ use anyhow::{Context, Result, ensure};
 use spareline_coordinator::{admin::Client, status::Detail};
 use spareline_net::{Network, Security};
 use spareline_protocol::{Command, PlacementHint, RunSpec, Step};
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     cluster::{COORDINATORS, Cluster, Site, files_under, until},
@@ -123,7 +122,7 @@ async fn restart_a_follower(cluster: &mut Cluster, is_emptied: bool) -> Result<f
 /// The groups' hosts and one spare.
 struct Pool {
     pool_config: PoolConfig,
-    alive: BTreeMap<String, AbortOnDropHandle<()>>,
+    alive: BTreeMap<String, stub_host::Running>,
     in_repair: VecDeque<String>,
     faults: u64,
 }
@@ -151,6 +150,8 @@ impl Pool {
         let (domain, listen) = (name.clone(), ([127, 0, 0, 1], 0).into());
         let host_config = HostConfig {
             name: name.clone(),
+            machine: name.clone(),
+            machine_hosts: 1,
             domain,
             placement_hint: PlacementHint::Any,
             listen,

@@ -21,7 +21,7 @@ use tokio::signal::{
     unix::{SignalKind, signal},
 };
 
-/// Measure one part of Spareline on this machine
+/// Measure one part of Spareline
 #[derive(Parser)]
 struct Args {
     /// Where the nodes' folders go, until the benchmark ends
@@ -41,7 +41,6 @@ enum Benchmark {
     Resync(resync::Args),
     Restore(restore::Args),
     Save(save::Args),
-    #[command(hide = true)]
     StubPool(control_plane::stub_pool::Args),
 }
 

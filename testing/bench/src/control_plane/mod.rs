@@ -1,16 +1,21 @@
-//! The control plane at up to ten times the reference cluster's size: launch, steady steps, the
-//! death of a relay and the death of the leader.
+//! The control plane at the reference cluster's shape and beyond: launch, steady steps with
+//! checkpoints, and the deaths of machines, of domains and of the leader.
 
+mod faults;
 mod plot;
 mod rig;
+mod shape;
 mod steady;
 pub mod stub_pool;
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
-use self::rig::{Rig, format_ms};
+use self::{
+    rig::{Rig, Setup, format_ms},
+    shape::SLOTS_PER_DOMAIN,
+};
 use crate::{
     cluster::Site,
     figures::{quantile, row},
@@ -19,36 +24,39 @@ use crate::{
 
 const SWEEP_GROUPS: [u32; 6] = [2, 6, 16, 48, 160, 480];
 
-/// Time commits, a relay's death and a failover, with many hosts and no gradients
+/// Time commits, the deaths of machines and domains, and a failover, with many hosts and no gradients
 #[derive(clap::Args)]
 pub struct Args {
-    /// Groups of 64 hosts and 8 spares each. The reference cluster has 48
+    /// The reference cluster has 48
     #[arg(long, default_value_t = 48, value_parser = clap::value_parser!(u32).range(2..=4096))]
     groups: u32,
+    #[command(flatten)]
+    setup: Setup,
     /// How many undisturbed steps to time
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..))]
     steps: u64,
-    #[arg(long, value_name = "MS", default_value_t = 5000)]
-    compute_ms: u64,
-    /// Time only launch and steps, at several sizes up to --groups, and plot them in this file
-    #[arg(long, value_name = "SVG")]
+    /// Time several sizes up to --groups, and plot them in this file
+    #[arg(long, value_name = "SVG", conflicts_with = "listen", requires = "no_faults")]
     sweep: Option<PathBuf>,
 }
 
 pub async fn run(site: &Site, args: Args) -> Result<()> {
+    ensure!(args.setup.ranks.is_multiple_of(SLOTS_PER_DOMAIN), "--ranks must be a multiple of 64");
     row("load before", usage::load());
     let Some(path) = &args.sweep else {
-        let mut rig = Rig::launch(site, args.groups, args.compute_ms).await?;
+        let mut rig = Rig::launch(site, args.groups, &args.setup).await?;
         let steady = rig.time_steps(args.steps).await?;
-        rig.kill_a_relay().await?;
-        rig.kill_the_leader().await?;
+        if !args.setup.no_faults {
+            rig.kill_machines_and_domains().await?;
+            rig.kill_the_leader().await?;
+        }
         rig.check().await?;
         row("last vote to last host told, p99", format_ms(quantile(&steady.latencies_s, 0.99)));
         return Ok(());
     };
     let mut points = Vec::new();
     for groups in SWEEP_GROUPS.into_iter().filter(|&n| n < args.groups).chain([args.groups]) {
-        let mut rig = Rig::launch(site, groups, args.compute_ms).await?;
+        let mut rig = Rig::launch(site, groups, &args.setup).await?;
         points.push(rig.time_steps(args.steps).await?);
         rig.check().await?;
         println!();

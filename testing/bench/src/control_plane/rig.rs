@@ -1,64 +1,108 @@
-//! Real coordinators with pools of stub hosts, and the faults that are timed on them.
+//! Real coordinators with pools of stub hosts.
 
-use std::time::Duration;
+use std::{
+    collections::BTreeSet,
+    net::{SocketAddr, TcpListener},
+    process::Command,
+    thread,
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use spareline_node::unix_seconds;
 use spareline_protocol::{RunSpec, Step};
 use tokio::time::sleep;
 
-use super::stub_pool::{HOSTS_PER_DOMAIN, HOSTS_PER_GROUP, HOSTS_PER_GROUP_WITH_SPARES, StubPool};
+use super::{
+    shape::{SLOTS_PER_DOMAIN, Shape},
+    stub_pool::{Share, StubPool},
+};
 use crate::{
-    cluster::{COORDINATORS, Cluster, Site, until},
+    cluster::{COORDINATORS, Cluster, Process, Site, until},
     figures::row,
-    stub_host::{Stats, StepTimes, trainer::JITTER},
-    usage::Usage,
+    history::Line,
+    stub_host::{Stats, StepTimes},
 };
 
 /// A host takes up to six descriptors while it starts, and a process may have only 20,000.
 const HOSTS_PER_PROCESS_MAX: u32 = 2_500;
+const POOLS_PER_THREAD: usize = 24;
+
+#[derive(clap::Args)]
+pub(super) struct Setup {
+    /// The hosts of a group. Each 64 of them are a domain of 8 machines, with a ninth of spares
+    #[arg(long, default_value_t = 512, value_parser = clap::value_parser!(u32).range(64..=4096))]
+    pub ranks: u32,
+    /// Time only launch and steps. Every host then stores a part of each sum, and not two of each lane
+    #[arg(long)]
+    pub no_faults: bool,
+    #[arg(long, value_name = "MS", default_value_t = 5000)]
+    compute_ms: u64,
+    /// The steps between two checkpoints, or 0 for none
+    #[arg(long, value_name = "STEPS", default_value_t = 10)]
+    checkpoint_every: u64,
+    /// Start the machines at random within this time
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    start_within: u64,
+    /// Leave the hosts to other machines, whose `stub-pool` processes connect to this address.
+    /// Anyone who can reach this machine can then join the run
+    #[arg(long, value_name = "IP:PORT", requires = "pools")]
+    listen: Option<SocketAddr>,
+    /// How many `stub-pool` processes to wait for. Start one for each core
+    #[arg(long, requires = "listen", value_parser = clap::value_parser!(u32).range(1..))]
+    pools: Option<u32>,
+}
 
 pub(super) struct Rig {
-    /// The last pool holds only the relay of group 0, and the one before it the rest of that group.
-    /// They measure a group that does not share its threads, and let the relay be killed alone.
     pub(super) stub_pools: Vec<StubPool>,
+    _local_pools: Vec<Process>,
     pub(super) cluster: Cluster,
-    pub(super) groups: u32,
-    pub(super) hosts: u32,
+    pub(super) shape: Shape,
     pub(super) compute: Duration,
     /// The last step that was waited for.
     pub(super) step: Step,
-    pub(super) killed_hosts: usize,
+    /// The names of the hosts that the benchmark has ended.
+    pub(super) dead: BTreeSet<String>,
 }
 
 impl Rig {
-    /// Starts everything at once.
-    pub(super) async fn launch(site: &Site, groups: u32, compute_ms: u64) -> Result<Self> {
+    pub(super) async fn launch(site: &Site, groups: u32, setup: &Setup) -> Result<Self> {
+        let shape = Shape { groups, ranks: setup.ranks };
         let spec = RunSpec {
             groups,
-            hosts_per_group: HOSTS_PER_GROUP,
-            hosts_per_domain: HOSTS_PER_DOMAIN,
+            hosts_per_group: shape.ranks,
+            hosts_per_domain: SLOTS_PER_DOMAIN,
             min_groups: groups * 3 / 4,
-            checkpoint_every_steps: 0,
-            relays: Some(true),
+            borrow_spares: true,
+            checkpoint_every_steps: setup.checkpoint_every,
+            // Stub hosts ignore the cap. It makes each store a stripe of their small sum, as hosts
+            // with a large one do. A standby then fetches the sum from its whole lane, and the
+            // connections of hundreds of standbys would swamp the machine that they share.
+            link_mbit: setup.no_faults.into(),
             ..RunSpec::default()
         };
-        let (launched_t, hosts) = (unix_seconds(), groups * HOSTS_PER_GROUP_WITH_SPARES);
-        let cluster = Cluster::start(site, spec, true)?;
-        // Some cores are left to the coordinators, which would have machines of their own.
-        let cores = std::thread::available_parallelism()?.get() as u32;
-        let each = hosts.div_ceil((cores * 7 / 8).max(1)).min(HOSTS_PER_PROCESS_MAX);
-        let firsts = (HOSTS_PER_GROUP..hosts).step_by(each as usize);
-        let ranges = firsts.map(|first| first..hosts.min(first + each));
-        let stub_pools = ranges.chain([1..HOSTS_PER_GROUP, 0..1]);
-        let stub_pools =
-            stub_pools.map(|range| StubPool::start(range, compute_ms, &cluster.addresses));
-        let stub_pools = stub_pools.collect::<Result<Vec<_>>>()?;
-        row("hosts", format!("{hosts} in {groups} groups and {} processes", stub_pools.len()));
+        let (mut stub_pools, _local_pools) = gather_pools(shape, setup).await?;
+        let launched_t = unix_seconds();
+        let cluster = Cluster::start_at(site, spec, true, setup.listen.map(|it| it.ip()))?;
+        let (compute, count) = (Duration::from_millis(setup.compute_ms), stub_pools.len());
+        let first = |nth: usize| (u64::from(shape.hosts()) * nth as u64 / count as u64) as u32;
+        let ips = Vec::from_iter(stub_pools.iter().map(|pool| pool.ip));
+        for (nth, pool) in stub_pools.iter_mut().enumerate() {
+            pool.start(&Share {
+                shape,
+                hosts: first(nth)..first(nth + 1),
+                first_on_machine: first(ips.partition_point(|&ip| ip < pool.ip)),
+                compute,
+                start_within: Duration::from_secs(setup.start_within),
+                coordinators: cluster.addresses.clone(),
+            })?;
+        }
+        row("hosts", format!("{} in {groups} groups and {count} processes", shape.hosts()));
 
-        let compute = Duration::from_millis(compute_ms);
-        let step = Step(0);
-        let mut rig = Self { stub_pools, cluster, groups, hosts, compute, step, killed_hosts: 0 };
+        let (step, dead) = (Step(0), BTreeSet::new());
+        let mut rig = Self { stub_pools, _local_pools, cluster, shape, compute, step, dead };
+        // This fails at once if a pool could not start its hosts.
+        rig.stats()?;
         let (first, size) = rig.next_commit().await?;
         let took_s = first.told_t - launched_t;
         row("launch to first commit", format!("{took_s:.1} s, with {size} groups"));
@@ -66,22 +110,37 @@ impl Rig {
         Ok(rig)
     }
 
+    pub(super) fn live_hosts(&self) -> u32 {
+        self.shape.hosts() - self.dead.len() as u32
+    }
+
+    /// The statistics of all hosts, from the last step that was waited for.
     pub(super) fn stats(&mut self) -> Result<Stats> {
+        let step = self.step;
+        let ask = |pools: &mut [StubPool]| pools.iter_mut().map(|it| it.stats(step)).collect();
+        let answers: Vec<Vec<_>> = thread::scope(|scope| {
+            let shares = self.stub_pools.chunks_mut(POOLS_PER_THREAD);
+            let threads = Vec::from_iter(shares.map(|pools| scope.spawn(move || ask(pools))));
+            threads.into_iter().map(|it| it.join().expect("asking does not panic")).collect()
+        });
         let mut stats = Stats::default();
-        for stub_pool in &mut self.stub_pools {
-            stats.add(stub_pool.stats()?);
+        for answer in answers.into_iter().flatten() {
+            stats.add(answer?);
         }
         Ok(stats)
+    }
+
+    /// The lines of this event in the histories of all coordinators.
+    pub(super) fn lines(&mut self, event: &'static str) -> impl Iterator<Item = &Line> {
+        let lines = self.cluster.follow_histories(&COORDINATORS);
+        lines.iter().filter(move |line| line.event == event)
     }
 
     /// Waits for the next step, and returns its times and the number of groups in it.
     pub(super) async fn next_commit(&mut self) -> Result<(StepTimes, u32)> {
         self.step = self.step.next();
         let step = self.step;
-        let find = || {
-            let mut lines = COORDINATORS.into_iter().flat_map(|name| self.cluster.history(name));
-            lines.find(|line| line.event == "committed" && line.step == step.0)
-        };
+        let mut find = || self.lines("committed").find(|line| line.step == step.0).cloned();
         let line = until(&format!("step {step}"), async || find()).await?;
         // Do not poll the hosts while the commit is reaching them.
         sleep(self.compute / 2).await;
@@ -89,62 +148,37 @@ impl Rig {
         Ok((times, line.groups.len() as u32))
     }
 
-    /// Sleeps until shortly before the last vote. A fault at that moment cannot overlap with
-    /// compute, so it costs the most.
-    pub(super) async fn await_votes(&mut self) -> Result<Stats> {
-        let stats = self.stats()?;
-        let slowest_s = self.compute.as_secs_f64() * (1.0 + JITTER);
-        let left_s = stats.steps[&self.step].told_t + slowest_s - 0.05 - unix_seconds();
-        sleep(Duration::from_secs_f64(left_s.max(0.0))).await;
-        Ok(stats)
-    }
-
-    pub(super) async fn kill_a_relay(&mut self) -> Result<()> {
-        let relay = self.stub_pools.pop();
-        let before = self.await_votes().await?;
-        let killed_t = unix_seconds();
-        drop(relay);
-        (self.hosts, self.killed_hosts) = (self.hosts - 1, self.killed_hosts + 1);
-        let (times, _) = self.next_commit().await?;
-        let mut steps_without = 1;
-        while self.next_commit().await?.1 < self.groups {
-            steps_without += 1;
-        }
-        row("a relay's death to the next commit", format_ms(times.told_t - killed_t));
-        row("  steps without its group", steps_without);
-        row("  new connections", self.stats()?.connections - before.connections);
-        Ok(())
-    }
-
-    pub(super) async fn kill_the_leader(&mut self) -> Result<()> {
-        let leader = self.cluster.status().await?.coordinator;
-        let before = self.await_votes().await?;
-        let killed_t = unix_seconds();
-        self.cluster.kill(&leader);
-        let (times, _) = self.next_commit().await?;
-        let after = self.stats()?;
-        let since_s = unix_seconds() - killed_t;
-        let welcomes = after.welcomes - before.welcomes;
-        ensure!(welcomes >= self.hosts.into(), "the new leader welcomed only {welcomes} hosts");
-        row("the leader's death to the next commit", format_ms(times.told_t - killed_t));
-        row("  to the last host's new session", format_ms(after.welcomed_t - killed_t));
-        row("  new connections", after.connections - before.connections);
-        let knocks = (after.failed_dials - before.failed_dials) as f64 / since_s;
-        row("  refused at the dead leader's port", format!("{knocks:.0} a second"));
-        let successor = Usage::of(self.cluster.pid(&self.cluster.status().await?.coordinator))?;
-        row("  the new leader's peak", format!("{:.0} MB", successor.peak_rss_mb));
-        self.next_commit().await.map(drop)
-    }
-
     pub(super) async fn check(&mut self) -> Result<()> {
-        let leader = self.cluster.status().await?.coordinator;
-        let fenced = self.cluster.history(&leader).into_iter().filter(|it| it.event == "fenced");
-        let evicted = fenced.count().saturating_sub(self.killed_hosts);
-        row("healthy hosts evicted", evicted);
+        let blamed = BTreeSet::from_iter(self.lines("fenced").map(|line| line.host.clone()));
+        let healthy = blamed.difference(&self.dead).count();
+        let saved = BTreeSet::from_iter(self.lines("checkpoint").map(|line| line.step));
+        row("checkpoints completed", saved.len());
+        row("healthy hosts evicted", healthy);
         self.stats()?.check(&self.cluster.client.log().await?)?;
-        ensure!(evicted == 0, "healthy hosts were evicted");
+        ensure!(self.lines("restore").count() == 0, "the run went back to a checkpoint");
+        ensure!(healthy == 0, "healthy hosts were evicted");
         Ok(())
     }
+}
+
+/// The pools, with those of one machine in a row, and the processes of any that were started here.
+async fn gather_pools(shape: Shape, setup: &Setup) -> Result<(Vec<StubPool>, Vec<Process>)> {
+    let listener = TcpListener::bind(setup.listen.unwrap_or(([127, 0, 0, 1], 0).into()))?;
+    listener.set_nonblocking(true)?;
+    // Some cores are left to the coordinators, which would have machines of their own.
+    let cores = thread::available_parallelism()?.get() as u32;
+    let needed = shape.hosts().div_ceil(HOSTS_PER_PROCESS_MAX);
+    let count = setup.pools.unwrap_or(needed.max(cores * 7 / 8));
+    let mut command = Command::new(std::env::current_exe()?);
+    command.arg("stub-pool").arg(listener.local_addr()?.to_string());
+    let local = (0..count).filter(|_| setup.listen.is_none()).map(|_| command.spawn().map(Process));
+    let (local, mut pools) = (local.collect::<Result<_, _>>()?, Vec::new());
+    while pools.len() < count as usize {
+        let (socket, _) = until("the stub pools", async || listener.accept().ok()).await?;
+        pools.push(StubPool::new(socket)?);
+    }
+    pools.sort_by_key(|pool| pool.ip);
+    Ok((pools, local))
 }
 
 pub(super) fn format_ms(seconds: f64) -> String {

@@ -1,103 +1,184 @@
-//! A process full of stub hosts. It answers each line on its input with their statistics, and ends
-//! when that input does.
+//! A process full of stub hosts. It connects to the benchmark, which may be on another machine, and
+//! ends when that connection does.
 
 use std::{
-    io::{self, BufRead, BufReader, Write},
-    net::{Ipv4Addr, SocketAddr},
+    collections::BTreeMap,
+    io::{BufRead, BufReader, Write},
+    net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream},
     ops::Range,
-    process::{ChildStdout, Command, Stdio},
     time::Duration,
 };
 
 use anyhow::{Context, Result};
-use spareline_protocol::{GroupId, PlacementHint, Rank, Slot};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use spareline_node::unix_seconds;
+use spareline_protocol::Step;
+use tokio::runtime::Handle;
 
+use super::shape::{self, HOSTS_PER_MACHINE, Shape};
 use crate::{
-    cluster::Process,
+    cluster::until,
     stub_host::{self, HostConfig, PoolConfig, SharedStats, Stats},
+    usage::Usage,
 };
 
-pub(super) const HOSTS_PER_GROUP: u32 = 64;
-pub(super) const HOSTS_PER_DOMAIN: u32 = 8;
-pub(super) const HOSTS_PER_GROUP_WITH_SPARES: u32 =
-    HOSTS_PER_GROUP + HOSTS_PER_GROUP / HOSTS_PER_DOMAIN;
-/// Below the ephemeral range. Tens of thousands of listeners inside it would use it up.
-const FIRST_PORT: u16 = 20_000;
+/// Below the ephemeral range. Thousands of listeners inside it would use it up.
+const FIRST_PORT: u32 = 3_000;
+/// On loopback, this many hosts share an address.
+const HOSTS_PER_ADDRESS: u32 = 72;
 const COMMIT_DELAY: Duration = Duration::from_millis(100);
+/// The fastest of this many round trips gives the difference between two machines' clocks.
+const CLOCK_READINGS: usize = 6;
 
+/// Carry some of the hosts of a `control-plane --listen` on another machine
 #[derive(clap::Args)]
 pub struct Args {
-    first: u32,
-    end: u32,
-    compute_ms: u64,
-    coordinators: Vec<String>,
+    /// The address that the benchmark listens on
+    benchmark: String,
+}
+
+/// The hosts that a pool is to start.
+#[derive(Serialize, Deserialize)]
+pub struct Share {
+    pub shape: Shape,
+    pub hosts: Range<u32>,
+    /// The first host of the first pool on the same machine.
+    pub first_on_machine: u32,
+    pub compute: Duration,
+    /// The machines start at random within this time.
+    pub start_within: Duration,
+    pub coordinators: Vec<String>,
+}
+
+/// How hosts die.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Death {
+    /// Their connections close.
+    Kill,
+    /// Their connections stay open, and fall silent.
+    PowerLoss,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    Clock,
+    /// The statistics of this step and later ones.
+    Stats(Step),
+    Die(Range<u32>, Death),
 }
 
 pub async fn serve(args: Args) -> Result<()> {
-    let Args { first, end, compute_ms, coordinators } = args;
-    let stats = SharedStats::default();
-    let pool_config = PoolConfig {
-        coordinators,
-        compute: Duration::from_millis(compute_ms),
-        commit_delay: COMMIT_DELAY,
-        stats,
-    };
-    let stub_hosts = (first..end).map(|host| stub_host::start(config_of(host), &pool_config));
-    let _stub_hosts = stub_hosts.collect::<Result<Vec<_>, _>>()?;
+    let socket = until("the benchmark", async || TcpStream::connect(&args.benchmark).ok()).await?;
+    let (ip, runtime) = (socket.local_addr()?.ip(), Handle::current());
+    let mut lines = JsonLines::new(socket)?;
+    // A thread of its own reads the clock without waiting for the hosts' thread.
     let answer = move || {
-        for _ in io::stdin().lines() {
-            let stats = pool_config.stats.lock().clone();
-            writeln!(io::stdout(), "{}", serde_json::to_string(&stats)?)?;
+        let _runtime = runtime.enter();
+        let share: Share = lines.read()?;
+        let pool_config = PoolConfig {
+            coordinators: share.coordinators.clone(),
+            compute: share.compute,
+            commit_delay: COMMIT_DELAY,
+            stats: SharedStats::default(),
+        };
+        let start = |host| Ok((host, stub_host::start(config_of(host, &share, ip), &pool_config)?));
+        let mut hosts = share.hosts.clone().map(start).collect::<Result<BTreeMap<_, _>>>()?;
+        while let Ok(request) = lines.read() {
+            match request {
+                Request::Clock => lines.write(&unix_seconds())?,
+                Request::Stats(step) => {
+                    let mut stats = pool_config.stats.lock().since(step);
+                    stats.cpu_s = Usage::of(std::process::id())?.cpu_s;
+                    lines.write(&stats)?;
+                }
+                Request::Die(dead, Death::Kill) => hosts.retain(|host, _| !dead.contains(host)),
+                Request::Die(dead, Death::PowerLoss) => {
+                    hosts.range(dead).for_each(|(_, host)| host.cut_power());
+                }
+            }
         }
         Ok(())
     };
     tokio::task::spawn_blocking(answer).await?
 }
 
-/// Hosts are numbered group by group: first the group, then a spare for each of its domains.
-fn config_of(host: u32) -> HostConfig {
-    let (group, nth) = (host / HOSTS_PER_GROUP_WITH_SPARES, host % HOSTS_PER_GROUP_WITH_SPARES);
-    let (placement_hint, domain) = match nth.checked_sub(HOSTS_PER_GROUP) {
-        Some(domain) => (PlacementHint::Spare, domain),
-        None => (
-            PlacementHint::Slot(Slot { group: GroupId(group), rank: Rank(nth) }),
-            nth / HOSTS_PER_DOMAIN,
-        ),
+fn config_of(host: u32, share: &Share, ip: IpAddr) -> HostConfig {
+    // If all hosts dialled from one address, they would run out of ports.
+    let (ip, nth) = if ip.is_loopback() {
+        let first = Ipv4Addr::new(127, 64, 0, 1).to_bits();
+        (Ipv4Addr::from_bits(first + host / HOSTS_PER_ADDRESS).into(), host % HOSTS_PER_ADDRESS)
+    } else {
+        (ip, host - share.first_on_machine)
     };
-    let ip = Ipv4Addr::from_bits(Ipv4Addr::new(127, 64, 0, 1).to_bits() + group);
+    let machine = shape::machine_of(host).start;
+    let turn = f64::from(machine.wrapping_mul(0x9e37_79b9)) / f64::from(u32::MAX);
     HostConfig {
-        name: format!("h{host}"),
-        domain: format!("d{group}.{domain}"),
-        placement_hint,
-        listen: SocketAddr::from((ip, FIRST_PORT + nth as u16)),
-        delay: Duration::from_millis(rand::random_range(0..250)),
+        name: shape::host_name(host),
+        machine: format!("m{machine}"),
+        machine_hosts: HOSTS_PER_MACHINE,
+        domain: format!("d{}", shape::domain_of(host).start),
+        placement_hint: share.shape.placement_hint(host),
+        listen: SocketAddr::new(ip, (FIRST_PORT + nth) as u16),
+        delay: share.start_within.mul_f64(turn) + Duration::from_millis(rand::random_range(0..250)),
     }
 }
 
 /// The benchmark's end of a stub pool.
 pub struct StubPool {
-    process: Process,
-    answers: BufReader<ChildStdout>,
+    pub ip: IpAddr,
+    lines: JsonLines,
 }
 
 impl StubPool {
-    pub fn start(hosts: Range<u32>, compute_ms: u64, coordinators: &[String]) -> Result<Self> {
-        let mut command = Command::new(std::env::current_exe()?);
-        let numbers = [hosts.start.into(), hosts.end.into(), compute_ms];
-        command.arg("stub_pool").args(numbers.map(|number| number.to_string())).args(coordinators);
-        let mut process = Process(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?);
-        let answers = BufReader::new(process.0.stdout.take().expect("it is piped"));
-        Ok(Self { process, answers })
+    pub fn new(socket: TcpStream) -> Result<Self> {
+        Ok(Self { ip: socket.peer_addr()?.ip(), lines: JsonLines::new(socket)? })
     }
 
-    pub fn pid(&self) -> u32 {
-        self.process.0.id()
+    pub fn start(&mut self, share: &Share) -> Result<()> {
+        self.lines.write(share)
     }
 
-    pub fn stats(&mut self) -> Result<Stats> {
+    pub fn end(&mut self, hosts: Range<u32>, death: Death) -> Result<()> {
+        self.lines.write(&Request::Die(hosts, death))
+    }
+
+    /// The statistics from this step on, with their times on this machine's clock.
+    pub fn stats(&mut self, step: Step) -> Result<Stats> {
+        let mut best = (f64::INFINITY, 0.0);
+        for _ in 0..CLOCK_READINGS {
+            let asked_t = unix_seconds();
+            let theirs_t: f64 = self.ask(&Request::Clock)?;
+            let error_s = (unix_seconds() - asked_t) / 2.0;
+            if error_s < best.0 {
+                best = (error_s, asked_t + error_s - theirs_t);
+            }
+        }
+        let mut stats: Stats = self.ask(&Request::Stats(step))?;
+        stats.set_clock(best.1, best.0);
+        Ok(stats)
+    }
+
+    fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> Result<T> {
+        self.lines.write(request)?;
+        self.lines.read().context("a process of hosts has failed")
+    }
+}
+
+struct JsonLines(BufReader<TcpStream>);
+
+impl JsonLines {
+    fn new(socket: TcpStream) -> Result<Self> {
+        socket.set_nodelay(true)?;
+        Ok(Self(BufReader::new(socket)))
+    }
+
+    fn write(&mut self, value: &impl Serialize) -> Result<()> {
+        Ok(self.0.get_mut().write_all((serde_json::to_string(value)? + "\n").as_bytes())?)
+    }
+
+    fn read<T: DeserializeOwned>(&mut self) -> Result<T> {
         let mut line = String::new();
-        writeln!(self.process.0.stdin.as_ref().expect("it is piped"))?;
-        self.answers.read_line(&mut line)?;
-        serde_json::from_str(&line).context("a process of hosts has failed")
+        self.0.read_line(&mut line)?;
+        Ok(serde_json::from_str(&line)?)
     }
 }

@@ -9,6 +9,8 @@ use super::stats::SharedStats;
 /// What tells one stub host from another.
 pub struct HostConfig {
     pub name: String,
+    pub machine: String,
+    pub machine_hosts: u32,
     pub domain: String,
     pub placement_hint: PlacementHint,
     pub listen: SocketAddr,

@@ -1,19 +1,27 @@
 //! A host without gradients, a folder or threads, so that thousands fit into one process.
 //!
 //! Its decisions are those of the real [`Host`], and its connections are real ones. Only the
-//! trainer is a stand-in.
+//! trainer and the disk are stand-ins.
 
 mod config;
 mod connections;
 mod dial;
+mod disk;
 mod stats;
 pub mod trainer;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use spareline_host_core::{Config, Done, Effect, Event, Host};
 use spareline_net::{Listener, Network, Role, Security};
-use spareline_protocol::{Identity, Incarnation, Inventory, Model, Peer, Refusal};
+use spareline_protocol::{Identity, Incarnation, Model, Peer, Refusal, SumDiskEvent};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep_until},
@@ -24,9 +32,24 @@ pub use self::{
     config::{HostConfig, PoolConfig},
     stats::{SharedStats, Stats, StepTimes},
 };
-use self::{connections::Connections, trainer::Trainer};
+use self::{connections::Connections, disk::Disk, trainer::Trainer};
 
 const INBOX_MAX: usize = 64;
+/// So many that each host of a lane saves a shard of every checkpoint.
+const PARAMETERS: u64 = 400_000_000_000;
+
+/// A stub host that runs. Dropping this kills it.
+pub struct Running {
+    _task: AbortOnDropHandle<()>,
+    has_power: Arc<AtomicBool>,
+}
+
+impl Running {
+    /// The host falls silent, and its connections stay open.
+    pub fn cut_power(&self) {
+        self.has_power.store(false, Ordering::Relaxed);
+    }
+}
 
 struct StubHost {
     host: Host,
@@ -34,6 +57,8 @@ struct StubHost {
     pending: VecDeque<Event>,
     connections: Connections,
     trainer: Trainer,
+    disk: Disk,
+    has_power: Arc<AtomicBool>,
     /// The answer to the running task, and when it is due.
     answer: Option<(Instant, Done)>,
     stats: SharedStats,
@@ -41,18 +66,16 @@ struct StubHost {
     delay: Duration,
 }
 
-pub fn start(
-    host_config: HostConfig,
-    pool_config: &PoolConfig,
-) -> Result<AbortOnDropHandle<()>, Refusal> {
-    let HostConfig { name, domain, placement_hint, listen, delay } = host_config;
-    let network = Network::new(&name, Security::Loopback);
+pub fn start(host_config: HostConfig, pool_config: &PoolConfig) -> Result<Running, Refusal> {
+    let HostConfig { name, machine, machine_hosts, domain, placement_hint, listen, delay } =
+        host_config;
+    let network = Network::new(&name, Security::Insecure);
     let listener = network.listen(listen, Role::Host, |_| Ok(()))?;
     let (me, address) = (Incarnation(rand::random()), listener.local_address());
     let peer = Peer { incarnation: me, address, trainer_port: 0 };
     let identity = Identity {
-        machine: name.clone(),
-        machine_hosts: 1,
+        machine,
+        machine_hosts,
         name,
         domain,
         run_name: None,
@@ -61,10 +84,11 @@ pub fn start(
         last_step: None,
     };
     let (inputs, inbox) = mpsc::channel(INBOX_MAX);
+    let has_power = Arc::new(AtomicBool::new(true));
     let stub_host = StubHost {
         host: Host::new(Config {
             identity,
-            model: Model::default(),
+            model: Model { parameters: PARAMETERS, facts: Vec::new() },
             remembered: None,
             exchange: None,
         }),
@@ -72,12 +96,17 @@ pub fn start(
         pending: VecDeque::new(),
         connections: Connections::new(network, peer, pool_config.clone(), inputs),
         trainer: Trainer::new(pool_config.compute),
+        disk: Disk::default(),
+        has_power: has_power.clone(),
         answer: None,
         stats: pool_config.stats.clone(),
         me,
         delay,
     };
-    Ok(AbortOnDropHandle::new(tokio::spawn(stub_host.run(listener, inbox))))
+    Ok(Running {
+        _task: AbortOnDropHandle::new(tokio::spawn(stub_host.run(listener, inbox))),
+        has_power,
+    })
 }
 
 impl StubHost {
@@ -97,6 +126,9 @@ impl StubHost {
                     None
                 }
             };
+            if !self.has_power.load(Ordering::Relaxed) {
+                return std::future::pending().await;
+            }
             self.pending.extend(event);
             while let Some(event) = self.pending.pop_front() {
                 for effect in self.host.handle(self.started.elapsed(), event) {
@@ -125,7 +157,8 @@ impl StubHost {
             }
             Effect::Joined(run, _) => {
                 self.connections.run = run;
-                self.pending.push_back(Event::Inventory(Inventory::default()));
+                let listed = Event::SumDisk(SumDiskEvent::Listed(Vec::new()));
+                self.pending.extend([self.disk.inventory(), listed]);
             }
             Effect::Task(task) => match self.trainer.perform(task) {
                 (Duration::ZERO, done) => self.pending.push_back(Event::Done(done)),
@@ -137,9 +170,17 @@ impl StubHost {
             Effect::Snapshot(id, _) => {
                 self.pending.push_back(Event::Snapshot(id, Some(self.trainer.snapshot())));
             }
-            Effect::Save(id, ..) => self.pending.push_back(Event::Saved(id, true)),
+            Effect::Save(id, shard, _) => {
+                self.disk.save(shard, self.trainer.snapshot().digest);
+                self.pending.extend([Event::Saved(id, true), self.disk.inventory()]);
+            }
+            Effect::StorageTask(task) => {
+                self.disk.perform(task);
+                self.pending.push_back(self.disk.inventory());
+            }
+            Effect::SumDisk(task) => self.pending.extend(disk::store_sum(&task)),
             Effect::Record(_, record) => self.stats.lock().note_record(&record),
-            // A stub host has no disk and no gradients, and lives until it is dropped.
+            // A stub host has no files and no gradients, and lives until it is dropped.
             _ => {}
         }
     }

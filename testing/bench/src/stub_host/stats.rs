@@ -1,4 +1,4 @@
-//! What the stub hosts have seen, by the wall clock, which the processes of one machine share.
+//! What the stub hosts have seen, by the wall clock.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -33,6 +33,10 @@ pub struct Stats {
     /// The number of connections to coordinators and relays.
     pub connections: u64,
     pub failed_dials: u64,
+    /// The CPU time of the hosts' processes.
+    pub cpu_s: f64,
+    /// How far the times may be off, because they were taken on other machines.
+    pub clock_error_s: f64,
 }
 
 pub type SharedStats = Arc<Mutex<Stats>>;
@@ -78,6 +82,21 @@ impl Stats {
         }
     }
 
+    /// A copy without the steps before this one.
+    pub fn since(&self, step: Step) -> Self {
+        let steps = self.steps.range(step..).map(|(&step, &times)| (step, times)).collect();
+        Self { steps, ..*self }
+    }
+
+    /// Moves all times to a clock that is `ahead_s` ahead, give or take `error_s`.
+    pub fn set_clock(&mut self, ahead_s: f64, error_s: f64) {
+        for StepTimes { voted_t, told_t, relays_told_t, .. } in self.steps.values_mut() {
+            [voted_t, told_t, relays_told_t].into_iter().for_each(|t| *t += ahead_s);
+        }
+        self.welcomed_t += ahead_s;
+        self.clock_error_s = error_s;
+    }
+
     pub fn add(&mut self, other: Self) {
         for (step, theirs) in other.steps {
             let ours = self.steps.entry(step).or_default();
@@ -91,6 +110,8 @@ impl Stats {
         self.welcomed_t = self.welcomed_t.max(other.welcomed_t);
         self.connections += other.connections;
         self.failed_dials += other.failed_dials;
+        self.cpu_s += other.cpu_s;
+        self.clock_error_s = self.clock_error_s.max(other.clock_error_s);
     }
 
     /// Checks that the stub hosts' state is what a replay of the log gives.

@@ -8,7 +8,9 @@ use spareline_host_core::{Done, Layout, Reduced, Task};
 use spareline_protocol::{Digest, Snapshot, Step};
 
 /// Each step takes longer by a uniform draw up to this fraction.
-pub const JITTER: f64 = 0.05;
+const JITTER: f64 = 0.05;
+/// Just large enough that every host of a lane can store a stripe of it.
+static SUM: [u8; 12_800] = [0; _];
 
 pub(super) struct Trainer {
     compute: Duration,
@@ -27,7 +29,9 @@ impl Trainer {
             _ => Duration::ZERO,
         };
         let done = match task {
-            Task::Prepare { .. } => Done::Prepared(Layout::default()),
+            Task::Prepare { .. } => {
+                Done::Prepared(Layout { summed_bytes: SUM.len(), ..Layout::default() })
+            }
             Task::Seed => self.set(Digest::default()),
             Task::Install(chunks) => match chunks.last().and_then(|chunk| chunk.first_chunk()) {
                 Some(bytes) => self.set(Digest(u64::from_le_bytes(*bytes))),
@@ -42,9 +46,11 @@ impl Trainer {
                 loss: None,
                 stop_asked_in: None,
             },
-            Task::Exchange { .. } => Done::Exchanged(Reduced::default()),
             // A stub has no network of its own, so its group falls back to a resync.
             Task::Connect(_) | Task::Send { .. } | Task::Receive(_) => Done::Failed,
+            Task::Exchange { .. } => {
+                Done::Exchanged(Reduced { sum: Bytes::from_static(&SUM), norm_squared: 0.0 })
+            }
             Task::Apply { step, sum, .. } => {
                 let before = self.state;
                 self.state = update(before, step, sum.count as usize);
