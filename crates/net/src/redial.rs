@@ -8,16 +8,19 @@ const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// A node that refuses may be overloaded, and each attempt costs it time.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(2);
+/// Each further refusal in a row adds as much again, up to this many times.
+const REFUSALS_COUNTED_MAX: u32 = 5;
 
 /// The pauses between attempts to keep one connection open: short at first, then longer.
 #[derive(Debug)]
 pub struct Redial {
     pause: Duration,
+    refusals: u32,
 }
 
 impl Default for Redial {
     fn default() -> Self {
-        Self { pause: PAUSE_MIN }
+        Self { pause: PAUSE_MIN, refusals: 0 }
     }
 }
 
@@ -26,7 +29,7 @@ impl Redial {
     pub fn note_open_for(&mut self, lasted: Duration) -> bool {
         let has_lasted = lasted > PAUSE_MAX;
         if has_lasted {
-            self.pause = PAUSE_MIN;
+            *self = Self::default();
         }
         has_lasted
     }
@@ -34,7 +37,8 @@ impl Redial {
     /// Lengthens the next pause if the node refused the connection.
     pub fn note_failure(&mut self, error: &DialError) {
         if matches!(error, DialError::Refused(_)) {
-            self.pause = PAUSE_AFTER_REFUSAL;
+            self.refusals = REFUSALS_COUNTED_MAX.min(self.refusals + 1);
+            self.pause = PAUSE_AFTER_REFUSAL * self.refusals;
         }
     }
 

@@ -1,8 +1,8 @@
 //! The control plane: what hosts and coordinators say to each other.
 //!
 //! A host keeps a connection to every coordinator and follows the one that leads in the highest
-//! term. In a large run it connects to its group's relay instead, which carries the same
-//! [`Up`] and [`Down`] messages for the whole group.
+//! term. In a large run it connects to a relay instead: a host of its group that carries the same
+//! [`Up`] and [`Down`] messages for many.
 
 use std::time::Duration;
 
@@ -20,8 +20,9 @@ use crate::{
 pub enum Up {
     /// The first message on a connection to a coordinator.
     LastSeen(LastSeen),
-    /// The sender has heard from no leader for a while.
-    Leaderless,
+    /// The sender has heard from no leader for a while. This stands for the given time, unless the
+    /// sender says it again.
+    Leaderless(Duration),
     /// Requests to the leader, from one host or from the hosts behind a relay.
     Requests(Vec<(Incarnation, Request)>),
     /// A relay's connection to this host has closed.
@@ -103,6 +104,9 @@ pub struct Hello {
     pub heard: (RestoreId, Step),
     /// The version of the [`Lane`] that the host has, or 0.
     pub lane_version: u64,
+    /// The slot that the host holds, if any, with its [`Assignment::group_version`]. A large group's
+    /// assignments are long, so the leader does not repeat them.
+    pub assigned: Option<(Slot, u64)>,
     /// The host's current condition.
     pub report: Report,
 }

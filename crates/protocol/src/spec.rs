@@ -66,8 +66,7 @@ pub struct RunSpec {
     /// Whether a host that starts after a clean stop, and wants more steps, resumes the run. If
     /// not, only `spareline resume` or a restart of the coordinators does.
     pub new_hosts_resume: bool,
-    /// Whether hosts reach the leader through their group's relay. By default, only large runs use
-    /// relays.
+    /// Whether hosts reach the leader through relays. By default, runs of over 128 slots use them.
     pub relays: Option<bool>,
     /// How many coordinators' disks may be old, empty or damaged at once without the loss of a
     /// commit. The default is 1, or 0 with a single coordinator.
@@ -153,7 +152,9 @@ impl Default for RunSpec {
 
 impl RunSpec {
     /// Up to this many slots, the leader talks to every host itself.
-    const SLOTS_WITHOUT_RELAYS_MAX: usize = 1024;
+    const SLOTS_WITHOUT_RELAYS_MAX: usize = 128;
+    /// Above this many slots, heartbeats are rarer.
+    const SMALL_RUN_SLOTS_MAX: usize = 1024;
     const SLOTS_MAX: u64 = 1 << 20;
 
     /// Refuses a run that could never start.
@@ -260,10 +261,14 @@ impl RunSpec {
         Self { groups: self.initial_groups(), resized_from: None, ..self.clone() }
     }
 
-    /// It goes by the initial size, so that hosts that joined before a resize agree with the rest.
-    fn is_large(&self) -> bool {
+    /// Defaults go by this size, so that hosts that joined before a resize agree with the rest.
+    fn initial_slot_count(&self) -> usize {
         self.initial_groups() as usize * self.hosts_per_group as usize
-            > Self::SLOTS_WITHOUT_RELAYS_MAX
+    }
+
+    /// Whether the run has so many hosts that their heartbeats are rarer.
+    pub fn is_large(&self) -> bool {
+        self.initial_slot_count() > Self::SMALL_RUN_SLOTS_MAX
     }
 
     /// Every group, in ascending order.
@@ -318,8 +323,16 @@ impl RunSpec {
         std::time::Duration::from_millis(if self.is_large() { 250 } else { 100 })
     }
 
-    /// Whether hosts reach the leader through their group's relay.
+    /// How many consecutive ranks of a group share a relay. A commit waits for the leader's writes to
+    /// all relays and then for one relay's writes, so the two numbers should be about equal.
+    pub fn ranks_per_relay(&self) -> u32 {
+        let wanted = self.initial_slot_count().isqrt().max(2) as u32;
+        self.hosts_per_group.div_ceil(self.hosts_per_group.div_ceil(wanted))
+    }
+
+    /// Whether hosts reach the leader through relays.
     pub fn uses_relays(&self) -> bool {
-        self.hosts_per_group > 1 && self.relays.unwrap_or(self.is_large())
+        self.hosts_per_group > 1
+            && self.relays.unwrap_or(self.initial_slot_count() > Self::SLOTS_WITHOUT_RELAYS_MAX)
     }
 }

@@ -157,7 +157,7 @@ impl Timeouts {
     pub const LEADER_SILENCE: Duration = Duration::from_secs(1);
     /// A host repeats a hello that the leader has not answered after this long.
     pub const HELLO_RETRY: Duration = Duration::from_secs(3);
-    /// A relay that has no leader for this long sends its group to the coordinators directly.
+    /// A relay that has no leader for this long sends its members to the coordinators directly.
     pub const RELAY_WITHOUT_LEADER: Duration = Duration::from_millis(2_500);
     /// A resyncing host asks another peer for a chunk that has not come after this long.
     /// A replay waits as long for a stored sum that may be about to turn up.

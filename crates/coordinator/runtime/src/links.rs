@@ -52,7 +52,11 @@ impl ConnectionLimit {
 
 /// The threads that write to the links. Every step waits for its commit to reach the last of them.
 pub fn start_writers(spec: &RunSpec) -> IoThreads {
-    let links = if spec.uses_relays() { spec.groups as usize } else { spec.slot_count() };
+    let links = if spec.uses_relays() {
+        spec.slot_count().div_ceil(spec.ranks_per_relay() as usize)
+    } else {
+        spec.slot_count()
+    };
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let threads = (links / LINKS_PER_WRITER).min(cores).min(WRITERS_MAX);
     IoThreads::start(if threads > 1 { threads } else { 0 })

@@ -101,6 +101,12 @@ impl ClusterView {
         });
     }
 
+    /// The slot that the host holds, with the version of its group. A replacement holds none.
+    pub fn held_slot(&self) -> Option<(Slot, u64)> {
+        let Role::Member { group, .. } = &self.role else { return None };
+        Some((group.slot, group.version))
+    }
+
     pub fn set_lane(&mut self, lane: Lane) {
         let former = std::mem::replace(&mut self.lane, lane);
         let has_left =

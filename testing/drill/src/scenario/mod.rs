@@ -129,7 +129,7 @@ impl Scenario {
     /// What the coordinators are told. The store is the scenario's own, if it names one.
     pub(crate) fn spec(&self) -> RunSpec {
         let (cluster, default) = (&self.cluster, RunSpec::default());
-        RunSpec {
+        let spec = RunSpec {
             // A scenario's name is a title, but a run's ends up in paths.
             name: if is_valid_name(&self.name) { self.name.clone() } else { "drill".into() },
             seed: self.seed,
@@ -147,11 +147,12 @@ impl Scenario {
             link_mbit: cluster.link_mbit,
             resync_mbit: cluster.resync_mbit,
             store_mbit: cluster.store_mbit,
-            relays: cluster.relays,
             checks: self.checks,
             timeouts: self.timeouts,
             ..default
-        }
+        };
+        // Relays spare the leader's network, which hosts on one machine do not use.
+        RunSpec { relays: cluster.relays.or(Some(spec.is_large())), ..spec }
     }
 
     /// What the checker is told, before anything has happened.

@@ -200,6 +200,9 @@ impl Leader {
             return;
         }
         self.built.note(run_state, host, hello.report.built);
+        let record = run_state.assignments().host(host);
+        let assigned = record.slot().zip(run_state.group_version_of(host));
+        let known = assigned.filter(|_| assigned == hello.assigned);
         *session = Session {
             link: Some(link),
             number: hello.session,
@@ -209,6 +212,7 @@ impl Leader {
             report: hello.report,
             quarantine: session.quarantine,
             assigned_at: session.assigned_at,
+            told_assignment: known.map(|(_, version)| (record.role, version)),
             told_lane: hello.lane_version,
             ..Session::awaited(now)
         };

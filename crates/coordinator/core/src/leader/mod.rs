@@ -62,9 +62,9 @@ use crate::{
     run_state::{Change, Entry, FailedUpdate, Phase, Role, RunState},
 };
 
-/// A poll scans every host, so a larger run is polled less often.
+/// A poll scans every host, which takes about a microsecond each. So a larger run is polled less often.
 const WAKE_GAP_MIN: Duration = Duration::from_millis(15);
-const WAKE_GAP_PER_HOST: Duration = Duration::from_micros(2);
+const WAKE_GAP_PER_HOST: Duration = Duration::from_micros(5);
 const SCANS_PUT_OFF_MAX: u32 = 8;
 /// A sampled step repeats the pass and the exchange, and other groups' batches are slower to load.
 const SAMPLE_COST_GUESS: f64 = 1.5;
@@ -144,6 +144,8 @@ pub struct Leader {
     /// that it does not delay the announcement.
     has_announced_step: bool,
     is_wake_urgent: bool,
+    /// Whether a round's last vote has come since the last wake.
+    pub(crate) has_last_vote: bool,
     /// The coordinator's clock. `wake_at`, `poll_at`, `heartbeat_at` and `voted_at` are on this
     /// clock.
     clock: Now,
@@ -197,6 +199,7 @@ impl Leader {
             proposal: None,
             has_announced_step: false,
             is_wake_urgent: false,
+            has_last_vote: false,
             clock: now,
             stalled_for: Duration::ZERO,
             wake_at: now,
@@ -300,7 +303,7 @@ impl Leader {
 
     pub(crate) fn wake(&mut self, run_state: &RunState, link_count: usize) {
         let (now, is_wake_urgent) = (self.now(), std::mem::take(&mut self.is_wake_urgent));
-        self.wake_at = Now::MAX;
+        (self.wake_at, self.has_last_vote) = (Now::MAX, false);
         self.tell_sum_sources(run_state);
         if std::mem::take(&mut self.has_announced_step) {
             if self.sums.wants_save(run_state) {
@@ -466,7 +469,7 @@ impl Leader {
         let heard =
             if is_new_step { run_state.position().previous() } else { run_state.position() };
         self.announce_round(run_state, heard);
-        self.votes = Votes::new(run_state);
+        self.votes.reset(run_state);
         self.voted_at = None;
         if is_new_step {
             self.sessions.timing.begin_step(now);

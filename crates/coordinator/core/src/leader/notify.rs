@@ -44,7 +44,7 @@ impl Leader {
             self.tell(run_state, host, Notice::Assignment(assignments.assignment(host)));
         }
         if run_state.spec().uses_relays() {
-            let relay = run_state.relay_of(host);
+            let relay = run_state.relay_of(host).map(|relay| assignments.host(relay).peer);
             let told = Some(relay.map(|relay| relay.incarnation));
             if std::mem::replace(&mut self.sessions[host].told_relay, told) != told {
                 self.tell(run_state, host, Notice::Relay(relay));

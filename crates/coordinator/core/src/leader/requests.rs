@@ -134,6 +134,7 @@ impl Leader {
         self.votes.record(slot, vote);
         self.voted_at = Some(self.clock);
         if self.votes.is_complete() {
+            self.has_last_vote = true;
             self.wake_now();
         }
     }

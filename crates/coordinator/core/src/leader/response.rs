@@ -2,6 +2,7 @@
 //!
 //! - **Outages.** A symptom that many hosts share is more likely the network's or the leader's.
 //! - **Neighbours.** Hosts of one domain that fall silent together are evicted together.
+//! - **Relays.** A host is not blamed for a silence that its relay's silence explains.
 //! - **Quorum.** A host that may yet finish its work is not evicted if the run would have to pause.
 //! - **Stragglers.** A slow group finishes its step, and leaves at the commit if that gains something.
 //!
@@ -26,6 +27,8 @@ use crate::{
 pub(super) fn respond(view: View, suspicions: &mut Vec<Suspicion>, membership: &mut Membership) {
     discount_outages(view, suspicions);
     add_silent_neighbours(view, suspicions);
+    // Such a group is evicted for the silence of its relay.
+    suspicions.retain(|it| it.fault.cause != Cause::Silent || !view.is_muted(it.fault.host));
     let of = |severity| suspicions.iter().filter(move |it| it.severity == severity);
     of(Severity::Failed)
         .filter(|it| !is_logged(view, it))
@@ -246,6 +249,8 @@ mod tests {
     fn outages_and_the_quorum_limit_evictions() {
         let rows: &[Row] = &[
             ("one quiet group", |c| c.silent("g1r1", 400), &[1], &["g1r1"]),
+            ("a silent relay explains the silence of the hosts behind it",
+                |c| { c.silent("g1r0", 400); c.silent("g1r1", 400); c.session("g1r1").relayed = true }, &[1], &["g1r0"]),
             ("two are a hiccup", |c| { c.silent("g1r1", 400); c.silent("g2r0", 300) }, &[], &[]),
             ("until the full timeout", |c| { c.silent("g1r1", 800); c.silent("g2r0", 800) }, &[1, 2], &["g1r1", "g2r0"]),
             ("an outage pauses at once, and blames nobody",

@@ -284,11 +284,7 @@ impl Scheduler<'_> {
     fn health(&self, host: HostId, slot: Slot, grace: Duration) -> Health {
         let view = self.view;
         let (session, record) = (view.session(host), view.run_state.assignments().host(host));
-        // When a relay goes silent, so does its group. Those hosts need time to notice, and to
-        // connect directly.
-        let is_muted = session.relayed
-            && view.members(slot.group).next().is_some_and(|relay| !view.is_alive(relay));
-        let grace = if is_muted { grace * 3 } else { grace };
+        let grace = if view.is_muted(host) { grace * 3 } else { grace };
         let is_stuck = |it: &Suspicion| it.fault.host == host && it.is_lasting();
         // A paused run needs every host, so it has no quarantine.
         let kept_out_until =

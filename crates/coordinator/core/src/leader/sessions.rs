@@ -251,6 +251,17 @@ impl<'a> View<'a> {
         }
     }
 
+    /// Whether the host's relay, on another machine, has fallen silent. The host is then most likely
+    /// healthy, and needs time to notice and to connect directly.
+    pub(super) fn is_muted(&self, host: HostId) -> bool {
+        let assignments = self.run_state.assignments();
+        let relay = self.session(host).relayed.then(|| self.run_state.relay_of(host)).flatten();
+        relay.is_some_and(|relay| {
+            self.session(relay).silent_for(self.now) > self.run_state.spec().heartbeat() * 3 / 2
+                && assignments.host(relay).machine != assignments.host(host).machine
+        })
+    }
+
     /// Whether the host has a session, and its heartbeats arrive.
     pub fn is_alive(&self, host: HostId) -> bool {
         self.presence(host) == Presence::Alive

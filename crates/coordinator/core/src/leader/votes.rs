@@ -27,10 +27,21 @@ pub(super) enum DigestCheck {
 
 impl Votes {
     pub fn new(run_state: &RunState) -> Self {
+        let mut votes = Self { by_group: Vec::new(), missing: 0 };
+        votes.reset(run_state);
+        votes
+    }
+
+    /// Begins the round in flight. The hosts wait for this, so it keeps the memory of the last.
+    pub fn reset(&mut self, run_state: &RunState) {
         let (spec, participants) = (run_state.spec(), run_state.participants());
         let ranks = spec.hosts_per_group as usize;
-        let row = |group| vec![None; if participants.contains(group) { ranks } else { 0 }];
-        Self { by_group: spec.group_ids().map(row).collect(), missing: participants.len() * ranks }
+        self.by_group.resize_with(spec.groups as usize, Vec::new);
+        for (group, row) in spec.group_ids().zip(&mut self.by_group) {
+            row.clear();
+            row.resize_with(if participants.contains(group) { ranks } else { 0 }, || None);
+        }
+        self.missing = participants.len() * ranks;
     }
 
     /// Counts the vote of a slot among the participants.

@@ -8,8 +8,8 @@ use spareline_protocol::Now;
 
 use super::LinkId;
 
-/// How long a host's report that it hears no leader counts. The host repeats it sooner than this.
-const LEADERLESS_LASTS: Duration = Duration::from_secs(1);
+/// A host's report that it hears no leader counts for this long at most, whatever the host says.
+const LEADERLESS_LASTS_MAX: Duration = Duration::from_secs(10);
 /// How long a closed connection is remembered. This is longer than an election, so that a new
 /// leader learns of it.
 const HANG_UP_LASTS: Duration = Duration::from_secs(3);
@@ -17,6 +17,7 @@ const HANG_UP_LASTS: Duration = Duration::from_secs(3);
 #[derive(Debug, Default)]
 pub(super) struct HostLinks {
     names: BTreeMap<LinkId, String>,
+    /// Until when each link's report that it hears no leader counts.
     leaderless: BTreeMap<LinkId, Now>,
     /// The latest leader, and how often the leader has changed since every host last heard one.
     leader: Option<ReplicaId>,
@@ -32,9 +33,9 @@ impl HostLinks {
         self.names.insert(link, name).is_none()
     }
 
-    pub fn note_leaderless(&mut self, now: Now, link: LinkId) {
+    pub fn note_leaderless(&mut self, now: Now, link: LinkId, lasts: Duration) {
         if self.names.contains_key(&link) {
-            self.leaderless.insert(link, now);
+            self.leaderless.insert(link, now + lasts.min(LEADERLESS_LASTS_MAX));
         }
     }
 
@@ -61,7 +62,7 @@ impl HostLinks {
     }
 
     pub fn leaderless_count(&mut self, now: Now) -> u32 {
-        self.leaderless.retain(|_, at| now < *at + LEADERLESS_LASTS);
+        self.leaderless.retain(|_, until| now < *until);
         self.leaderless.len() as u32
     }
 

@@ -116,6 +116,11 @@ impl Coordinator {
         self.leader().map_or(own, |leader| own.min(leader.wake_at()))
     }
 
+    /// Whether a round's last vote has come, so that all hosts wait for the next [`Event::Wake`].
+    pub fn has_last_vote(&self) -> bool {
+        self.leader().is_some_and(|leader| leader.has_last_vote)
+    }
+
     /// Takes one event, and returns the effects to carry out, in order.
     pub fn handle(&mut self, now: Now, event: Event) -> Vec<Effect> {
         if let Some((leader, _)) = self.leading() {
@@ -210,7 +215,7 @@ impl Coordinator {
                     );
                 }
             }
-            Up::Leaderless => self.links.note_leaderless(now, link),
+            Up::Leaderless(lasts) => self.links.note_leaderless(now, link, lasts),
             Up::Requests(requests) => {
                 for (from, request) in requests {
                     if let Request::Hello(hello) = &request {

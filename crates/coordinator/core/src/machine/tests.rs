@@ -87,6 +87,7 @@ fn hello(last_seen: LastSeen, is_new_process: bool) -> Event {
         relayed: true,
         heard: Default::default(),
         lane_version: 0,
+        assigned: None,
         report: Default::default(),
     };
     Event::Up(LinkId(0), Up::Requests(vec![(incarnation, Request::Hello(Box::new(hello)))]))

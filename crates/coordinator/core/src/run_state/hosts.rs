@@ -1,7 +1,7 @@
 //! What follows from the run state for a single host.
 
 use spareline_protocol::{
-    GroupId, Hello, HostId, Model, PassId, Peer, PlacementHint, Refusal, RefusalKind, is_valid_name,
+    GroupId, Hello, HostId, Model, PassId, PlacementHint, Refusal, RefusalKind, is_valid_name,
 };
 
 use super::{Role, RunState};
@@ -71,13 +71,13 @@ impl RunState {
         Some(PassId { step: self.position.next(), retry: self.reviews().retry, group_version })
     }
 
-    /// The host's relay: rank 0 of its group or, while that slot is vacant, the member that joined
-    /// first. Hosts can thus close their connections to the coordinators as soon as they arrive, in
-    /// whatever order that is.
-    pub fn relay_of(&self, host: HostId) -> Option<Peer> {
-        let (assignments, record) = (self.assignments(), self.assignments().host(host));
-        let group = match record.role {
-            Role::Assigned { slot, .. } => slot.group,
+    /// The host's relay: the first of the ranks that share one or, while that slot is vacant, the one
+    /// of them that joined first. Hosts can thus close their connections to the coordinators as soon
+    /// as they arrive, in whatever order that is.
+    pub fn relay_of(&self, host: HostId) -> Option<HostId> {
+        let (spec, record) = (self.spec(), self.assignments.host(host));
+        let (group, rank) = match record.role {
+            Role::Assigned { slot, .. } => (slot.group, slot.rank.0),
             // This spare is about to get a slot, and would then have to change its relay.
             Role::Spare
                 if self.is_starting_up() && record.placement_hint != PlacementHint::Spare =>
@@ -86,11 +86,13 @@ impl RunState {
             }
             // A spare's relay is not chosen by domain, so that a relay's death does not cut off the
             // spare that should replace it.
-            Role::Spare => GroupId(host.0 % self.spec().groups),
+            Role::Spare => {
+                (GroupId(host.0 % spec.groups), host.0 / spec.groups % spec.hosts_per_group)
+            }
             Role::Replacement(_) | Role::Dismissed => return None,
         };
-        let members = assignments.members(group);
-        let relay = members[0].or_else(|| members.iter().flatten().copied().min())?;
-        (relay != host).then(|| assignments.host(relay).peer)
+        let size = spec.ranks_per_relay() as usize;
+        let ranks = self.assignments.members(group).chunks(size).nth(rank as usize / size)?;
+        ranks[0].or_else(|| ranks.iter().flatten().copied().min()).filter(|&relay| relay != host)
     }
 }

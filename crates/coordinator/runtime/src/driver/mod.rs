@@ -182,21 +182,25 @@ impl Driver {
     }
 
     /// Handles every input that has arrived, including while this process was paused or waiting for
-    /// its disk.
+    /// its disk. A round's last vote ends that, because a large run's heartbeats never stop coming.
     async fn drain(&mut self, inputs: &mut mpsc::Receiver<Input>) -> Result<(), Refusal> {
         let deadline = Instant::now() + DRAIN_MAX;
-        loop {
+        while !self.has_last_vote() && Instant::now() < deadline {
             yield_now().await;
             if inputs.is_empty() {
-                return Ok(());
+                break;
             }
-            while let Ok(input) = inputs.try_recv() {
+            while !self.has_last_vote()
+                && let Ok(input) = inputs.try_recv()
+            {
                 self.take(input).await?;
             }
-            if Instant::now() >= deadline {
-                return Ok(());
-            }
         }
+        Ok(())
+    }
+
+    fn has_last_vote(&self) -> bool {
+        self.instance.as_ref().is_ok_and(|instance| instance.coordinator.has_last_vote())
     }
 
     async fn take(&mut self, input: Input) -> Result<(), Refusal> {

@@ -12,6 +12,9 @@ use crate::io::{Effect, Route};
 
 /// The least time between two requests for a new leader.
 const LEADER_LOST_REPEAT: Duration = Duration::from_millis(400);
+/// Before its first welcome, a host doubles that time up to this. It has no relay yet, and at the
+/// launch of a large run such requests would crowd out the hellos.
+const LEADER_LOST_REPEAT_MAX: Duration = Duration::from_secs(8);
 /// The heartbeat timeout until the leader has sent the one that it measures.
 const FIRST_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 const HEARTBEAT_TIMEOUT_MAX: Duration = Duration::from_secs(60);
@@ -70,6 +73,9 @@ pub struct Client {
     unheard_at: Option<Now>,
     /// When the host last asked the coordinators for a new leader.
     complained_at: Now,
+    /// How long it waits before it asks again.
+    complaint_gap: Duration,
+    was_welcomed: bool,
 }
 
 impl Client {
@@ -87,6 +93,8 @@ impl Client {
             relay_heard_at: Now::ZERO,
             unheard_at: None,
             complained_at: Now::ZERO,
+            complaint_gap: LEADER_LOST_REPEAT,
+            was_welcomed: false,
         }
     }
 
@@ -201,7 +209,8 @@ impl Client {
         match notice {
             Notice::Welcome { session, .. } if *session != self.session_id => return false,
             Notice::Welcome { .. } => {
-                self.session = self.route().map_or(self.session, Session::Open)
+                self.session = self.route().map_or(self.session, Session::Open);
+                self.was_welcomed = true;
             }
             Notice::Unheard => self.unheard_at = Some(now),
             Notice::Refused(_) | Notice::End(..) => {}
@@ -277,12 +286,26 @@ impl Client {
         let is_unheard = self.unheard_at.is_some_and(|at| now < at + Timeouts::LEADER_SILENCE / 2);
         let is_silent =
             self.leader_silent_for(now) > Timeouts::LEADER_SILENCE.max(self.heartbeat_timeout);
-        if (is_unheard || is_silent) && now > self.complained_at + LEADER_LOST_REPEAT {
-            self.complained_at = now;
-            for &route in self.routes.keys().filter(|it| matches!(it, Route::Coordinator(_))) {
-                out.push(Effect::Up(route, Up::LastSeen(last_seen.clone())));
-                out.push(Effect::Up(route, Up::Leaderless));
+        let lasts = if is_unheard || is_silent {
+            if now <= self.complained_at + self.complaint_gap {
+                return;
             }
+            self.complained_at = now;
+            self.complaint_gap = match self.was_welcomed {
+                true => LEADER_LOST_REPEAT,
+                false => LEADER_LOST_REPEAT_MAX.min(self.complaint_gap * 2),
+            };
+            self.complaint_gap + LEADER_LOST_REPEAT * 3 / 2
+        } else if self.complaint_gap > LEADER_LOST_REPEAT {
+            // The last request would stand for long, so it is withdrawn.
+            self.complaint_gap = LEADER_LOST_REPEAT;
+            Duration::ZERO
+        } else {
+            return;
+        };
+        for &route in self.routes.keys().filter(|it| matches!(it, Route::Coordinator(_))) {
+            out.push(Effect::Up(route, Up::LastSeen(last_seen.clone())));
+            out.push(Effect::Up(route, Up::Leaderless(lasts)));
         }
     }
 
@@ -336,6 +359,26 @@ mod tests {
         client.update_connections(ms(0), &mut out);
         assert_eq!((client.session_id(), client.via()), (2, Some(peer(1))));
         assert!(out.is_empty(), "{out:?}");
+    }
+
+    #[test]
+    fn a_new_host_asks_for_a_leader_ever_more_rarely_and_withdraws_that_when_it_hears_one() {
+        let (mut client, route) = (Client::new(), Route::Coordinator(0));
+        client.on_opened(route);
+        let request = |client: &mut Client, now| {
+            let mut out = Vec::new();
+            client.report_lost_leader(ms(now), &LastSeen::default(), &mut out);
+            let Effect::Up(_, Up::Leaderless(lasts)) = out.pop()? else { return None };
+            Some((now, lasts.as_millis() as u64))
+        };
+        let sent = (0..200).filter_map(|nth| request(&mut client, nth * 100));
+        assert_eq!(
+            Vec::from_iter(sent),
+            [(1100, 1400), (2000, 2200), (3700, 3800), (7000, 7000), (13_500, 8600)]
+        );
+        announce(&mut client, route, 1);
+        assert!(client.choose_route(ms(20_000)));
+        assert_eq!([20_100, 20_200].map(|it| request(&mut client, it)), [Some((20_100, 0)), None]);
     }
 
     #[test]

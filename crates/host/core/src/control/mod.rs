@@ -111,7 +111,7 @@ impl ControlPlane {
                     self.flush(out);
                 }
             }
-            Up::LastSeen(_) | Up::Leaderless | Up::Gone(_) => {}
+            Up::LastSeen(_) | Up::Leaderless(_) | Up::Gone(_) => {}
         }
     }
 

@@ -1,14 +1,14 @@
-//! The service that rank 0 of each group provides in a large run.
+//! The service that one or a few hosts of each group provide in a large run.
 //!
-//! A relay carries the control messages of its *members*: the other hosts of its group, and a few
-//! spares. It batches their requests, so the leader has one connection per group and not per host.
+//! A relay carries the control messages of its *members*: the next ranks of its group, and a few
+//! spares. It batches their requests, so the leader has one connection per relay and not per host.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use spareline_protocol::{Down, Generation, Incarnation, Now, Peer, Request, Step};
+use spareline_protocol::{Down, Generation, Incarnation, Now, Peer, Request, Step, SumReport};
 
 use crate::io::{Effect, MemberId};
 
@@ -77,7 +77,9 @@ impl Relay {
     fn linger(&self, request: &Request) -> Duration {
         match request {
             Request::Report(report) if report.trouble.is_none() => ROUTINE_LINGER,
-            // A commit needs every vote, so only a group's last vote is urgent. If votes were sent
+            // Every host sends one of these in each step, or in each save.
+            Request::Sums(SumReport::Written { .. }) | Request::Inventory(_) => ROUTINE_LINGER,
+            // A commit needs every vote, so only the members' last vote is urgent. If votes were sent
             // one by one, they would queue at the leader in front of the one that decides.
             Request::Vote(vote) => {
                 let has_yet_to_vote = |member: &Member| {

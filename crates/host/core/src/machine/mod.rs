@@ -902,6 +902,7 @@ impl Host {
             relayed: session.is_relayed,
             heard: (self.view.round.restore, self.view.last_committed()),
             lane_version: self.view.lane().version,
+            assigned: self.view.held_slot(),
             report: self.report(now),
         }
     }
