@@ -103,7 +103,7 @@ impl Default for Overhead {
             host_s: 0.075,
             device_s: 0.015,
             stored_sum_s: 0.02,
-            commit_s: 0.05,
+            commit_s: 0.06,
             checks_s: 0.01,
         }
     }
