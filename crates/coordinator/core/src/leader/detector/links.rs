@@ -31,6 +31,7 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
     }
 
     let (mut needed, mut known) = broken_links(view);
+    let broken_now = count_ends(known.union(&needed));
     // If the wrong end of a link was evicted, the other end turns up in a second broken link.
     let age = |after: u64| {
         timing.step.get().mul_f64(run_state.committed().0.saturating_sub(after) as f64)
@@ -47,8 +48,7 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
             broken_at_eviction.entry(host).or_insert(broken_links);
         }
     }
-    let mut counts = BTreeMap::<HostId, u32>::new();
-    known.union(&needed).for_each(|&(end, _)| *counts.entry(end).or_default() += 1);
+    let counts = count_ends(known.union(&needed));
     // A link says nothing against a host if its other end has been evicted with more broken links.
     let mut unexplained = counts.clone();
     for (host, peer) in known.difference(&needed) {
@@ -62,11 +62,13 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
         // gradient.
         let is_deaf = group.clone().any(|member| view.session(member).report.deaf);
         let is_unfinished = group.any(|member| !view.has_gradient(member));
+        // An earlier link may have been the other end's fault, so a present one weighs more.
+        let links = (unexplained[&host], broken_now[&host]);
         // If evicting one end has not helped, the other end is tried. It may have a better spare.
         let tried = Reverse(evictions.get(&(host, peer)).copied());
         // A host that waits has pinged its neighbours, so its count is known to be no higher.
         let may_have_more = view.activity(host).waits_for.is_none();
-        (is_deaf, unexplained[&host], tried, is_unfinished, may_have_more)
+        (is_deaf, links, tried, is_unfinished, may_have_more)
     };
     while let Some((host, peer)) = needed.iter().copied().max_by_key(blame_order) {
         needed.retain(|&(a, b)| ![view.group(a), view.group(b)].contains(&view.group(host)));
@@ -75,6 +77,12 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
         let severity = if view.participates(host) { Severity::Blocking } else { Severity::Failed };
         out.push(Suspicion::new(severity, host, Cause::Unreachable, evidence));
     }
+}
+
+fn count_ends<'a>(links: impl Iterator<Item = &'a (HostId, HostId)>) -> BTreeMap<HostId, u32> {
+    let mut counts = BTreeMap::new();
+    links.for_each(|&(end, _)| *counts.entry(end).or_default() += 1);
+    counts
 }
 
 /// Returns the broken links that hold up a reduction or a collective, and those that only pings
