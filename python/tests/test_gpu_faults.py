@@ -313,7 +313,10 @@ SHORT_CHOICE = [
     ("ddp", 1, ["slow_connect", "slow_connect_after_a_kill", "hanging_connect", "full_device"]),
     ("fsdp+ep", 8, ["hang_in_python", "kill_in_a_collective", "dead_path"]),
 ]
-MATRIX = [(*each, ALL_FAULTS) for each in product(["ddp", *RANKS], [1, 8])]
+#: These count generations, so they run without sampled checks, each of which begins two.
+SLOW_CONNECTS = ["slow_connect", "slow_connect_after_a_kill"]
+OTHER_FAULTS = [name for name in ALL_FAULTS if name not in SLOW_CONNECTS]
+MATRIX = list(product(["ddp", *RANKS], [1, 8], [OTHER_FAULTS, SLOW_CONNECTS]))
 
 
 @pytest.mark.parametrize(("layout", "queues", "faults"), MATRIX if IS_FULL else SHORT_CHOICE)
@@ -326,7 +329,8 @@ def test_faults_between_groups_of_gpus(cluster: Cluster, layout, queues, faults,
         groups = 3
         start_unsharded(cluster)
     else:
-        groups = start_sharded(cluster, layout, "--spares 1 --set checks.sample_share=0.1")
+        share = 0 if faults == SLOW_CONNECTS else 0.1
+        groups = start_sharded(cluster, layout, f"--spares 1 --set checks.sample_share={share}")
         cluster.train(groups=groups)
     lane = LaneFaults(cluster, groups, RANKS.get(layout, 1))
     for name in faults:
