@@ -91,6 +91,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Two reductions](two-reductions.md) | The ordered exchange against the backend's own all-reduce. |
 | [Without each synchronization](each-synchronization.md) | Which waits of the exchange a test holds, and why the others stay. |
 | [Rejoining in one round](rejoining-in-one-round.md) | The state over NCCL after the warm-up, and why CPUs keep their chunks. |
+| [The GPU paths together](the-gpu-paths-together.md) | What failed when they first ran as one, and a replay within the warm-up's memory. |
 | [Digests beside other work, and a step's memory](digests-and-memory.md) | Which checks may overlap, and where two more gradients went. |
 | [Between two computes](between-two-computes.md) | A step's overhead, millisecond by millisecond. |
 | [Where the stalls were](where-the-stalls-were.md) | A new leader had to learn its deadlines again, and two wrong guesses. |

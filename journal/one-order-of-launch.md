@@ -118,7 +118,7 @@ the generation whose communicator it uses. The step still does not overlap, like
 
 ## Every fault between groups, in every layout
 
-`make test-fakegpu-full` strikes three groups with nine faults in turn, in five layouts, with one hardware queue
+`make test-fakegpu-full` strikes three groups with each fault in turn, in five layouts, with one hardware queue
 and with eight. The longest stall is that of a connect that hangs, because it takes another fault to need one.
 On a machine with nine runnable threads for each core, steps took up to 7 s, and one such stall took 31.2 s:
 14 s until the leader redid the round, 10 s for the connect, 4 s for the probe, and a heartbeat timeout of 3 s.
