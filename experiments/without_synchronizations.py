@@ -44,7 +44,7 @@ REMOVALS = {
     "load-after-copies": ("gradients/sum_buffer.py", "is_idle.synchronize()", "pass"),
     "reuse-after-load": ("gradients/sum_buffer.py", ".copy_(block)", ".copy_(block, True)"),
     "record-stream": ("gradients/stream.py", "tensor.record_stream(self._stream)", "pass"),
-    "pass-after-plan": ("gradients/averaging.py", "plan.round[2] == step)", "True)"),
+    "pass-after-roster": ("gradients/averaging.py", "roster.round[2] == step)", "True)"),
     "bucket-at-its-place": (
         "gradients/averaging.py",
         "is_last_chance=True",

@@ -49,6 +49,7 @@ So the lines are features, and not copies. To end below 55,000, a feature has to
 | The run's `hosts_per_machine`, which was not the size of a machine | `hosts_per_block`, as in a plan |
 | Placement's *block*, for the ranks that share a domain | *Segment*, as in Slurm |
 | `SumPlan`, `LoadPlan` and a resync's `Plan` | `SumHandling`, `LoadSources` and `Chunking` |
+| The exchange's `Plan`, `Stream` and `Probe` | `Roster`, `SideStream` and `PathProbe` |
 
 A *plan* is what an operator intends for a run: the planner projects it, and a rewind or a resize changes it.
 *Block* alone still means a piece of a sum, and in the gate a range of terms. Ranks form a *machine block*.

@@ -83,7 +83,7 @@ class BuiltModel:
 _Members: TypeAlias = tuple[list[Peer], int]
 
 @final
-class Plan:
+class Roster:
     round: tuple[int, int, int]
     participants: _Members | None
     lane: _Members | None
@@ -102,7 +102,7 @@ class Plan:
         own_groups: Sequence[int],
         is_ordered: bool = True,
         connected_in: int | None = None,
-    ) -> Plan: ...
+    ) -> Roster: ...
 
 @final
 class Origin:
@@ -142,21 +142,21 @@ class Task:
         members: GroupMembers
 
     class Exchange(Task):
-        __match_args__ = ("plan",)
-        plan: Plan
+        __match_args__ = ("roster",)
+        roster: Roster
 
     class Connect(Task):
-        __match_args__ = ("plan",)
-        plan: Plan
+        __match_args__ = ("roster",)
+        roster: Roster
 
     class Send(Task):
-        __match_args__ = ("plan", "total")
-        plan: Plan
+        __match_args__ = ("roster", "total")
+        roster: Roster
         total: Bytes
 
     class Receive(Task):
-        __match_args__ = ("plan",)
-        plan: Plan
+        __match_args__ = ("roster",)
+        roster: Roster
 
     class Apply(Task):
         step: int
@@ -258,7 +258,7 @@ class Host:
         trainer_port: int,
     ) -> Host: ...
     def next_task(self, on_idle: Callable[[], object] | None = None) -> Task: ...
-    def next_plan(self) -> Plan | None: ...
+    def next_roster(self) -> Roster | None: ...
     def offer_sum(self, round: tuple[int, int, int], offset: int, bucket: _Memory) -> None: ...
     def assignment(self) -> Assignment | None: ...
     def has_ended(self) -> bool: ...

@@ -708,7 +708,7 @@ class Run:
         if isinstance(task, Task.Rendezvous | Task.Digest):
             self._prepare_stream(task)
         if isinstance(task, Task.Exchange):
-            self._stray_writes.plan = task.plan
+            self._stray_writes.roster = task.roster
         if self._stream is not None and not self._pass_on_resume_point(task):
             return Done.Failed()
         self._check_digest(done := self._trainer.serve(task))
@@ -718,10 +718,10 @@ class Run:
         """Lets a returning group seek in its stream before it gets the state. It may fail."""
         connection, points = self._connection, self._trainer.state.resume_points
         assert connection is not None
-        if isinstance(task, Task.Exchange) and task.plan.receivers:
-            returning.offer_points(task.plan, points, connection.store.store)
+        if isinstance(task, Task.Exchange) and task.roster.receivers:
+            returning.offer_points(task.roster, points, connection.store.store)
         elif isinstance(task, Task.Connect):
-            if not returning.fetch_point(task.plan, points, connection.host.cancelled):
+            if not returning.fetch_point(task.roster, points, connection.host.cancelled):
                 return False
             self._prepare_stream(task)
         return True

@@ -4,12 +4,12 @@ from collections.abc import Generator
 from queue import SimpleQueue
 from types import SimpleNamespace
 
-from spareline._native import Done, GroupMembers, Peer, Plan, Sum, Task
+from spareline._native import Done, GroupMembers, Peer, Roster, Sum, Task
 
 
-def alone(step: int) -> Plan:
-    """The plan of a round that has only this host."""
-    return Plan((0, 0, step), ([Peer("127.0.0.1", 0)], 0), None, [0], [0])
+def alone(step: int) -> Roster:
+    """The roster of a round that has only this host."""
+    return Roster((0, 0, step), ([Peer("127.0.0.1", 0)], 0), None, [0], [0])
 
 
 class StubRun:
@@ -23,17 +23,17 @@ class StubRun:
     def connect(self, parameters, facts, steps, **_) -> SimpleNamespace:
         """Takes the place of `Connection`."""
         host = _Host(self, steps)
-        return SimpleNamespace(host=host, close=lambda: host.plans.put(None))
+        return SimpleNamespace(host=host, close=lambda: host.rosters.put(None))
 
 
 class _Host:
     def __init__(self, run: StubRun, steps: int) -> None:
         self._tasks = self._work(run, steps)
         self._done: Done | None = None
-        self.plans: SimpleQueue[Plan | None] = SimpleQueue()
+        self.rosters: SimpleQueue[Roster | None] = SimpleQueue()
 
-    def next_plan(self) -> Plan | None:
-        return self.plans.get()
+    def next_roster(self) -> Roster | None:
+        return self.rosters.get()
 
     def offer_sum(self, *_: object) -> None:
         pass
@@ -58,7 +58,7 @@ class _Host:
         assert run.digest in (None, digest), "the state was not put together as it was saved"
         members, is_finished = GroupMembers(0, 0, []), False
         for step in range(run.step + 1, steps + 1):
-            self.plans.put(alone(step))
+            self.rosters.put(alone(step))
             # An attempt that is thrown away must leave no trace.
             for _ in range(1 + step % 2):
                 done = yield Task.Compute(step, 0, step - 1, members)

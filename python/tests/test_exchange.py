@@ -17,11 +17,11 @@ import torch
 from torch import nn
 
 from conftest import NEEDS_GPU
-from spareline._native import BadInputError, Bytes, Done, Peer, Plan, Sum
+from spareline._native import BadInputError, Bytes, Done, Peer, Roster, Sum
 from spareline.gradients import layout, probe, reduction, transfer
 from spareline.gradients.averaging import Gradients
 from spareline.gradients.reduction import Reduction
-from spareline.gradients.stream import Stream
+from spareline.gradients.stream import SideStream
 from spareline.parallel.communicator import Backends
 from spareline.state.state import State
 from spareline.tcp_store import StoreServer
@@ -41,14 +41,14 @@ class Host:
         self.is_cancelled = False
         self.waits_for_lane = threading.Event()
         self.offered: dict[int, bytes] = {}
-        self.plans: SimpleQueue[Plan | None] = SimpleQueue()
+        self.rosters: SimpleQueue[Roster | None] = SimpleQueue()
         self.gradients.connect(Backends.named(backend), self, self.gradients.parameters)
         #: What the loop left for each group's batch: its gradients, and one of its buffers.
         self.left: dict[int, tuple[list, torch.Tensor]] = {}
         self.sends: list[tuple[int | None, bool]] = []
 
-    def next_plan(self) -> Plan | None:
-        return self.plans.get()
+    def next_roster(self) -> Roster | None:
+        return self.rosters.get()
 
     def cancelled(self) -> bool:
         return self.is_cancelled
@@ -94,26 +94,26 @@ class Lane:
         self.connected_in: int | None = None
         self._peer, self._wire_dtype = peer, wire_dtype
 
-    def announce(self, workers: list[int] | None = None) -> list[Plan]:
+    def announce(self, workers: list[int] | None = None) -> list[Roster]:
         size = len(self.hosts)
         self._workers = workers = workers or list(range(size))
-        plans = []
+        rosters = []
         for rank, host in enumerate(self.hosts):
             own = [group for group, worker in enumerate(workers) if worker == rank]
             members = [self._peer] * size, rank
             round = 0, self.generation, self.step
             options = self.is_ordered, self.connected_in
-            plans.append(Plan(round, members, members, workers, own, *options))
+            rosters.append(Roster(round, members, members, workers, own, *options))
             host.sends.clear()
-            host.plans.put(plans[-1])
-        return plans
+            host.rosters.put(rosters[-1])
+        return rosters
 
-    def exchange(self, plans: list[Plan], body=Host.backward, *, only_on: int | None = None):
+    def exchange(self, rosters: list[Roster], body=Host.backward, *, only_on: int | None = None):
         def work(rank: int) -> Done:
-            host, plan = self.hosts[rank], plans[rank]
-            for group in plan.own_groups if body else []:
+            host, roster = self.hosts[rank], rosters[rank]
+            for group in roster.own_groups if body else []:
                 host.compute(self.step, group, body if only_on in (None, rank) else Host.backward)
-            return host.gradients.exchange(plan)
+            return host.gradients.exchange(roster)
 
         with ThreadPoolExecutor(len(self.hosts)) as pool:
             return list(pool.map(work, range(len(self.hosts))))
@@ -189,7 +189,7 @@ def lane_of(peer, kind, monkeypatch):
     monkeypatch.setattr(Reduction, "send", noting)
     yield make
     for host in hosts:
-        host.plans.put(None)
+        host.rosters.put(None)
         host.gradients.close()
     if kind != "cpu":
         torch.cuda.set_device(0)
@@ -339,9 +339,9 @@ def test_a_pass_waits_until_its_round_is_known(lane_of):
     with ThreadPoolExecutor(1) as pool:
         computed = pool.submit(host.compute, lane.step, 0)
         wait([computed], timeout=0.5)
-        plans = lane.announce()
+        rosters = lane.announce()
     assert any(is_guess for _, is_guess in host.sends)
-    lane.check(lane.exchange(plans, body=None))
+    lane.check(lane.exchange(rosters, body=None))
 
 
 @ONLY_ON_NCCL
@@ -360,17 +360,17 @@ def test_an_abort_frees_a_script_that_waits_for_the_gpu_and_keeps_its_gradient(l
         assert all(host.waits_for_lane.wait(PATIENCE_S) for host in lane.hosts)
         assert not any(each.done() for each in passes)
         lane.generation += 1
-        plans = lane.announce()
+        rosters = lane.announce()
         assert all(each.result(PATIENCE_S) for each in passes)
-    lane.check(lane.exchange(plans, body=None))
+    lane.check(lane.exchange(rosters, body=None))
 
 
 def test_a_gradient_that_was_computed_again_replaces_what_was_sent(lane_of, caplog):
     lane = lane_of(1)
     lane.run_step()
-    plans, host = lane.announce(), lane.hosts[0]
+    rosters, host = lane.announce(), lane.hosts[0]
     host.compute(lane.step, 0, lambda host: (host.backward(), host.wait_for_guesses()))
-    lane.check(lane.exchange(plans))
+    lane.check(lane.exchange(rosters))
     assert not caplog.messages
 
 
@@ -378,7 +378,7 @@ def test_the_communicator_for_a_groups_return_is_connected_in_advance(lane_of, p
     lane = lane_of(3)
     for rank, host in enumerate(lane.hosts):
         participants = ([peer] * 2, rank) if rank < 2 else None
-        host.plans.put(Plan((0, 0, 1), participants, ([peer] * 3, rank), [0, 1], []))
+        host.rosters.put(Roster((0, 0, 1), participants, ([peer] * 3, rank), [0, 1], []))
     deadline, in_advance = time.monotonic() + PATIENCE_S, []
     for host in lane.hosts:
         opened = host.gradients._rounds._lanes._open
@@ -399,7 +399,7 @@ def test_a_sampled_check_keeps_the_communicator_but_its_step_does_not_overlap(la
     rounds = [host.gradients._rounds for host in lane.hosts]
     before = [each._announced.lane for each in rounds]
     for host in lane.hosts:
-        host.plans.put(Plan((0, 1, lane.step), None, None, [0, 1], [], connected_in=0))
+        host.rosters.put(Roster((0, 1, lane.step), None, None, [0, 1], [], connected_in=0))
     lane.generation, lane.connected_in = 2, 0
     for is_first in (True, False):
         lane.run_step()
@@ -440,20 +440,20 @@ def test_finite_gradients_that_add_up_to_infinity_give_no_sum(lane_of, is_ordere
 def test_survivors_of_a_host_that_stands_still_send_the_same_gradients_again(lane_of):
     lane = lane_of(3)
     lane.run_step()
-    plans = lane.announce()
+    rosters = lane.announce()
     lane.hosts.pop()
     for rank, host in enumerate(lane.hosts):
         host.compute(lane.step, rank)
     with ThreadPoolExecutor(2) as pool:
-        stuck = [pool.submit(h.gradients.exchange, plans[i]) for i, h in enumerate(lane.hosts)]
+        stuck = [pool.submit(h.gradients.exchange, rosters[i]) for i, h in enumerate(lane.hosts)]
         lane.generation += 1
         for host in lane.hosts:
             host.is_cancelled = True
-        plans = lane.announce()
+        rosters = lane.announce()
         assert all(isinstance(each.result(PATIENCE_S), Done.Failed) for each in stuck)
     for host in lane.hosts:
         host.is_cancelled = False
-    lane.check(lane.exchange(plans, body=None))
+    lane.check(lane.exchange(rosters, body=None))
 
 
 def test_a_generation_that_has_ended_leaves_nothing_for_the_garbage_collector(lane_of):
@@ -508,8 +508,8 @@ def test_the_next_round_does_not_keep_the_last_gradient_alive(lane_of):
     last = [weakref.ref(each) for each in gradients._gradient.tensors()]
     # The next round is announced with the commit, and so before the update.
     lane.step += 1
-    (plan,) = lane.announce()
-    gradients._rounds.wait_for(lambda latest: latest is plan)
+    (roster,) = lane.announce()
+    gradients._rounds.wait_for(lambda latest: latest is roster)
     lane.hosts[0].wait_for_guesses()
     with gradients.averaged(Sum([done.total], 1)):
         assert last and all(each() is None for each in last)
@@ -519,7 +519,7 @@ def test_the_next_round_does_not_keep_the_last_gradient_alive(lane_of):
 def test_a_check_takes_no_more_of_a_gpus_memory_than_an_ordinary_pass(lane_of):
     lane = lane_of(1)
     lane.run_step()
-    plans, host = lane.announce(), lane.hosts[0]
+    rosters, host = lane.announce(), lane.hosts[0]
     host.gradients.begin((lane.step, 0))
     before = torch.cuda.memory_allocated()
     host.compute(lane.step, 0)
@@ -529,7 +529,7 @@ def test_a_check_takes_no_more_of_a_gpus_memory_than_an_ordinary_pass(lane_of):
     host.gradients.begin((lane.step, 1), is_check=True)
     assert torch.cuda.memory_allocated() - before < host.gradients.layout.size_bytes / 2
     host.backward()
-    lane.check(lane.exchange(plans, body=None))
+    lane.check(lane.exchange(rosters, body=None))
 
 
 @ONLY_ON_GPUS
@@ -546,7 +546,7 @@ def sum_of(value: float, host: Host) -> Sum:
     return Sum([Bytes(np.full(size // 4 + 1, value, np.float32).tobytes()[:size])], 1)
 
 
-def hold_up(stream: Stream) -> None:
+def hold_up(stream: SideStream) -> None:
     with stream.as_current():
         torch.cuda._sleep(500_000_000)
 
@@ -604,9 +604,9 @@ def test_a_bucket_that_is_being_packed_cannot_overwrite_a_later_sum(lane_of, the
         # A host that is alone needs no Gloo, so its round runs on the stream.
         lane.hosts.pop()
         lane.generation += 1
-        plans = lane.announce()
-        host.gradients._rounds.wait_for(lambda latest: latest is plans[0])
-        results = lane.exchange(plans)
+        rosters = lane.announce()
+        host.gradients._rounds.wait_for(lambda latest: latest is rosters[0])
+        results = lane.exchange(rosters)
         host.wait_for_guesses()
         torch.cuda.synchronize()
         lane.check(results)

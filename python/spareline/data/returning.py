@@ -10,7 +10,7 @@ from concurrent.futures import wait
 
 import torch.distributed as dist
 
-from spareline._native import Plan
+from spareline._native import Roster
 from spareline.background import exiting, in_background
 from spareline.data.resume_points import ResumePoints
 from spareline.tcp_store import store_of
@@ -20,26 +20,26 @@ _POINT_BYTES_MAX = 8_000_000
 _POLL_S = 0.02
 
 
-def offer_points(plan: Plan, points: ResumePoints, store: dist.Store) -> None:
-    if plan.lane and plan.lane[1] == _first_sender(plan):
-        for group in plan.receivers.values():
+def offer_points(roster: Roster, points: ResumePoints, store: dist.Store) -> None:
+    if roster.lane and roster.lane[1] == _first_sender(roster):
+        for group in roster.receivers.values():
             if len(point := points.encoded(group)) <= _POINT_BYTES_MAX:
-                store.set(_key(group), _stamp(plan) + point)  # type: ignore[arg-type]
+                store.set(_key(group), _stamp(roster) + point)  # type: ignore[arg-type]
 
 
-def fetch_point(plan: Plan, points: ResumePoints, is_cancelled: Callable[[], bool]) -> bool:
+def fetch_point(roster: Roster, points: ResumePoints, is_cancelled: Callable[[], bool]) -> bool:
     """Returns whether `points` now has the point of this host's group."""
-    if plan.lane is None:
+    if roster.lane is None:
         return False
-    (peers, rank), is_wanted = plan.lane, True
-    group = plan.receivers[rank]
+    (peers, rank), is_wanted = roster.lane, True
+    group = roster.receivers[rank]
 
     def fetch() -> bytes | None:
-        with store_of(peers[_first_sender(plan)], lambda: is_wanted, "resume point") as store:
+        with store_of(peers[_first_sender(roster)], lambda: is_wanted, "resume point") as store:
             while is_wanted and not exiting.wait(_POLL_S):
                 value = store.get(_key(group)) if store.check([_key(group)]) else b""
-                if value.startswith(_stamp(plan)):
-                    return value.removeprefix(_stamp(plan))
+                if value.startswith(_stamp(roster)):
+                    return value.removeprefix(_stamp(roster))
         return None
 
     fetched = in_background("resume point", fetch)
@@ -52,14 +52,14 @@ def fetch_point(plan: Plan, points: ResumePoints, is_cancelled: Callable[[], boo
     return True
 
 
-def _first_sender(plan: Plan) -> int:
-    return min(set(range(len(plan.receivers) + 1)) - plan.receivers.keys())
+def _first_sender(roster: Roster) -> int:
+    return min(set(range(len(roster.receivers) + 1)) - roster.receivers.keys())
 
 
 def _key(group: int) -> str:
     return f"resume_point/{group}"
 
 
-def _stamp(plan: Plan) -> bytes:
+def _stamp(roster: Roster) -> bytes:
     """Tells the point for this transfer from one that an earlier transfer has left."""
-    return f"{plan.next_generation}:".encode()
+    return f"{roster.next_generation}:".encode()

@@ -20,7 +20,7 @@ import torch
 from torch import Tensor
 
 from spareline import torch_compat
-from spareline._native import Done, Plan, Sum
+from spareline._native import Done, Roster, Sum
 from spareline.errors import refusal
 from spareline.gradients.fingerprint import inspect
 from spareline.gradients.gradient import Gradient, Offer, Summary
@@ -29,7 +29,7 @@ from spareline.gradients.layout import Layout
 from spareline.gradients.reduction import OrderedExchange, Settings
 from spareline.gradients.rounds import Host, Round, Rounds
 from spareline.gradients.schedule import Forecast
-from spareline.gradients.stream import HoldUps, Stream, record_event
+from spareline.gradients.stream import HoldUps, SideStream, record_event
 from spareline.gradients.sum_buffer import SumBuffer
 from spareline.gradients.transfer import Transfer
 from spareline.parallel.backends import Backends
@@ -102,7 +102,7 @@ class Gradients:
     # During the pass, each bucket leaves as a guess.
 
     @property
-    def stream(self) -> Stream:
+    def stream(self) -> SideStream:
         """Spareline's own stream, which is idle between two steps."""
         return self._buffer.stream
 
@@ -116,8 +116,8 @@ class Gradients:
         batch = None if is_check else batch
         self._kept = {key: it for key, it in self._kept.items() if key[0] == step and key != batch}
         if batch is not None and self._rounds is not None:
-            # Otherwise the first launch would depend on how soon another thread has seen the plan.
-            self._rounds.wait_for(lambda plan: plan.round[2] == step)
+            # Otherwise the first launch would depend on when another thread has seen the roster.
+            self._rounds.wait_for(lambda roster: roster.round[2] == step)
         self._gradient, self._is_in_pass = Gradient(batch), True
         self._hold_ups = HoldUps(self._device)
         for index in self._forecast.begin():
@@ -227,11 +227,11 @@ class Gradients:
 
     # The host confirms the gradients, and the lane corrects its guesses.
 
-    def exchange(self, plan: Plan) -> Done:
+    def exchange(self, roster: Roster) -> Done:
         """Answers `Task.Exchange`. Only now can any host of the lane complete the sum."""
         assert self._rounds is not None
-        gradients = [self._kept[plan.round[2], group] for group in plan.own_groups]
-        if (round := self._rounds.confirm(plan)) is None:
+        gradients = [self._kept[roster.round[2], group] for group in roster.own_groups]
+        if (round := self._rounds.confirm(roster)) is None:
             return Done.Failed()
         wrong_guesses: set[int] = set()
         try:
@@ -253,12 +253,12 @@ class Gradients:
             return Done.Overflowed()
         return Done.Exchanged(self._buffer.hand_over(), report.norm_squared)
 
-    def transfer(self, plan: Plan) -> Transfer | None:
-        """This host's end of the plan's state transfer, unless that has been cancelled."""
+    def transfer(self, roster: Roster) -> Transfer | None:
+        """This host's end of the roster's state transfer, unless that has been cancelled."""
         assert self._rounds is not None
         self._rounds.release_buffer()
-        lane, host = self._rounds.next_lane(plan), self._rounds.host
-        return None if lane is None else Transfer(lane, plan.receivers, self._buffer, host)
+        lane, host = self._rounds.next_lane(roster), self._rounds.host
+        return None if lane is None else Transfer(lane, roster.receivers, self._buffer, host)
 
     def sum_alone(self) -> Sum:
         """The collected gradient as the sum of a step that has no other group."""

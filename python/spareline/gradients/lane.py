@@ -17,7 +17,7 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from spareline._native import Peer, Plan
+from spareline._native import Peer, Roster
 from spareline.background import in_background
 from spareline.gradients.schedule import Schedule
 from spareline.parallel.backends import Backends, with_split_sizes
@@ -171,7 +171,7 @@ class Lane:
 
 
 class Lanes:
-    """Starts the communicators that a plan calls for, and aborts those that it makes useless."""
+    """Starts the communicators that a roster calls for, and aborts those that it makes useless."""
 
     def __init__(self, backends: Backends, device: torch.device) -> None:
         self._backends, self._device = backends, device
@@ -181,40 +181,44 @@ class Lanes:
         #: The peers whose stores those clients are for.
         self._known: dict[int, Peer] = {}
 
-    def follow(self, plan: Plan) -> Lane | None:
-        """Returns the lane of this plan's round, if the host takes part in that. It never waits."""
-        restore, generation, _ = plan.round
-        current = plan.participants and (restore, plan.connected_in, identify(plan.participants[0]))
+    def follow(self, roster: Roster) -> Lane | None:
+        """The lane of this roster's round, if the host takes part in that. It never waits."""
+        restore, generation, _ = roster.round
+        current = roster.participants and (
+            restore,
+            roster.connected_in,
+            identify(roster.participants[0]),
+        )
         # Nobody exchanges during a sampled check, but the same communicator goes on after it.
-        earlier = (key for key in self._open if key[:2] == (restore, plan.connected_in))
-        kept = current or (next(earlier, None) if plan.connected_in < generation else None)
+        earlier = (key for key in self._open if key[:2] == (restore, roster.connected_in))
+        kept = current or (next(earlier, None) if roster.connected_in < generation else None)
         for key in list(self._open):
-            if key != kept and key[:2] != (restore, plan.next_generation):
+            if key != kept and key[:2] != (restore, roster.next_generation):
                 self._open.pop(key).abort("its generation has ended")
-        everyone = plan.lane[0] if plan.lane else []
+        everyone = roster.lane[0] if roster.lane else []
         for gone in self._known.keys() - {peer.incarnation for peer in everyone}:
             forget_store(self._known.pop(gone), self._store_user)
 
-        if current and plan.participants and current not in self._open:
-            peers, rank = plan.participants
+        if current and roster.participants and current not in self._open:
+            peers, rank = roster.participants
             lane = self._start(current, peers, rank, self._store_user)
             self._known[peers[0].incarnation] = peers[0]
             # If the first host fails, the others meet at the second.
             self._open_clients(peers[1:2], lane)
         size = self._open[kept].size if kept else 0
-        has_room = bool(plan.receivers) or len(self._open) < _OPEN_MAX
-        if plan.lane and len(everyone) > size and has_room:
-            following = restore, plan.next_generation, identify(everyone)
+        has_room = bool(roster.receivers) or len(self._open) < _OPEN_MAX
+        if roster.lane and len(everyone) > size and has_room:
+            following = restore, roster.next_generation, identify(everyone)
             if following not in self._open:
                 # It may wait for long in the store, so it has a client of its own.
-                self._open_clients(everyone[:2], self._start(following, *plan.lane, None))
+                self._open_clients(everyone[:2], self._start(following, *roster.lane, None))
         return self._open[current] if current else None
 
-    def following(self, plan: Plan) -> Lane | None:
-        """The lane that this plan expects of the next generation, if that has been started."""
-        if plan.lane is None:
+    def following(self, roster: Roster) -> Lane | None:
+        """The lane that this roster expects of the next generation, if that has been started."""
+        if roster.lane is None:
             return None
-        return self._open.get((plan.round[0], plan.next_generation, identify(plan.lane[0])))
+        return self._open.get((roster.round[0], roster.next_generation, identify(roster.lane[0])))
 
     def close(self) -> None:
         while self._open:

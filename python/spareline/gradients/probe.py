@@ -18,7 +18,7 @@ import torch
 from spareline import timeouts
 from spareline._native import Peer
 from spareline.gradients.lane import Lane
-from spareline.gradients.stream import Stream, wait_for_device
+from spareline.gradients.stream import SideStream, wait_for_device
 from spareline.parallel.backends import Backends
 from spareline.parallel.communicator import PeerLostError
 
@@ -56,11 +56,16 @@ class Findings(NamedTuple):
     has_hung: bool = False
 
 
-class Probe:
+class PathProbe:
     """Creating it says that this host's exchange is stuck. It can run once all hosts' are."""
 
     def __init__(
-        self, lane: Hosts, backends: Backends, device: torch.device, stream: Stream, patience: int
+        self,
+        lane: Hosts,
+        backends: Backends,
+        device: torch.device,
+        stream: SideStream,
+        patience: int,
     ) -> None:
         self._lane, self._backends, self._device, self._stream = lane, backends, device, stream
         self._limit_s = patience * timeouts.PROBE_PAIR_S

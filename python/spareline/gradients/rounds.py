@@ -1,6 +1,6 @@
 """Follows the leader's rounds, and ends every wait for a round that cannot finish.
 
-The threads here launch nothing. One waits for the host's plans, and aborts a round as soon as the
+The threads here launch nothing. One waits for the host's rosters, and aborts a round as soon as the
 leader has. That frees the GPU, and so whoever waits for it, even the script in an `.item()`. On a
 GPU another thread watches how far the round has come, and tells the leader.
 """
@@ -17,11 +17,11 @@ import numpy as np
 import torch
 
 from spareline import timeouts, torch_compat
-from spareline._native import Done, Plan
+from spareline._native import Done, Roster
 from spareline.background import exiting, in_background
 from spareline.gradients.gradient import Gradient, Offer
 from spareline.gradients.lane import Lane, Lanes
-from spareline.gradients.probe import Probe
+from spareline.gradients.probe import PathProbe
 from spareline.gradients.reduction import BackendAllReduce, OrderedExchange, Settings
 from spareline.gradients.report import Report
 from spareline.gradients.schedule import Schedule
@@ -35,8 +35,8 @@ _POLL_S = 0.02
 class Host(Protocol):
     """What the exchange needs of `spareline._native.Host`."""
 
-    def next_plan(self) -> Plan | None:
-        """Blocks until there is a new plan. Gives `None` once the host has ended."""
+    def next_roster(self) -> Roster | None:
+        """Blocks until there is a new roster. Gives `None` once the host has ended."""
 
     def cancelled(self) -> bool:
         """Whether the current task is no longer wanted."""
@@ -57,11 +57,11 @@ class Host(Protocol):
 class Round:
     """This host's part in one round. A failure is kept until `report`, so a pass never sees it."""
 
-    def __init__(self, plan: Plan, lane: Lane, settings: Settings, worker: Worker, host: Host):
-        self.plan, self.lane = plan, lane
+    def __init__(self, roster: Roster, lane: Lane, settings: Settings, worker: Worker, host: Host):
+        self.roster, self.lane = roster, lane
         #: Whether the generation has yet to finish an exchange. All hosts find the same, because a
         #: generation has a further step only if each of them has finished the step before.
-        self.is_first = lane.finished_in != plan.round[1]
+        self.is_first = lane.finished_in != roster.round[1]
         # The order of the parameters, reversed, is that of most backward passes.
         zeros = [0] * len(settings.layout.buckets)
         self._schedule = lane.schedule or Schedule(zeros, zeros)
@@ -74,10 +74,10 @@ class Round:
         self.has_launched_all = False
         self.is_finished = False
         self.called_off_at: float | None = None
-        kind = OrderedExchange if plan.is_ordered else BackendAllReduce
+        kind = OrderedExchange if roster.is_ordered else BackendAllReduce
         # A cycle would leave the communicator to the garbage collector, perhaps in a forked loader.
         on_slice = partial(Round._on_slice, weakref.proxy(self))
-        self.reduction = kind(settings, lane, plan.workers, on_slice)
+        self.reduction = kind(settings, lane, roster.workers, on_slice)
         self._buffer, self._worker, self._host = settings.buffer, worker, host
         #: Anything but a `PeerLostError` is a fault of this process, such as lack of memory.
         self._failure: Exception | None = None
@@ -91,7 +91,7 @@ class Round:
         On a GPU, a first round may begin at any point of a pass, and at another on each host. In a
         replay, a host that computes several batches sends them when it has all.
         """
-        has_one_batch_each = sorted(self.plan.workers) == list(range(self.lane.size))
+        has_one_batch_each = sorted(self.roster.workers) == list(range(self.lane.size))
         return has_one_batch_each and not (self.is_first and self._buffer.device.type == "cuda")
 
     @property
@@ -138,7 +138,7 @@ class Round:
         if self._failure is not None or self._report is None:
             raise PeerLostError(str(self._failure))
         if not self._report.stale:
-            self.lane.schedule, self.lane.finished_in = self._report.schedule, self.plan.round[1]
+            self.lane.schedule, self.lane.finished_in = self._report.schedule, self.roster.round[1]
             self.is_finished = True
         return self._report
 
@@ -149,7 +149,7 @@ class Round:
             self._fail(PeerLostError("the round was called off"))
 
     def show_final(self) -> None:
-        self._buffer.show_final(partial(self._host.offer_sum, self.plan.round))
+        self._buffer.show_final(partial(self._host.offer_sum, self.roster.round))
 
     def _launch(self, work: Callable[[], object]) -> None:
         if self._buffer.device.type == "cuda":
@@ -193,22 +193,22 @@ class Rounds:
         self._lanes, self._worker = Lanes(backends, self._device), Worker()
         #: Guards the next three fields, and is notified when they change.
         self._changed = threading.Condition()
-        self._plan: Plan | None = None
-        #: This host's part in that plan, if it has one.
+        self._roster: Roster | None = None
+        #: This host's part in that roster, if it has one.
         self._announced: Round | None = None
         self._is_closed = False
         #: The round that has the buffer. It may have been called off.
         self._active: Round | None = None
-        self._probe: Probe | None = None
+        self._probe: PathProbe | None = None
         self._patience = 1
-        in_background("plans", self._follow_plans)
+        in_background("rosters", self._follow_rosters)
         if self._device.type == "cuda":
             in_background("exchange watchdog", self._watch)
 
-    def wait_for(self, is_wanted: Callable[[Plan], bool]) -> None:
-        """Waits for a plan that the host has announced already. A later one cancels the task."""
+    def wait_for(self, is_wanted: Callable[[Roster], bool]) -> None:
+        """Waits for a roster that the host has announced already. A later one cancels the task."""
         with self._changed:
-            while self._plan is None or not is_wanted(self._plan):
+            while self._roster is None or not is_wanted(self._roster):
                 if self._is_closed or self.host.cancelled():
                     return
                 self._changed.wait(_POLL_S)
@@ -216,23 +216,23 @@ class Rounds:
     def overlapping(self, batch: tuple[int, int]) -> Round | None:
         """The round to which this step's batch of this group goes during its pass, if any."""
         round, (step, group) = self._announced, batch
-        if round is None or (round.plan.round[2], round.plan.own_groups) != (step, [group]):
+        if round is None or (round.roster.round[2], round.roster.own_groups) != (step, [group]):
             return None
         return self._activate(round) if round.overlaps else None
 
-    def confirm(self, plan: Plan) -> Round | None:
-        """The round of this plan, unless it is over."""
-        self.wait_for(lambda latest: latest.round == plan.round)
+    def confirm(self, roster: Roster) -> Round | None:
+        """The round of this roster, unless it is over."""
+        self.wait_for(lambda latest: latest.round == roster.round)
         round = self._announced
-        if round is None or round.plan.round != plan.round:
+        if round is None or round.roster.round != roster.round:
             return None
         round.confirmed_at = time.monotonic()
         return self._activate(round)
 
-    def next_lane(self, plan: Plan) -> Lane | None:
-        """The lane for this plan's transfer, unless that has been cancelled."""
-        self.wait_for(lambda _: self._lanes.following(plan) is not None)
-        return self._lanes.following(plan)
+    def next_lane(self, roster: Roster) -> Lane | None:
+        """The lane for this roster's transfer, unless that has been cancelled."""
+        self.wait_for(lambda _: self._lanes.following(roster) is not None)
+        return self._lanes.following(roster)
 
     def explain_failure(self, round: Round) -> Done:
         """The answer to a round whose lane has failed, unless the leader ends the round first."""
@@ -286,11 +286,11 @@ class Rounds:
             while round.called_off_at is None and not unless() and time.monotonic() < deadline:
                 self._changed.wait(_POLL_S)
 
-    def _follow_plans(self) -> None:
-        while (plan := self.host.next_plan()) is not None:
+    def _follow_rosters(self) -> None:
+        while (roster := self.host.next_roster()) is not None:
             with self._changed:
                 if not self._is_closed:
-                    self._follow(plan)
+                    self._follow(roster)
         self._stop_following()
 
     def _stop_following(self) -> None:
@@ -299,17 +299,17 @@ class Rounds:
             self._announce(None)
             self._lanes.close()
 
-    def _follow(self, plan: Plan) -> None:
+    def _follow(self, roster: Roster) -> None:
         is_new, lane = (
-            self._plan is None or plan.round != self._plan.round,
-            self._lanes.follow(plan),
+            self._roster is None or roster.round != self._roster.round,
+            self._lanes.follow(roster),
         )
         # A round that loads a stored sum has no workers. Its lane stays open for later rounds.
-        if is_new and lane is not None and plan.workers:
-            self._announce(Round(plan, lane, self._settings, self._worker, self.host))
+        if is_new and lane is not None and roster.workers:
+            self._announce(Round(roster, lane, self._settings, self._worker, self.host))
         elif is_new or (self._announced is not None and self._announced.lane is not lane):
             self._announce(None)
-        self._plan = plan
+        self._roster = roster
         self._changed.notify_all()
 
     def _announce(self, round: Round | None) -> None:
@@ -321,12 +321,12 @@ class Rounds:
             probe.abort()
         self._changed.notify_all()
 
-    def _probe_of(self, round: Round) -> Probe | None:
+    def _probe_of(self, round: Round) -> PathProbe | None:
         """Tells the lane's other hosts that this one wants a probe, unless the round is over."""
         with self._changed:
             if round is self._announced and self._probe is None:
                 stream = self._settings.buffer.stream
-                self._probe = Probe(
+                self._probe = PathProbe(
                     round.lane, self._backends, self._device, stream, self._patience
                 )
             return self._probe if round is self._announced else None

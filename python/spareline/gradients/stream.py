@@ -21,7 +21,7 @@ _POLL_MIN_S, _POLL_MAX_S = 20e-6, 5e-3
 _POLL_SHARE = 0.01
 
 
-class Stream:
+class SideStream:
     """A CUDA stream beside the training loop's. On a CPU its methods do nothing."""
 
     def __init__(self, device: torch.device) -> None:

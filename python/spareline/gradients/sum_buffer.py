@@ -21,7 +21,7 @@ from torch import Tensor
 
 from spareline import _native
 from spareline.gradients.layout import Layout
-from spareline.gradients.stream import Event, Stream
+from spareline.gradients.stream import Event, SideStream
 from spareline.gradients.views import Views
 from spareline.tensors import storage_address
 
@@ -36,7 +36,7 @@ class SumBuffer:
 
     def __init__(self, layout: Layout, device: torch.device) -> None:
         self.device = device
-        self.stream, self._copy_stream = Stream(device), Stream(device)
+        self.stream, self._copy_stream = SideStream(device), SideStream(device)
         self._free: list[Tensor] = []
         #: The host memory of the sum in progress.
         self._block: Tensor | None = None

@@ -16,8 +16,8 @@ import torch.distributed as dist
 from spareline import timeouts
 from spareline._native import Done, GroupMembers, Peer
 from spareline.background import in_background
-from spareline.gradients.probe import Probe
-from spareline.gradients.stream import Stream
+from spareline.gradients.probe import PathProbe
+from spareline.gradients.stream import SideStream
 from spareline.parallel.connections import identify
 from spareline.parallel.replica_group import ReplicaGroup
 from spareline.tcp_store import store_of
@@ -36,14 +36,14 @@ class RendezvousWatch:
     """Watches one rendezvous of a group that uses NCCL, from its creation until `close`."""
 
     def __init__(
-        self, group: ReplicaGroup, members: GroupMembers, stream: Stream, patience: int
+        self, group: ReplicaGroup, members: GroupMembers, stream: SideStream, patience: int
     ) -> None:
         self._group, self._host, self._stream = group, group.connection.host, stream
         name = f"{identify(members.peers)}/{members.version}/rendezvous"
         self._ranks = _Ranks(name, members.peers, group.rank, group.size)
         #: The factor on all deadlines. The next rendezvous takes it over.
         self.patience = patience
-        self._probe: Probe | None = None
+        self._probe: PathProbe | None = None
         #: Whether this rank's collectives have failed, as after an error of NCCL's.
         self._has_failed = False
         self._is_closed = threading.Event()
@@ -88,7 +88,9 @@ class RendezvousWatch:
             router = self._group.router
             assert router.gpu is not None
             backends, patience = self._group.backends, self.patience
-            probe = self._probe = Probe(self._ranks, backends, router.gpu, self._stream, patience)
+            probe = self._probe = PathProbe(
+                self._ranks, backends, router.gpu, self._stream, patience
+            )
             router.abort("every rank of the group is stuck")
             while self._goes_on():
                 if probe.is_testing:

@@ -14,7 +14,7 @@ from functools import partial
 from uuid import uuid4
 
 from spareline import timeouts
-from spareline._native import Peer, Plan
+from spareline._native import Peer, Roster
 from spareline.background import in_background
 from spareline.heuristics import Check
 from spareline.state.digest import is_one_bit
@@ -31,7 +31,7 @@ class StrayWrites:
     def __init__(self, state: State) -> None:
         self._state = state
         #: That of the latest exchange, which names the hosts that have the same state.
-        self.plan: Plan | None = None
+        self.roster: Roster | None = None
         self._were_written: deque[bool] = deque(maxlen=_WITHIN_DIGESTS)
         self._name = uuid4().hex
 
@@ -42,7 +42,7 @@ class StrayWrites:
         self._were_written.append(is_written)
         if is_sound or not Check.STRAY_WRITES.is_on:
             return
-        members = self.plan and self.plan.participants
+        members = self.roster and self.roster.participants
         peers = members[0] if members else []
         halts_run = True
         if len(peers) > 1 and self._has_witness(peers, f"changed/{expected}/{found}"):

@@ -182,7 +182,7 @@ class Trainer:
         leave_headroom(self.state.device, used_outside_cache(self.state.device))
 
     def connect(self, host: Host) -> None:
-        """Starts to exchange gradients with the other groups, as the host's plans direct."""
+        """Starts to exchange gradients with the other groups, as the host's rosters direct."""
         backends = Backends.named(self._backend())
         measured: list[Tensor] = []
         if self.sharding is not None and self._measures():
@@ -217,8 +217,8 @@ class Trainer:
             case Task.Rendezvous():
                 # The loop answers this for a group that must meet. A lone host is warm already.
                 return Done.Rendezvous()
-            case Task.Exchange(plan):
-                return self.gradients.exchange(plan)
+            case Task.Exchange(roster):
+                return self.gradients.exchange(roster)
             case Task.Connect() | Task.Send() | Task.Receive():
                 try:
                     return self._transfer(task)
@@ -447,7 +447,7 @@ class Trainer:
         return "nccl" if is_on_gpu and self._setup.exchange != "gloo" else "gloo"
 
     def _transfer(self, task: Task.Connect | Task.Send | Task.Receive) -> Done:
-        if (transfer := self.gradients.transfer(task.plan)) is None:
+        if (transfer := self.gradients.transfer(task.roster)) is None:
             return Done.Failed()
         if isinstance(task, Task.Connect):
             transfer.connect()

@@ -7,7 +7,7 @@ use spareline_protocol::{
     SumDiskEvent, SumDiskTask, SumFile, Up,
 };
 
-use super::task::{Done, ExchangePlan, Task, TaskProgress};
+use super::task::{Done, Roster, Task, TaskProgress};
 
 /// A connection towards the leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -100,8 +100,8 @@ pub enum Effect {
     Abandon,
     /// While this is true, resync and checkpoint traffic must leave the link to the gradients.
     Exchanging(bool),
-    /// Show the trainer this plan in place of the last, whether or not it is working on a task.
-    Plan(Box<ExchangePlan>),
+    /// Show the trainer this roster in place of the last, whether or not it is working on a task.
+    Roster(Box<Roster>),
     /// Give the trainer this task. It is idle.
     Task(Task),
     /// Tell the trainer to give up its task. It must still answer the task.

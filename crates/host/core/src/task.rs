@@ -34,20 +34,20 @@ pub enum Task {
     ///
     /// After a rewind, the state has fewer updates than steps. `unused_steps` is the difference.
     Compute { step: Step, unused_steps: u64, part: Part, purpose: Purpose, members: GroupMembers },
-    /// Unless the host has an exchange of its own: finish the all-reduce of this round, as the plan's
-    /// `reduction` says. Gives `Exchanged`, `Overflowed`, `Unreachable` or `Failed`.
+    /// Unless the host has an exchange of its own: finish the all-reduce of this round, as the
+    /// roster's `reduction` says. Gives `Exchanged`, `Overflowed`, `Unreachable` or `Failed`.
     ///
     /// The trainer may have sent buckets already. But it must not let any peer complete the sum
     /// before this task has confirmed that its latest gradients for `parts` are the ones to use.
-    Exchange { plan: Box<ExchangePlan>, parts: Vec<(GroupId, Bytes)> },
+    Exchange { roster: Box<Roster>, parts: Vec<(GroupId, Bytes)> },
     /// Wait until the communicator for the round's transfer has connected. Only a trainer that makes
     /// its own exchange gets this task and the next two. Gives `Connected` or `Failed`.
-    Connect(Box<ExchangePlan>),
+    Connect(Box<Roster>),
     /// Send this host's share of the state and of the staged `sum` to the transfer's receivers.
     /// Gives `Sent` or `Failed`.
-    Send { plan: Box<ExchangePlan>, sum: Bytes },
+    Send { roster: Box<Roster>, sum: Bytes },
     /// Overwrite the state with what the participants send. Gives `Received` or `Failed`.
-    Receive(Box<ExchangePlan>),
+    Receive(Box<Roster>),
     /// Run the optimizer on the sum of a committed step. Gives `Applied`.
     ///
     /// During a resync the host has only some chunks of the state, and `whole` is false. So the
@@ -140,7 +140,7 @@ pub enum Done {
 
 /// Who exchanges gradients in the current round, for a trainer that does that itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ExchangePlan {
+pub struct Roster {
     pub round: Round,
     /// The hosts of this host's lane by group, including those that sit this round out.
     pub lane: Vec<Option<Peer>>,

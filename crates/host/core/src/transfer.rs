@@ -14,7 +14,7 @@ use bytes::Bytes;
 use spareline_protocol::{Generation, Reception, Step, StepRecord};
 
 use super::{
-    step::plan,
+    step::roster,
     task::{Layout, Task},
     trainer::{Job, Order},
     view::ClusterView,
@@ -72,12 +72,12 @@ impl Transfers {
     /// The next task of a host whose group has met.
     pub fn receiver_task(&self, view: &ClusterView, layout: Option<&Layout>) -> Option<Order> {
         let (transfer, group) = (view.round.transfer.as_ref()?, view.member_of()?);
-        let (name, plan) = (view.round.next_generation, || Box::new(plan(view, false)));
+        let (name, roster) = (view.round.next_generation, || Box::new(roster(view, false)));
         match self.reception(view, layout, true) {
             _ if !transfer.to.contains(group) => None,
-            Reception::Waiting => Some((Job::Connect(name), Task::Connect(plan()))),
+            Reception::Waiting => Some((Job::Connect(name), Task::Connect(roster()))),
             Reception::Connected(_) if transfer.is_due => {
-                Some((Job::Receive(name), Task::Receive(plan())))
+                Some((Job::Receive(name), Task::Receive(roster())))
             }
             _ => None,
         }
@@ -86,7 +86,7 @@ impl Transfers {
     /// The task of a participant whose sum is staged.
     pub fn sender_task(&self, view: &ClusterView, sum: &Bytes) -> Option<Order> {
         self.delays_vote(view).then(|| {
-            let task = Task::Send { plan: Box::new(plan(view, true)), sum: sum.clone() };
+            let task = Task::Send { roster: Box::new(roster(view, true)), sum: sum.clone() };
             (Job::Send(view.round.next_generation), task)
         })
     }

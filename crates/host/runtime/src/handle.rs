@@ -18,7 +18,7 @@ use crate::{
     progress::Progress,
     runtime::{Local, Runtime, RuntimeHandle, Setup},
     snapshotter::Snapshotter,
-    task_queue::{Cancel, Next, Plans, RunResult, TaskQueue},
+    task_queue::{Cancel, Next, Rosters, RunResult, TaskQueue},
 };
 
 /// Together with the threads of the trainer, the network and the snapshots, a host has at most six.
@@ -99,8 +99,8 @@ impl Host {
     }
 
     /// The handle through which a trainer that does its own exchange learns of each round.
-    pub fn plans(&self) -> Plans {
-        Plans(self.task_queue.clone())
+    pub fn rosters(&self) -> Rosters {
+        Rosters(self.task_queue.clone())
     }
 
     /// The handle through which the trainer reports its collectives and the script's phases.

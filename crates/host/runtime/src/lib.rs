@@ -37,7 +37,7 @@ pub use options::Options;
 pub use progress::Progress;
 pub use snapshotter::Snapshotter;
 pub use spareline_host_core::{
-    Done, ExchangePlan, GroupMembers, Layout, Purpose, Reduced, ScriptPhase, StepRole, Sum, Task,
+    Done, GroupMembers, Layout, Purpose, Reduced, Roster, ScriptPhase, StepRole, Sum, Task,
 };
 pub use summary::summarize;
-pub use task_queue::{Cancel, Next, Plans, RunResult};
+pub use task_queue::{Cancel, Next, Rosters, RunResult};

@@ -1,10 +1,10 @@
 //! The state that the network thread shares with the trainer's threads: the next task, its
-//! cancellation, the exchange plan and the ending.
+//! cancellation, the roster and the ending.
 
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use spareline_host_core::{ExchangePlan, GroupMembers, Task};
+use spareline_host_core::{GroupMembers, Roster, Task};
 use spareline_protocol::Ending;
 
 /// What a trainer is to do next.
@@ -31,9 +31,9 @@ use crate::early_blocks::EarlyBlocks;
 pub(crate) struct TaskQueue {
     shared: Mutex<Shared>,
     changed: Condvar,
-    /// Separate from `changed`, because another thread waits for plans and a task should not wake
+    /// Separate from `changed`, because another thread waits for rosters and a task should not wake
     /// it.
-    has_plan: Condvar,
+    has_roster: Condvar,
     pub early_blocks: EarlyBlocks,
 }
 
@@ -45,7 +45,7 @@ struct Shared {
     ending: Option<Ending>,
     result: Option<RunResult>,
     group: Option<GroupMembers>,
-    plan: Option<ExchangePlan>,
+    roster: Option<Roster>,
 }
 
 impl Shared {
@@ -70,7 +70,7 @@ impl TaskQueue {
     /// Ends the host. If it has already ended, the first reason is kept.
     pub fn end(&self, ending: Ending) {
         self.change(|shared| shared.ending = shared.ending.take().or(Some(ending)));
-        self.has_plan.notify_all();
+        self.has_roster.notify_all();
     }
 
     pub fn ending(&self) -> Option<Ending> {
@@ -98,10 +98,10 @@ impl TaskQueue {
         }
     }
 
-    /// Replaces a plan that the trainer has not taken yet.
-    pub fn set_plan(&self, plan: ExchangePlan) {
-        self.shared.lock().plan = Some(plan);
-        self.has_plan.notify_all();
+    /// Replaces a roster that the trainer has not taken yet.
+    pub fn set_roster(&self, roster: Roster) {
+        self.shared.lock().roster = Some(roster);
+        self.has_roster.notify_all();
     }
 
     pub fn next(&self, timeout: Duration) -> Next {
@@ -125,19 +125,19 @@ impl TaskQueue {
     }
 }
 
-/// Delivers each new round's plan to a trainer that does its own exchange. Only one thread may wait
-/// on it.
+/// Delivers each new round's roster to a trainer that does its own exchange. Only one thread may
+/// wait on it.
 #[derive(Clone)]
-pub struct Plans(pub(crate) Arc<TaskQueue>);
+pub struct Rosters(pub(crate) Arc<TaskQueue>);
 
-impl Plans {
-    /// Waits for a plan that is newer than the last. Returns `None` once the host has ended.
-    pub fn next(&self) -> Option<ExchangePlan> {
+impl Rosters {
+    /// Waits for a roster that is newer than the last. Returns `None` once the host has ended.
+    pub fn next(&self) -> Option<Roster> {
         let mut shared = self.0.shared.lock();
         self.0
-            .has_plan
-            .wait_while(&mut shared, |shared| shared.plan.is_none() && shared.ending.is_none());
-        shared.plan.take().filter(|_| shared.ending.is_none())
+            .has_roster
+            .wait_while(&mut shared, |shared| shared.roster.is_none() && shared.ending.is_none());
+        shared.roster.take().filter(|_| shared.ending.is_none())
     }
 }
 

@@ -5,14 +5,14 @@ use std::{fmt::Display, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
 use anyhow::Context;
 use parking_lot::Mutex;
 use pyo3::{exceptions::PyValueError, prelude::*};
-use spareline_host::{self as host, Cancel, Next, Plans, Progress, ScriptPhase, Snapshotter};
+use spareline_host::{self as host, Cancel, Next, Progress, Rosters, ScriptPhase, Snapshotter};
 use spareline_protocol::{Chunk, Ending, Generation, Model, Peer, PlacementHint, Refusal, Step};
 use spareline_store::snapshot::{Label, Sink};
 
 use super::{
     failure,
     memory::Memory,
-    plan::Plan,
+    roster::Roster,
     snapshot::View,
     task::{Assignment, Done, Task},
 };
@@ -113,7 +113,7 @@ pub struct Host {
     cancel: Cancel,
     progress: Progress,
     snapshots: Arc<Snapshots>,
-    plans: Plans,
+    rosters: Rosters,
     peer: Peer,
 }
 
@@ -135,9 +135,9 @@ impl Host {
         let start = || host::Host::start(options, Model { parameters, facts }, snapshots.clone());
         let host = py.detach(start).map_err(failure)?;
         let (cancel, progress) = (host.cancel_token(), host.progress());
-        let (plans, peer) = (host.plans(), host.peer());
+        let (rosters, peer) = (host.rosters(), host.peer());
         let running = Mutex::new(Some(Arc::new(host)));
-        Ok(Self { running, cancel, progress, snapshots, plans, peer })
+        Ok(Self { running, cancel, progress, snapshots, rosters, peer })
     }
 
     /// Waits without the GIL. Raises for Ctrl-C, and if the run cannot go on.
@@ -167,9 +167,9 @@ impl Host {
         }
     }
 
-    /// Waits for the next plan without the GIL. Returns `None` once the host has ended.
-    fn next_plan(&self, py: Python<'_>) -> Option<Plan> {
-        py.detach(|| self.plans.next()).map(|plan| Plan::new(&plan, self.peer))
+    /// Waits for the next roster without the GIL. Returns `None` once the host has ended.
+    fn next_roster(&self, py: Python<'_>) -> Option<Roster> {
+        py.detach(|| self.rosters.next()).map(|roster| Roster::new(&roster, self.peer))
     }
 
     /// Shows the host a reduced bucket, which begins at the byte `offset` of the round's sum.

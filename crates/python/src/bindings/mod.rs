@@ -3,7 +3,7 @@ mod exit;
 mod host;
 mod memory;
 mod peer;
-mod plan;
+mod roster;
 mod snapshot;
 mod task;
 mod tensors;
@@ -37,7 +37,7 @@ mod _native {
         main,
         memory::Bytes,
         peer::Peer,
-        plan::Plan,
+        roster::Roster,
         snapshot::{Snapshot, View},
         task::{Assignment, BuiltModel, Done, GroupMembers, Origin, Task},
         tensors::{Sum, digest, fingerprints, read_shard},

@@ -6,7 +6,7 @@ use pyo3::prelude::*;
 use spareline_host as host;
 use spareline_protocol::{self as protocol, Digest};
 
-use super::{failure, memory::Bytes, peer::Peer, plan::Plan, tensors::Sum};
+use super::{failure, memory::Bytes, peer::Peer, roster::Roster, tensors::Sum};
 
 #[pyclass(frozen, module = "spareline._native")]
 pub enum Task {
@@ -45,18 +45,18 @@ pub enum Task {
         is_check: bool,
     },
     Exchange {
-        plan: Plan,
+        roster: Roster,
     },
     Connect {
-        plan: Plan,
+        roster: Roster,
     },
     /// The trainer's buffer still has `total`. This keeps it from being reused.
     Send {
-        plan: Plan,
+        roster: Roster,
         total: Bytes,
     },
     Receive {
-        plan: Plan,
+        roster: Roster,
     },
     #[pyo3(constructor = (step, total, norm_squared, whole, is_participant, is_first_participant, unused_steps = 0))]
     Apply {
@@ -245,12 +245,14 @@ impl Task {
                 unused_steps,
                 members: members.into(),
             },
-            host::Task::Exchange { plan, .. } => Self::Exchange { plan: Plan::new(&plan, own) },
-            host::Task::Connect(plan) => Self::Connect { plan: Plan::new(&plan, own) },
-            host::Task::Send { plan, sum } => {
-                Self::Send { plan: Plan::new(&plan, own), total: Bytes(sum) }
+            host::Task::Exchange { roster, .. } => {
+                Self::Exchange { roster: Roster::new(&roster, own) }
             }
-            host::Task::Receive(plan) => Self::Receive { plan: Plan::new(&plan, own) },
+            host::Task::Connect(roster) => Self::Connect { roster: Roster::new(&roster, own) },
+            host::Task::Send { roster, sum } => {
+                Self::Send { roster: Roster::new(&roster, own), total: Bytes(sum) }
+            }
+            host::Task::Receive(roster) => Self::Receive { roster: Roster::new(&roster, own) },
             host::Task::Apply { step, unused_steps, sum, norm_squared, whole, role } => {
                 Self::Apply {
                     step: step.0,

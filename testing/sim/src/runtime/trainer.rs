@@ -51,14 +51,14 @@ fn is_same_call(one: &Task, other: &Task) -> bool {
             Task::Compute { step, part, members, .. },
             Task::Compute { step: s, part: p, members: c, .. },
         ) => (step, part, members.version) == (s, p, c.version),
-        (Task::Exchange { plan: a, .. }, Task::Exchange { plan: b, .. }) => {
+        (Task::Exchange { roster: a, .. }, Task::Exchange { roster: b, .. }) => {
             // Only these two fields may change during a round.
             let Round { next_generation, transfer, .. } = a.round.clone();
             a.round == Round { next_generation, transfer, ..b.round.clone() }
         }
         (
-            Task::Send { plan: a, .. } | Task::Receive(a),
-            Task::Send { plan: b, .. } | Task::Receive(b),
+            Task::Send { roster: a, .. } | Task::Receive(a),
+            Task::Send { roster: b, .. } | Task::Receive(b),
         ) => a.round.next_generation == b.round.next_generation,
         (Task::Apply { step: a, .. }, Task::Apply { step: b, .. }) => a == b,
         _ => false,
@@ -98,8 +98,8 @@ impl World {
         let trainer = &mut self.hosts[node.0].trainer;
         let overlaps =
             trainer.running.is_some() || changes_state(&task) && trainer.snapshots_open > 0;
-        let is_aborted = matches!(&task, Task::Exchange { plan, .. }
-            if Some(plan.round.generation) == trainer.aborted_lane);
+        let is_aborted = matches!(&task, Task::Exchange { roster, .. }
+            if Some(roster.round.generation) == trainer.aborted_lane);
         if let Task::Receive(_) = task {
             // A transfer that fails leaves a part of the state overwritten.
             trainer.slice = Slice::garbage(shape, trainer.slice.rank());
@@ -160,16 +160,16 @@ impl World {
             {
                 members.peers.clone()
             }
-            Task::Exchange { plan, .. } => plan
+            Task::Exchange { roster, .. } => roster
                 .round
                 .participants
                 .iter()
-                .filter_map(|group| plan.lane[group.index()])
+                .filter_map(|group| roster.lane[group.index()])
                 .collect(),
-            Task::Send { plan, .. } | Task::Receive(plan) => {
-                let receivers = plan.round.transfer.iter().flat_map(|it| it.to.iter());
-                let groups = plan.round.participants.iter().chain(receivers);
-                groups.filter_map(|group| plan.lane[group.index()]).collect()
+            Task::Send { roster, .. } | Task::Receive(roster) => {
+                let receivers = roster.round.transfer.iter().flat_map(|it| it.to.iter());
+                let groups = roster.round.participants.iter().chain(receivers);
+                groups.filter_map(|group| roster.lane[group.index()]).collect()
             }
             _ => Vec::new(),
         }
@@ -352,10 +352,10 @@ impl World {
 
     fn answer(&mut self, node: Node, done: Done) {
         let trainer = &mut self.hosts[node.0].trainer;
-        if let (Some(Task::Send { plan, .. } | Task::Receive(plan)), Done::Failed) =
+        if let (Some(Task::Send { roster, .. } | Task::Receive(roster)), Done::Failed) =
             (trainer.running.take().map(|it| it.task), &done)
         {
-            trainer.aborted_lane = Some(plan.round.next_generation);
+            trainer.aborted_lane = Some(roster.round.next_generation);
         }
         self.after(
             Duration::ZERO,

@@ -621,7 +621,7 @@ impl Host {
         }
         // This comes after every possible discard, because a discard makes a pass useless.
         self.cancel_useless_task(now);
-        self.step.announce_plan(&self.view, self.replica.layout(), &mut self.out);
+        self.step.announce_roster(&self.view, self.replica.layout(), &mut self.out);
         self.exchange_and_vote(now);
         // A save is of one exact step, so it must start before the next update does.
         if let Some((at, _)) = self.holds() {

@@ -8,7 +8,7 @@ mod early_frames;
 mod gradients;
 mod host_exchange;
 mod participants;
-mod plan;
+mod roster;
 
 use std::time::Duration;
 
@@ -22,13 +22,13 @@ pub use self::{
     attempt::Stage,
     host_exchange::{AllReduce, HostExchange},
     participants::Participants,
-    plan::plan,
+    roster::roster,
 };
 use self::{
     attempt::{Attempt, CastVote},
     early_frames::{EarlyFrames, Frame},
     gradients::Gradients,
-    plan::PlanAnnouncer,
+    roster::RosterAnnouncer,
 };
 use super::{
     io::Effect,
@@ -44,7 +44,7 @@ pub struct CurrentStep {
     early_frames: EarlyFrames,
     /// `None` if the trainer exchanges gradients itself, as PyTorch does.
     host_exchange: Option<Box<dyn HostExchange>>,
-    plans: PlanAnnouncer,
+    rosters: RosterAnnouncer,
     /// What the runtime was last told with [`Effect::Exchanging`].
     holds_link: bool,
 }
@@ -129,7 +129,7 @@ impl CurrentStep {
         }
     }
 
-    pub fn announce_plan(
+    pub fn announce_roster(
         &mut self,
         view: &ClusterView,
         layout: Option<&Layout>,
@@ -137,7 +137,7 @@ impl CurrentStep {
     ) {
         if layout.is_some() && self.host_exchange.is_none() {
             // A round of checks exchanges nothing.
-            self.plans.update(view, self.attempt.is_some() && view.round.checks.is_empty(), out);
+            self.rosters.update(view, self.attempt.is_some() && view.round.checks.is_empty(), out);
         }
     }
 
@@ -254,7 +254,7 @@ impl CurrentStep {
         }
         (!awaits_review && attempt.hand_to_trainer(now)).then(|| {
             let task = Task::Exchange {
-                plan: Box::new(plan(view, true)),
+                roster: Box::new(roster(view, true)),
                 parts: gradients.for_round(view),
             };
             (Job::Exchange(generation, step), task)

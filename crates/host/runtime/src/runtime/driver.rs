@@ -149,7 +149,7 @@ impl Driver {
             }
             Effect::Abandon => self.peers.abandon(),
             Effect::Exchanging(exchanging) => self.context.network.set_exchanging(exchanging),
-            Effect::Plan(plan) => self.task_queue.set_plan(*plan),
+            Effect::Roster(roster) => self.task_queue.set_roster(*roster),
             Effect::Task(task) => {
                 if matches!(task, Task::Exchange { .. }) {
                     self.context.hooks.reach(Moment::Exchange);

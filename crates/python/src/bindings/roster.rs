@@ -1,4 +1,4 @@
-//! [`host::ExchangePlan`] in the terms of torch.distributed: hosts by rank.
+//! [`host::Roster`] in the terms of torch.distributed: hosts by rank.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use super::peer::Peer;
 /// Who exchanges gradients in one round.
 #[pyclass(frozen, get_all, from_py_object, module = "spareline._native")]
 #[derive(Clone)]
-pub struct Plan {
+pub struct Roster {
     /// The restore, the generation and the step.
     round: (u64, u64, u64),
     /// The lane's hosts that take part. `None` unless this host is one of them.
@@ -35,9 +35,9 @@ pub struct Plan {
 /// Hosts in ascending order of group, and this host's rank among them.
 type Members = (Vec<Peer>, usize);
 
-impl Plan {
-    pub fn new(plan: &host::ExchangePlan, own: protocol::Peer) -> Self {
-        let host::ExchangePlan { round, lane, own_group, reduction } = plan;
+impl Roster {
+    pub fn new(roster: &host::Roster, own: protocol::Peer) -> Self {
+        let host::Roster { round, lane, own_group, reduction } = roster;
         let members = |peers: Vec<protocol::Peer>| {
             let rank = peers.iter().position(|peer| peer.incarnation == own.incarnation)?;
             Some((peers.into_iter().map(Peer::from).collect(), rank))
@@ -68,7 +68,7 @@ impl Plan {
 }
 
 #[pymethods]
-impl Plan {
+impl Roster {
     #[new]
     #[pyo3(signature = (round, participants, lane, workers, own_groups, is_ordered = true, connected_in = None))]
     fn from_fields(

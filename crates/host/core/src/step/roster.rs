@@ -5,31 +5,31 @@
 
 use spareline_protocol::{Generation, Slot, Step};
 
-use crate::{io::Effect, task::ExchangePlan, view::ClusterView};
+use crate::{io::Effect, task::Roster, view::ClusterView};
 
 /// The generation and the step, then the next generation and whether there is a transfer.
 type RoundVersion = (Generation, Step, Generation, bool);
 
 #[derive(Debug, Default)]
-pub struct PlanAnnouncer {
-    /// All that the latest plan depends on: its round, the lane's version, the host's slot, and
+pub struct RosterAnnouncer {
+    /// All that the latest roster depends on: its round, the lane's version, the host's slot, and
     /// whether the host had an attempt.
     announced: Option<(RoundVersion, u64, Option<Slot>, bool)>,
 }
 
-impl PlanAnnouncer {
+impl RosterAnnouncer {
     pub fn update(&mut self, view: &ClusterView, has_attempt: bool, out: &mut Vec<Effect>) {
         let (round, lane) = (&view.round, view.lane());
         let round = (round.generation, round.step, round.next_generation, round.transfer.is_some());
         let current = Some((round, lane.version, view.slot(), has_attempt));
         if std::mem::replace(&mut self.announced, current) != current {
-            out.push(Effect::Plan(Box::new(plan(view, has_attempt))));
+            out.push(Effect::Roster(Box::new(roster(view, has_attempt))));
         }
     }
 }
 
-pub fn plan(view: &ClusterView, has_attempt: bool) -> ExchangePlan {
-    ExchangePlan {
+pub fn roster(view: &ClusterView, has_attempt: bool) -> Roster {
+    Roster {
         round: view.round.clone(),
         lane: view.lane().peers.clone(),
         own_group: view.active_slot().filter(|_| has_attempt).map(|slot| slot.group),
@@ -43,13 +43,13 @@ mod tests {
     use crate::testing::{SLOT, view};
 
     #[test]
-    fn a_plan_is_announced_once_and_withdrawn_with_its_attempt() {
-        let (mut announcer, view) = (PlanAnnouncer::default(), view(&[0, 1], 5));
+    fn a_roster_is_announced_once_and_withdrawn_with_its_attempt() {
+        let (mut announcer, view) = (RosterAnnouncer::default(), view(&[0, 1], 5));
         let announced = [true, true, false].map(|has_attempt| {
             let mut out = Vec::new();
             announcer.update(&view, has_attempt, &mut out);
-            let Some(Effect::Plan(plan)) = out.pop() else { return None };
-            Some(plan.own_group)
+            let Some(Effect::Roster(roster)) = out.pop() else { return None };
+            Some(roster.own_group)
         });
         assert_eq!(announced, [Some(Some(SLOT.group)), None, Some(None)]);
     }
