@@ -292,3 +292,27 @@ fn a_restore_does_not_go_further_back_while_the_host_that_has_loaded_may_return(
     train(&mut world, 1);
     assert_eq!(recovery(&mut world).0, [5]);
 }
+
+#[test]
+fn a_restore_does_not_wait_for_the_store_if_a_host_that_has_lost_its_slot_has_loaded() {
+    let mut world = start(0, 7, |shape| {
+        (shape.spec.store, shape.spec.min_groups) = (Some("store".into()), 2);
+    });
+    world.inflict(Fault::StoreAbsent, FOR_GOOD);
+    let [first, _] = assigned(&world);
+    rewind(&mut world, 5);
+    until(&mut world, |run| run.restore().0 == 1);
+    let others: Vec<_> = world.host_nodes().filter(|&node| node != first).collect();
+    crash(&mut world, others, Disk::Empty, 6 * SECOND);
+    world.run_for(SECOND).unwrap();
+    world.inflict(Fault::Rot(first), SECOND);
+    // It is away when the others return, and one of them gets its slot.
+    world.inflict(Fault::Pause(first), 10 * SECOND);
+    world.run_for(9 * SECOND).unwrap();
+    assert!(!assigned(&world).contains(&first));
+    world.take_changes();
+    train(&mut world, 1);
+    let changes = world.take_changes();
+    let is_harm = |it: &Change| matches!(it, Change::Fault { .. } | Change::Restore { .. });
+    assert!(!changes.iter().any(is_harm), "{changes:#?}");
+}

@@ -31,9 +31,10 @@ impl Leader {
         if !(is_needed || is_behind) || !view.has_hosts_for_quorum() || self.rewind.is_some() {
             return None;
         }
+        // A host that has lost its slot since it loaded is as good a source as any.
         let has_copy = |rank| {
-            let mut lane = run_state.assignments().lane_hosts(rank);
-            lane.any(|host| view.is_alive(host) && view.has_copy(host))
+            let mut hosts = run_state.assignments().hosts();
+            hosts.any(|(host, _)| view.is_alive(host) && view.copy(host) == Some(rank))
         };
         // The other hosts can resync from those that have loaded, so no lost shard is waited for.
         let can_resync =
