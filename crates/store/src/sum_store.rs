@@ -6,13 +6,14 @@
 //! A file is a row of equal slots, one for each block of the stripe. A slot holds the block's
 //! length and checksum, and then its bytes. The checksum also covers the file's name and the
 //! block's number, so a slot that was never written, or that belongs elsewhere, reads as damaged.
+//! A mark at the end shows that the file was finished.
 
 use std::{
     collections::BTreeMap,
     fs::{self, File},
     io,
     os::unix::fs::FileExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::mpsc,
 };
 
@@ -23,6 +24,8 @@ use spareline_protocol::{
 };
 
 const HEADER_BYTES: usize = 8;
+/// Follows the last block of a finished file.
+const END_MARK: [u8; 8] = *b"finished";
 /// No block is as large as this. The bound is for sizes that come from a peer.
 const BLOCK_BYTES_MAX: u32 = 1 << 20;
 /// While the thread has nothing else to do, it syncs a file that has this many unsynced bytes. The
@@ -129,7 +132,9 @@ impl Disk {
             }
         }
         self.used_bytes = self.sizes.values().sum();
-        (self.on_event)(SumDiskEvent::Listed(self.sizes.keys().copied().collect()));
+        // A file that a crash has cut short must not count as a copy, or a drain could take the other.
+        let finished = self.sizes.keys().filter(|&&file| is_finished(&self.path(file)));
+        (self.on_event)(SumDiskEvent::Listed(finished.copied().collect()));
     }
 
     fn perform(&mut self, log_index: u64, task: SumDiskTask) {
@@ -227,6 +232,8 @@ impl Disk {
     fn finish(&mut self, log_index: u64, file: SumFile) -> io::Result<()> {
         let Some(mut open) = self.open.take_if(|open| open.name == file) else { return Ok(()) };
         self.config.hooks.check_disk()?;
+        open.file.write_all_at(&END_MARK, open.file.metadata()?.len())?;
+        open.unsynced_bytes += END_MARK.len();
         let SumFile { step, rank, stripe: Chunk { index: stripe, of: stripes }, .. } = file;
         let event = Event::StoredSum { step, rank, stripe, stripes, path: &self.path(file) };
         self.config.history.record(log_index, event);
@@ -311,6 +318,15 @@ fn bytes_to_keep_free(disk_bytes: u64, own_bytes: u64, reserved_bytes: u64) -> u
     (disk_bytes / 4).min(FLOOR_BYTES_MAX) + own_bytes + reserved_bytes
 }
 
+fn is_finished(path: &Path) -> bool {
+    let mut end = [0; END_MARK.len()];
+    let read = File::open(path).and_then(|file| {
+        let offset = file.metadata()?.len().saturating_sub(end.len() as u64);
+        file.read_exact_at(&mut end, offset)
+    });
+    read.is_ok() && end == END_MARK
+}
+
 fn slot_bytes(block_bytes_max: u32) -> u64 {
     HEADER_BYTES as u64 + u64::from(block_bytes_max)
 }
@@ -348,8 +364,6 @@ fn parse_name(name: &str) -> Option<SumFile> {
 
 #[cfg(test)]
 mod tests {
-    use std::path::Path;
-
     use spareline_protocol::{Incarnation, Peer};
 
     use super::*;
@@ -422,6 +436,21 @@ mod tests {
     }
 
     #[test]
+    fn a_file_that_its_process_has_not_finished_is_not_listed() {
+        let temp = tempfile::tempdir().unwrap();
+        let ((mut rig, _), file) = (Rig::start(temp.path()), file(7));
+        let blocks = vec![(1, 0..3), (3, 3..8)];
+        for task in [
+            SumDiskTask::Create { file, blocks, block_bytes_max: 5, reserved_bytes: 0 },
+            SumDiskTask::Write { file, block: 3, bytes: Bytes::from("three") },
+        ] {
+            rig.0.submit(0, task).unwrap();
+        }
+        assert!(rig.read(file).is_none());
+        assert_eq!(Rig::start(temp.path()).1, []);
+    }
+
+    #[test]
     fn a_changed_cut_or_renamed_file_is_not_served() {
         let temp = tempfile::tempdir().unwrap();
         let (mut rig, _) = Rig::start(temp.path());
@@ -430,8 +459,9 @@ mod tests {
         let sound = fs::read(path(7)).unwrap();
         fs::write(path(8), &sound).unwrap();
         assert!(rig.read(file(8)).is_none());
-        let changed = [&sound[..sound.len() - 1], b"?"].concat();
-        for damaged in [&changed[..], &sound[..sound.len() - 1], &vec![0; sound.len()]] {
+        let cut = &sound[..sound.len() - END_MARK.len() - 1];
+        let changed = [cut, b"?", &END_MARK].concat();
+        for damaged in [&changed[..], cut, &vec![0; sound.len()]] {
             fs::write(path(7), damaged).unwrap();
             assert!(rig.read(file(7)).is_none());
         }

@@ -38,7 +38,8 @@ fn pad(block: u32, trimmed: &TrimmedBlock) -> StoredBlock {
 impl World {
     pub(super) fn start_sum_store(&mut self, node: Node) {
         self.hosts[node.0].unreported_sums.clear();
-        let files = self.hosts[node.0].disk.sums.files.keys().copied().collect();
+        let files = self.hosts[node.0].disk.sums.files.iter();
+        let files = files.filter(|(_, it)| it.is_finished).map(|(&file, _)| file).collect();
         let background_work =
             BackgroundWork::Event(Box::new(Event::SumDisk(SumDiskEvent::Listed(files))));
         self.after_sum_disk(node, self.shape.sum_sync_time, background_work);
@@ -118,6 +119,7 @@ impl World {
             }
             SumDiskTask::Finish(file) => {
                 let Some(content) = files.get_mut(&file) else { return };
+                content.is_finished = true;
                 content.is_whole = content.blocks.len() == content.block_count;
                 self.checker.sum_copies.insert((file, node));
                 let checksums = content.blocks.values().map(|block| block.checksum);

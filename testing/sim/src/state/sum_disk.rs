@@ -18,6 +18,7 @@ pub struct SumFileContent {
     pub blocks: BTreeMap<u32, TrimmedBlock>,
     /// How many blocks it is to have.
     pub block_count: usize,
+    pub is_finished: bool,
     /// It was finished, and has lost no block since.
     pub is_whole: bool,
     pub is_synced: bool,
