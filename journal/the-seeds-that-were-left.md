@@ -49,3 +49,34 @@ now keep a block without its padding. The 6,000 seeds above had needed over 14 G
 New tests catch 20 of the 50 survivors that could do harm, which we checked by applying each by hand. We began with the worst: a rewind that is logged
 before anyone has read its target, a restore that goes back past a live copy, a drain of a disk that nobody has listed, a sum that is given up too
 soon, and a report of a file whose sync has failed. None of these tests found a bug.
+
+## Fresh seeds
+
+With those fixes, 36 cloud machines of 8 cores each ran seeds for five minutes, from 3,400,000,000 on and a million apart. Four of them
+drew only one kind of cluster. Their seeds, marked with a star, need that filter in `Shape::draw`.
+
+| Clusters | Seeds | Failed |
+|---|--:|--:|
+| Any | 1,124,000 | 13 |
+| An update that needs the group, on narrow links | 50,000 | 2 |
+| Kernels that are not deterministic, on narrow links | 38,000 | 2 |
+| State transfers | 28,000 | 0 |
+
+Before that, 50,000 seeds of these kinds had passed on one machine. Of 6,000 with steps of over 10 s, two had stalled at a spike.
+
+| Seeds | What happened | Now |
+|---|---|---|
+| 3400009316, 3404031936, 3409024350, 3417001488 | A restarted host listed a sum's file that its crash had cut short. A drain then took the only whole copy. | A finished file ends with a mark, and only such files are listed. All four pass. |
+| 3401033471, 3432011249* | A group whose update needs all ranks stayed out while it had a dead path. | Open |
+| 3417006214 | A stop did not save its last step. | Open |
+| 3408036422, 3429020848, 3434019929* | A long step needed three passes. | Open |
+| 3434003223* | A start waited for hosts that it did not need. | Open |
+| 3423014779 | A second restore loaded the same state. | Open |
+| 3403022174, 3418015888, 3433022752*, 3418038935 | Three healthy hosts were blamed, and a replay was slow. | Open, and not traced |
+| 3422001423 | A run without checkpoints reached step 10,000, and deleted its first sum as documented. | The checker is wrong, and unchanged. |
+
+A file could instead have got its name when it is finished. But that needs a sync of the folder on the path of every vote, while the mark is
+synced with the last blocks. We did not measure either.
+
+Another trial showed a restore that waited for a lost shard, although a host that had since lost its slot had loaded it. Such a host now counts as a source.
+No campaign has followed these two fixes.
