@@ -55,7 +55,8 @@ def test_one_copy_is_enough_and_a_sum_without_any_is_named(cluster: Cluster):
     assert all(len(found) == 1 for found in digests(cluster).values())
 
     (damaged,) = cluster.dir.glob("nodes/h1/sums/*/step-3.*")
-    damaged.write_bytes(damaged.read_bytes()[:-100] + bytes(range(100)))
+    sound = damaged.read_bytes()
+    damaged.write_bytes(sound[:-108] + bytes(range(100)) + sound[-8:])
     cluster.start(options, "--noisy")
     cluster.finish(3)
     assert "replaying step 3" in cluster.output()
