@@ -47,3 +47,7 @@ that a pass of 15 s then lengthens the next deadline, and a hang stalls the run 
 
 **The price.** Two hosts that hang in one step of a small run look like a shared slowdown, and are waited for up to four
 times as long as one.
+
+**The last to finish.** At first only groups that were still computing counted as sharing a slowdown. As they finished one by one, the last two were late alone,
+and were evicted if the leader happened to look in those milliseconds. The test passed until an unrelated change moved the leader's polls. A group
+now counts for the usual margin after it has finished.
