@@ -262,10 +262,11 @@ fn bad_batches_are_skipped_also_in_a_replay_and_a_wrong_gradient_never_commits()
 
 #[test]
 fn a_limit_on_the_gradient_norm_skips_a_step_whose_outlier_every_machine_confirms() {
+    // In mid-pass the fault could reach only one rank of a group, which would rightly be evicted.
     let drill = Drill::new(
         "run = { seconds = 2 }
          checks = { grad_norm_spike_factor = 3, skip_budget = 0.002 }
-         fault = [{ at_s = 0.5, do = 'miscompute', target = 'all-hosts', factor = 100 }]
+         fault = [{ at_s = 0.5, when = 'commit', do = 'miscompute', target = 'all-hosts', factor = 100 }]
          expect = { skipped = 8 }",
     )
     .passes();
