@@ -71,12 +71,14 @@ impl StepResults {
         step
     }
 
-    /// The groups whose own gradient is an outlier, if some other group's is not. They are no
+    /// The groups without an ordinary gradient of their own, if some other group has one. They are no
     /// witnesses for an outlier, or two machines that are wrong alike would outvote a sound one.
     pub fn suspects(&self) -> GroupSet {
         let owns = self.batches.iter().map(Batch::own);
-        let (usual, others): (Vec<_>, Vec<_>) = owns.partition(|it| self.limits.is_plausible(it));
-        others.iter().filter(|_| !usual.is_empty()).map(|it| it.by).collect()
+        // In a replay, a group can have several batches.
+        let usual = owns.clone().filter(|it| self.limits.is_plausible(it));
+        let usual: GroupSet = usual.map(|it| it.by).collect();
+        owns.map(|it| it.by).filter(|&by| !usual.is_empty() && !usual.contains(by)).collect()
     }
 
     /// The smallest and the largest norm among the gradients that go into the sum.
