@@ -16,10 +16,9 @@ from record import FILES, Record, check_ending, check_format
 from watch import Seen, Watcher
 
 #: The expectations that a busy machine can miss while every promise holds.
-SPEEDS = ("goodput", "longest_stall_s", "checkpoint_age", "groups_at_end")
-#: The kinds of finding that are no broken promise. A zombie may hear that it is fenced before the
-#: thread that writes its frames gets a CPU, and then there is nothing to reject.
-LEADS = ("speed", "zombie", *(check.__name__ for check in service.CHECKS))
+SPEEDS = ("goodput", "checkpoint_age")
+#: The kinds of finding that are no broken promise.
+LEADS = ("speed", *(check.__name__ for check in service.CHECKS))
 
 
 def to_toml(scenario: dict) -> str:
