@@ -12,15 +12,17 @@ MAKEFLAGS += --jobs=2
 unexport MAKEFLAGS MFLAGS
 
 CARGO_TEST := cargo test --workspace --locked
-# Most of a test's time goes into waiting for the processes that it has started.
+# python/tests/conftest.py chooses the number of processes, and the order of the tests.
 PYTEST := SPARELINE_PROGRAM=$(TARGET)/debug/spareline \
-	pytest --numprocesses=auto --maxprocesses=8 --dist=worksteal
+	pytest --numprocesses=auto --maxprocesses=16 --dist=load --maxschedchunk=1
 # torchtitan needs older versions of some libraries than the other tests do. They are kept here,
 # and take precedence in its tests only.
 TORCHTITAN := $(CURDIR)/$(VENV)/torchtitan
 TORCHTITAN_TESTS := --disable-plugin-autoload -p xdist python/tests/test_torchtitan*.py
+IS_LARGE_MACHINE := $(shell test $$(nproc) -ge 24 && echo yes)
 # The tests with "cuda" or "gpu" in their names run on a model of CUDA and NCCL.
-FAKEGPU_TESTS := testing/fakegpu/run env $(PYTEST) -k 'cuda or gpu' testing/fakegpu python/tests
+FAKEGPU_TESTS := testing/fakegpu/run env $(PYTEST) --maxprocesses=8 -k 'cuda or gpu' \
+	testing/fakegpu python/tests
 CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 	python -c 'import sys, torch; sys.exit(not torch.version.cuda)'
 
@@ -32,10 +34,14 @@ CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 test: build extension $(TORCHTITAN)/.ready
 	$(CARGO_TEST) --no-fail-fast
 	$(PYTEST) python/tests
-	if $(CAN_FAKE_A_GPU); then $(FAKEGPU_TESTS); else \
-		echo "SKIPPED: the fake GPU needs $(CXX) and a CUDA build of PyTorch"; test -z "$$CI"; fi
-	PYTHONPATH=$(TORCHTITAN) $(PYTEST) --maxprocesses=2 $(TORCHTITAN_TESTS)
-	$(PYTEST) deploy/tests
+# Each of these two ends with a few long runs, which leave most of a large machine idle.
+ifdef IS_LARGE_MACHINE
+	$(MAKE) --old-file=extension --output-sync test-fakegpu test-torchtitan
+else
+	$(MAKE) --old-file=extension test-fakegpu
+	$(MAKE) --old-file=extension test-torchtitan
+endif
+	$(PYTEST) --maxprocesses=8 deploy/tests
 
 # The Rust tests start an S3 server from the environment.
 test-rust: build $(VENV)/.ready
@@ -46,7 +52,8 @@ test-python: extension
 	$(PYTEST) $(TESTS)
 
 test-fakegpu: extension
-	$(FAKEGPU_TESTS)
+	if $(CAN_FAKE_A_GPU); then $(FAKEGPU_TESTS); else \
+		echo "SKIPPED: the fake GPU needs $(CXX) and a CUDA build of PyTorch"; test -z "$$CI"; fi
 
 # Faults between groups and inside them, in every layout, with one hardware queue and with eight.
 test-fakegpu-full: extension
@@ -76,7 +83,8 @@ test-random: extension
 	SEEDS=$(SEEDS) $(PYTEST) --maxprocesses=3 python/tests/test_random_runs.py
 
 test-torchtitan: extension $(TORCHTITAN)/.ready
-	PYTHONPATH=$(TORCHTITAN) $(PYTEST) --maxprocesses=2 $(TORCHTITAN_TESTS)
+	PYTHONPATH=$(TORCHTITAN) $(PYTEST) --maxprocesses=$(if $(IS_LARGE_MACHINE),3,2) \
+		$(TORCHTITAN_TESTS)
 
 # Every layout, with three groups. It prints how far each is from plain torchtitan.
 test-torchtitan-full: extension $(TORCHTITAN)/.ready
