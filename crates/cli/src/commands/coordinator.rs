@@ -75,11 +75,11 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     };
     runtime::block_on(async {
         from_store.apply(&mut config.spec, &config.dir).await?;
-        let mut signals = StopSignals::listen()?;
+        let signals = StopSignals::listen()?;
         let (origin, dir) = (config.spec.origin.clone(), config.dir.clone());
         let server = Server::start(config).await?;
         FromStore::remember(origin.as_ref(), &dir)?;
-        server.run(signals.next()).await?;
+        server.run(signals).await?;
         Ok(Exit::Success)
     })
 }

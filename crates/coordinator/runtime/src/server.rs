@@ -5,14 +5,12 @@ use std::{
     io,
     net::{SocketAddr, ToSocketAddrs},
     path::PathBuf,
-    pin::pin,
     sync::Arc,
-    thread,
 };
 
 use spareline_coordinator_core::machine::LinkId;
 use spareline_net::{IoThreads, Listener, Network, Purpose, Role, Security};
-use spareline_node::{Folder, History, Hooks};
+use spareline_node::{Folder, History, Hooks, StopSignals};
 use spareline_protocol::{Refusal, RunSpec, is_valid_name};
 use tokio::sync::{mpsc, oneshot};
 
@@ -63,91 +61,59 @@ pub enum Error {
     Crashed,
 }
 
-/// A running coordinator. It has threads of its own, so it never blocks its caller's runtime.
+/// A coordinator that has bound its ports and read its log.
 pub struct Server {
+    driver: Driver,
+    store: StoreWatch,
     inbox: Inbox,
-    http_address: Option<SocketAddr>,
-    ended: oneshot::Receiver<Result<(), Error>>,
+    inputs: mpsc::Receiver<Input>,
+    _page: Option<oneshot::Sender<()>>,
+    _folder: Folder,
 }
 
 impl Server {
-    /// Returns once the ports are bound and the log is read.
+    /// The caller's runtime must have one thread, which the driver shares with the sockets' readers.
     pub async fn start(config: Config) -> Result<Self, Error> {
+        config.spec.validate()?;
         let (inbox, inputs) = mpsc::channel(INBOX_MAX);
-        let ((ready, started), (end, ended)) = (oneshot::channel(), oneshot::channel());
-        let serving = serve(config, inbox.clone(), inputs, ready);
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        thread::Builder::new().name("driver".into()).spawn(move || {
-            let outcome = runtime.block_on(serving);
-            runtime.shutdown_background();
-            let _ = end.send(outcome);
-        })?;
-        match started.await {
-            Ok(http_address) => Ok(Self { inbox, http_address, ended }),
-            Err(_) => Err(ended.await.ok().and_then(Result::err).unwrap_or(Error::Crashed)),
+        let peers = Arc::new(config.peers()?);
+        let network = Network::new(&config.name, config.security.clone());
+        let listen =
+            config.listen.map_or_else(|| resolve(&config.coordinators[&config.name]), Ok)?;
+        let folder = Folder::open(&config.dir, spareline_node::Owner::Coordinator(&config.name))?;
+        spareline_node::raise_open_files_limit();
+        let limit = ConnectionLimit::new(spareline_node::open_files_limit());
+        let listener_limit = limit.clone();
+        let listener = network
+            .listen(listen, Role::Coordinator, move |it| listener_limit.check_greeting(it))?;
+        let page = config.http.map(|address| Page::bind(address, &network)).transpose()?;
+        let history = History::open(config.history.as_deref())?;
+        let hooks = Hooks::connect(config.hooks.as_deref(), &config.name, None).await?;
+        network.set_hooks(&hooks);
+        let writers = Arc::new(links::start_writers(&config.spec));
+        let (spec, dir) = (config.spec, folder.path().into());
+        let driver = Driver::new(spec.clone(), dir, peers.clone(), history, hooks.clone())?;
+        let store = StoreWatch::start(spec, peers.clone(), hooks, inbox.clone()).await?;
+
+        let http = page.as_ref().map(|page| tracing::field::display(page.address()));
+        let page = page.map(|page| page.spawn(inbox.clone(), peers.clone())).transpose()?;
+        for peer in peers.others() {
+            tokio::spawn(peers.clone().dial(peer, network.clone(), inbox.clone()));
         }
+        tokio::spawn(accept(listener, limit, writers, peers, inbox.clone()));
+        tracing::info!(name = config.name, address = %listen, http, "the coordinator is listening");
+        Ok(Self { driver, store, inbox, inputs, _page: page, _folder: folder })
     }
 
-    /// The address of the page, with the port that was chosen if 0 was asked for.
-    pub fn http_address(&self) -> Option<SocketAddr> {
-        self.http_address
+    /// Serves until the process is asked to stop. A leader then hands over before it returns.
+    pub async fn run(self, mut signals: StopSignals) -> Result<(), Error> {
+        let Self { driver, store, inbox, inputs, .. } = self;
+        tokio::spawn(async move {
+            signals.next().await;
+            inbox.send(Input::Stop).await
+        });
+        Ok(tokio::spawn(driver.run(inputs, store)).await.map_err(|_| Error::Crashed)??)
     }
-
-    /// Serves until `shutdown` completes. A leader then hands over before it returns.
-    pub async fn run(mut self, shutdown: impl Future<Output = ()>) -> Result<(), Error> {
-        let stop = async {
-            shutdown.await;
-            let _ = self.inbox.send(Input::Stop).await;
-            std::future::pending().await
-        };
-        tokio::select! {
-            outcome = &mut self.ended => outcome.unwrap_or(Err(Error::Crashed)),
-            never = pin!(stop) => never,
-        }
-    }
-}
-
-impl Drop for Server {
-    fn drop(&mut self) {
-        let _ = self.inbox.try_send(Input::Stop);
-    }
-}
-
-async fn serve(
-    config: Config,
-    inbox: Inbox,
-    inputs: mpsc::Receiver<Input>,
-    ready: oneshot::Sender<Option<SocketAddr>>,
-) -> Result<(), Error> {
-    config.spec.validate()?;
-    let peers = Arc::new(config.peers()?);
-    let network = Network::new(&config.name, config.security.clone());
-    let listen = config.listen.map_or_else(|| resolve(&config.coordinators[&config.name]), Ok)?;
-    let folder = Folder::open(&config.dir, spareline_node::Owner::Coordinator(&config.name))?;
-    spareline_node::raise_open_files_limit();
-    let limit = ConnectionLimit::new(spareline_node::open_files_limit());
-    let listener_limit = limit.clone();
-    let listener =
-        network.listen(listen, Role::Coordinator, move |it| listener_limit.check_greeting(it))?;
-    let page = config.http.map(|address| Page::bind(address, &network)).transpose()?;
-    let history = History::open(config.history.as_deref())?;
-    let hooks = Hooks::connect(config.hooks.as_deref(), &config.name, None).await?;
-    network.set_hooks(&hooks);
-    let writers = Arc::new(links::start_writers(&config.spec));
-    let (spec, dir) = (config.spec, folder.path().into());
-    let driver = Driver::new(spec.clone(), dir, peers.clone(), history, hooks.clone())?;
-    let store = StoreWatch::start(spec, peers.clone(), hooks, inbox.clone()).await?;
-
-    let http_address = page.as_ref().map(Page::address);
-    let _page = page.map(|page| page.spawn(inbox.clone(), peers.clone())).transpose()?;
-    for peer in peers.others() {
-        tokio::spawn(peers.clone().dial(peer, network.clone(), inbox.clone()));
-    }
-    tokio::spawn(accept(listener, limit, writers, peers, inbox));
-    let http = http_address.map(tracing::field::display);
-    tracing::info!(name = config.name, address = %listen, http, "the coordinator is listening");
-    let _ = ready.send(http_address);
-    Ok(tokio::spawn(driver.run(inputs, store)).await.map_err(|_| Error::Crashed)??)
 }
 
 async fn accept(
