@@ -443,10 +443,7 @@ def test_a_copy_of_the_weights_that_is_taken_now_and_then_is_no_average():
 
 @pytest.mark.parametrize("script", SUPPORTED)
 def test_it_trains_as_in_plain_pytorch_across_a_change_of_host(script):
-    script().train(STEPS // 2)
-    (successor := script()).train(STEPS)
-    (plain := script()).train_plainly()
-    torch.testing.assert_close(successor.result(), plain.result(), rtol=0, atol=0)
+    script.check_across_a_change_of_host()
 
 
 @pytest.mark.parametrize("script", REFUSED)

@@ -18,15 +18,21 @@ fn make_foreign(cluster: &Cluster, name: &str) {
     transaction.commit().unwrap();
 }
 
-#[test]
-fn a_stopped_run_is_upgraded_with_its_whole_log_and_a_running_one_is_refused() {
+/// A run whose nodes have all exited after a clean stop, and its step log.
+fn stopped_run() -> (Cluster, String) {
     let mut cluster = Cluster::training();
     cluster.run("stop --wait");
     assert_eq!(HOSTS.map(|host| cluster.exit_code(host)), [Some(0); 3]);
     let log = cluster.run("log --json");
     COORDINATORS.iter().for_each(|name| cluster.signal(name, Signal::TERM));
+    assert_eq!(COORDINATORS.map(|name| cluster.exit_code(name)), [Some(0); 3]);
+    (cluster, log)
+}
+
+#[test]
+fn a_stopped_run_is_upgraded_with_its_whole_log_and_a_running_one_is_refused() {
+    let (mut cluster, log) = stopped_run();
     for name in COORDINATORS {
-        assert_eq!(cluster.exit_code(name), Some(0));
         make_foreign(&cluster, name);
     }
 
@@ -50,13 +56,8 @@ fn a_stopped_run_is_upgraded_with_its_whole_log_and_a_running_one_is_refused() {
 
 #[test]
 fn a_stopped_run_whose_logs_are_all_damaged_goes_on_from_its_other_copy() {
-    let mut cluster = Cluster::training();
-    cluster.run("stop --wait");
-    assert_eq!(HOSTS.map(|host| cluster.exit_code(host)), [Some(0); 3]);
-    let log = cluster.run("log --json");
-    COORDINATORS.iter().for_each(|name| cluster.signal(name, Signal::TERM));
+    let (mut cluster, log) = stopped_run();
     for name in COORDINATORS {
-        assert_eq!(cluster.exit_code(name), Some(0));
         fs::write(cluster.path(&format!("{name}/log.redb")), [7; 8192]).unwrap();
     }
     fs::write(cluster.path("c2/stopped.cbor"), [7; 8192]).unwrap();
