@@ -3,7 +3,6 @@
 import atexit
 import ctypes
 import logging
-import sys
 import threading
 import time
 from collections.abc import Callable
@@ -53,6 +52,5 @@ def _park_late_threads() -> None:
 
     That is likely when a run ends, because the peer that the thread waits for is exiting too.
     """
-    if sys.platform == "linux":
-        set_terminate = ctypes.CDLL("libstdc++.so.6")._ZSt13set_terminatePFvvE
-        set_terminate(ctypes.c_void_p(_native.terminate_handler()))
+    set_terminate = ctypes.CDLL("libstdc++.so.6")._ZSt13set_terminatePFvvE
+    set_terminate(ctypes.c_void_p(_native.terminate_handler()))

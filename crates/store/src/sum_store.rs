@@ -243,7 +243,6 @@ impl Disk {
         self.last_error = None;
         (self.on_event)(SumDiskEvent::Synced(file));
         // A sum is hardly ever read, so its pages should not push others out of the cache.
-        #[cfg(target_os = "linux")]
         let _ = rustix::fs::fadvise(&open.file, 0, None, rustix::fs::Advice::DontNeed);
         Ok(())
     }

@@ -7,7 +7,6 @@ import ctypes
 import gc
 import os
 import signal
-import sys
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -20,8 +19,7 @@ _thread = threading.local()
 
 
 def die_with_parent() -> None:
-    if sys.platform == "linux":
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
 
 
 @contextmanager
@@ -39,8 +37,7 @@ def _after_fork() -> None:
     gc.freeze()
     if getattr(_thread, "is_loading", False):
         die_with_parent()
-    if sys.platform == "linux":
-        release_inherited_lock()
+    release_inherited_lock()
 
 
 os.register_at_fork(after_in_child=_after_fork)

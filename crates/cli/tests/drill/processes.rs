@@ -38,7 +38,6 @@ fn is_gone(pid: i32) -> bool {
 }
 
 #[test]
-#[cfg(target_os = "linux")]
 fn no_process_outlives_a_killed_drill_not_even_a_stopped_one() {
     let drill = Drill::new(
         "run = { seconds = 120 }

@@ -80,7 +80,6 @@ impl Hooks {
         peer: Option<Peer>,
     ) -> io::Result<Lines<BufReader<tokio::net::UnixStream>>> {
         // A stopped process cannot see the socket close, but it can be killed.
-        #[cfg(target_os = "linux")]
         rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
 
         // With thousands of nodes starting, the backlog fills. Only a blocking connect waits then.

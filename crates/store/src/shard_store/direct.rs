@@ -92,18 +92,12 @@ fn transfer(file: &File, mut attempt: impl FnMut() -> io::Result<usize>) -> io::
     }
 }
 
-#[cfg(target_os = "linux")]
 fn set_direct(file: &File, is_direct: bool) -> io::Result<()> {
     use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 
     let mut flags = fcntl_getfl(file)?;
     flags.set(OFlags::DIRECT, is_direct);
     Ok(fcntl_setfl(file, flags)?)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn set_direct(_: &File, _: bool) -> io::Result<()> {
-    Err(io::ErrorKind::Unsupported.into())
 }
 
 #[cfg(test)]
