@@ -7,6 +7,7 @@ use spareline_protocol::ErrorClass;
 #[repr(u8)]
 pub enum Exit {
     Success = 0,
+    /// The only error after which a restart can help.
     Failure = 1,
     BadInput = 2,
     RunHalted = 3,
@@ -23,7 +24,10 @@ impl Exit {
 
 impl From<ErrorClass> for Exit {
     fn from(class: ErrorClass) -> Self {
-        let named = [Self::BadInput, Self::RunHalted];
-        named.into_iter().find(|&exit| exit as u8 == class.exit_code()).unwrap_or(Self::Failure)
+        match class {
+            ErrorClass::BadInput => Self::BadInput,
+            ErrorClass::RunHalted => Self::RunHalted,
+            ErrorClass::Unavailable | ErrorClass::Internal => Self::Failure,
+        }
     }
 }

@@ -89,11 +89,6 @@ impl Outbox {
         queue.closed || (queue.frames.is_empty() && !queue.writing)
     }
 
-    /// Whether the connection has failed or was closed.
-    pub fn is_closed(&self) -> bool {
-        self.0.queue.lock().closed
-    }
-
     /// Waits until the outbox [is idle](Self::is_idle).
     pub async fn flushed(&self) {
         loop {

@@ -62,18 +62,6 @@ impl RefusalKind {
     }
 }
 
-impl ErrorClass {
-    /// The exit code of a process that ends with such an error. Only after code 1 can a restart
-    /// help.
-    pub fn exit_code(self) -> u8 {
-        match self {
-            Self::Unavailable | Self::Internal => 1,
-            Self::BadInput => 2,
-            Self::RunHalted => 3,
-        }
-    }
-}
-
 impl Refusal {
     /// A refusal of bad input, unless [`Self::of_kind`] says otherwise.
     pub fn new(cause: impl Into<String>, hint: impl Into<String>) -> Self {

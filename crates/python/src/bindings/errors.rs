@@ -1,6 +1,6 @@
 //! One exception class for each [`ErrorClass`].
 
-use pyo3::{PyTypeInfo, create_exception, exceptions::PyException, prelude::*};
+use pyo3::{create_exception, exceptions::PyException, prelude::*};
 use spareline_protocol::{ErrorClass, Refusal};
 
 create_exception!(
@@ -40,17 +40,4 @@ pub fn failure(error: impl Into<anyhow::Error>) -> PyErr {
         ErrorClass::Unavailable => UnavailableError::new_err(message),
         ErrorClass::Internal => InternalError::new_err(message),
     }
-}
-
-/// Gives each class the attribute `exit_code`, as the `spareline` command would exit.
-pub fn set_exit_codes(py: Python<'_>) -> PyResult<()> {
-    let classes = [
-        (SparelineError::type_object(py), ErrorClass::Internal),
-        (BadInputError::type_object(py), ErrorClass::BadInput),
-        (RunHaltedError::type_object(py), ErrorClass::RunHalted),
-        (UnavailableError::type_object(py), ErrorClass::Unavailable),
-    ];
-    classes
-        .into_iter()
-        .try_for_each(|(python, class)| python.setattr("exit_code", class.exit_code()))
 }

@@ -22,13 +22,6 @@ fn main(py: Python<'_>, args: Vec<OsString>) -> u8 {
 
 #[pymodule]
 mod _native {
-    use pyo3::prelude::*;
-
-    #[pymodule_init]
-    fn init(module: &Bound<'_, PyModule>) -> PyResult<()> {
-        super::errors::set_exit_codes(module.py())
-    }
-
     #[pymodule_export]
     use super::{
         errors::{BadInputError, InternalError, RunHaltedError, SparelineError, UnavailableError},
