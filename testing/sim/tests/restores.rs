@@ -112,7 +112,10 @@ fn a_restore_does_not_wait_for_the_store_once_every_lane_has_loaded() {
 #[test]
 fn a_replay_that_is_retried_allows_holders_to_reconnect() {
     let mut world = start(0, 12, |shape| shape.determinism = Determinism::Until(Step(5)));
-    let hosts = world.host_nodes();
+    // A spare that stays away may have the sums, so the replay is worth a second try.
+    let (holders, mut hosts) = (assigned(&world), Vec::from_iter(world.host_nodes()));
+    hosts.sort_by_key(|node| !holders.contains(node));
+    crash(&mut world, hosts.pop(), Disk::Kept, 2 * FOR_GOOD);
     crash(&mut world, hosts, Disk::Empty, SECOND);
     until(&mut world, RunState::must_retry_replay);
     let holders = assigned(&world);

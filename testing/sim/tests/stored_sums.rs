@@ -109,6 +109,34 @@ fn late_holders_are_waited_for_at_once_for_the_last_step_or_if_sums_are_synced()
     }
 }
 
+fn changed(world: &World) -> Option<Step> {
+    world.run_state().unwrap().stored_sums().changed()
+}
+
+#[test]
+fn a_last_step_that_comes_out_otherwise_waits_for_its_holders_and_never_stands_silently() {
+    use Determinism::{Always, Never, Until};
+    // The kernels, the steps, when the holders return and with what; whether the weights change.
+    for (determinism, steps, late_s, disk, has_changed) in [
+        (Never, 1, 60, Disk::Kept, false),
+        (Until(Step(2)), 3, 60, Disk::Kept, false),
+        (Never, 1, 150, Disk::Kept, true),
+        (Never, 1, 1, Disk::Empty, true),
+        (Always, 3, 1, Disk::Empty, false),
+    ] {
+        let mut world = trained(Shape { determinism, ..shape() }, steps);
+        let late = holders(&world);
+        black_out(&mut world, |node| match late.contains(&node) {
+            true => (disk, SECOND * late_s),
+            false => (Disk::Kept, SECOND),
+        });
+        train(&mut world, 2);
+        assert_eq!(changed(&world), has_changed.then_some(Step(steps)), "{determinism:?} {late_s}");
+        assert_eq!(world.counts().loaded_steps, u64::from(late_s == 60));
+        assert_eq!(restores(&mut world), 1);
+    }
+}
+
 #[test]
 fn a_sum_that_is_gone_for_good_halts_the_run_and_is_named() {
     let mut world = trained(shape(), 10);
@@ -122,6 +150,7 @@ fn a_sum_that_is_gone_for_good_halts_the_run_and_is_named() {
         panic!("the run has not halted");
     };
     assert!(halt.contains("replaying step 1") && halt.contains("could not be read"), "{halt}");
+    assert_eq!(restores(&mut world), 1, "no host is missing, so a second try cannot help");
 }
 
 fn with_backend_reduction() -> Shape {

@@ -72,6 +72,7 @@ impl Rig {
                 norm_squared: 0.0,
                 loss: Some(2.5),
                 batch_norms: None,
+                fingerprint: Digest(0),
                 transfer: Default::default(),
                 written_sums: Vec::new(),
                 timings: Default::default(),

@@ -153,6 +153,15 @@ fn log(run_state: &RunState, change: &Change) {
         Change::Diverged { step } => {
             warn!(step = step.0, "a replay diverged from the logged state")
         }
+        Change::RecomputedLastStep { step, has_changed: true } => {
+            warn!(step = step.0, "the last committed step was computed again, with another result")
+        }
+        Change::RecomputedLastStep { step, has_changed: false } => {
+            info!(
+                step = step.0,
+                "the last committed step was computed again; its gradients' norms and sums match"
+            )
+        }
         Change::Restore { id, step } => {
             warn!(id = id.0, step = step.0, "restoring from a checkpoint")
         }

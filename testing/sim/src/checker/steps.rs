@@ -100,6 +100,7 @@ impl World {
         if is_replay {
             let noise = self.shape.determinism.noise(step, self.checker.restore);
             self.checker.follow_replay(step, is_loaded, noise);
+            self.check_change_is_told(by, log_id, step);
         }
         let Some(record) = record else { return };
         for group in record.participants.iter() {
@@ -119,6 +120,20 @@ impl World {
                     );
                 }
             }
+        }
+    }
+
+    /// A replay may end with other weights than were first applied only if the status says so.
+    fn check_change_is_told(&mut self, by: Node, log_id: LogId, step: Step) {
+        let Some(run_state) = self.run_state_of(by).filter(|it| it.log_id() == log_id) else {
+            return;
+        };
+        let is_told = run_state.stored_sums().changed() == Some(step)
+            || self.checker.diverged.is_some()
+            || run_state.steps().digests(step).is_some();
+        let has_changed = self.checker.drift.as_ref().is_some_and(|it| it.has_changed(step));
+        if step == self.committed() && has_changed && !is_told {
+            self.breach(Rule::Log, format!("step {step} gets other weights, and nothing says so"));
         }
     }
 

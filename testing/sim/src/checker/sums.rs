@@ -41,7 +41,7 @@ impl World {
         let is_due = self.shape.spec.stored_sums != StoredSumsMode::Off
             && self.shape.sum_sync_time * 4 < self.shape.compute_time
             && self.checker.troubled_at.is_none()
-            && self.checker.ledger.needs_sum(step);
+            && self.checker.ledger.expects_sum(step);
         if !is_due || groups == 0 {
             return;
         }

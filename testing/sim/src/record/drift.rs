@@ -41,6 +41,12 @@ impl Drift {
         self.results.get(&step).into_iter().flatten().any(|state| is_meant(state))
     }
 
+    /// Whether the latest result of this step differs from every earlier one.
+    pub fn has_changed(&self, step: Step) -> bool {
+        let results = self.results.get(&step).and_then(|it| it.split_last());
+        results.is_some_and(|(latest, earlier)| !earlier.contains(latest))
+    }
+
     pub fn sum(&self, step: Step, generation: Generation) -> Option<&[Vec<u32>]> {
         self.sums.get(&(step, generation)).map(Vec::as_slice)
     }

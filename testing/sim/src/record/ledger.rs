@@ -109,6 +109,11 @@ impl Ledger {
         step > self.sums_released
     }
 
+    /// Whether the run must store this step's sum. It stops 10,000 steps after a checkpoint.
+    pub fn expects_sum(&self, step: Step) -> bool {
+        self.needs_sum(step) && step.0 <= self.sums_released.0 + 10_000
+    }
+
     /// Releases the sums that a replay from the second newest checkpoint does not need.
     /// `resumes_at` gives the last step that has a checkpoint's state.
     pub fn release_sums(&mut self, resumes_at: impl Fn(Step) -> Step) {

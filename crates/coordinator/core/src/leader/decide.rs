@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Digest, Ending, GroupId, HostId, Now, Rank, Refusal};
+use spareline_protocol::{Digest, Ending, GroupId, HostId, Now, Refusal};
 
 use super::{
     Leader, View,
@@ -17,7 +17,7 @@ use super::{
     response::{evict, evict_stragglers, ready_replacements, respond},
     review::{self, Need, StepResults},
     scheduling::Scheduler,
-    stored_sums::{check_replay_is_verifiable, on_divergence},
+    stored_sums::check_replay_is_verifiable,
     votes::DigestCheck,
 };
 use crate::run_state::{
@@ -103,16 +103,21 @@ impl Leader {
                 Entry::End(Ending::Failed(refusal))
             }
             DigestCheck::Agreed(digests) => {
-                let (view, norms) = (self.sessions.view(now, run_state), results.norm_range());
-                let figures = Baseline::of_step(norms, self.votes.loss());
+                let view = self.sessions.view(now, run_state);
+                if self.sums.must_await(view, results.fingerprint()) {
+                    return Entry::AwaitSum(step.next());
+                }
+                let figures = Baseline::of_step(results.norm_range(), self.votes.loss());
                 let usual = view.timing().step.get();
                 let has_time = self.step_began.is_none_or(|at| now < at + usual + SAMPLE_DELAY_MAX);
                 review::skip_spike(view, figures)
                     .or_else(|| review::sample(view, self.sample_cost).filter(|_| has_time))
-                    .unwrap_or_else(|| self.commit(now, run_state, digests, norms))
+                    .unwrap_or_else(|| self.commit(now, run_state, digests, results))
             }
             DigestCheck::Outvoted(hosts) => outvote(self.sessions.view(now, run_state), hosts),
-            DigestCheck::Diverged(rank) => diverge(self.sessions.view(now, run_state), rank),
+            DigestCheck::Diverged(rank) => {
+                self.sums.on_divergence(self.sessions.view(now, run_state), rank)
+            }
         }
     }
 
@@ -122,7 +127,7 @@ impl Leader {
         now: Now,
         run_state: &RunState,
         digests: Vec<Digest>,
-        batch_norms: Option<(f64, f64)>,
+        results: &StepResults,
     ) -> Entry {
         // A loaded sum says nothing about how long steps take.
         if run_state.sum_handling().is_load() {
@@ -168,7 +173,8 @@ impl Leader {
             digests,
             norm_squared: self.votes.norm_squared(),
             loss: self.votes.loss(),
-            batch_norms,
+            batch_norms: results.norm_range(),
+            fingerprint: results.fingerprint(),
             written_sums: self.sums.unlogged(run_state, run_state.position().next()),
             timings: self.sessions.timing.summary(),
             transfer: self.transfers.on_commit(view, &self.votes, &membership.participants),
@@ -240,7 +246,7 @@ impl Leader {
         }
         let vote = self.last_vote(now, run_state);
         let is_settled = vote.is_some();
-        if let Some(entry) = vote.and_then(|it| settle(self.sessions.view(now, run_state), it)) {
+        if let Some(entry) = vote.and_then(|it| self.settle(now, run_state, it)) {
             return Some(entry);
         }
         let is_saved = self.with_cluster(now, run_state, |it, cluster| it.is_saved(cluster));
@@ -329,7 +335,8 @@ impl Leader {
             // A host that has not applied the step yet would lose its state.
             let vote = self.last_vote(now, run_state)?;
             let is_logged = run_state.steps().digests(run_state.position()).is_some();
-            let objection = settle(self.sessions.view(now, run_state), vote)
+            let objection = self
+                .settle(now, run_state, vote)
                 .filter(|entry| is_logged || !matches!(entry, Entry::LogDigests { .. }));
             return Some(objection.unwrap_or(Entry::SkipAbandonedSteps(run_state.position())));
         }
@@ -347,19 +354,19 @@ impl Leader {
         }
         Some(reconfigure(run_state, Membership { participants, ..Membership::default() }))
     }
-}
 
-/// What follows from the vote on a state from which no step is computed. Returns `None` if every
-/// voter has the state that the log has.
-fn settle(view: View, vote: DigestCheck) -> Option<Entry> {
-    let step = view.run_state.position();
-    match vote {
-        DigestCheck::Agreed(digests) if view.run_state.steps().digests(step) == Some(&digests) => {
-            None
+    /// What follows from the vote on a state from which no step is computed. Returns `None` if every
+    /// voter has the state that the log has.
+    fn settle(&self, now: Now, run_state: &RunState, vote: DigestCheck) -> Option<Entry> {
+        let (view, step) = (self.sessions.view(now, run_state), run_state.position());
+        match vote {
+            DigestCheck::Agreed(digests) if run_state.steps().digests(step) == Some(&digests) => {
+                None
+            }
+            DigestCheck::Agreed(digests) => Some(Entry::LogDigests { step, digests }),
+            DigestCheck::Outvoted(hosts) => Some(outvote(view, hosts)),
+            DigestCheck::Diverged(rank) => Some(self.sums.on_divergence(view, rank)),
         }
-        DigestCheck::Agreed(digests) => Some(Entry::LogDigests { step, digests }),
-        DigestCheck::Outvoted(hosts) => Some(outvote(view, hosts)),
-        DigestCheck::Diverged(rank) => Some(diverge(view, rank)),
     }
 }
 
@@ -383,10 +390,6 @@ fn outvote(view: View, hosts: Vec<(HostId, Digest)>) -> Entry {
         evict(view, &mut membership, Fault { host, cause: Cause::Corrupt, evidence });
     }
     reconfigure(view.run_state, membership)
-}
-
-fn diverge(view: View, rank: Rank) -> Entry {
-    on_divergence(view, rank).unwrap_or_else(|refusal| Entry::End(Ending::Failed(refusal)))
 }
 
 fn reconfigure(run_state: &RunState, membership: Membership) -> Entry {

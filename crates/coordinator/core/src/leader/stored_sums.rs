@@ -6,6 +6,10 @@
 //! check fails, the kernels are not deterministic. The run then restores once more, and waits for
 //! the hosts that may have the sum.
 //!
+//! The last committed step has no digest, so the fingerprint of its gradients stands in. If that
+//! differs, the run waits in the same way. After that it goes on from the new result, on which
+//! nothing has been built, and the status says so.
+//!
 //! The backend's own all-reduce is known not to be deterministic, so such a run waits from the start.
 
 use std::{
@@ -14,8 +18,8 @@ use std::{
 };
 
 use spareline_protocol::{
-    Generation, HostId, Notice, Now, Rank, Reduction, Refusal, RestoreId, Step, StoredLane,
-    StoredSumsMode, SumFile, SumHandling, SumReport, SumSource, Timeouts,
+    Digest, Ending, Generation, HostId, Notice, Now, Rank, Reduction, Refusal, RestoreId, Step,
+    StoredLane, StoredSum, StoredSumsMode, SumFile, SumHandling, SumReport, SumSource, Timeouts,
 };
 
 use super::View;
@@ -203,13 +207,51 @@ impl SumTracker {
     fn obstacle(&self, view: View) -> Option<Obstacle> {
         let (run_state, step) = (view.run_state, view.run_state.position().next());
         let SumHandling::Load(sum) = run_state.sum_handling() else { return None };
+        let is_unreadable = |(of, at)| of == step && view.now < at + view.heartbeat_timeout;
+        let unreadable = self.unreadable.is_some_and(is_unreadable).then_some(Obstacle::Unreadable);
+        self.missing_file(view, step, &sum).map(Obstacle::Missing).or(unreadable)
+    }
+
+    fn missing_file(&self, view: View, step: Step, sum: &StoredSum) -> Option<SumFile> {
         let live = self.inventories.iter().filter(|&(&host, _)| self.is_reachable(view, host));
         let spans = live.flat_map(|(_, (_, source))| &source.spans);
         let at_hand: BTreeSet<_> = spans.filter_map(|span| span.file(step)).collect();
-        let mut files = run_state.spec().ranks().flat_map(|rank| sum.files(step, rank));
-        let is_unreadable = |(of, at)| of == step && view.now < at + view.heartbeat_timeout;
-        let unreadable = self.unreadable.is_some_and(is_unreadable).then_some(Obstacle::Unreadable);
-        files.find(|file| !at_hand.contains(file)).map(Obstacle::Missing).or(unreadable)
+        let mut files = view.run_state.spec().ranks().flat_map(|rank| sum.files(step, rank));
+        files.find(|file| !at_hand.contains(file))
+    }
+
+    /// Whether it is worth trying for a sum that the replay has given up without a full wait. It is
+    /// not if every host has listed its disk, and a part of the sum is on none.
+    fn may_yet_load(&self, view: View, step: Step) -> bool {
+        let sums = view.run_state.stored_sums();
+        let mut hosts = view.run_state.assignments().hosts();
+        let is_lost = sums.get(step).is_some_and(|it| self.missing_file(view, step, it).is_some())
+            && hosts.all(|(host, _)| self.has_reported(view, host));
+        sums.is_recomputed(step) && !is_inexact(view.run_state) && !is_lost
+    }
+
+    /// Whether the round has computed the last committed step otherwise than at first, although its
+    /// stored sum may still be had.
+    pub fn must_await(&self, view: View, fingerprint: Digest) -> bool {
+        let (run_state, step) = (view.run_state, view.run_state.position().next());
+        run_state.steps().is_undigested(step)
+            && run_state.stored_sums().differs(step, fingerprint)
+            && !run_state.spec().accept_divergence
+            && self.may_yet_load(view, step)
+    }
+
+    /// What the run does when a whole lane has replayed a step to another state than the log has.
+    pub fn on_divergence(&self, view: View, rank: Rank) -> Entry {
+        let step = view.run_state.position();
+        match self.may_yet_load(view, step) {
+            true => Entry::RetryReplay(step),
+            false => Entry::End(Ending::Failed(divergence(view, rank))),
+        }
+    }
+
+    /// Whether the host has listed its disk since the latest restore.
+    fn has_reported(&self, view: View, host: HostId) -> bool {
+        self.is_reachable(view, host) && self.inventories[&host].0 == view.run_state.restore()
     }
 
     /// Whether the process that sent the host's inventory is alive.
@@ -227,9 +269,7 @@ impl SumTracker {
     ) -> Duration {
         let (run_state, timeouts) = (view.run_state, view.timeouts());
         let hosts = || run_state.assignments().hosts().map(|(host, _)| host);
-        let has_reported = |host| {
-            self.is_reachable(view, host) && self.inventories[&host].0 == run_state.restore()
-        };
+        let has_reported = |host| self.has_reported(view, host);
         let is_any_unheard = !hosts().all(has_reported);
         let may_pass = obstacle == Obstacle::Unreadable || is_any_unheard;
         let is_listing = hosts().any(|host| view.is_alive(host) && !has_reported(host));
@@ -299,7 +339,7 @@ pub(super) fn check_replay_is_verifiable(run_state: &RunState) -> Result<(), Ref
     Err(Refusal::halted(cause, hint))
 }
 
-/// Whether nothing would show that computing the step in flight again has given another state. The
+/// Whether no digest would show that computing the step in flight again has given another state. The
 /// last step has no logged digest. But if the step before it was computed again too, this round's
 /// votes show whether the kernels are deterministic.
 fn is_unchecked(run_state: &RunState) -> bool {
@@ -309,8 +349,8 @@ fn is_unchecked(run_state: &RunState) -> bool {
         && !run_state.stored_sums().is_recomputed(step.previous())
 }
 
-/// What the run does when a whole lane has replayed a step to another state than the log has.
-pub(super) fn on_divergence(view: View, rank: Rank) -> Result<Entry, Refusal> {
+/// Says why a replay has reached another state than the log has, and what can be done.
+fn divergence(view: View, rank: Rank) -> Refusal {
     const RECOMPUTE: &str = "make the forward and backward pass give the same bits as before: \
         unchanged code, the same kind of hardware, and torch.use_deterministic_algorithms(True) \
         with CUBLAS_WORKSPACE_CONFIG=:4096:8 from the start of the run";
@@ -318,9 +358,6 @@ pub(super) fn on_divergence(view: View, rank: Rank) -> Result<Entry, Refusal> {
     let (sums, is_off) =
         (run_state.stored_sums(), run_state.spec().stored_sums == StoredSumsMode::Off);
     let (how, hint) = if sums.is_recomputed(step) {
-        if !is_inexact(run_state) {
-            return Ok(Entry::RetryReplay(step));
-        }
         let hosts = run_state.assignments().hosts();
         let away = hosts.filter(|&(host, _)| !view.is_alive(host)).map(|(_, it)| it.name.as_str());
         let hint = match &away.take(FAILURES_SHOWN_MAX).collect::<Vec<_>>()[..] {
@@ -349,7 +386,7 @@ pub(super) fn on_divergence(view: View, rank: Rank) -> Result<Entry, Refusal> {
     };
     let cause =
         format!("replaying step {step} gave rank {} another state than the log has: {how}", rank.0);
-    Err(Refusal::halted(cause, hint))
+    Refusal::halted(cause, hint)
 }
 
 #[cfg(test)]

@@ -105,6 +105,7 @@ impl Cluster {
             norm_squared: 0.0,
             loss: None,
             batch_norms: None,
+            fingerprint: Digest(0),
             transfer: Default::default(),
             written_sums: Vec::new(),
             timings: Timings { step: ms(1000), ..Timings::default() },

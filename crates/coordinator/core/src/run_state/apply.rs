@@ -114,6 +114,14 @@ impl RunState {
                 self.stored_sums.on_diverged();
                 self.set_participants(GroupSet::default(), true, out);
             }
+            Entry::AwaitSum(step) if step == self.position.next() => {
+                self.stored_sums.await_sum(step);
+                // The batches may be dealt otherwise by the time that the sum is given up.
+                for group in self.participants.iter() {
+                    self.assignments.bump_group_version(group, self.log_id.index);
+                }
+                self.set_participants(self.participants.clone(), true, out);
+            }
             Entry::BeginTransfer(to) if self.transfer.is_none() && self.phase().is_working() => {
                 self.begin_transfer(to, out)
             }
@@ -149,6 +157,7 @@ impl RunState {
             | Entry::SkipAbandonedSteps(_)
             | Entry::Recompute(_)
             | Entry::RetryReplay(_)
+            | Entry::AwaitSum(_)
             | Entry::BeginTransfer(_)
             | Entry::Restore { .. } => {}
         }
@@ -206,8 +215,13 @@ impl RunState {
         let logged_norm = self.stored_sums.norm_squared(step).filter(|_| is_loaded);
         let norm_squared = logged_norm.unwrap_or(vote_result.norm_squared);
         // With no digest to check it against, the new sum takes the place of any earlier one.
-        if !is_loaded && self.steps.digests(step).is_none() {
+        if !is_loaded && self.steps.is_undigested(step) {
             self.stored_sums.forget(step);
+            if step >= self.committed() {
+                let has_changed = self.stored_sums.note_fingerprint(step, vote_result.fingerprint);
+                let change = Change::RecomputedLastStep { step, has_changed };
+                out.extend((step == self.committed()).then_some(change));
+            }
         }
         self.reviews.baseline.update(Baseline::of_step(batch_norms, loss));
         (self.reviews.retry, self.reviews.back_offs) = (0, 0);
@@ -244,7 +258,7 @@ impl RunState {
         };
         self.recent.push_back(record);
         self.list_sums(written_sums);
-        self.stored_sums.retire(self.fallback_replay_start(), step);
+        self.stored_sums.retire(self.fallback_replay_start(), self.replay_start(), step);
 
         let proven: Vec<_> = self.reviews.deferred.extract_if(.., |it| it.step < step).collect();
         proven.into_iter().for_each(|it| self.skip_next_batch(it.check.of, it.reason, out));

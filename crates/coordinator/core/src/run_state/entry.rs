@@ -123,6 +123,9 @@ pub enum Entry {
     /// An operator has given up whatever was committed after this point. The store may have
     /// checkpoints of those steps, which must not pass for the run's newest.
     LossAccepted,
+    /// Computing the last committed step again has given other gradients than at first. The replay
+    /// drops them, and waits for the hosts that may have the stored sum.
+    AwaitSum(Step),
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.
@@ -151,6 +154,9 @@ pub struct VoteResult {
     pub loss: Option<f32>,
     /// The smallest and the largest norm of one batch's gradient.
     pub batch_norms: Option<(f64, f64)>,
+    /// A hash of the norm and the sum that each rank got for each batch. The state after the last
+    /// committed step has no digest, so a replay of that step is compared with this.
+    pub fingerprint: Digest,
     /// The sums of this step and of earlier ones that hosts have written since the last entry.
     pub written_sums: Vec<WrittenSum>,
     /// What the leader has measured so far.
@@ -277,6 +283,13 @@ pub enum Change {
     Diverged {
         /// The step after which the state differed.
         step: Step,
+    },
+    /// A replay has computed the last committed step again, and the result stands without a digest.
+    RecomputedLastStep {
+        /// That step.
+        step: Step,
+        /// Whether its gradients were found to differ from the first ones.
+        has_changed: bool,
     },
     /// The run has gone back to a checkpoint.
     Restore {

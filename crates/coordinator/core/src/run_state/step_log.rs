@@ -59,6 +59,11 @@ impl StepLog {
             .filter(|it| !it.is_empty())
     }
 
+    /// Whether the log has no digest of the state after `step`, and has not just dropped it for its age.
+    pub fn is_undigested(&self, step: Step) -> bool {
+        step >= self.first_digested && self.digests(step).is_none()
+    }
+
     /// The steps that trained nothing, and went back to an earlier state.
     pub fn rewinds(&self) -> &Rewinds {
         &self.rewinds

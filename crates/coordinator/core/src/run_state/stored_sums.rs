@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{Generation, Step, StepRecord, StoredLane, StoredSum};
+use spareline_protocol::{Digest, Generation, Step, StepRecord, StoredLane, StoredSum};
 
-/// While no checkpoint completes, the sums of older steps than this are retired anyway.
+/// The run stores no sum of a step that is further than this from its newest checkpoint. That bounds
+/// the list without giving up a sum that it has.
 const STEPS_MAX: u64 = 10_000;
 
 /// The stored sums that a replay may use.
@@ -18,6 +19,15 @@ pub struct StoredSums {
     /// The latest steps that this replay computes again although they have a stored sum.
     recomputed: BTreeSet<Step>,
     recomputation: Recomputation,
+    /// Whether the next step is over [`STEPS_MAX`] from the newest checkpoint.
+    #[serde(default)]
+    is_full: bool,
+    /// The last committed step and its [fingerprint](super::VoteResult::fingerprint).
+    #[serde(default)]
+    last_fingerprint: Option<(Step, Digest)>,
+    /// The latest step that was computed again with another fingerprint, and whose new result stands.
+    #[serde(default)]
+    changed: Option<Step>,
 }
 
 /// What the run has learnt about computing a step again when its stored sum is out of reach.
@@ -75,6 +85,28 @@ impl StoredSums {
         self.recomputation
     }
 
+    /// Whether `step` is the last committed one, and its batches first gave other gradients.
+    pub fn differs(&self, step: Step, fingerprint: Digest) -> bool {
+        self.last_fingerprint.is_some_and(|(last, first)| last == step && first != fingerprint)
+    }
+
+    /// The latest step whose weights a replay has changed before the log had a digest of them.
+    pub fn changed(&self) -> Option<Step> {
+        self.changed
+    }
+
+    /// Notes what the last committed step was computed from. Returns whether that has changed.
+    pub(super) fn note_fingerprint(&mut self, step: Step, fingerprint: Digest) -> bool {
+        let has_changed = self.differs(step, fingerprint);
+        self.changed = has_changed.then_some(step).or(self.changed);
+        self.last_fingerprint = Some((step, fingerprint));
+        has_changed
+    }
+
+    pub(super) fn has_room_for(&self, step: Step) -> bool {
+        step > self.retired && !self.is_full
+    }
+
     pub(super) fn norm_squared(&self, step: Step) -> Option<f64> {
         self.steps.get(&step).map(|&(_, norm_squared)| norm_squared)
     }
@@ -96,11 +128,11 @@ impl StoredSums {
         self.steps.split_off(&step);
     }
 
-    /// Retires the sums that a replay from `checkpoint` does not need. The run's state is at
-    /// `position`, and the sums after that always stay.
-    pub(super) fn retire(&mut self, checkpoint: Step, position: Step) {
-        let oldest = Step(position.0.saturating_sub(STEPS_MAX));
-        self.retired = self.retired.max(checkpoint.clamp(oldest, position));
+    /// Retires the sums that a replay from the `fallback` checkpoint does not need. The run's state is
+    /// at `position`, and the sums after that always stay.
+    pub(super) fn retire(&mut self, fallback: Step, newest: Step, position: Step) {
+        self.is_full = position.0 >= newest.0 + STEPS_MAX;
+        self.retired = self.retired.max(fallback.min(position));
         while let Some(entry) = self.steps.first_entry().filter(|it| *it.key() <= self.retired) {
             entry.remove();
         }
@@ -111,12 +143,18 @@ impl StoredSums {
         self.recomputed.insert(step);
     }
 
+    pub(super) fn await_sum(&mut self, step: Step) {
+        self.recomputed.remove(&step);
+        self.recomputation = Recomputation::Inexact;
+    }
+
     pub(super) fn on_diverged(&mut self) {
         self.recomputation = Recomputation::Diverged;
     }
 
     pub(super) fn on_restore(&mut self) {
         self.recomputed.clear();
+        self.is_full = false;
         if self.recomputation == Recomputation::Diverged {
             self.recomputation = Recomputation::Inexact;
         }

@@ -259,6 +259,12 @@ impl StatusBuilder<'_> {
         if let Some(step) = replayed.map(|it| it.step) {
             warnings.push(format!("a replay diverged from the logged state at step {step}"));
         }
+        warnings.extend(run_state.stored_sums().changed().map(|step| {
+            format!(
+                "step {step} was computed again without a stored sum, and gave other weights than \
+                 were first applied; the run has gone on from the new ones"
+            )
+        }));
         if let Some(groups) = run_state.wanted_groups() {
             let min_groups = run_state.spec().min_groups;
             warnings.push(format!("the resize to {groups} groups waits for a new step in which {min_groups} of those groups go on training"));

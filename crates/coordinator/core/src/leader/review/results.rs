@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use spareline_protocol::{Check, GroupId, GroupSet, Part, PassOutcome, Passes};
+use spareline_protocol::{Check, Digest, GroupId, GroupSet, Part, PassOutcome, Passes};
 
 use super::compare::{GroupResult, Limits};
 use crate::leader::View;
+
+/// Multiplying by an odd number loses no bit of a hash.
+const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// One batch of the step, and what the groups that computed it got.
 pub struct Batch {
@@ -79,6 +82,14 @@ impl StepResults {
         let usual = owns.clone().filter(|it| self.limits.is_plausible(it));
         let usual: GroupSet = usual.map(|it| it.by).collect();
         owns.map(|it| it.by).filter(|&by| !usual.is_empty() && !usual.contains(by)).collect()
+    }
+
+    /// See [`VoteResult::fingerprint`](crate::run_state::VoteResult::fingerprint).
+    pub fn fingerprint(&self) -> Digest {
+        let ranks = self.batches.iter().flat_map(|batch| &batch.own().ranks);
+        let figures = ranks.filter_map(|it| it.summary()).flat_map(|it| [it.norm_squared, it.sum]);
+        let mix = |hash: u64, it: f64| (hash ^ it.to_bits()).wrapping_mul(ODD).rotate_left(29);
+        Digest(figures.fold(0, mix))
     }
 
     /// The smallest and the largest norm among the gradients that go into the sum.

@@ -50,6 +50,7 @@ fn commit(run_state: &RunState, digest: u64) -> Entry {
         norm_squared: 0.0,
         loss: None,
         batch_norms: None,
+        fingerprint: Digest(0),
         transfer: Default::default(),
         written_sums: Vec::new(),
         timings: Timings::default(),
@@ -128,7 +129,13 @@ fn a_replay_uses_the_logged_groups_and_commits_nothing() {
     assert_eq!(run_state.round().groups, set(&[0, 1, 2]));
     assert!(step(&mut run_state, 666).is_empty(), "a wrong digest is not replayed");
     assert!(matches!(step(&mut run_state, 10)[..], [Change::Replayed { step: Step(1) }]));
-    assert!(matches!(step(&mut run_state, 11)[..], [Change::Replayed { step: Step(2) }]));
+    assert!(matches!(
+        step(&mut run_state, 11)[..],
+        [
+            Change::RecomputedLastStep { step: Step(2), has_changed: false },
+            Change::Replayed { step: Step(2) }
+        ]
+    ));
 
     let batches: Vec<_> = run_state.round().parts().map(|(part, _)| part.batch).collect();
     assert_eq!(batches, [2, 1], "the group that sat out goes on with its next batch");

@@ -87,3 +87,24 @@ fn sums_stay_for_a_replay_from_the_second_newest_checkpoint() {
     assert_eq!([2, 3, 4].map(|step| checksum(&run_state, step)), [None, Some(3), Some(4)]);
     assert_eq!(run_state.round().sums_retired, Step(2));
 }
+
+#[test]
+fn a_run_that_goes_on_without_a_checkpoint_keeps_its_sums_and_stores_no_more() {
+    let mut run_state = training(false);
+    (1..=10_000).for_each(|nth| stored_step(&mut run_state, nth.into(), nth));
+    assert_eq!(run_state.sum_handling(), SumHandling::Compute);
+    (10_001..=10_005).for_each(|nth| drop(step(&mut run_state, nth)));
+    assert_eq!((checksum(&run_state, 1), run_state.round().sums_retired), (Some(1), Step(0)));
+
+    // The log has dropped the digest of step 1, but later ones depend on its first sum.
+    let mut replay = run_state.clone();
+    append(&mut replay, Entry::Restore { step: Step(0) });
+    reconfigure(&mut replay, &[0, 1]);
+    append(&mut replay, Entry::Recompute(Step(1)));
+    step(&mut replay, 1);
+    assert_eq!(checksum(&replay, 1), Some(1));
+
+    save(&mut run_state);
+    step(&mut run_state, 0);
+    assert_eq!(run_state.sum_handling(), SumHandling::Store { always_syncs: false });
+}
