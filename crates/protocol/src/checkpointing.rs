@@ -150,6 +150,9 @@ pub enum Job {
         manifest: Box<Manifest>,
         /// The checkpoints of this step that may be overwritten.
         retired: Vec<CheckpointId>,
+        /// The entry of the latest accepted loss. Any other checkpoint of this step from before it
+        /// was given up, and is set aside.
+        loss: Option<LogId>,
     },
     /// Remove unfinished uploads and `retired` checkpoints from the store, among the steps before
     /// the last of `keep`.
@@ -301,13 +304,23 @@ impl RunRecord {
 
     /// Whether the run has gone on from other weights than this checkpoint has.
     pub fn is_diverged(&self, manifest: &Manifest) -> bool {
-        self.divergences.iter().any(|it| it.step <= manifest.step && manifest.log_id < it.log_id)
+        self.is_lost(manifest) || self.after(manifest).any(|it| it.step <= manifest.step)
+    }
+
+    /// Whether `accept-loss` has given up this checkpoint. Its step does not show that, because the
+    /// log that was kept may have passed the lost steps again before the loss was noticed.
+    pub fn is_lost(&self, manifest: &Manifest) -> bool {
+        self.after(manifest).any(|it| it.is_loss && !it.kept.contains(&manifest.id()))
+    }
+
+    fn after(&self, manifest: &Manifest) -> impl Iterator<Item = &Divergence> {
+        self.divergences.iter().filter(move |it| manifest.log_id < it.log_id)
     }
 }
 
 /// From some step on, the run has other weights than it once had. Either a replay reached another
 /// state and went on from it under `accept_divergence`, or `accept-loss` gave up the log's end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Divergence {
     /// The first step that was found to differ, or was given up.
     pub step: Step,
@@ -316,4 +329,7 @@ pub struct Divergence {
     /// Whether `accept-loss` is the cause.
     #[serde(default)]
     pub is_loss: bool,
+    /// If so, the checkpoints that the log still listed. All other earlier ones were given up.
+    #[serde(default)]
+    pub kept: Vec<CheckpointId>,
 }

@@ -51,7 +51,7 @@ class Operator:
     def __init__(self, folder: Path, seed: int, device: str) -> None:
         self.folder, self.run, self.device = folder, folder / "run", device
         self.shape, self.dice = Shape.of(seed), random.Random(seed)
-        self.groups, self.pins, self.lost_until = self.shape.groups, [], 0
+        self.groups, self.pins = self.shape.groups, []
         self.store = "s3://audit/runs" if self.shape.has_s3 else str(self.run / "store")
         self.environment = os.environ | {"SPARELINE_CONFIG": str(self.run / "run.toml")}
         self.environment["FAKEGPU_FAULTS"] = str(folder)
@@ -173,7 +173,6 @@ class Operator:
         self.start()
         self.recover()
         if saved := self.ask("checkpoint", "save", "--durable"):
-            self.lost_until = int(saved)
             self.black_out()
             for name in COORDINATORS:
                 shutil.rmtree(self.run / "nodes" / name)
@@ -185,13 +184,10 @@ class Operator:
             self.note("behind", since=began_t)
             self.until("accept-loss", lambda: self.ask("accept-loss", "--yes") is not None)
             self.note("kept", steps=len(self.until("the log", self.log)))
-            self.until("the store's record", self.status, is_met=is_store_informed)
-            self.export(f"after-{self.lost_until}")
+            self.export(f"after-{int(saved)}")
         shutil.rmtree(self.folder / "backup")
 
     def stop(self) -> None:
-        """The store keeps the checkpoints of lost steps, so a stop at one of those would fail."""
-        self.until("a new step", self.log, is_met=lambda log: len(log or []) > self.lost_until)
         self.ask("stop", "--wait")
         self.until("the launcher's exit", lambda: self.launcher.poll() is not None, may_end=True)
         self.note("exited", code=self.launcher.returncode)
@@ -304,10 +300,6 @@ class Operator:
     def note(self, event: str, **fields: object) -> None:
         with (self.folder / "operator.jsonl").open("a") as diary:
             diary.write(json.dumps({"event": event, "t": time.time(), **fields}) + "\n")
-
-
-def is_store_informed(status: dict) -> bool:
-    return status.get("current", False) and not status["checkpoints"]["is_store_outdated"]
 
 
 def is_running(pid: int) -> bool:

@@ -551,13 +551,20 @@ impl World {
         }
         let (deadline, target) =
             (self.now + self.recovery_time(), self.checker.log.steps_committed + 2);
-        while self.checker.log.steps_committed < target && self.now < deadline {
+        let has_stepped = |world: &Self| world.checker.log.steps_committed >= target;
+        let is_marked = |world: &Self| {
+            !world.checker.log.is_loss_accepted
+                || world.shape.spec.store.is_none()
+                || world.is_loss_recorded()
+        };
+        let is_done = |world: &Self| has_stepped(world) && is_marked(world);
+        while !is_done(self) && self.now < deadline {
             self.accept_loss();
             self.help_as_operator();
-            self.run_until(secs(3), |world| world.checker.log.steps_committed >= target)?;
+            self.run_until(secs(3), is_done)?;
         }
-        let is_done = |world: &Self| world.checker.log.steps_committed >= target;
-        self.demand("after the loss was accepted, a step", Duration::ZERO, is_done)
+        self.demand("after the loss was accepted, a step", Duration::ZERO, has_stepped)?;
+        self.demand("the store's mark of the accepted loss", Duration::ZERO, is_marked)
     }
 
     /// Runs `accept-loss` against every coordinator that asks for it.

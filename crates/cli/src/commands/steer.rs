@@ -250,18 +250,22 @@ pub async fn rewind(cluster: &Cluster, to: u64, waits: bool) -> anyhow::Result<S
     let change = PlanChange::Rewind { to: Step(to), earlier_rewinds };
     client.command(spareline_protocol::Command::Plan(change)).await?;
     eprintln!("the run goes on from the state of step {to}");
-    wait_until_store_knows(&client, waits || has_ended).await?;
+    wait_until_store_knows(&client, "the rewind is logged", waits || has_ended).await?;
     Ok(state)
 }
 
-/// Waits until the store has the latest rewind. If it stays without, that is an error if it
+/// Waits until the store has the latest rewind or loss. If it stays without, that is an error if it
 /// `must_know`, and otherwise a warning: the hosts of a live run go on trying.
-async fn wait_until_store_knows(client: &Client, must_know: bool) -> anyhow::Result<()> {
+async fn wait_until_store_knows(
+    client: &Client,
+    done: &str,
+    must_know: bool,
+) -> anyhow::Result<()> {
     let deadline = Instant::now() + if must_know { RECORD_WAIT_MAX } else { POLL_GAP * 10 };
     let knows = |status: Status| status.current && !status.checkpoints.is_store_outdated;
     while !client.status(Detail::Summary).await.is_ok_and(knows) {
         if Instant::now() >= deadline {
-            let what = format!("the rewind is logged, but {}", Checkpoints::STORE_OUTDATED);
+            let what = format!("{done}, but {}", Checkpoints::STORE_OUTDATED);
             let hint = "keep the coordinators running, and let them or a host write to the store; \
                         `spareline status` warns until then";
             anyhow::ensure!(!must_know, "{what}\n\nhint: {hint}");
@@ -289,5 +293,6 @@ async fn accept_loss(client: &Client, confirmed: bool) -> anyhow::Result<()> {
         return Err(Refusal::new(cause, "read docs/RUNBOOK.md, then pass --yes").into());
     }
     eprintln!("accepted at {}", client.accept_loss().await?.join(", "));
-    Ok(())
+    // Hosts with a lost state exit, so none may be left to tell the store later.
+    wait_until_store_knows(client, "the loss is accepted", true).await
 }

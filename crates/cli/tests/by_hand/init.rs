@@ -172,12 +172,33 @@ fn export_passes_over_the_checkpoints_that_accept_loss_gave_up() {
     cluster.start(&COORDINATORS);
     until_the_store_vetoes(&cluster);
     cluster.run("accept-loss --yes");
-    cluster.until("the store knows of the loss", |status| {
-        status.current && cluster.run("checkpoint list --store store").contains("loss was accepted")
-    });
+    let listed = cluster.run("checkpoint list --store store");
+    let lost = listed.lines().rfind(|it| it.contains("loss was accepted")).expect(&listed);
+    let lost = lost.split_whitespace().next().unwrap();
     let kept = cluster.run("log --json").lines().count();
     let exported = cluster.try_run("checkpoint export out --store store").stderr;
     assert!(String::from_utf8_lossy(&exported).contains(&format!("step {kept} ")));
+    let export_lost = format!("checkpoint export again --store store --step {lost}");
+    assert!(cluster.refusal(&export_lost).contains("given up"));
+
+    // The run passes the lost steps again, and stops at one that has a lost checkpoint.
+    cluster.run("resume");
+    cluster.run(&format!("hold --after {lost}"));
+    cluster.start(&HOSTS);
+    cluster.until("it is held", |it| it.state == State::Held && it.step.to_string() == lost);
+    cluster.run("stop --wait");
+    cluster.run(&export_lost);
+}
+
+#[test]
+fn accept_loss_fails_if_the_store_cannot_be_told() {
+    let (mut cluster, _) = with_old_logs_of_a_stopped_run();
+    cluster.start(&COORDINATORS);
+    until_the_store_vetoes(&cluster);
+    fs::rename(cluster.path("store"), cluster.path("unmounted")).unwrap();
+    let output = cluster.try_run("accept-loss --yes");
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("the store does not know"));
 }
 
 #[test]

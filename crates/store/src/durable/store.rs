@@ -1,12 +1,17 @@
 //! Uploading, downloading, publishing and removing checkpoints.
 
-use std::{collections::BTreeMap, ops::Range, path::PathBuf, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    path::PathBuf,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
 use spareline_node::Hooks;
-use spareline_protocol::{CheckpointId, Manifest, RunId, STORE_PART_BYTES, Shard, Step};
+use spareline_protocol::{CheckpointId, LogId, Manifest, RunId, STORE_PART_BYTES, Shard, Step};
 
 use super::{manifest, rate_limit::RateLimit};
 use crate::{
@@ -15,6 +20,8 @@ use crate::{
 };
 
 const MANIFEST: &str = "manifest.json";
+/// How the name of a manifest begins once the run has saved its step again after `accept-loss`.
+const SET_ASIDE: &str = "set-aside.";
 /// The part size for a folder. A folder accepts any size, and small parts keep the rate even.
 const FOLDER_PART_BYTES: u64 = 1 << 20;
 /// The most parts that S3 accepts in one upload.
@@ -259,16 +266,25 @@ impl Store {
     }
 
     /// Checks that every shard is in the store, and then writes the manifest. It replaces the
-    /// manifest of another checkpoint only if that one is `retired`.
+    /// manifest of another checkpoint only if that one is `retired`, or is from before an accepted
+    /// `loss`. The latter keeps its shards, and its manifest under another name.
     pub async fn publish(
         &self,
         manifest: &Manifest,
         retired: &[CheckpointId],
+        loss: Option<LogId>,
     ) -> Result<(), StoreError> {
         let Manifest { run, step, .. } = *manifest;
         let is_known = |found| found == Some(manifest.id()) || is_retired(step, found, retired);
         if self.has_unknown(run, step, is_known).await? {
-            return Err(StoreError::Occupied(step));
+            let other = match self.manifest(run, step).await {
+                Ok(other) if Some(other.log_id) < loss => other,
+                Ok(_) | Err(StoreError::Damaged(_)) => return Err(StoreError::Occupied(step)),
+                Err(error) => return Err(error),
+            };
+            let path = folder(run, step).join(format!("{SET_ASIDE}{}.json", other.saved_in_term));
+            let document = manifest::encode(&other);
+            self.client()?.put(&path, document.into()).await.map_err(unavailable)?;
         }
         self.check_shards(manifest).await?;
         let (path, document) = (folder(run, step).join(MANIFEST), manifest::encode(manifest));
@@ -324,12 +340,24 @@ impl Store {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
             Err(error) => return Err(unavailable(error)),
         }
-        if let Some(root) = &self.folder {
+        let paths = objects.list(Some(folder)).map_ok(|meta| meta.location);
+        let mut paths: Vec<_> = paths.try_collect().await.map_err(unavailable)?;
+        let is_set_aside =
+            |it: &mut Path| it.filename().is_some_and(|it| it.starts_with(SET_ASIDE));
+        let set_aside: Vec<_> = paths.extract_if(.., is_set_aside).collect();
+        for path in &set_aside {
+            let bytes = objects.get(path).await?.bytes().await?;
+            // Any of the shards may be those of a manifest that cannot be read.
+            let Ok(kept) = manifest::decode(&bytes) else { return Ok(()) };
+            let kept = BTreeSet::from_iter(kept.shards.iter().map(|it| object(kept.run, it)));
+            paths.retain(|path| !kept.contains(path));
+        }
+        if let Some(root) = self.folder.as_ref().filter(|_| set_aside.is_empty()) {
             // A listing hides the staging files that a killed upload leaves in a folder.
             let path = root.join(folder.as_ref());
             return blocking(|| std::fs::remove_dir_all(path)).await.map_err(unavailable);
         }
-        let paths = objects.list(Some(folder)).map_ok(|meta| meta.location).boxed();
+        let paths = stream::iter(paths).map(Ok).boxed();
         objects.delete_stream(paths).map_ok(drop).try_collect().await.map_err(unavailable)
     }
 }

@@ -62,8 +62,8 @@ impl ShardStore {
             Job::Verify(step) => self.verify(step).await,
             Job::Upload { shard, bytes_per_s } => self.upload(shard, bytes_per_s).await,
             Job::Download { shard, bytes_per_s } => self.download(shard, bytes_per_s).await,
-            Job::Publish { manifest, retired } => {
-                self.reported_store().await?.publish(&manifest, &retired).await?;
+            Job::Publish { manifest, retired, loss } => {
+                self.reported_store().await?.publish(&manifest, &retired, loss).await?;
                 // The store may have been unmounted in the meantime.
                 self.present_store().await.map(drop)
             }

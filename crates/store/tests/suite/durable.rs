@@ -30,11 +30,14 @@ async fn exercise(store: &Store) {
     // Step 3 goes in parts. Steps 2 and 5 get no manifest.
     for (step, size_bytes) in [(1, 1000), (2, 1000), (3, 17_000_001), (4, 1000), (5, 1000)] {
         let (shard, snapshot) = shard(step, size_bytes);
-        assert!(matches!(store.publish(&manifest(shard), &[]).await, Err(StoreError::Missing(_))));
+        assert!(matches!(
+            store.publish(&manifest(shard), &[], None).await,
+            Err(StoreError::Missing(_))
+        ));
         store.upload(RUN, &shard, ranges_of(snapshot.bytes.clone()), &rate_limit).await.unwrap();
         assert!(store.download(RUN, &shard, &rate_limit).await.unwrap() == snapshot.bytes);
         if ![2, 5].contains(&step) {
-            store.publish(&manifest(shard), &[]).await.unwrap();
+            store.publish(&manifest(shard), &[], None).await.unwrap();
             assert_eq!(store.manifest(RUN, Step(step)).await.unwrap(), manifest(shard));
         }
     }
@@ -53,14 +56,33 @@ async fn exercise(store: &Store) {
     let (other, snapshot) = shard(1, 2000);
     let other_manifest = Manifest { saved_in_term: 2, ..manifest(other) };
     store.upload(RUN, &other, ranges_of(snapshot.bytes), &rate_limit).await.unwrap();
-    assert!(matches!(store.publish(&other_manifest, &[]).await, Err(StoreError::Occupied(_))));
+    assert!(matches!(
+        store.publish(&other_manifest, &[], None).await,
+        Err(StoreError::Occupied(_))
+    ));
     store.sweep(RUN, &[Step(4)], &[other_manifest.id()]).await.unwrap();
     assert_eq!(store.steps(RUN).await.unwrap(), [1, 3, 4, 5].map(Step));
     assert_eq!(store.manifest(RUN, Step(1)).await.unwrap().id(), retired[0]);
 
-    store.publish(&other_manifest, &retired).await.unwrap();
+    store.publish(&other_manifest, &retired, None).await.unwrap();
     store.sweep(RUN, &[Step(3), Step(4)], &[other_manifest.id()]).await.unwrap();
     assert_eq!(store.steps(RUN).await.unwrap(), [3, 4, 5].map(Step));
+
+    // After an accepted loss the run saves step 2 again, and later retires that checkpoint.
+    let (first, snapshot) = shard(2, 1000);
+    store.upload(RUN, &first, ranges_of(snapshot.bytes), &rate_limit).await.unwrap();
+    let (lost, (again, snapshot)) = (manifest(first), shard(2, 2000));
+    store.publish(&lost, &[], None).await.unwrap();
+    let saved = Manifest { saved_in_term: 9, ..manifest(again) };
+    store.upload(RUN, &again, ranges_of(snapshot.bytes), &rate_limit).await.unwrap();
+    let after_the_loss = store.publish(&saved, &[], Some(LogId::default())).await;
+    assert!(matches!(after_the_loss, Err(StoreError::Occupied(_))));
+    store.publish(&saved, &[], Some(LogId { term: 9, index: 0 })).await.unwrap();
+    assert_eq!(store.manifest(RUN, Step(2)).await.unwrap(), saved);
+    for _ in 0..2 {
+        store.sweep(RUN, &[Step(3), Step(4)], &[saved.id()]).await.unwrap();
+        assert!(store.check_shards(&lost).await.is_ok() && !store.has(RUN, &again).await.unwrap());
+    }
 
     let (sound, _) = shard(4, 1000);
     let short = spareline_protocol::Shard { size_bytes: 500, ..sound };
@@ -189,7 +211,7 @@ async fn a_later_manifest_does_not_hide_the_log_id_of_a_lost_one() {
             .upload(RUN, &shard, ranges_of(snapshot.bytes), &RateLimit::unlimited())
             .await
             .unwrap();
-        store.publish(&Manifest { log_id, ..manifest(shard) }, &[]).await.unwrap();
+        store.publish(&Manifest { log_id, ..manifest(shard) }, &[], None).await.unwrap();
     }
     let run = RunIndex::default().read(&store, RUN).await.unwrap().unwrap();
     assert_eq!((run.step, run.log_ids), (Some(Step(20)), log_ids.into()));

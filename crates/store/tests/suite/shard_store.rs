@@ -332,7 +332,7 @@ fn record(is_new_store: bool) -> Job {
 }
 
 fn publish(shard: Shard) -> Job {
-    Job::Publish { manifest: Box::new(manifest(shard)), retired: Vec::new() }
+    Job::Publish { manifest: Box::new(manifest(shard)), retired: Vec::new(), loss: None }
 }
 
 /// Saves a step and puts it in the store, as the log then says.

@@ -2,7 +2,11 @@
 
 use spareline_protocol::{Job, Step};
 
-use crate::{record::verdict::Rule, state::node::Node, world::World};
+use crate::{
+    record::{ledger::Promise, verdict::Rule},
+    state::node::Node,
+    world::World,
+};
 
 impl World {
     /// A host's shard store has done a job, which may have published a manifest or swept some.
@@ -15,6 +19,7 @@ impl World {
             self.checker.store.rewinds = record.rewinds.0.len();
             let replayed = record.divergences.iter().rfind(|it| !it.is_loss);
             self.checker.store.divergence = replayed.map(|it| it.step);
+            self.checker.store.loss = record.divergences.iter().rfind(|it| it.is_loss).cloned();
         }
         let (record, log) = (&mut self.checker.store, &self.checker.log);
         let heard = self.hosts[node.0].disk.log_id().unwrap_or_default();
@@ -26,7 +31,7 @@ impl World {
             && self.store.published.get(&manifest.step) == Some(&manifest.id())
             && self.store.manifests.contains(&manifest.step)
         {
-            record.manifests.entry(manifest.step).or_insert(manifest.log_id);
+            record.manifests.insert(manifest.step, manifest.log_id);
         }
         if let Some((step, _)) = lost.filter(|_| !log.is_loss_accepted) {
             let what =
@@ -40,6 +45,20 @@ impl World {
         self.shape.spec.store.is_none()
             || self.checker.store.rewinds == self.checker.replay.rewinds().len()
                 && self.checker.store.divergence == self.checker.diverged.map(|(step, _)| step)
+    }
+
+    /// Whether the store marks every checkpoint of another log as given up, and none that this log
+    /// has confirmed there.
+    pub(crate) fn is_loss_recorded(&self) -> bool {
+        let Some(loss) = &self.checker.store.loss else { return false };
+        let is_marked_rightly = |step: &Step| {
+            let (log_id, id) = (self.store.log_ids[step], self.store.published[step]);
+            let is_marked = log_id < loss.log_id && !loss.kept.contains(&id);
+            let is_owed =
+                self.checker.ledger.get(*step).is_some_and(|it| it.in_store == Promise::Kept);
+            if self.checker.log.is_current(log_id) { !(is_marked && is_owed) } else { is_marked }
+        };
+        self.store.manifests.iter().all(is_marked_rightly)
     }
 
     pub(super) fn check_durable(&mut self, step: Step) {

@@ -14,7 +14,8 @@ use std::{
 };
 
 use spareline_protocol::{
-    Generation, GroupId, GroupSet, LogId, RestoreId, Shard, Slot, Step, StoredSum, SumFile, Vote,
+    Divergence, Generation, GroupId, GroupSet, LogId, RestoreId, Shard, Slot, Step, StoredSum,
+    SumFile, Vote,
 };
 
 use crate::{
@@ -227,6 +228,8 @@ pub struct StoreRecord {
     pub rewinds: usize,
     /// The step of the latest divergence in that record.
     pub divergence: Option<Step>,
+    /// The latest accepted loss in that record.
+    pub loss: Option<Divergence>,
     /// The log entry that the record was made from.
     pub log_id: Option<LogId>,
     /// The manifests that a fault has deleted.

@@ -41,9 +41,8 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
             let (shards, tiers) = (found.shards.len(), tiers(found).join(", "));
             let pinned = if found.is_pinned { " (pinned)" } else { "" };
             let label = match found {
-                Found { is_diverged: true, .. } => {
-                    " (from before a replay diverged or a loss was accepted)"
-                }
+                Found { is_lost: true, .. } => " (given up when a loss was accepted)",
+                Found { is_diverged: true, .. } => " (from before a replay diverged)",
                 Found { is_abandoned: true, .. } => " (abandoned by a rewind)",
                 Found { has_failed_read: true, .. } => " (a read from the store has failed)",
                 _ => "",

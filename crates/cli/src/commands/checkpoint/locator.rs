@@ -52,6 +52,8 @@ pub struct Found {
     pub is_abandoned: bool,
     /// Whether the run has gone on from other weights, after a replay or `accept-loss`.
     pub is_diverged: bool,
+    /// Whether `accept-loss` is the reason. Its step number then belongs to another step.
+    pub is_lost: bool,
     /// Whether a host has failed to read a shard from the store. Only a live run knows.
     pub has_failed_read: bool,
     pub shards: Vec<(Shard, Vec<Holder>)>,
@@ -124,6 +126,7 @@ impl Locator {
                             .as_ref()
                             .is_some_and(|it| it.rewinds.is_abandoned(step)),
                         is_diverged: record.as_ref().is_some_and(|it| it.is_diverged(&manifest)),
+                        is_lost: record.as_ref().is_some_and(|it| it.is_lost(&manifest)),
                         run,
                         run_name: manifest.run_name,
                         origin: manifest.origin,
@@ -170,6 +173,7 @@ impl Locator {
             is_pinned: checkpoint.is_pinned,
             is_abandoned: checkpoint.is_abandoned,
             is_diverged: checkpoint.is_diverged,
+            is_lost: false,
             has_failed_read: checkpoint.in_store && checkpoint.is_incomplete_in_store,
             shards: (checkpoint.shards.iter())
                 .map(|placed| {
@@ -209,7 +213,7 @@ impl Locator {
         }
         let is_current = |found: &Found| !found.is_abandoned && !found.is_diverged;
         let mut newest_first = self.checkpoints.iter().rev();
-        newest_first
+        let found = newest_first
             .find(|found| step.map_or(is_current(found), |step| found.step.0 == step))
             .ok_or_else(|| {
                 let of_step = step.map(|step| format!(" of step {step}")).unwrap_or_default();
@@ -217,7 +221,21 @@ impl Locator {
                     format!("there is no complete checkpoint{of_step}"),
                     "`spareline checkpoint list` shows what there is; `checkpoint save` makes one",
                 )
-            })
+            })?;
+        let Found { run, step, .. } = found;
+        if found.is_lost {
+            return Err(Refusal::new(
+                format!("the store's checkpoint of step {step} was given up by `accept-loss`"),
+                format!(
+                    "to use those weights all the same, copy {run}/step-{:012} to the same path in \
+                     an empty store",
+                    step.0
+                ),
+            ));
+        } else if !is_current(found) {
+            eprintln!("warning: the run has gone on from other weights than those of step {step}");
+        }
+        Ok(found)
     }
 
     /// The verified bytes of a shard, from a host or else from the store.

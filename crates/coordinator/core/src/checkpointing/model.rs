@@ -177,9 +177,12 @@ impl ModelShardStore {
                 }
                 Outcome::Done
             }
-            Job::Publish { manifest, retired }
-                if store
-                    .has_other_than(manifest.step, &[retired, &[manifest.id()][..]].concat()) =>
+            Job::Publish { manifest, retired, loss }
+                if store.log_ids.get(&manifest.step).is_none_or(|&it| Some(it) > *loss)
+                    && store.has_other_than(
+                        manifest.step,
+                        &[retired, &[manifest.id()][..]].concat(),
+                    ) =>
             {
                 Outcome::Occupied
             }

@@ -40,7 +40,8 @@ impl CheckpointManager {
                 let manifest = Box::new(manifest(cluster, checkpoint));
                 let retired =
                     cluster.catalog.retired().filter(|id| id.step == manifest.step).collect();
-                self.assign_store_job(now, cluster, Job::Publish { manifest, retired });
+                let loss = cluster.catalog.latest_loss();
+                self.assign_store_job(now, cluster, Job::Publish { manifest, retired, loss });
             }
             return;
         }

@@ -35,8 +35,7 @@ const LOST_VOTES_MAX: u32 = 4;
 
 impl Leader {
     pub(super) fn decide(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
-        let losses = run_state.catalog().divergences().iter().filter(|it| it.is_loss);
-        if losses.map(|it| it.log_id.term).max().unwrap_or(0) < self.waived_before {
+        if self.has_unlogged_loss(run_state) {
             return Some(Entry::LossAccepted);
         }
         if let Some(ending) = run_state.ending() {

@@ -127,7 +127,8 @@ impl RunState {
             }
             Entry::LossAccepted => {
                 let step = self.committed().next();
-                self.catalog.note_divergence(Divergence { step, log_id, is_loss: true });
+                let kept = self.catalog.iter().map(|it| it.id()).collect();
+                self.catalog.note_divergence(Divergence { step, log_id, is_loss: true, kept });
             }
             Entry::CancelTransfer => self.cancel_transfer(out),
             Entry::End(ending) => self.end(ending, out),
@@ -199,7 +200,12 @@ impl RunState {
             self.steps.forget_digests_from(self.position);
             self.stored_sums.forget_from(self.position);
             let (step, log_id) = (self.position, self.log_id);
-            self.catalog.note_divergence(Divergence { step, log_id, is_loss: false });
+            self.catalog.note_divergence(Divergence {
+                step,
+                log_id,
+                is_loss: false,
+                kept: Vec::new(),
+            });
             out.push(Change::Diverged { step: self.position });
         }
         self.steps.note_digests(self.position, digests);

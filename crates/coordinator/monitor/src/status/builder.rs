@@ -88,6 +88,8 @@ impl StatusBuilder<'_> {
             count_hosts(&mut status, run_state, self.view(run_state), detail);
             status.restore = restore_progress(run_state, self.view(run_state));
             let leader = coordinator.and_then(Coordinator::leader);
+            status.checkpoints.is_store_outdated |=
+                spec.store.is_some() && leader.is_some_and(|it| it.has_unlogged_loss(run_state));
             status.script_error = leader.and_then(|it| it.recurring_script_error(run_state));
             status.warnings = self.warnings(&status, run_state);
         }

@@ -365,14 +365,14 @@ pub struct Checkpoints {
     /// How many steps since the newest checkpoint have no stored sum. A restore would have to
     /// compute them again, which needs deterministic kernels.
     pub steps_without_stored_sum: u64,
-    /// The store has not been told of the latest rewind or divergence, so its newest checkpoint
-    /// may have weights that the run has left behind, and nothing there marks it.
+    /// The store has not been told of the latest rewind, divergence or loss, so its newest
+    /// checkpoint may have weights that the run has left behind, and nothing there marks it.
     pub is_store_outdated: bool,
 }
 
 impl Checkpoints {
     /// What [`Self::is_store_outdated`] means for an operator.
-    pub const STORE_OUTDATED: &str = "the store does not know of the latest rewind or divergence, \
+    pub const STORE_OUTDATED: &str = "the store does not know of the latest rewind, divergence or loss, \
         so `export` and `--from-store` would take weights from it that the run has left behind";
 
     /// Says which tier lacks `step`, if one does. A checkpoint reaches the store from the disks.

@@ -528,6 +528,7 @@ fn diverged_checkpoints_replace_nothing_and_expire_unless_they_are_pinned() {
         step: Step(21),
         log_id: LogId::default(),
         is_loss: false,
+        kept: Vec::new(),
     });
     rig.checkpoint_manager.request_save();
     rig.run_to(22);
