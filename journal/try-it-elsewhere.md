@@ -56,6 +56,12 @@ bad group, and the pair outvoted the sound one, which was evicted. The simulator
 outside audit was not yet part of CI. Now a group whose own gradient is an outlier cannot vouch for an outlier while any group is ordinary. The price is
 one more pass when real outliers outnumber the ordinary groups of a step.
 
+That left the step in which no group is ordinary, because the sound ones have real outliers. Our first idea was to trust a group that gets an ordinary
+result in a check. But two sound groups with real outliers, beside a machine whose gradients are a thousand times too small, report exactly the same
+figures. No vote can decide that. So each group checks the next, and such a step commits only if the whole ring agrees. Otherwise its batches are skipped after the
+retries, and the next ones show who is wrong. That costs a minute, and takes two rare events in one step. A gradient that has vanished now needs
+the same confirmation as one that is too large.
+
 ## What is caught in a real model's gradients
 
     PYTHONPATH=examples python experiments/wrong_gradients/offline.py 1500 16 1

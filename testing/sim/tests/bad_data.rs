@@ -19,6 +19,12 @@ fn shape() -> Shape {
     shape
 }
 
+fn with_short_retries() -> Shape {
+    let mut shape = shape();
+    shape.spec.timeouts.step_retry = Duration::from_secs(5);
+    shape
+}
+
 fn start(shape: Shape) -> World {
     let mut world = World::new(shape, 0, Detail::Summary);
     commit(&mut world, 3);
@@ -126,6 +132,34 @@ fn machines_that_are_wrong_alike_do_not_outvote_a_sound_one() {
         found.sort();
         assert_eq!(found, slots);
     }
+}
+
+/// The checker fails the run if a wrong gradient commits.
+#[test]
+fn machines_that_are_wrong_alike_are_found_although_every_sound_one_has_a_real_outlier() {
+    for wrong in [&[0, 1, 2][..], &[1, 2, 3], &[0, 1], &[0, 2], &[3], &[]] {
+        let mut world = start(Shape { spares_per_domain: 2, ..with_short_retries() });
+        for group in (0..4).filter(|group| !wrong.contains(group)) {
+            world.inflict(Fault::BadBatch(GroupId(group), Flaw::Outlier), Duration::ZERO);
+        }
+        commit(&mut world, 1);
+        let slots = Vec::from_iter(wrong.iter().map(|group| format!("g{group}r0")));
+        for slot in &slots {
+            world.inflict(Fault::MiscomputeAlike(holder(&world, slot)), FOR_GOOD);
+        }
+        let changes = commit(&mut world, 6);
+        let mut found = Vec::from_iter(blamed(&changes).into_iter().map(|it| it.0));
+        found.sort();
+        assert_eq!((found, skips(&changes).is_empty()), (slots, wrong.is_empty()));
+    }
+}
+
+#[test]
+fn a_gradient_that_has_vanished_does_not_commit_unless_another_group_confirms_it() {
+    let mut world = start(with_short_retries());
+    world.inflict(Fault::BadBatch(GroupId(1), Flaw::VanishesUnchecked), Duration::ZERO);
+    let changes = commit(&mut world, 4);
+    assert_eq!((skips(&changes), blamed(&changes)), (vec![(1, SkipReason::KeptFailing)], vec![]));
 }
 
 #[test]

@@ -440,7 +440,9 @@ impl World {
     fn compute(&self, node: Node, part: Part, error: f32, stop_asked_in: Option<Step>) -> Done {
         let slice = &self.hosts[node.0].trainer.slice;
         let flaw = self.checker.flaws.get(&self.checker.replay.position(part)).copied();
-        if flaw == Some(Flaw::Raises) && slice.rank().0 == 0 {
+        let is_own = self.hosts[node.0].trainer.slot.is_some_and(|it| it.group == part.group);
+        let raises = flaw == Some(Flaw::Raises) || flaw == Some(Flaw::VanishesUnchecked) && !is_own;
+        if raises && slice.rank().0 == 0 {
             return Done::Raised;
         }
         let is_finite = flaw != Some(Flaw::NotFinite) && !self.gives_nans(node);
@@ -455,7 +457,12 @@ impl World {
         let mut words = slice.gradient(part, error);
         let floats = &mut words[..slice.float_count()];
         floats.iter_mut().for_each(|word| *word = spoil(f32::from_bits(*word)).to_bits());
-        let floats = floats.iter().map(|&word| f64::from(f32::from_bits(word)));
+        let scale = match flaw {
+            Some(Flaw::Outlier) => 1e5,
+            Some(Flaw::VanishesUnchecked) => 0.0,
+            _ => 1.0,
+        };
+        let floats = floats.iter().map(|&word| f64::from(f32::from_bits(word)) * scale);
         let mut summary: Summary = floats.map(|sum| Summary { norm_squared: sum * sum, sum }).sum();
         if !is_finite {
             // A slice may have no floats that could show it.

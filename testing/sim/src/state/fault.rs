@@ -26,6 +26,10 @@ pub enum Flaw {
     Raises,
     /// Its loss is far above the others'.
     LossSpike,
+    /// Its gradient is reported as far larger than the others'.
+    Outlier,
+    /// Its gradient is reported as zero by its own group, and no other group can read it.
+    VanishesUnchecked,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

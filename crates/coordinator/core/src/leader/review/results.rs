@@ -28,6 +28,30 @@ pub struct StepResults {
     /// For each group that has computed a batch of its own a second time, whether that worked.
     pub controls: BTreeMap<GroupId, bool>,
     pub limits: Limits,
+    pub witnesses: Witnesses,
+}
+
+/// The groups that can confirm an outlier. If any group could, two machines that are wrong alike
+/// would confirm each other.
+pub enum Witnesses {
+    /// These groups have an ordinary gradient of their own. In a replay, one of several is enough.
+    Ordinary(GroupSet),
+    /// No group has one, so nothing shows which machine is right. Each of these groups is checked by
+    /// the next alone, and the step commits only if they all agree.
+    Ring(GroupSet),
+}
+
+impl Witnesses {
+    /// The groups that may check a batch of the group `own`.
+    pub fn of(&self, own: GroupId) -> impl Iterator<Item = GroupId> {
+        let (groups, after, count) = match self {
+            Self::Ordinary(groups) => (groups, None, usize::MAX),
+            Self::Ring(groups) => (groups, Some(own), 1),
+        };
+        let (later, earlier) = (move |it: &_| Some(*it) > after, move |it: &_| Some(*it) <= after);
+        let in_turn = groups.iter().filter(later).chain(groups.iter().filter(earlier));
+        in_turn.filter(move |&it| it != own).take(count)
+    }
 }
 
 impl StepResults {
@@ -62,26 +86,22 @@ impl StepResults {
                 }
             }
         }
-        let mut step = Self { limits: limits(view, &batches), batches, controls };
-        let (limits, suspects) = (step.limits, step.suspects());
-        for batch in &mut step.batches {
+        let limits = limits(view, &batches);
+        let groups = |has: &dyn Fn(&GroupResult) -> bool| {
+            GroupSet::from_iter(batches.iter().map(Batch::own).filter(|it| has(it)).map(|it| it.by))
+        };
+        let witnesses = match groups(&|it| limits.is_plausible(it)) {
+            ordinary if ordinary.is_empty() => Witnesses::Ring(groups(&|it| it.norm().is_some())),
+            ordinary => Witnesses::Ordinary(ordinary),
+        };
+        for batch in &mut batches {
             let own = batch.own().by;
             batch.results.retain(|it| {
                 let is_outlier = it.norm().is_some() && !limits.is_plausible(it);
-                it.by == own || !(is_outlier && suspects.contains(it.by))
+                it.by == own || !is_outlier || witnesses.of(own).any(|group| group == it.by)
             });
         }
-        step
-    }
-
-    /// The groups without an ordinary gradient of their own, if some other group has one. They are no
-    /// witnesses for an outlier, or two machines that are wrong alike would outvote a sound one.
-    pub fn suspects(&self) -> GroupSet {
-        let owns = self.batches.iter().map(Batch::own);
-        // In a replay, a group can have several batches.
-        let usual = owns.clone().filter(|it| self.limits.is_plausible(it));
-        let usual: GroupSet = usual.map(|it| it.by).collect();
-        owns.map(|it| it.by).filter(|&by| !usual.is_empty() && !usual.contains(by)).collect()
+        Self { batches, controls, limits, witnesses }
     }
 
     /// See [`VoteResult::fingerprint`](crate::run_state::VoteResult::fingerprint).
