@@ -66,7 +66,7 @@ All ran on 32 shared cores with a load of 90 to 230, and the GPUs were a model. 
 After the fixes we ran seeds 10 to 15 and 50 to 55 on CPUs, and 16 to 21 and 56 to 61 on the fake GPU. Of those 24 runs, 22 passed, with 2,365 steps. The runs on the
 fake GPU had 38 ranks return by a transfer. Seed 20 ended in an error of the audit's own, which is fixed.
 
-Seed 57 found a defect that is [still open](../docs/KNOWN-ISSUES.md#faults). A host was draining when all the others were killed. Every *live* host with a slot had
+Seed 57 found a defect that is [fixed now](how-a-job-ends.md). A host was draining when all the others were killed. Every *live* host with a slot had
 then asked to leave, which is how the leader recognizes the end of a job, so it stopped the run. Counting the dead hosts would cure that. But a job that
 has lost most of its hosts would then end without its last save, and we have not weighed the two.
 

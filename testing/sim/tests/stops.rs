@@ -131,3 +131,59 @@ fn a_host_that_was_replaced_in_the_last_step_can_take_a_copy_of_its_former_rank(
     world.command(Command::Stop);
     assert_stops_saved(&mut world, secs(30), Tier::Disks);
 }
+
+/// Sends SIGTERM to the holders of the first groups, this long after the others have died for 40 s.
+fn is_taken_for_the_end_of_the_job(groups: u32, signalled: usize, delay_s: u64) -> bool {
+    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(groups, 1) };
+    shape.spec.min_groups = 1;
+    let mut world = at_step_3(shape);
+    let slots = (0..groups).map(|group| format!("g{group}r0").parse().unwrap());
+    let holders = Vec::from_iter(slots.map(|slot| world.holder(slot).unwrap()));
+    for &node in &holders[signalled..] {
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, secs(40));
+    }
+    assert_eq!(world.run_for(secs(delay_s)), Ok(()));
+    holders[..signalled].iter().for_each(|&node| world.inflict(Fault::Terminate(node), secs(600)));
+    let before = world.committed();
+    let has_stopped = world.run_until(secs(60), has_ended).unwrap();
+    assert!(has_stopped || world.committed().0 > before.0 + 10);
+    assert!(newest_in(&world, Tier::Disks) >= Some(before));
+    has_stopped
+}
+
+#[test]
+fn the_death_of_the_others_does_not_make_one_sigterm_the_end_of_the_job() {
+    assert!(!is_taken_for_the_end_of_the_job(2, 1, 0));
+    assert!(!is_taken_for_the_end_of_the_job(5, 2, 0));
+    assert!(is_taken_for_the_end_of_the_job(5, 3, 0));
+    assert!(is_taken_for_the_end_of_the_job(5, 2, 30));
+}
+
+/// The spare that takes over with the last commit must meet its group before it applies that step.
+#[test]
+fn a_stop_waits_for_the_vote_of_a_host_that_has_just_taken_over() {
+    for delay_ms in (0..4000).step_by(500) {
+        let mut shape =
+            Shape { has_collectives: true, meeting_time: secs(8), ..Shape::plain(2, 2) };
+        shape.spares_per_domain = 1;
+        let mut world = at_step_3(shape);
+        let leaver = world.holder("g0r1".parse().unwrap()).unwrap();
+        world.inflict(Fault::Terminate(leaver), secs(600));
+        assert_eq!(world.run_for(Duration::from_millis(delay_ms)), Ok(()));
+        world.command(Command::Stop);
+        assert_stops_saved(&mut world, secs(60), Tier::Disks);
+    }
+}
+
+#[test]
+fn a_stop_retires_the_checkpoints_that_its_own_replaces() {
+    for seed in 0..5 {
+        let mut shape = Shape::plain(2, 1);
+        shape.spec.checkpoint_every_steps = 1;
+        let mut world = World::new(shape, seed, Detail::Nothing);
+        assert_eq!(world.run_until(secs(60), |world| world.committed() == Step(6)), Ok(true));
+        world.command(Command::Stop);
+        assert_stops_saved(&mut world, secs(5), Tier::Disks);
+        assert_eq!(world.run_state().unwrap().catalog().steps_in(Tier::Disks), [6, 7].map(Step));
+    }
+}

@@ -119,6 +119,7 @@ impl CheckpointManager {
         if self.is_restoring(cluster) {
             return;
         }
+        self.retained_up_to = cluster.catalog.newest_in(Tier::Disks);
         for step in retention::expired(&tier, kept) {
             self.proposals.add(CatalogEntry::Expire { step, tier: Tier::Disks });
         }

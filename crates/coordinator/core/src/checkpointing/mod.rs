@@ -46,7 +46,7 @@ use self::{
     spread::RoundRobin,
     store_health::StoreHealth,
 };
-use crate::run_state::{CatalogEntry, Checkpoint, RecordState};
+use crate::run_state::{CatalogEntry, Checkpoint, RecordState, Tier};
 
 /// Each pass visits every shard that is being saved or uploaded, so passes are less frequent in a
 /// larger cluster.
@@ -86,6 +86,8 @@ pub struct CheckpointManager {
     unavailable: BTreeSet<Step>,
     /// When the disks were last scanned, and a fingerprint of the inputs to that scan.
     last_disk_scan: Option<(Now, u64)>,
+    /// The newest checkpoint on the disks when retention last ran there.
+    retained_up_to: Option<Step>,
 
     upload: Option<Upload>,
     store: StoreHealth,
@@ -142,6 +144,7 @@ impl CheckpointManager {
             retry_at: now,
             unavailable: BTreeSet::new(),
             last_disk_scan: None,
+            retained_up_to: None,
             upload: None,
             store: StoreHealth::default(),
             swept: Vec::new(),
@@ -245,6 +248,15 @@ impl CheckpointManager {
         // The state of a rewind is in the checkpoint that it went back to.
         let is_present = |it: &&Checkpoint| cluster.rewinds.resumes_at(it.step) == cluster.position;
         is_pointless || cluster.catalog.restorable().filter(is_present).any(is_kept)
+    }
+
+    /// Whether the log has retired what the newest checkpoint on the disks replaces. A stop waits for
+    /// that, because a run that is only ever resumed and stopped would otherwise keep them all.
+    pub fn has_retired_replaced(&self, cluster: &ClusterView) -> bool {
+        let mut on_disks = cluster.catalog.in_tier(Tier::Disks);
+        self.is_restoring(cluster)
+            || self.retained_up_to == cluster.catalog.newest_in(Tier::Disks)
+                && !on_disks.any(|it| self.proposals.is_retiring(it.step, Tier::Disks))
     }
 
     /// When a save or an upload last made progress.

@@ -21,8 +21,7 @@ use super::{
     votes::DigestCheck,
 };
 use crate::run_state::{
-    Baseline, Cause, DeferredSkip, Entry, Evidence, Fault, Membership, Phase, Role, RunState,
-    VoteResult,
+    Baseline, Cause, DeferredSkip, Entry, Evidence, Fault, Membership, Phase, RunState, VoteResult,
 };
 
 /// A fault during a sampled step must not put off the next sample without end.
@@ -241,21 +240,23 @@ impl Leader {
                 return Some(if is_replay { end } else { stop });
             }
             self.stopping_since = None;
-            return (!is_asked_to_stop && is_everyone_leaving(view)).then_some(stop);
+            return (!is_asked_to_stop && self.is_job_ending(now, run_state)).then_some(stop);
         }
         let vote = self.last_vote(now, run_state);
         let is_settled = vote.is_some();
         if let Some(entry) = vote.and_then(|it| self.settle(now, run_state, it)) {
             return Some(entry);
         }
-        let is_saved = self.with_cluster(now, run_state, |it, cluster| it.is_saved(cluster));
+        let (is_saved, is_retired) = self.with_cluster(now, run_state, |it, cluster| {
+            (it.is_saved(cluster), it.has_retired_replaced(cluster))
+        });
         let view = self.sessions.view(now, run_state);
         // Nothing is saved until a restore has ended, which it normally does with its first step.
         if run_state.is_loading() && is_settled && !is_saved {
             return Some(Entry::Loaded);
         }
         if run_state.phase() != Phase::Stopping {
-            return is_everyone_leaving(view).then_some(stop);
+            return self.is_job_ending(now, run_state).then_some(stop);
         }
         // A script that has reached its last step expects the final state in its model, even if
         // that needs a restore. An operator's stop waits only for the save.
@@ -266,10 +267,12 @@ impl Leader {
         self.checkpoint_manager.request_save();
         let began =
             self.checkpoint_manager.progressed_at().max(*self.stopping_since.get_or_insert(now));
+        // A vote that can still be had is waited for like the save, because nothing is saved without it.
+        let may_save = is_settled || last_vote::has_voters(view);
         let timeout =
-            if is_settled { view.timeouts().final_save } else { view.heartbeat_timeout * 2 };
-        let is_over =
-            is_saved && is_settled || now > began + timeout + view.timing().step.get() * 2;
+            if may_save { view.timeouts().final_save } else { view.heartbeat_timeout * 2 };
+        let is_over = is_saved && is_settled && is_retired
+            || now > began + timeout + view.timing().step.get() * 2;
         is_over.then(|| Entry::Stop { main_group: last_vote::main_group(view) })
     }
 
@@ -404,23 +407,4 @@ fn is_unreplaced(view: View, group: GroupId) -> bool {
         .members(group)
         .filter(|it| !assignments.replacements().contains_key(it));
     slots.any(|slot| assignments.holder(slot).is_some_and(|host| view.is_leaving(host)))
-}
-
-/// Whether every assigned host has asked to leave, as when a scheduler ends the job. The run then
-/// stops cleanly, unless enough spares stay to carry on.
-fn is_everyone_leaving(view: View) -> bool {
-    let alive = view
-        .run_state
-        .assignments()
-        .hosts()
-        .filter(|&(host, record)| record.role != Role::Dismissed && view.is_alive(host));
-    let (mut has_leavers, mut staying) = (false, 0);
-    for (host, record) in alive {
-        match (view.session(host).report.leaving, record.slot()) {
-            (false, Some(_)) => return false,
-            (false, None) => staying += 1,
-            (true, slot) => has_leavers |= slot.is_some(),
-        }
-    }
-    has_leavers && staying < view.run_state.spec().quorum_hosts()
 }

@@ -9,9 +9,43 @@ use std::collections::{BTreeMap, BTreeSet};
 use spareline_protocol::{HostId, Now, Refusal, Timeouts};
 
 use super::{Leader, Presence, leavers::DiskUse};
-use crate::run_state::RunState;
+use crate::run_state::{Role, RunState};
 
 impl Leader {
+    /// Whether a scheduler is ending the job, so that the run should stop cleanly. Every live host with
+    /// a slot must have asked to leave, and the spares that stay must be too few to carry on.
+    ///
+    /// One SIGTERM looks like that too if the other hosts die around it. So those that have asked must
+    /// outnumber those that have died lately without asking. If they do not, the run only saves.
+    pub(super) fn is_job_ending(&mut self, now: Now, run_state: &RunState) -> bool {
+        let view = self.sessions.view(now, run_state);
+        let (mut asked_at, mut last_heard_at, mut spares) = (Vec::new(), Vec::new(), 0);
+        let mut has_live_leaver = false;
+        for (host, record) in run_state.assignments().hosts() {
+            let session = view.session(host);
+            let is_alive = record.role != Role::Dismissed && view.is_alive(host);
+            match (record.slot(), session.report.leaving) {
+                (Some(_), false) if is_alive => return false,
+                (Some(_), false) => last_heard_at.push(session.heard_at),
+                (Some(_), true) => {
+                    asked_at.push(session.staying_at);
+                    has_live_leaver |= is_alive;
+                }
+                (None, is_leaving) => spares += usize::from(is_alive && !is_leaving),
+            }
+        }
+        if !has_live_leaver || spares >= run_state.spec().quorum_hosts() {
+            return false;
+        }
+        let latest = asked_at.iter().copied().max().unwrap_or_default();
+        last_heard_at.retain(|&at| at + view.timeouts().outage > latest);
+        let is_ending = asked_at.len() > last_heard_at.len();
+        if !is_ending {
+            self.checkpoint_manager.request_save();
+        }
+        is_ending
+    }
+
     /// Those of `leavers` that may be dismissed now. It asks for a save if the others need one.
     pub(super) fn release_disks(
         &mut self,

@@ -16,6 +16,13 @@ pub(super) fn tally(view: View, is_overdue: bool) -> Option<DigestCheck> {
     Some(DigestCheck::of(view.run_state, |rank| lanes[rank.index()].clone()))
 }
 
+/// Whether every lane has a live host that has the state, or has only to apply the last step.
+pub(super) fn has_voters(view: View) -> bool {
+    let assignments = view.run_state.assignments();
+    let can_vote = |host| view.is_alive(host) && view.has_copy(host);
+    view.run_state.spec().ranks().all(|rank| assignments.lane_hosts(rank).any(can_vote))
+}
+
 fn voters(view: View, rank: Rank, is_overdue: bool) -> Option<Vec<(HostId, Digest)>> {
     let run_state = view.run_state;
     let mut voters = Vec::new();

@@ -45,13 +45,7 @@ impl Leader {
             let choice =
                 self.with_cluster(now, run_state, |it, cluster| it.look_ahead(now, cluster, from));
             self.may_choose_again = run_state.is_loading() && choice == Choice::Undecided;
-            return match choice {
-                Choice::Usable(step) if step > run_state.restored_from() => {
-                    Some(Entry::Restore { step })
-                }
-                Choice::Nothing if is_needed => Some(Entry::Loaded),
-                _ => None,
-            };
+            return after_look_ahead(run_state, choice, is_needed);
         }
         let step =
             self.with_cluster(now, run_state, |it, cluster| it.choose_restore(now, cluster))?;
@@ -134,6 +128,18 @@ impl Leader {
     }
 }
 
+/// What a run does that has a copy of every slice, once it knows the newest usable checkpoint from its
+/// own on. `is_stuck` says whether too few hosts have loaded for the run to go on.
+fn after_look_ahead(run_state: &RunState, choice: Choice, is_stuck: bool) -> Option<Entry> {
+    match choice {
+        // The checkpoint of a rewind's step has the same state as that rewind's target.
+        Choice::Usable(step) if step > run_state.position() => Some(Entry::Restore { step }),
+        Choice::Usable(step) if step == run_state.restored_from() => None,
+        Choice::Usable(_) | Choice::Nothing => is_stuck.then_some(Entry::Loaded),
+        Choice::Undecided => None,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use spareline_protocol::{Chunk, Digest, Ending, HostId, Rank, Shard, ShardId};
@@ -155,6 +161,17 @@ mod tests {
         cluster.commit();
         cluster.leader.clock = NOW;
         cluster
+    }
+
+    #[test]
+    fn a_state_that_hosts_have_loaded_is_not_restored_again_under_the_number_of_its_rewind() {
+        let mut cluster = saved();
+        cluster.append(Entry::Plan(PlanChange::Rewind { to: Step(1), earlier_rewinds: 0 }));
+        let next = |step| after_look_ahead(&cluster.run_state, Choice::Usable(Step(step)), true);
+        assert!(matches!(
+            [1, 3, 4].map(next),
+            [None, Some(Entry::Loaded), Some(Entry::Restore { step: Step(4) })]
+        ));
     }
 
     fn is_logged_unread(cluster: &mut Cluster) -> bool {
