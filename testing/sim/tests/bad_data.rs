@@ -406,3 +406,56 @@ fn a_long_step_in_which_a_batch_was_checked_is_not_sampled_too() {
         |it: &Change| matches!(it, Change::Reviewed { review: Review::Sample { .. }, .. });
     assert!(!world.take_changes().iter().any(is_sample));
 }
+
+/// Runs until the next commit, which may be 30 s later than that of a step without faults.
+#[track_caller]
+fn commit_in_time(world: &mut World, pass: Duration, case: &str) {
+    let step = world.committed();
+    let verdict = world.run_until(pass + Duration::from_secs(30), |it| it.committed() > step);
+    assert_eq!(verdict, Ok(true), "{case}");
+}
+
+/// The one sound group can check only one of the two doubtful batches in a pass.
+#[test]
+fn a_long_step_with_two_doubtful_batches_leaves_one_for_a_later_step() {
+    let pass = Duration::from_secs(20);
+    let mut shape = Shape { compute_time: pass, ..shape() };
+    (shape.spec.groups, shape.spec.min_groups) = (3, 1);
+    let mut world = start(shape);
+    world.inflict(Fault::BadBatch(GroupId(0), Flaw::NotFinite), Duration::ZERO);
+    commit(&mut world, 1);
+    world.inflict(Fault::Nan(holder(&world, "g1r0")), FOR_GOOD);
+    (0..10).for_each(|nth| commit_in_time(&mut world, pass, &format!("step {nth}")));
+    let changes = world.take_changes();
+    assert_eq!(skips(&changes), [(0, SkipReason::NotFinite)]);
+    assert_eq!(blamed(&changes), [("g1r0".into(), Cause::NonFinite)]);
+}
+
+#[test]
+fn a_long_step_whose_only_checker_of_a_batch_hangs_is_in_time() {
+    let pass = Duration::from_secs(20);
+    for hung in ["g2r0", "g3r1"] {
+        let mut shape = Shape { compute_time: pass, ..shape() };
+        shape.spec.min_groups = 1;
+        let mut world = start(shape);
+        for slot in ["g0r0", "g1r0"] {
+            world.inflict(Fault::Nan(holder(&world, slot)), FOR_GOOD);
+        }
+        let is_checking =
+            |it: &World| it.run_state().is_some_and(|it| !it.reviews().checks.is_empty());
+        assert_eq!(world.run_until(LIMIT, is_checking), Ok(true));
+        world.inflict(Fault::Hang { node: holder(&world, hung), is_deaf: false }, FOR_GOOD);
+        commit_in_time(&mut world, Duration::ZERO, hung);
+    }
+}
+
+#[test]
+fn a_long_step_in_whose_sampled_check_a_host_hangs_is_in_time() {
+    let mut shape = Shape { compute_time: Duration::from_secs(20), ..shape() };
+    shape.spec.checks.sample_share = 0.3;
+    let mut world = start(shape);
+    let is_checking = |it: &World| it.run_state().is_some_and(|it| !it.reviews().checks.is_empty());
+    assert_eq!(world.run_until(FOR_GOOD, is_checking), Ok(true));
+    world.inflict(Fault::Hang { node: holder(&world, "g1r0"), is_deaf: false }, FOR_GOOD);
+    commit_in_time(&mut world, Duration::ZERO, "");
+}
