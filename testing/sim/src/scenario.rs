@@ -100,7 +100,10 @@ impl World {
 
     /// How long a healed cluster may take, even if it must replay its whole log with one group.
     fn recovery_time(&self) -> Duration {
-        let steps = 60 + self.checker.committed().0 as u32 * self.shape.spec.groups;
+        // A run that was resized may have had more groups in a step than its hosts are laid out for.
+        let groups_of = |step| self.checker.replay.entry(Step(step)).map_or(0, |it| it.1.len());
+        let passes = |step| self.shape.spec.groups.max(groups_of(step) as u32);
+        let steps = 60 + (1..=self.checker.committed().0).map(passes).sum::<u32>();
         // A group that trains alone retries each bad batch, on its hosts and then on spares.
         let was_alone =
             self.shape.spec.groups == 1 || self.run_state().is_some_and(|it| it.spec().groups == 1);
@@ -229,9 +232,12 @@ impl World {
         Ok(slot.group)
     }
 
+    /// A step that has every vote counts even if the run's policy then drops it for its loss. No
+    /// failure has held it up, and the step that takes its place has the same limit again.
     fn demand_step(&mut self) -> Result<(), Breach> {
-        let (step, limit) = (self.checker.committed(), STALL_MAX + self.shape.step_time());
-        if !self.run_until(limit, |world| world.checker.committed() > step)? {
+        let ended = |world: &Self| (world.checker.committed(), world.checker.spike_skipped_by);
+        let (before, limit) = (ended(self), STALL_MAX + self.shape.step_time());
+        if !self.run_until(limit, |world| ended(world) != before)? {
             self.breach(Rule::OneGroup, "no step was committed for 30 s".into());
         }
         self.verdict()

@@ -49,6 +49,9 @@ impl World {
         if !checker.replay.skip(log_id, group) {
             return;
         }
+        if reason == SkipReason::Loss {
+            checker.spike_skipped_by = log_id;
+        }
         let is_due = match reason {
             SkipReason::Loss => checker.flaws.values().any(|&it| it == Flaw::LossSpike),
             SkipReason::KeptFailing => is_flawed || checker.arithmetic_faults > 0,

@@ -124,6 +124,8 @@ pub struct Checker {
     pub bad_updates: BTreeSet<Step>,
     /// The latest entry with which the leader reviewed the gradients of a step.
     pub reviewed_by: LogId,
+    /// The latest entry that has dropped a step for its loss.
+    pub spike_skipped_by: LogId,
 
     /// How many of the last steps have had every group.
     pub full_steps: u64,
