@@ -43,7 +43,11 @@ impl Occupancy<'_> {
         }
         let is_open = |it: &&Option<Occupant>| it.is_none_or(|it| it.health == Health::Failed);
         let needed = self.assigned_slots.iter().filter(is_open).count().max(1);
-        let mut counts: Vec<_> = self.spares.iter().map(|spare| spare.failure_count).collect();
+        // A host that has asked to stay a spare fills no slot at the start.
+        let is_willing =
+            |it: &&Spare| !self.starting_up || it.placement_hint != PlacementHint::Spare;
+        let mut counts =
+            Vec::from_iter(self.spares.iter().filter(is_willing).map(|it| it.failure_count));
         counts.sort_unstable();
         if let Some(&worst_needed) = counts.get(needed - 1).filter(|_| self.spec.borrow_spares) {
             let most = worst_needed.max(FAILURES_TOLERATED_MAX - 1);

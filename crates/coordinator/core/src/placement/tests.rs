@@ -437,3 +437,15 @@ fn a_group_with_a_suspect_host_takes_no_host_from_another_group() {
     occupancy.assigned_slots[1].as_mut().unwrap().health = Health::Suspect;
     assert_eq!(told(&occupancy), ["h9 g0r0"]);
 }
+
+/// The start would otherwise wait for further hosts, although all have come.
+#[test]
+fn a_host_that_has_failed_before_gets_its_slot_at_the_start_if_the_others_asked_to_be_spares() {
+    let spec = spec(1, 1, 1, true);
+    let placement_hint = PlacementHint::Slot(slot("g0r0"));
+    let spares = vec![
+        Spare { placement_hint, failure_count: FAILURES_TOLERATED_MAX, ..spare(0, 0) },
+        Spare { placement_hint: PlacementHint::Spare, ..spare(1, 0) },
+    ];
+    assert_eq!(empty(&spec, spares, true).without_unreliable_spares().fill().len(), 1);
+}
