@@ -319,3 +319,26 @@ fn a_restore_does_not_wait_for_the_store_if_a_host_that_has_lost_its_slot_has_lo
     let is_harm = |it: &Change| matches!(it, Change::Fault { .. } | Change::Restore { .. });
     assert!(!changes.iter().any(is_harm), "{changes:#?}");
 }
+
+/// One group has the first rank's state, and the second rank's is only in a store that is away.
+#[test]
+fn hosts_are_not_blamed_for_waiting_while_a_restore_lacks_a_shard() {
+    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(2, 2) };
+    (shape.spec.store, shape.spec.checkpoint_every_steps) = (Some("store".into()), 5);
+    let mut world = at_step(shape, 0, 7);
+    let first = holder(&world, "g0r0");
+    world.inflict(Fault::StoreAbsent, FOR_GOOD);
+    rewind(&mut world, 5);
+    until(&mut world, |run| run.restore().0 == 1);
+    let others = world.host_nodes().filter(|&node| node != first);
+    crash(&mut world, others, Disk::Empty, 2 * SECOND);
+    world.run_for(SECOND).unwrap();
+    world.inflict(Fault::Rot(first), SECOND);
+    world.take_changes();
+    world.run_for(40 * SECOND).unwrap();
+    world.heal();
+    train(&mut world, 1);
+    let faults = world.take_changes().into_iter().filter(|it| matches!(it, Change::Fault { .. }));
+    let faults = Vec::from_iter(faults);
+    assert!(faults.is_empty(), "{faults:?}");
+}

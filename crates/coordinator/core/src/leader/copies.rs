@@ -30,6 +30,10 @@ impl<'a> Copies<'a> {
         Self { view, by_rank }
     }
 
+    pub fn has_every_rank(&self) -> bool {
+        self.by_rank.iter().all(|lane| !lane.is_empty())
+    }
+
     /// Whether some other host has a copy of this rank.
     pub fn has_other(&self, rank: Rank, host: HostId) -> bool {
         self.by_rank[rank.index()].iter().any(|&other| other != host)

@@ -12,6 +12,7 @@ use spareline_protocol::{Digest, Ending, GroupId, HostId, Now, Refusal};
 
 use super::{
     Leader, View,
+    copies::Copies,
     detector::{Suspicion, detect, is_reduction_stalled},
     last_vote,
     response::{evict, evict_stragglers, ready_replacements, respond},
@@ -67,6 +68,10 @@ impl Leader {
             }
         }
         self.recovery.observe(self.sessions.view(now, run_state));
+        let view = self.sessions.view(now, run_state);
+        if view.is_paused() && !Copies::of(view).has_every_rank() {
+            self.sessions.timing.lacked_copy_at = now;
+        }
         let mut suspicions = detect(self.sessions.view(now, run_state), &self.stragglers);
         self.fence(now, run_state, &mut suspicions)
             .or_else(|| self.transfers.decide(self.sessions.view(now, run_state)))

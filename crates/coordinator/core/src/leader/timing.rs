@@ -63,7 +63,9 @@ pub(super) struct TimingStats {
     pub step_began_at: Now,
     /// When the current round of that step began.
     pub round_began_at: Now,
-    /// How often that step was started again with the same groups.
+    /// When some rank was last seen to have no live copy of its state.
+    pub lacked_copy_at: Now,
+    /// How often the step in flight was started again with the same groups, other than by a review.
     pub redos: u32,
     /// How often groups were admitted in the middle of that step.
     pub admissions: u32,
@@ -119,12 +121,12 @@ impl TimingStats {
     }
 
     /// Records another round of the same step, whose participants were `before` and are `after`.
-    pub fn begin_round(&mut self, now: Now, before: &GroupSet, after: &GroupSet) {
+    pub fn begin_round(&mut self, now: Now, before: &GroupSet, after: &GroupSet, is_review: bool) {
         self.round_began_at = now;
         if before.is_empty() {
             self.step_began_at = now;
         } else {
-            self.redos += u32::from(before == after);
+            self.redos += u32::from(before == after && !is_review);
             self.admissions += u32::from(!after.without(before).is_empty());
         }
     }
@@ -200,6 +202,17 @@ mod tests {
         assert_eq!(noisy.blocking_timeout, ms(1500));
         noisy.update(Now::from_secs(16), &spec.timeouts, 0);
         assert_eq!(noisy.blocking_timeout, ms(350));
+    }
+
+    /// A host whose first exchange after a check failed would otherwise be blamed without a redo.
+    #[test]
+    fn the_rounds_of_a_review_are_no_redos() {
+        let mut stats = TimingStats::new(Now::ZERO, &RunSpec::default(), Timings::default());
+        let groups = GroupSet::from_iter([GroupId(0)]);
+        for is_review in [true, true, false] {
+            stats.begin_round(Now::ZERO, &groups, &groups, is_review);
+        }
+        assert_eq!(stats.redos, 1);
     }
 
     #[test]

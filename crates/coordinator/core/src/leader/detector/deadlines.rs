@@ -30,10 +30,11 @@ impl Deadline {
     fn new(view: View, host: HostId, compute: Option<Duration>, margin: Duration) -> Self {
         let (session, mut activity) = (view.session(host), view.activity(host));
         let Limit { time: mut limit, peers_took } = Limit::of(view, host, compute, margin);
-        // A host is not blamed for a wait from before its round, its assignment or an outage.
+        // A host is not blamed for a wait from before its round, its assignment or an outage. Nor is
+        // it while some rank has no copy, because all hosts then wait for a checkpoint.
         let round_began_at = view.participates(host).then_some(view.timing().round_began_at);
-        let watched =
-            session.heard_at.saturating_sub(round_began_at.unwrap_or(session.watched_since));
+        let since = session.watched_since.max(view.timing().lacked_copy_at);
+        let watched = session.heard_at.saturating_sub(round_began_at.unwrap_or(since));
         if activity.phase == HostPhase::Idle || activity.waits_for == Some(Blocker::Peers) {
             activity.elapsed = activity.elapsed.min(watched);
         }
