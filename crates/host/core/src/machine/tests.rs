@@ -1,7 +1,7 @@
 //! One host, driven through its public interface. The simulator tests hosts together.
 
 use spareline_protocol::{
-    BuiltModel, Chunk, Down, Generation, NeedsGroup, RestoreId, Step, Up, Vote,
+    BuiltModel, Chunk, Down, Generation, Inventory, NeedsGroup, RestoreId, Step, Up, Vote,
 };
 
 use super::*;
@@ -319,4 +319,40 @@ fn a_dismissed_host_gives_up_its_rendezvous() {
     it.tell(Notice::Rendezvous { group_version: 1 });
     it.tell(Notice::End(Ending::Drained, None));
     assert!(it.effects.iter().any(|effect| matches!(effect, Effect::Cancel)));
+}
+
+/// The other ranks have given that update up. In the new process group it would never end.
+#[test]
+fn a_rank_whose_update_waits_for_a_snapshot_does_not_meet_its_group_first() {
+    let built = BuiltModel { needs_group: NeedsGroup::ToUpdate, ..BuiltModel::default() };
+    let mut it = Fixture::with_layout(Layout { built: Some(built), ..layout() });
+    it.advance(&[], round(&[1, 2], 5));
+    it.tell(Notice::Rendezvous { group_version: 1 });
+    it.answer(Done::Rendezvous { after: ms(0) });
+    for index in 0..4 {
+        it.send_chunk(4, index);
+        it.answer(Done::Changed);
+    }
+    it.answer(Done::Digest(DIGEST));
+    it.advance(&[], Round { generation: Generation(2), ..round(&[0, 1], 5) });
+    it.compute(1.0);
+    it.exchange(3.0);
+    it.send(2, PeerMessage::WantState { at: at(4), chunk: Chunk { index: 0, of: 4 } }, 0.0);
+    assert!(it.effects.iter().any(|effect| matches!(effect, Effect::Snapshot(..))));
+
+    let commit = StepRecord { generation: Generation(2), ..commit(&[0, 1], 5) };
+    it.tell(Notice::Assignment(Some(Assignment { group_version: 2, ..assignment() })));
+    it.advance(&[commit], Round { generation: Generation(3), ..round(&[1], 6) });
+    it.tell(Notice::Rendezvous { group_version: 2 });
+    assert!(it.task.is_none(), "{:?}", it.task);
+}
+
+#[test]
+fn a_copy_that_arrives_while_a_host_loads_a_checkpoint_counts_as_progress() {
+    let mut it = Fixture::new();
+    it.restore(20);
+    let inventory = Inventory { shards: vec![shard(15, &[1]).shard], ..Inventory::default() };
+    it.host.handle(ms(90), Event::Inventory(inventory));
+    let activity = it.host.report(ms(95)).activity;
+    assert_eq!((activity.phase, activity.elapsed), (HostPhase::Resync, ms(5)));
 }
