@@ -4,7 +4,8 @@ mod staging;
 
 use std::time::Duration;
 
-use spareline_protocol::{Command, NeedsGroup};
+use spareline_coordinator_core::run_state::{Cause, Change};
+use spareline_protocol::{Command, NeedsGroup, StoredSumsMode};
 use spareline_sim::{Disk, Fault, Node, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 
@@ -85,4 +86,75 @@ fn ranks_that_update_together_wait_for_one_whose_state_always_comes_later() {
         assert_eq!(world.run_for(secs(2)), Ok(()));
         assert_eq!(world.run_until(secs(20), is_whole), Ok(true), "seed {seed}");
     }
+}
+
+/// Three groups of three ranks that update together, with a spare for each group.
+fn updating_together() -> Shape {
+    let mut shape = Shape { compute_time: Duration::from_millis(400), ..Shape::plain(3, 3) };
+    (shape.has_collectives, shape.needs_group) = (true, Some(NeedsGroup::ToUpdate));
+    (shape.spec.min_groups, shape.spec.borrow_spares) = (1, true);
+    shape
+}
+
+/// Evicts g2 by the death of one rank, and runs to some moment of its return.
+fn returning(mut shape: Shape, seed: u64) -> World {
+    shape.chunk_time = Duration::from_millis(200);
+    let mut world = at_step(shape, seed, 4);
+    let bad = holder(&world, "g2r0");
+    crash(&mut world, bad, FOR_GOOD);
+    assert_eq!(world.run_until(secs(1), |world| holder(world, "g2r0") != bad), Ok(true));
+    assert_eq!(world.run_for(Duration::from_millis(150 + seed * 40)), Ok(()));
+    world
+}
+
+#[test]
+fn a_path_that_dies_after_a_returning_group_has_met_costs_only_the_host_at_fault() {
+    let mut struck = 0;
+    for seed in 0..10 {
+        // On this link a resync outlasts a step, so the ranks must apply one while they are out.
+        let mut shape =
+            Shape { ballast_bytes: 3_200_000, own_exchange: true, ..updating_together() };
+        (shape.link_bytes_per_s, shape.wants_transfer) = (Some(20_000_000), false);
+        let mut world = returning(shape, seed);
+        let (node, mate) = (holder(&world, "g2r2"), holder(&world, "g2r1"));
+        let to = world.host_nodes().filter(|&it| it != node).collect();
+        world.inflict(Fault::DeadPath { node, to }, FOR_GOOD);
+        let is_back = |world: &World| is_whole(world) && holder(world, "g2r2") != node;
+        assert_eq!(world.run_until(secs(25), is_back), Ok(true), "seed {seed}");
+        assert_eq!(holder(&world, "g2r1"), mate, "seed {seed}");
+        let is_in_update = |it: &_| matches!(it, Change::Fault { fenced: None, fault, .. } if fault.cause == Cause::Stuck);
+        struck += usize::from(world.take_changes().iter().any(is_in_update));
+    }
+    assert!(struck > 0, "no path died between a rendezvous and an update");
+}
+
+/// None of the rank's tasks is overdue, but together they take longer than the others ever wait.
+#[test]
+fn a_rank_that_its_group_keeps_missing_for_the_update_is_replaced() {
+    for seed in 0..5 {
+        let shape = Shape { ballast_bytes: 3_200_000, ..updating_together() };
+        let mut world = returning(shape, seed);
+        let (late, mate) = (holder(&world, "g2r2"), holder(&world, "g2r1"));
+        world.inflict(Fault::Slow(late, 300), FOR_GOOD);
+        let is_back = |world: &World| is_whole(world) && holder(world, "g2r2") != late;
+        assert_eq!(world.run_until(secs(60), is_back), Ok(true), "seed {seed}");
+        assert_eq!(holder(&world, "g2r1"), mate, "seed {seed}");
+    }
+}
+
+/// A relay used to hold back a report that the leader needs, for longer than these passes take.
+#[test]
+fn a_group_that_replays_the_batch_of_another_does_not_wait_for_its_relay() {
+    let mut shape = Shape { compute_time: Duration::from_millis(5), ..Shape::plain(2, 2) };
+    (shape.spec.min_groups, shape.spec.relays, shape.spares_per_domain) = (1, Some(true), 0);
+    (shape.spec.stored_sums, shape.jitter) = (StoredSumsMode::Off, 0.1);
+    let mut world = at_step(shape, 0, 200);
+    for slot in ["g0r0", "g0r1", "g1r0", "g1r1"] {
+        let node = holder(&world, slot);
+        crash(&mut world, node, if slot < "g1" { secs(1) } else { FOR_GOOD });
+    }
+    let is_replaying = |world: &World| world.run_state().is_some_and(|it| it.position().0 == 1);
+    assert_eq!(world.run_until(secs(60), is_replaying), Ok(true));
+    let last = world.committed();
+    assert_eq!(world.run_until(secs(4), |world| world.committed() > last), Ok(true));
 }

@@ -292,7 +292,12 @@ impl World {
         let pass = self.shape.compute_time.max(ms(300));
         let patience = (pass * (1 << trainer.updates_missed.min(5))).min(pass + secs(5));
 
-        if !whole || is_standby && (is_outdated || is_apart || self.now > done_at + patience) {
+        // The ranks wait for each other over TCP. Once all are there, only an abort ends the wait.
+        let have_met = !is_broken
+            && collective_peers.iter().all(|peer| self.is_in_call(*peer, node) && is_linked(peer));
+        let is_missed = !have_met && self.now > done_at + patience;
+
+        if !whole || is_standby && (is_outdated || is_apart || is_missed) {
             // The ranks that are waiting share one verdict, whichever steps they wait at.
             if is_standby && !is_outdated {
                 for &peer in &collective_peers {
@@ -303,10 +308,7 @@ impl World {
             let trainer = &mut self.hosts[node.0].trainer;
             (trainer.given_up, trainer.updates_missed) = (step, trainer.updates_missed + 1);
             self.answer(node, Done::OutOfStep);
-        } else if !is_broken
-            && collective_peers.iter().all(|peer| self.is_in_call(*peer, node) && is_linked(peer))
-            && !self.has_dead_path(&collective_peers)
-        {
+        } else if have_met && !self.has_dead_path(&collective_peers) {
             if !is_standby {
                 let nodes = collective_peers.iter().map(|&peer| Self::node_of(peer));
                 nodes.for_each(|node| self.hosts[node.0].trainer.updates_missed = 0);

@@ -86,6 +86,7 @@ impl Leader {
         let is_urgent = awaits_review
             || report.trouble != session.report.trouble
             || report.reception != session.report.reception && self.votes.is_complete();
+        session.rejoin.note(now, &session.report, &report);
         session.has_seen_state |= report.shows_state();
         session.report = report;
         if is_urgent {

@@ -49,6 +49,8 @@ pub struct Session {
     pub(super) watched_since: Now,
     /// When it last reported that it had finished a pass or a rendezvous.
     pub(super) finished_at: Now,
+    /// How it has fared since its group last changed.
+    pub(super) rejoin: Rejoin,
     /// When this leader gave it its slot.
     pub(super) assigned_at: Now,
     /// When it last reported that it hears the leader.
@@ -66,6 +68,32 @@ pub struct Session {
     pub(super) told_relay: Option<Option<Incarnation>>,
     pub(super) told_rendezvous: Option<u64>,
     pub(super) told_resync: Option<u64>,
+}
+
+/// What a host has reported under one version of its group.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Rejoin {
+    /// When it first reported that version.
+    pub began_at: Now,
+    /// How often it has given up its state since, and when it first and last did.
+    pub restarts: u32,
+    pub first_restart_at: Now,
+    pub last_restart_at: Now,
+}
+
+impl Rejoin {
+    /// Takes note of the report that follows `last`.
+    pub fn note(&mut self, now: Now, last: &Report, report: &Report) {
+        let version = |it: &Report| (it.restore, it.activity.group_version);
+        if version(last) != version(report) {
+            *self = Self { began_at: now, ..Self::default() };
+        } else if last.holding.is_some() && report.holding.is_none() {
+            if self.restarts == 0 {
+                self.first_restart_at = now;
+            }
+            (self.restarts, self.last_restart_at) = (self.restarts + 1, now);
+        }
+    }
 }
 
 /// Whether the leader is hearing from a host.

@@ -5,7 +5,9 @@
 
 use std::{cell::LazyCell, cmp::Reverse, time::Duration};
 
-use spareline_protocol::{Activity, Blocker, GroupSet, HostId, HostPhase, NeedsGroup, Passes};
+use spareline_protocol::{
+    Activity, Blocker, GroupId, GroupSet, HostId, HostPhase, NeedsGroup, Passes,
+};
 
 use super::{
     Severity, Suspicion,
@@ -15,6 +17,11 @@ use crate::{
     leader::{View, copies::Copies, timing::median},
     run_state::{Cause, Evidence},
 };
+
+/// Ranks that update together wait longer for each other after each of their first five misses. So
+/// a group gets this many attempts, and this many times the limit of a stalled standby.
+const RESTARTS_MAX: u32 = 7;
+const RESTARTS_STALL_FACTOR: u32 = 3;
 
 /// One host's activity, beside the limit for its current phase.
 #[derive(Clone, Copy)]
@@ -137,6 +144,10 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
     };
     let is_one_behind =
         |host| view.holding(host).is_some_and(|it| it.step.next() == view.run_state.position());
+    let is_in_joint_update = |host| {
+        let Activity { phase, waits_for, .. } = view.activity(host);
+        (phase, waits_for) == (HostPhase::Update, Some(Blocker::Collective))
+    };
     let absent = view.absent_groups();
     let hosts = absent
         .clone()
@@ -166,6 +177,8 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
             // This rank cannot begin its resync until the rest of its group is there to meet.
             HostPhase::Resync
                 if view.needs_group(host) == NeedsGroup::ToUpdate && !view.has_met(host) => {}
+            // Such ranks are judged together, below.
+            HostPhase::Update if is_in_joint_update(host) => {}
             HostPhase::Update if let Some(slow) = check_catching_up(view, host, stall) => {
                 stalled.push(slow);
             }
@@ -188,10 +201,14 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
             _ => {}
         }
     }
-    for group in absent.filter(|&group| view.members(group).any(|host| view.is_in_rendezvous(host)))
-    {
-        let ranks = view.members(group).filter(|&host| !view.has_met(host));
-        stalled.extend(check_group(view, ranks.map(deadline), Severity::Failed, Cause::Hung));
+    for group in absent {
+        if view.members(group).any(|host| view.is_in_rendezvous(host)) {
+            let ranks = view.members(group).filter(|&host| !view.has_met(host));
+            stalled.extend(check_group(view, ranks.map(deadline), Severity::Failed, Cause::Hung));
+        }
+        let ranks = view.members(group).filter(|&it| view.is_alive(it) && is_in_joint_update(it));
+        stalled.extend(check_joint_update(view, group, ranks.map(deadline)));
+        stalled.extend(check_restarts(view, group, stall));
     }
     // Replacing a host achieves nothing unless its successor can get the state from another.
     let copies = LazyCell::new(|| Copies::of(view));
@@ -199,6 +216,49 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
         assignments.host(host).role.target_slot().is_some_and(|it| copies.has_other(it.rank, host))
     };
     out.extend(stalled.into_iter().filter(|it| has_source(it.fault.host)));
+}
+
+/// Suspects one of the ranks of an absent group that are overdue in a collective of their update.
+///
+/// They look alike, so the first time this is a guess that costs no slot. It gives the group a new
+/// version, on which sound ranks leave the collective, and the next rendezvous shows a dead path.
+fn check_joint_update(
+    view: View,
+    group: GroupId,
+    ranks: impl Iterator<Item = Deadline>,
+) -> Vec<Suspicion> {
+    let overdue = ranks
+        .filter(|it| it.is_missed() && view.now > view.session(it.host).rejoin.began_at + it.limit);
+    let was_guessed = |host| view.run_state.assignments().host(host).blamed == Some(Cause::Stuck);
+    let cause = if view.members(group).any(was_guessed) { Cause::Hung } else { Cause::Stuck };
+    check_group(view, overdue, Severity::Failed, cause)
+}
+
+/// Suspects one rank of an absent group whose ranks keep missing each other for their update.
+///
+/// They then all give up their states and start over, so none is ever overdue. A rank that has
+/// seldom had a state to give up is the one that comes late. Otherwise each is tried in turn.
+fn check_restarts(view: View, group: GroupId, stall: Duration) -> Option<Suspicion> {
+    let rejoin = |host| view.session(host).rejoin;
+    let most = view.members(group).map(rejoin).max_by_key(|it| it.restarts)?;
+    let is_missing_update = |host| {
+        view.needs_group(host) == NeedsGroup::ToUpdate
+            && view.run_state.group_version_of(host) == Some(view.activity(host).group_version)
+            && view.is_alive(host)
+    };
+    // A group that is kept out for another reason, such as a quarantine, may be following by now.
+    let is_trying = view.now < most.last_restart_at + view.heartbeat_timeout;
+    if most.restarts < RESTARTS_MAX || !is_trying || !view.is_every_rank(group, is_missing_update) {
+        return None;
+    }
+    let host = view.members(group).min_by_key(|&host| {
+        (rejoin(host).restarts * 2 >= most.restarts, view.session(host).assigned_at)
+    })?;
+    let elapsed = view.now.saturating_sub(most.first_restart_at);
+    let activity = Activity { phase: HostPhase::Resync, elapsed, ..Activity::default() };
+    let limit = backed_off(view, host, stall * RESTARTS_STALL_FACTOR);
+    let deadline = Deadline { host, activity, limit, peers_took: None };
+    deadline.is_missed().then(|| deadline.suspicion(Severity::Failed, Cause::Hung, 0))
 }
 
 /// Suspects a standby that is more than `lag_max` behind the run, and loses ground with each update.
