@@ -72,6 +72,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [A checker with its own ledger](a-ledger-of-promises.md) | It demands back what was confirmed, and no longer asks the run what it owes. |
 | [Two million seeds, and 1,536 mutants](two-million-seeds-and-the-mutants.md) | Fifteen rare bugs, and what the tests would not notice. |
 | [The seeds that were left](the-seeds-that-were-left.md) | Four waits that ended while their work was getting on, and a write that came too late. |
+| [The last stalls](the-last-stalls.md) | Groups that never came back, a budget for a step's extra passes, and two limits that the checker had wrong. |
 | [A checker that shares nothing](independent-checker.md) | Judging a run's record. |
 | [Striking at a moment](striking-at-a-moment.md) | Faults that land mid-commit. |
 | [The independent audit](independent-audit.md) | Two thousand drills from outside. |

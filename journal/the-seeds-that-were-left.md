@@ -67,13 +67,13 @@ Before that, 50,000 seeds of these kinds had passed on one machine. Of 6,000 wit
 | Seeds | What happened | Now |
 |---|---|---|
 | 3400009316, 3404031936, 3409024350, 3417001488 | A restarted host listed a sum's file that its crash had cut short. A drain then took the only whole copy. | A finished file ends with a mark, and only such files are listed. All four pass. |
-| 3401033471, 3432011249* | A group whose update needs all ranks stayed out while it had a dead path. | Open |
 | 3417006214 | A stop did not save its last step. | [Fixed](how-a-job-ends.md#three-seeds) |
-| 3408036422, 3429020848, 3434019929* | A long step needed three passes. | Open |
-| 3434003223* | A start waited for hosts that it did not need. | Open |
 | 3423014779 | A second restore loaded the same state. | [Fixed](how-a-job-ends.md#three-seeds) |
-| 3403022174, 3418015888, 3433022752*, 3418038935 | Three healthy hosts were blamed, and a replay was slow. | Open, and not traced |
 | 3422001423 | A run without checkpoints reached step 10,000, and deleted its first sum as documented. | [The limit was wrong](the-last-step-in-a-replay.md#ten-thousand-steps-without-a-checkpoint). |
+| 3401033471, 3432011249* | A group whose update needs all ranks stayed out while it had a dead path. | [Fixed](the-last-stalls.md) |
+| 3408036422, 3429020848, 3434019929* | A long step needed three passes. | [Fixed](the-last-stalls.md) |
+| 3434003223* | A start waited for hosts that it did not need. | [Fixed](the-last-stalls.md) |
+| 3403022174, 3418015888, 3433022752*, 3418038935 | Three healthy hosts were blamed, and a replay was slow. | [Fixed](the-last-stalls.md) |
 
 A file could instead have got its name when it is finished. But that needs a sync of the folder on the path of every vote, while the mark is
 synced with the last blocks. We did not measure either.

@@ -1,0 +1,66 @@
+# The last stalls
+
+2027-01-01
+
+**Problem.** [Two campaigns](the-seeds-that-were-left.md#fresh-seeds) had left twelve seeds in which a group did not come back, a step
+was over 30 s late, or a healthy host was blamed. We built the simulator at their commits and read each trace. All twelve pass there with the
+changes below, and each change of the product has a test that fails without it.
+
+| Seeds | What happened | Now |
+|---|---|---|
+| 3401033471, 3432011249 | A path died after a returning group had met. Its ranks gave up their joint update and started over, without end. | See below. |
+| 3408036422 | Two batches were doubtful and one group was sound, so it checked them in turn. | See below. |
+| 3418015888 | A host woke to a commit while a snapshot held up its update. It met its group first, and then waited in an update that the others had left. | That update comes before the rendezvous. |
+| 3403022174 | The two rounds of a sampled check counted as redos. So a host was blamed for its first failed exchange, "on attempt 3". | A review's rounds are no redos. |
+| 3209020442 | A restore lacked a shard of one rank. The hosts that waited with it were blamed and moved, one after another. | No wait counts while some rank has no live copy. |
+| 3433022752 | A host's shards were queued behind copies that the leader had asked it to make. | During a load, a finished copy is progress. |
+| 3214045440 | A relay sent a group's votes at once, but held back for 50 ms a report that followed them, and that a replayed step needs. Passes took 8 ms. | The report goes before the vote. |
+| 3434003223 | A start passed over a host that had failed before, because enough others were there. But those had asked to stay spares. | They are not counted at the start. |
+| 3429020848, 3434019929, 3418038935 | The checker was wrong. | See below. |
+
+We could not reproduce seed 77113808, whose commit is not known. It was described as hosts blamed for a resync without a source in a
+paused run, which is what the rule for 3209020442 covers.
+
+## A group that does not come back
+
+We looked for one rule, and first thought of a limit on the time that a group may stay out. But a resync of 80 GB and a first compilation
+rightly take minutes, so that limit would be either wrong or useless. What these groups have in common is that they keep *starting over*, and so
+no rank is ever overdue. The leader now counts how often each host gives up its state under one version of its group. After seven times it
+replaces the rank that has seldom had a state, or else each in turn. Seven, because the ranks' own wait grows until the fifth miss. A rank
+that was 300 times as slow as the others used to keep its group out for good, and now costs about 30 s.
+
+The two seeds were not this case, though. The simulated ranks gave up a collective after their patience, but the real ones are patient only
+until all have met in their store. After that they hang, and the leader would have blamed every one of them. With the model corrected, the ranks
+that are overdue in an update are judged as those of a pass are. One is guessed at no cost, and the next rendezvous finds the dead path.
+
+## A budget for extra passes
+
+With passes of 20 s, a step has time for one check, and not for two or for a hang beside it.
+
+| Option | Why not, or why |
+|---|---|
+| Give a checker two batches in one round | It takes as long. |
+| Do not sample long steps | Those are the runs that Spareline is for. |
+| Commit the doubtful gradient when time is up | A wrong answer. |
+| Go on without the doubtful groups | Chosen. They keep their batches, so the doubt comes back with them. |
+
+The leader does so once a step is over 5 s late and another pass would make that 25 s. A step that is on time always gets its check, or
+none would ever be made. The pass of a check now also counts against the longest margin, so a checker that hangs is given up 5 s after its peers,
+and not 20 s.
+
+One case is left as it was. If a sample finds two ordinary gradients to differ, the doubt would not come back by itself, and a machine that
+computes subtly wrong would never be caught. That step waits for its third opinion.
+
+## Where the checker was wrong
+
+- **A spike.** In two seeds a step had a check, got every vote in time, and was then dropped for its loss, as the run's policy demands. The checker
+  counted the next attempt against the same 30 s. But the promise is about a group that fails, and without the spike that step would have
+  committed. The checker now gives each of the two its own limit.
+- **A replay after a resize.** The checker allows one pass for each group of each step. It took the number of groups from the start of the
+  run, which had since grown from four to eight and shrunk to one. It now takes the larger of that and the step's own number.
+
+## What we left
+
+A spare that reaches only some of its lane kept its group out for 14 s in a staged run with steps of 0.1 s, while the others trained. It got the state,
+was late in its first step, and then stalled in a resync whose limit that failure had doubled. Without the doubling, a healthy host with a slow resync would be replaced
+every time, so it stays.
