@@ -168,7 +168,6 @@ impl Listener {
 impl Acceptor {
     async fn admit(&self, socket: TcpStream) -> io::Result<Connection> {
         tcp::tune(&socket)?;
-        let local_address = socket.local_addr()?;
         let (mut reader, writer, role) = self.secure(socket).await?;
         let (version, payload) = reader.recv_with_payload().await?;
         let verdict = Greeting::decode(version, &payload)
@@ -178,7 +177,7 @@ impl Acceptor {
             Ok(greeting) => greeting,
             Err(answer) => return Err(reject(writer, answer).await),
         };
-        let connection = Connection { peer_name, purpose, local_address, reader, writer };
+        let connection = Connection { peer_name, purpose, reader, writer };
         let mut connection = connection.establish(self.network.hooks()).await;
         connection
             .writer

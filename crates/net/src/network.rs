@@ -85,8 +85,6 @@ pub struct Connection {
     pub peer_name: String,
     /// What the connection is for, as the greeting said.
     pub purpose: Purpose,
-    /// The address of this end.
-    pub local_address: SocketAddr,
     /// The receiving half.
     pub reader: FrameReader,
     /// The sending half.
@@ -204,8 +202,7 @@ impl Network {
         address: &str,
         purpose: Purpose,
     ) -> Result<Connection, DialError> {
-        let local_address = socket.local_addr()?;
-        if local_address == socket.peer_addr()? {
+        if socket.local_addr()? == socket.peer_addr()? {
             // Dialling a free local port for long enough connects a socket to itself.
             return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
         }
@@ -229,9 +226,7 @@ impl Network {
             Answer::Refused(refusal) => return Err(DialError::Refused(at(refusal))),
             Answer::Incompatible(refusal) => return Err(DialError::Incompatible(at(refusal))),
         };
-        Ok(Connection { peer_name, purpose, local_address, reader, writer }
-            .establish(self.hooks())
-            .await)
+        Ok(Connection { peer_name, purpose, reader, writer }.establish(self.hooks()).await)
     }
 
     pub(crate) fn hooks(&self) -> Hooks {

@@ -129,11 +129,6 @@ impl Host {
         self.tell(Local::Event(Event::UpdateFailed(step, why)));
     }
 
-    /// Why the host has ended, if it has.
-    pub fn ending(&self) -> Option<Ending> {
-        self.task_queue.ending()
-    }
-
     /// The group that the host is in, or will be in once it has taken over from another host. It is
     /// at least as recent as the current task.
     pub fn group(&self) -> Option<GroupMembers> {

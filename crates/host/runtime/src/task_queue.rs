@@ -73,10 +73,6 @@ impl TaskQueue {
         self.has_roster.notify_all();
     }
 
-    pub fn ending(&self) -> Option<Ending> {
-        self.shared.lock().ending.clone()
-    }
-
     pub fn set_result(&self, is_main_group: bool) {
         self.shared.lock().result = Some(RunResult { is_main_group });
     }
