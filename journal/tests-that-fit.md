@@ -59,3 +59,24 @@ Every test of the status page passed while it told these untruths:
 
 And a coordinator never raised its limit on open files. Drills and benchmarks had raised it for their
 children, so only a run started by hand would have stopped at 768 hosts.
+
+## Using a large machine
+
+The suite later grew to about 16 minutes on 32 cores. Most tests of real processes wait more than they compute, so we changed when they run,
+and removed none.
+
+| Was | Is |
+|---|---|
+| At most 8 processes ran the Python tests. | One for every two cores and 4 GiB, from 2 to 16. |
+| Tests started in the order of their files, so a long run could start last. | Runs of real processes start first, from the files with the longest. |
+| The fake GPU's tests and torchtitan's ran one after the other. | They run side by side from 24 cores. |
+
+This entry has no timing of the whole after the change, and the schedule for a small machine has not run on one.
+
+## As a user who is not root
+
+In a fresh clone, with Python 3.11 and a soft limit of 1,024 open files, such a user built everything and ran the demo.
+The Rust tests of real processes passed, with the browser and S3. So did a sample of the rest: 19 Python tests, 32 on the fake GPU, 3 of torchtitan
+and 11 of deployment. Three tests of Slurm were skipped.
+
+One test of drains failed at first, because the disk had less than 4 GiB free and hosts then store no sums. It passed once there was room.

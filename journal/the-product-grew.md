@@ -33,7 +33,7 @@ That was about an eighth of the product, so there may be more.
 | A slow host has a quarantine, and its group also sits out. | Both stay. The quarantine is in the leader's memory and keeps a spare from any slot. Sitting out is in the log, and ends when the quorum is at risk. |
 | Counters in a module are found by their progression, and changed attributes by a test of the gradient. | Both stay. The test leaves out what a pass sets, so a counter whose effect begins late would go unseen. |
 | Rules whose [mutants](two-million-seeds-and-the-mutants.md#the-mutants) survive because "another rule has the same effect". | We read two, and they stay. Each guards a race that the other rule does not see, such as a change of checkpoint during a prefetch. |
-| The lane and the group each put events around their collectives. | Not tried. They could perhaps share one mechanism. |
+| The lane and the group each put events around their collectives. | Both stay. The lane counts marks, and the group polls each stream on a thread. One mechanism would save about five lines. |
 | `sendfile`, early frames and the interface to the all-reduce serve only simulated hosts. | They stay, because the drills' goodput depends on them. |
 
 We took no special case out of the leader on the word of the seeds alone. Those of its rules that we read are mostly about how soon
@@ -41,6 +41,25 @@ something happens, which a seed does not judge, and the last faults that the sim
 
 So the lines are features, and not copies. To end below 55,000, a feature has to go. The largest that could are the integrations
 (2,900 lines), the planner (2,300) and the checks of a script (1,900). That is a decision about the product, and no tidying.
+
+## A second look
+
+We then read about half of the product: the command, the network, the store, both runtimes, the planner, the monitor, placement, and most of
+the host's core and of the Python package. Most of the leader, the run's state, checkpointing and consensus are still unread.
+We also compared the functions of an unoptimized build with those that the linker keeps. It dropped 25 of 2,259, and nearly all of those serve the simulator or a test.
+
+| Removed | Lines |
+|---|--:|
+| The coordinator's own thread, for which the command only waited | 34 |
+| Branches for systems other than Linux | 26 |
+| Functions, fields and an attribute of the exceptions that nothing used | 56 |
+
+That is 116 lines of 66,141. Fixes added more in the same hours, and the count then stood at 66,319.
+
+| Also considered | Why it stays |
+|---|---|
+| Four functions in Python walk the objects of a script. | Each has other bounds, so a shared one with their options is no shorter. |
+| Lightning's check of modes, and the check of copies in the hooks | They refuse a script earlier than the general checks do. |
 
 ## One word, one meaning
 
