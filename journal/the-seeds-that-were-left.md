@@ -50,6 +50,9 @@ New tests catch 20 of the 50 survivors that could do harm, which we checked by a
 before anyone has read its target, a restore that goes back past a live copy, a drain of a disk that nobody has listed, a sum that is given up too
 soon, and a report of a file whose sync has failed. None of these tests found a bug.
 
+Later tests catch 24 of the other 30, again checked by hand. Two change nothing, because an earlier condition decides the same. Three were in code that
+did nothing, which is deleted, and one in a line that had been replaced since.
+
 ## Fresh seeds
 
 With those fixes, 36 cloud machines of 8 cores each ran seeds for five minutes, from 3,400,000,000 on and a million apart. Four of them

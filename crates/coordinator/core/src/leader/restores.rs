@@ -174,6 +174,51 @@ mod tests {
         ));
     }
 
+    /// A run that loads checkpoint 1, of which no live host has a shard. The first `loaded` hosts have
+    /// its state, and `silent` hosts say nothing. Returns what is logged first, and in which second.
+    fn after_losing_the_shards(loaded: usize, silent: &[usize], has_rewind: bool) -> String {
+        let mut cluster = saved();
+        cluster.append(Entry::Restore { step: Step(1) });
+        let Cluster { leader, run_state } = &mut cluster;
+        let rewind = PendingRewind { id: CommandId(0), to: Step(1), earlier_rewinds: 0 };
+        leader.rewind = has_rewind.then_some(rewind);
+        for now in (1..=140).map(|nth| NOW + ms(700 + 100 * nth)) {
+            for (nth, slot) in run_state.spec().slots().enumerate() {
+                let session = &mut leader.sessions.all[nth];
+                session.report.holding.take_if(|_| nth >= loaded);
+                session.report.restore = run_state.restore();
+                let version = run_state.assignments().group_version(slot.group);
+                (session.report.ready_for, session.report.activity.group_version) =
+                    (Some(version), version);
+                if !silent.contains(&nth) {
+                    (session.heard_at, session.hearing_at) = (now, now);
+                    let host = HostId(nth as u32);
+                    leader.checkpoint_manager.on_inventory(now, host, Default::default());
+                }
+            }
+            leader.with_cluster(now, run_state, |it, cluster| it.poll(now, cluster));
+            if let Some(entry) = leader.restore(now, run_state) {
+                return format!("{entry:?} at {}", (now - NOW).as_secs());
+            }
+        }
+        "nothing".into()
+    }
+
+    #[test]
+    fn a_load_whose_shards_are_lost_goes_back_only_if_no_host_may_have_its_state() {
+        let rows: [(&str, usize, &[usize], bool, &str); _] = [
+            ("nobody has loaded", 0, &[], false, "Restore { step: 0 } at 0"),
+            ("one group has", 3, &[], false, "Loaded at 0"),
+            ("a quorum has", 18, &[], false, "nothing"),
+            ("a rewind is being checked", 0, &[], true, "nothing"),
+            ("too few hosts are alive", 0, &[1, 2, 3, 5, 6, 7, 8], false, "nothing"),
+            ("a silent host has a shard, and the only state of r0", 3, &[0], false, "Loaded at 10"),
+        ];
+        for (name, loaded, silent, has_rewind, expected) in rows {
+            assert_eq!(after_losing_the_shards(loaded, silent, has_rewind), expected, "{name}");
+        }
+    }
+
     fn is_logged_unread(cluster: &mut Cluster) -> bool {
         cluster.leader.on_rewind(&cluster.run_state, CommandId(0), Step(1), 0).unwrap().is_some()
     }

@@ -197,8 +197,6 @@ impl RunState {
         self.cancel_transfer(out);
         self.set_participants(staying, false, out);
         removed.into_iter().for_each(|host| self.release(host, out));
-        self.participants_before_pause =
-            self.participants_before_pause.iter().filter(|it| it.0 < groups).collect();
         // The batches are dealt anew, so a group's next is no longer the one that failed.
         self.reviews.deferred.clear();
         self.assignments.resize(groups, self.log_id.index);

@@ -231,7 +231,7 @@ mod tests {
         let reports: Vec<_> = sums.writer.latest_reports().collect();
         let has =
             |step| reports.contains(&SumReport::Written { file: sum_file(step), checksum: 0 });
-        assert_eq!([1, 98, 99, 100].map(has), [false, true, false, true]);
+        assert_eq!([1, 97, 98, 99, 100].map(has), [false, true, true, false, true]);
     }
 
     #[test]

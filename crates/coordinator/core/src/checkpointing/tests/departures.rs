@@ -44,3 +44,17 @@ fn a_holder_goes_once_the_log_lists_the_only_host_that_could_take_its_shard() {
     let listed = &rig.catalog.get(Step(10)).unwrap().shards[0].holders;
     assert!(listed.len() == 2 && listed.iter().any(|host| !holders.contains(host)));
 }
+
+#[test]
+fn a_listed_holder_that_is_away_is_not_replaced_by_a_single_one_that_is_leaving() {
+    let mut rig = Rig::new(3, 1);
+    (rig.spec.store, rig.parameters) = (None, 1000);
+    rig.run_to(15);
+    let listed = rig.first_shard(10);
+    let third = (0..3).find(|&it| !listed.holders.contains(&HostId(it as u32))).unwrap();
+    rig.shard_stores[third].shards.insert(listed.shard);
+    rig.hosts[third].leaving = true;
+    rig.kill(listed.holders.iter().map(|it| it.index()));
+    rig.wait(1);
+    assert_eq!(rig.first_shard(10), listed);
+}

@@ -1,10 +1,14 @@
 //! Commands that a host has missed, and entries that are proposed but not yet applied.
 
-use spareline_protocol::{CheckpointCommand, HostId, Now, Rank, Step, StorageTask};
+use spareline_protocol::{
+    CheckpointCommand, Divergence, HostId, Job, Now, Outcome, Rank, Step, StorageTask,
+};
 
 use super::rig::Rig;
 use crate::{
-    checkpointing::{CheckpointAction, CheckpointManager, Choice, proposals::Proposals},
+    checkpointing::{
+        CheckpointAction, CheckpointManager, Choice, pending::BadRead, proposals::Proposals,
+    },
     run_state::{CatalogEntry, Tier},
 };
 
@@ -153,12 +157,7 @@ fn a_pending_entry_about_the_former_files_does_not_make_those_that_replace_them_
     (rig.holds_manifests, rig.loses_proposals) = (false, true);
     rig.wait(1);
     assert!(rig.checkpoint_manager.proposals.is_publishing());
-    // Three hosts are gone with a shard, so step 20 is saved again in fewer pieces.
-    let shard = rig.first_shard(20).shard;
-    rig.shard_stores.iter_mut().for_each(|it| _ = it.shards.remove(&shard));
-    rig.kill(9..12);
-    (rig.position, rig.paused) = (Step(20), true);
-    rig.wait(5);
+    save_step_20_again(&mut rig);
     assert!(rig.checkpoint_manager.is_saving(Step(20)));
     assert!(!rig.checkpoint_manager.proposals.is_completing(Step(20)));
 }
@@ -273,4 +272,133 @@ fn damage_counts_against_a_disk_once_and_not_in_every_inventory() {
     disk.scrub();
     let (inventory, known) = (disk.inventory(), &mut rig.checkpoint_manager.inventories);
     assert_eq!([(); 2].map(|()| known.update(host, &inventory)), [true, false]);
+}
+
+#[test]
+fn a_host_that_reconnects_is_asked_only_for_its_own_shard_and_only_if_that_is_unwritten() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(9);
+    rig.deaf = vec![5];
+    rig.run_to(11);
+    let save = &rig.checkpoint_manager.saves[0];
+    let asked = (0..12).filter(|&host| save.command_for(HostId(host)).is_some());
+    assert_eq!(Vec::from_iter(asked), [5]);
+}
+
+#[test]
+fn a_record_that_was_written_is_proposed_only_while_it_is_the_latest() {
+    for (revision, is_pending) in [(0, false), (1, true)] {
+        let mut rig = Rig::new(2, 1);
+        let (step, log_id) = Default::default();
+        rig.catalog.note_divergence(Divergence { step, log_id, is_loss: true, kept: Vec::new() });
+        rig.checkpoint_manager.proposals.add(CatalogEntry::Recorded { revision });
+        rig.ask(|manager, _, cluster| manager.proposals.settle(cluster));
+        assert_eq!(rig.checkpoint_manager.proposals.is_recording(), is_pending);
+    }
+}
+
+#[test]
+fn removing_an_old_shard_does_not_forget_which_file_a_host_has_just_saved() {
+    let mut rig = Rig::new(2, 1);
+    rig.run_to(25);
+    let newest = rig.first_shard(20).shard;
+    let saved = rig.ask(|manager, _, cluster| {
+        manager.inventories.take_unwanted(cluster, |it| it.id.step == Step(10));
+        (0..2).find_map(|host| manager.inventories.saved(HostId(host), newest.id))
+    });
+    assert_eq!(saved, Some(newest));
+}
+
+/// One bad read of a checkpoint says nothing once it is read anew, or has been uploaded again.
+#[test]
+fn bad_reads_are_forgotten_for_the_checkpoint_that_gets_a_new_chance_and_for_no_other() {
+    let mut rig = Rig::new(2, 1);
+    rig.run_to(29);
+    let ids = [10, 20].map(|step| rig.first_shard(step).shard.id);
+    let (manager, now) = (&mut rig.checkpoint_manager, rig.now);
+    manager.doubted.extend(ids);
+    manager.begin_check(Step(10));
+    assert_eq!(Vec::from_iter(&manager.doubted), [&ids[1]]);
+
+    manager
+        .bad_in_store
+        .extend(ids.map(|id| (id, BadRead { since: now, last: now, is_damaged: true })));
+    manager.on_published(now, Step(10), &Outcome::Done);
+    assert_eq!(Vec::from_iter(manager.bad_in_store.keys()), [&ids[1]]);
+}
+
+/// Saves step 20 again in fewer pieces, because a shard and three hosts are gone.
+fn save_step_20_again(rig: &mut Rig) {
+    let shard = rig.first_shard(20).shard;
+    rig.shard_stores.iter_mut().for_each(|it| _ = it.shards.remove(&shard));
+    rig.kill(9..12);
+    (rig.position, rig.paused) = (Step(20), true);
+    rig.wait(5);
+}
+
+#[test]
+fn the_upload_of_a_checkpoint_ends_before_other_files_are_listed_for_its_step() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(19);
+    rig.holds_manifests = true;
+    rig.run_to(25);
+    // No later pass over the uploads may hide what the save itself has left undone.
+    rig.checkpoint_manager.store.retry_at = Now::MAX;
+    save_step_20_again(&mut rig);
+    let manager = &rig.checkpoint_manager;
+    assert_eq!(rig.complete, [10, 20, 20]);
+    assert!(manager.upload.is_none());
+    assert!(!manager.jobs.iter().any(|(_, job)| matches!(job, Job::Publish { .. })));
+}
+
+#[test]
+fn the_files_that_replace_a_checkpoints_may_replace_its_manifest_too() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(25);
+    rig.catalog.apply(Default::default(), CatalogEntry::Incomplete { step: Step(20) });
+    rig.store.is_down = true;
+    rig.fail_over();
+    save_step_20_again(&mut rig);
+    rig.store.is_down = false;
+    rig.wait(30);
+    let listed = rig.catalog.get(Step(20)).unwrap();
+    assert!(listed.term > 0 && listed.is_durable());
+}
+
+#[test]
+fn a_save_that_completes_late_does_not_end_a_newer_one() {
+    let mut rig = Rig::new(4, 2);
+    rig.run_to(9);
+    rig.deaf = vec![5];
+    while rig.checkpoint_manager.saves.len() < 2 {
+        rig.run_to(rig.position.0 + 1);
+    }
+    // The newer save waits for the commit that logs its digests.
+    let newer = rig.position.0;
+    rig.reconnect();
+    rig.wait(1);
+    rig.run_to(newer + 2);
+    assert_eq!(rig.complete, [10, newer]);
+}
+
+#[test]
+fn a_change_of_slot_waits_for_a_copy_of_the_newest_checkpoint_that_can_be_read() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(29);
+    rig.shard_stores.iter_mut().for_each(|it| it.shards.retain(|it| it.id.step != Step(20)));
+    rig.tick();
+    let [mover, other] = rig.first_shard(10).holders.try_into().unwrap();
+    let mut slot = rig.hosts[mover.index()].slot.unwrap();
+    slot.rank = rig.hosts[other.index()].slot.unwrap().rank;
+    assert!(!rig.ask(|manager, now, cluster| manager.may_move(now, cluster, &[(mover, slot)])));
+}
+
+#[test]
+fn a_save_that_is_late_is_not_begun_a_second_time_for_the_same_step() {
+    let mut rig = Rig::new(4, 3);
+    rig.deaf = vec![5];
+    rig.run_to(10);
+    rig.checkpoint_manager.saves[0].late = true;
+    rig.ask(|manager, now, cluster| manager.begin_save(now, cluster, &mut Vec::new()));
+    assert_eq!(rig.checkpoint_manager.saves.len(), 1);
 }

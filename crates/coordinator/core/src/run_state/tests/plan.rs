@@ -220,3 +220,17 @@ fn a_resize_deals_out_the_batches_that_an_absent_group_has_left_unread() {
     step(&mut run_state, 0);
     assert_eq!((run_state.spec().groups, run_state.unread_batches()), (4, 0));
 }
+
+#[test]
+fn a_resize_counts_whole_groups_of_hosts_and_must_give_a_valid_shape() {
+    let accepts = |hosts_per_group, hosts, groups| {
+        let spec = RunSpec { groups: 1, min_groups: 1, hosts_per_group, ..RunSpec::default() };
+        let mut run_state = RunState::new(RunId(1), spec, LogId::default());
+        let hosts = (0..hosts).map(|host| identity(host, host.into())).collect();
+        append(&mut run_state, Entry::Join { hosts, model: None });
+        run_state.steps.append(Step(1), &set(&[0]));
+        run_state.check_plan_change(PlanChange::Resize(groups)).is_ok()
+    };
+    assert_eq!([accepts(2, 4, 66), accepts(2, 4, 67)], [true, false]);
+    assert_eq!([accepts(1 << 15, 0, 2), accepts(1 << 15, 0, 64)], [true, false]);
+}
