@@ -69,6 +69,12 @@ def report_error(
     report({"error": fields})
 
 
+def warn(text: str) -> None:
+    """The terminal shows it once, however many of the machine's hosts report it."""
+    fields = {"origin": text, "message": "", "traceback": f"warning: {text}", "during": None}
+    report({"error": fields | {"may_be_machine": False, "is_caught": True}})
+
+
 def halt_run(refusal: SparelineError) -> None:
     """Spares would go on without a change that this host has seen, and train something else."""
     fields = {"origin": "refusal", "message": str(refusal), "traceback": "", "during": "refused"}

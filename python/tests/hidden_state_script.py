@@ -30,11 +30,16 @@ if mistake == "sharded":
     fully_shard(model)
 run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=0.1))
 
-is_endless, weight = mistake in ("set-once", "variable"), 1.0
+is_endless = mistake in ("set-once", "variable", "global", "global-of-one-group")
+offset = 0.0
 
 for batch in run.batches(lambda _: torch.randn(8, 4), steps=None if is_endless else 100):
     if mistake == "variable" and run.current_step == 30:
-        weight = 2.0
+        os.environ["WEIGHT"] = "2"  # No host watches this.
+    weight = float(os.getenv("WEIGHT", "1"))
+    if mistake.startswith("global") and run.current_step == 30:
+        offset = 1.0 if mistake == "global" or run.group == 1 else 0.0
+    batch += offset
     loss = model(batch).square().mean() * model.scale - model(batch * 0).mean() * weight
     loss.backward()
     is_last_rank = mistake == "sharded" and dist.get_rank() == 1

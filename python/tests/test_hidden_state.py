@@ -322,6 +322,30 @@ class SlowTargetNetwork(Stepped):
             self.target.load_state_dict(self.model[0].state_dict())
 
 
+class TargetNetworkThatIsWrittenThroughData(SlowTargetNetwork):
+    def set_up(self):
+        self.target = copy.deepcopy(self.model[2]).requires_grad_(False)
+
+    def after_step(self, commit):
+        if commit.step == 150:
+            self.target.weight.data.copy_(self.model[2].weight.data)
+
+
+@pytest.mark.parametrize(
+    ("script", "last_commit"),
+    [
+        (SlowTargetNetwork, 151),
+        (TargetNetworkThatIsWrittenThroughData, 151),
+        (RateThatIsSetOnce, 3),
+        (RateThatIsSetOnlyDuringARamp, 43),
+    ],
+)
+def test_a_change_is_refused_at_once_so_that_a_blackout_cannot_hide_it(script, last_commit: int):
+    with pytest.raises(SparelineError, match="on this host only"):
+        (script := script()).train(300)
+    assert script.run._trainer.commit.step == last_commit
+
+
 @supported
 class TargetNetworkInTheState(SlowTargetNetwork):
     def set_up(self):
@@ -527,13 +551,29 @@ def test_a_spare_does_not_train_on_without_a_change_that_was_refused(cluster: Cl
     assert "set it in every pass" in cluster.output()
 
 
+def test_a_variable_of_a_for_loop_halts_the_run_before_any_host_could_lack_it(cluster: Cluster):
+    cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, "global")
+    assert cluster.launcher.wait(PATIENCE_S) != 0
+    assert "halted: on h" in cluster.output()
+    assert "changed the variable `offset` on this host only" in cluster.output()
+    assert max(cluster.commits()) == 30
+
+
+def test_a_finding_of_one_group_among_several_is_only_a_warning(cluster: Cluster):
+    cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, "global-of-one-group")
+    warning = "] warning: the loop has changed the variable `offset` on this host only"
+    cluster.until("the terminal had named it", lambda: warning in cluster.output())
+    cluster.train(groups=2)
+    cluster.stop()
+
+
 def test_the_ranks_of_a_group_test_a_late_change_together(cluster: Cluster):
     """Only one rank has a reason for each test. The first changes are harmless."""
     options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 0"
     cluster.launch(options, SCRIPT, "sharded")
     assert cluster.launcher.wait(PATIENCE_S) != 0
     assert "changed the attribute `scale` on this host only" in cluster.output()
-    assert max(cluster.commits()) == 64
+    assert max(cluster.commits()) == 40
 
 
 @pytest.mark.parametrize(

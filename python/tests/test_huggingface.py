@@ -264,6 +264,35 @@ def test_what_would_differ_is_refused(stub, tmp_path, callbacks, changes, messag
         script.build(huggingface, tmp_path, callbacks, **changes).train()
 
 
+@pytest.mark.parametrize("hook", ["on_step_end", "on_epoch_begin"])
+def test_a_variable_of_a_callback_must_reach_a_new_host(stub, monkeypatch, tmp_path, hook: str):
+    def train(library, name: str) -> dict:
+        weights = [1.0]
+
+        class Weighted(library.Trainer):
+            def compute_loss(self, *args, **options):
+                return super().compute_loss(*args, **options) * weights[0]
+
+        def switch(args, state, control, **_):
+            if state.global_step == 12:
+                weights[0] = 0.1
+
+        setattr(callback := transformers.TrainerCallback(), hook, switch)
+        changes = {"eval_strategy": "no", "train_sampling_strategy": "sequential"}
+        built = script.build(library, tmp_path / name, [callback], trainer=Weighted, **changes)
+        built.train()
+        return built.model.state_dict()
+
+    if hook == "on_step_end":
+        with pytest.raises(spareline.BadInputError, match="the variable `weights`"):
+            train(huggingface, "ours")
+    else:  # A new host runs this hook for the epochs that it has missed.
+        with trainer_faults.stopping_after(monkeypatch, stub, 27):
+            train(huggingface, "ours")
+        weights = train(huggingface, "ours"), train(transformers, "plain")
+        torch.testing.assert_close(*weights, atol=1e-4, rtol=0)
+
+
 def test_the_guide_decides_on_every_argument():
     guide = (Path(__file__).parents[2] / "docs/HUGGINGFACE.md").read_text()
     patterns = [each.replace("*", ".*") for each in re.findall(r"`(\*?\w+\*?)[`=]", guide)]

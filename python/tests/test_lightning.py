@@ -228,6 +228,16 @@ class FreezeOnce(script.Classifier):
         self.layers[1].eval()
 
 
+class Reweigh(script.Classifier):
+    def setup(self, stage):
+        self.weights = [1.0]
+
+    def training_step(self, batch, batch_idx):
+        if self.global_step == 15:
+            self.weights[0] = 0.1
+        return super().training_step(batch, batch_idx) * self.weights[0]
+
+
 class Manual(script.Classifier):
     automatic_optimization = False
 
@@ -242,6 +252,7 @@ class Shadow(pl.Callback):
     [
         (Anneal, [], {}, "a validation hook changed `weight`"),
         (Teacher, [], {}, "changed"),
+        (Reweigh, [], {}, "the variable `weights`"),
         (FreezeOnce, [], {}, "left `layers.1` in eval mode"),
         (Manual, [], {"accumulate_grad_batches": 1, "gradient_clip_val": None}, "automatic_opt"),
         (script.Classifier, [Shadow()], {}, "Shadow.average seems to keep a copy"),

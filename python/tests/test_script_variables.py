@@ -1,11 +1,18 @@
 """A script's own variables and its LOCAL_RANK cannot make a new host train something else."""
 
+import copy
 import importlib
 import sys
+import textwrap
+import time
+import weakref
+from collections import deque
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 import torch
+from tqdm import tqdm
 
 import spareline
 from spareline import BadInputError
@@ -19,23 +26,46 @@ def fresh_weight(monkeypatch):
     monkeypatch.setattr(sys.modules[__name__], "WEIGHT", 1.0)
 
 
-def train(weigh, after=lambda _: None, *, steps: int = 40, **options) -> tuple[torch.Tensor, int]:
-    """Returns the weights, and the number of passes after the warm-up that were thrown away."""
-    torch.manual_seed(0)
-    model, passes = torch.nn.Linear(4, 2), []
-    run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=0.01), **options)
-
+def with_a_function(run: spareline.Run, weigh, after, steps: int, model, passes: list) -> None:
     def train_step(batch: torch.Tensor) -> None:
         passes.append(run.is_warmup_pass)
         (model(batch).square().mean() * weigh(run.current_step)).backward()
         if commit := run.step():
             after(commit.step)
 
-    run.train(train_step, lambda _: torch.ones(3, 4), steps=steps)
-    return model.weight, sum(passes[passes.index(False) :])
+    run.train(train_step, ones, steps=steps)
 
 
-def test_a_global_that_is_set_once_is_refused():
+def with_a_for_loop(run: spareline.Run, weigh, after, steps: int, model, passes: list) -> None:
+    for batch in tqdm(run.batches(ones, steps=steps), disable=True):
+        passes.append(run.is_warmup_pass)
+        (model(batch).square().mean() * weigh(run.current_step)).backward()
+        if commit := run.step():
+            after(commit.step)
+
+
+def ones(_: spareline.BatchId) -> torch.Tensor:
+    return torch.ones(3, 4)
+
+
+def build(**options) -> tuple[torch.nn.Linear, spareline.Run]:
+    torch.manual_seed(0)
+    model = torch.nn.Linear(4, 2)
+    return model, spareline.Run(model, torch.optim.SGD(model.parameters(), lr=0.01), **options)
+
+
+@pytest.fixture(params=[with_a_function, with_a_for_loop])
+def train(request):
+    def train(weigh, after=lambda _: None, *, steps: int = 40, **options):
+        """Returns the weights, and the number of passes after the warm-up that were thrown away."""
+        (model, run), passes = build(**options), []
+        request.param(run, weigh, after, steps, model, passes)
+        return model.weight, sum(passes[passes.index(False) :])
+
+    return train
+
+
+def test_a_global_that_is_set_once_is_refused(train):
     def weigh(step: int) -> float:
         global WEIGHT
         if step == 10:
@@ -48,7 +78,7 @@ def test_a_global_that_is_set_once_is_refused():
     train(weigh, steps=50)
 
 
-def test_a_count_of_commits_that_anneals_the_loss_is_refused():
+def test_a_count_of_commits_that_anneals_the_loss_is_refused(train):
     done = 0
 
     def count(_: int) -> None:
@@ -60,13 +90,13 @@ def test_a_count_of_commits_that_anneals_the_loss_is_refused():
 
 
 @pytest.mark.parametrize("steps", [40, 300])
-def test_a_count_that_matters_only_later_is_refused(steps: int):
+def test_a_count_that_matters_only_later_is_refused(train, steps: int):
     counts = {"done": 0}
     with pytest.raises(BadInputError, match="the variable `done`"):
         train(lambda _: 1 + (counts["done"] > 35), lambda n: counts.update(done=n), steps=steps)
 
 
-def test_an_option_that_is_switched_after_a_step_is_refused():
+def test_an_option_that_is_switched_after_a_step_is_refused(train):
     args = SimpleNamespace(is_doubled=False)
     with pytest.raises(BadInputError, match="the variable `is_doubled`"):
         train(lambda _: 1 + args.is_doubled, lambda n: setattr(args, "is_doubled", n >= 20))
@@ -89,7 +119,7 @@ class Schedule:
         self.weight = saved["weight"]
 
 
-def test_an_unsaved_object_that_on_step_advances_is_refused():
+def test_an_unsaved_object_that_on_step_advances_is_refused(train):
     with pytest.raises(BadInputError, match="the variable `weight`"):
         train(schedule := Schedule(), on_step=schedule.advance)
 
@@ -106,14 +136,14 @@ def plain(weigh) -> torch.Tensor:
 
 
 @pytest.mark.parametrize("is_nested", [False, True])
-def test_a_variable_that_the_state_saves_trains_as_in_plain_pytorch(is_nested: bool):
+def test_a_variable_that_the_state_saves_trains_as_in_plain_pytorch(train, is_nested: bool):
     schedule = Schedule()
     state = {"schedule": {"inner": vars(schedule)} if is_nested else schedule}
     weight, _ = train(schedule, state=state, on_step=schedule.advance)
     assert weight.equal(plain(lambda step: 1 + (step - 1) // 10))
 
 
-def test_a_variable_that_every_pass_sets_trains_as_in_plain_pytorch():
+def test_a_variable_that_every_pass_sets_trains_as_in_plain_pytorch(train):
     def weigh(step: int) -> float:
         global WEIGHT
         WEIGHT = 1 + step // 10
@@ -122,7 +152,7 @@ def test_a_variable_that_every_pass_sets_trains_as_in_plain_pytorch():
     assert train(weigh)[0].equal(plain(weigh))
 
 
-def test_a_cache_and_its_length_train_as_in_plain_pytorch():
+def test_a_cache_and_its_length_train_as_in_plain_pytorch(train):
     cache = SimpleNamespace(length=0, table=None)
 
     def weigh(step: int) -> torch.Tensor:
@@ -133,10 +163,139 @@ def test_a_cache_and_its_length_train_as_in_plain_pytorch():
     assert train(weigh)[0].equal(plain(weigh))
 
 
-def test_a_meter_after_the_step_costs_no_pass():
+def test_a_meter_after_the_step_costs_no_pass(train):
     meter = SimpleNamespace(total=0)
     _, extra_passes = train(lambda _: 1, lambda n: setattr(meter, "total", meter.total + n))
     assert extra_passes == 0
+
+
+def set_item(values):
+    values[0] = 2.0
+
+
+def set_through_data(values):
+    values.data[0] = 2.0
+
+
+@pytest.mark.parametrize(
+    ("first", "change"),
+    [
+        ([1.0], set_item),
+        (deque([1.0]), lambda it: it.appendleft(2.0)),
+        ({0: 1.0}, set_item),
+        (np.ones(1), set_item),
+        (torch.ones(1000), set_item),
+        (torch.ones(1), set_through_data),
+        ([torch.ones(())], lambda it: it[0].add_(1)),
+    ],
+)
+def test_a_change_in_place_is_refused_before_the_next_step(train, first, change):
+    values, commits = copy.deepcopy(first), []
+
+    def after(step: int) -> None:
+        commits.append(step)
+        if step == 20:
+            change(values)
+
+    with pytest.raises(BadInputError, match="the variable `values`"):
+        train(lambda _: values[0], after)
+    assert commits[-1] == 20
+
+
+@pytest.mark.parametrize("first", [[1.0], np.ones(1), torch.ones(1)])
+def test_a_change_in_place_that_the_state_saves_trains_as_in_plain_pytorch(train, first, caplog):
+    values = copy.deepcopy(first)
+    options = {"on_step": lambda commit: commit.step == 20 and set_item(values)}
+    weight, extra_passes = train(lambda _: values[0], state={"own": {"a": values}}, **options)
+    assert weight.equal(plain(lambda step: 1 + (step > 20)))
+    assert extra_passes == 0 and not caplog.text
+
+
+def test_a_local_variable_of_a_for_loop_that_is_set_once_is_refused():
+    (model, run), weight = build(), 1.0
+    with pytest.raises(BadInputError, match="the variable `weight`"):
+        for batch in run.batches(ones, steps=40):
+            if run.current_step == 10:
+                weight = 2.0
+            (model(batch).square().mean() * weight).backward()
+            run.step()
+    assert weight == 2.0
+
+
+def test_an_option_of_a_librarys_object_that_is_set_once_is_refused():
+    (model, run), options = build(), textwrap.TextWrapper(width=1)
+    batches = run.batches(ones, steps=40)
+    with pytest.raises(BadInputError, match="the variable `width`"):
+        while (batch := next(batches, None)) is not None:
+            (model(batch).square().mean() * len(options.wrap("ab"))).backward()
+            if (commit := run.step()) and commit.step == 10:
+                options.width = 2
+
+
+def test_an_ordinary_for_loop_trains_as_in_plain_pytorch_without_a_test_or_a_warning(caplog):
+    (model, run), total, losses, passes, outputs = build(), 0.0, [], [], None
+    for number, batch in enumerate(run.batches(ones, steps=40)):
+        began = time.monotonic()
+        weight = 1.0
+        if run.current_step >= 10:
+            weight = 2.0
+        with torch.autocast("cpu", enabled=False):
+            outputs = model(batch)
+        loss = outputs.square().mean() * weight
+        loss.backward()
+        total += loss.item()
+        losses.append(loss.item())
+        passes.append(run.is_warmup_pass)
+        earlier, outputs = weakref.ref(outputs), None
+        if run.step(loss):
+            assert time.monotonic() > began and total >= losses[-1] and number > 0
+        del loss
+        assert earlier() is None
+    assert model.weight.equal(plain(lambda step: 1 + (step >= 10)))
+    assert not any(passes[passes.index(False) :]) and not caplog.text
+
+
+def test_a_timer_costs_one_test_and_is_named(caplog):
+    (model, run), ended, passes = build(), time.monotonic(), []
+    for batch in run.batches(ones, steps=7):
+        passes.append((run.is_warmup_pass, time.monotonic() - ended))
+        model(batch).square().mean().backward()
+        if run.step():
+            ended = time.monotonic()
+    assert [is_warmup for is_warmup, _ in passes[-13:]].count(True) <= 2
+    assert caplog.text.count("changes the variable `ended` on this host only") == 1
+
+
+def test_a_value_that_matters_only_in_some_steps_is_named(train, caplog):
+    args = SimpleNamespace(penalty=0)
+    train(lambda n: 1 + args.penalty * (n % 16 == 0), lambda n: setattr(args, "penalty", n >= 20))
+    assert "changes the variable `penalty` on this host only" in caplog.text
+
+
+def test_a_tensor_that_is_too_large_to_set_back_is_named(train, caplog):
+    bank = torch.ones(10_000)
+    train(lambda _: bank[0].item(), lambda n: n == 20 and bank.add_(1))
+    assert "changes the variable `bank` on this host only" in caplog.text
+
+
+def test_a_count_by_enumerate_is_named_before_the_first_step(caplog):
+    model, run = build()
+    for number, batch in enumerate(run.batches(ones, steps=1)):
+        (model(batch).square().mean() * (1 + (number > 1000))).backward()
+        assert run.is_warmup_pass or "changes the variable `number`" in caplog.text
+        run.step()
+
+
+def test_a_value_that_every_later_pass_sets_is_not_named(train, caplog):
+    args = SimpleNamespace(weight=1)
+
+    def weigh(step: int) -> int:
+        if step >= 10:
+            args.weight = 2
+        return args.weight
+
+    assert train(weigh)[0].equal(plain(lambda step: 1 + (step >= 10)))
+    assert not caplog.text
 
 
 def build_run_beside(line: str, folder, monkeypatch) -> None:

@@ -6,7 +6,7 @@ inside the commit instead, on every host, and what it changes is part of the run
 """
 
 from collections.abc import Callable, Collection, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from functools import wraps
 from itertools import islice
 from typing import Any, ParamSpec, TypeVar
@@ -104,9 +104,13 @@ class HookChecks:
         """Call it after code that may set attributes, such as a forward pass or a commit."""
         self._expected = self._attributes.read()
 
-    def accept_on_every_host(self, attributes: list[str]) -> None:
-        """For changes that a host which joins later makes too."""
-        self._run._trainer.checks.ignore_attributes(attributes)
+    def watch_variables(self, owners: Iterable[object], hooks: Iterable[str]) -> None:
+        """Names the methods through which a pass reaches the script's own code."""
+        self._run._trainer.checks.watch_hooks(owners, hooks)
+
+    def on_every_host(self, changed: list[str]) -> AbstractContextManager[None]:
+        """For changes that a host which joins later makes too. It notes their names."""
+        return self._run._trainer.checks.on_every_host(changed)
 
     def changed_attributes(self) -> list[str]:
         changed = differences(self._expected, self._attributes.read())
@@ -155,9 +159,10 @@ class EpochStarts:
         while self._latest < epoch:
             self._latest += 1
             self._checks.accept_changes()
-            self._begin(self._latest)
-            self._have_changed_the_model |= bool(changed := self._checks.changed_attributes())
-            self._checks.accept_on_every_host(changed)
+            changed: list[str] = []
+            with self._checks.on_every_host(changed):
+                self._begin(self._latest)
+            self._have_changed_the_model |= bool(changed or self._checks.changed_attributes())
             self._checks.accept_changes()
             if self._latest == epoch:
                 self._checks.check("a hook at the start of an epoch", thorough=True)

@@ -10,23 +10,26 @@ function on the loop's frame, as a debugger does. That sees which of the two it 
 
 import inspect
 import sys
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from dis import opname
 from types import FrameType
 from typing import Any
 
 from spareline.errors import refusal
+from spareline.training.bytecode import Loop, find_loop
 
 
 class Batches:
     """Iterate over it once. Call `close` to take this host out of the run on purpose."""
 
-    def __init__(self, loop: Generator[Any, None, None]) -> None:
-        self._loop = loop
+    def __init__(self, loop: Generator[Any, None, None], watch: Callable[[Loop], None]) -> None:
+        """`watch` is given the script's loop, before the first batch."""
+        self._loop, self._watch = loop, watch
 
     def __iter__(self) -> Iterator[Any]:
         # Only the `for` statement refers to this generator, so it is closed as soon as that ends.
         handled = sys.exception()
+        self._find_script()
         try:
             yield from self._loop
         except GeneratorExit:
@@ -34,10 +37,16 @@ class Batches:
             raise
 
     def __next__(self) -> Any:
+        self._find_script()
         return next(self._loop)
 
     def close(self) -> None:
         self._loop.close()
+
+    def _find_script(self) -> None:
+        is_first = inspect.getgeneratorstate(self._loop) == inspect.GEN_CREATED
+        if is_first and (loop := find_loop(sys._getframe())):
+            self._watch(loop)
 
 
 def _refuse_unless_raising(frame: FrameType | None, handled: BaseException | None) -> None:

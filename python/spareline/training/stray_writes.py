@@ -8,32 +8,21 @@ to resume then costs little, whereas to undo a write of the script's would train
 """
 
 from collections import deque
-from concurrent.futures import as_completed
-from contextlib import suppress
-from functools import partial
-from uuid import uuid4
 
 from spareline import timeouts
-from spareline._native import Peer, Roster
-from spareline.background import in_background
 from spareline.heuristics import Check
 from spareline.state.digest import is_one_bit
 from spareline.state.state import State
-from spareline.tcp_store import store_of
+from spareline.training.witness import Witness
 
 _CHANGES_MAX = 3
 _WITHIN_DIGESTS = 16
-# The hosts of a lane compare their findings in the stores of its first hosts.
-_STORES = 2
 
 
 class StrayWrites:
-    def __init__(self, state: State) -> None:
-        self._state = state
-        #: That of the latest exchange, which names the hosts that have the same state.
-        self.roster: Roster | None = None
+    def __init__(self, state: State, witness: Witness) -> None:
+        self._state, self._witness = state, witness
         self._were_written: deque[bool] = deque(maxlen=_WITHIN_DIGESTS)
-        self._name = uuid4().hex
 
     def check(self, expected: int, found: int, step: int) -> None:
         """Returns if the state is sound, or if it is to be repaired as damaged memory is."""
@@ -42,12 +31,10 @@ class StrayWrites:
         self._were_written.append(is_written)
         if is_sound or not Check.STRAY_WRITES.is_on:
             return
-        members = self.roster and self.roster.participants
-        peers = members[0] if members else []
         halts_run = True
-        if len(peers) > 1 and self._has_witness(peers, f"changed/{expected}/{found}"):
+        if self._witness.confirms(f"changed/{expected}/{found}", timeouts.WITNESS_S):
             sign = "in the same way as on another host"
-        elif is_written and len(peers) == 1:
+        elif is_written and len(self._witness.peers) == 1:
             sign = "by more than a flipped bit, while no other group was there to compare with"
         elif sum(self._were_written) >= _CHANGES_MAX:
             # A failing machine can do that too, and the other groups have the sound state.
@@ -62,16 +49,3 @@ class StrayWrites:
             "once for each step; if there is no such code, test this machine's memory",
             halts_run=halts_run,
         )
-
-    def _has_witness(self, peers: list[Peer], key: str) -> bool:
-        """Of the hosts that have found the same change, all but the first learn of another."""
-        asked = [in_background("witness", partial(self._ask, it, key)) for it in peers[:_STORES]]
-        with suppress(TimeoutError):
-            answers = as_completed(asked, timeouts.WITNESS_S)
-            return any(each.exception() is None and each.result() for each in answers)
-        return False
-
-    def _ask(self, peer: Peer, key: str) -> bool:
-        attempts = iter([True])
-        with store_of(peer, lambda: next(attempts, False), user=self) as store:
-            return store.compare_set(key, "", self._name) != self._name.encode()

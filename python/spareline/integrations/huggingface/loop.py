@@ -38,6 +38,8 @@ _MAY_RUN_AT_COMMIT = ("on_step_end", "on_epoch_end", "on_epoch_begin")
 _OPTIMIZER_HOOKS = ("on_pre_optimizer_step", "on_optimizer_step")
 _RECORDED_STATE = ("log_history", "best_metric", "best_global_step", "best_model_checkpoint")
 _RECORDED_TRAINER = ("_total_loss_scalar", "_globalstep_last_logged")
+# The script's code in these can reach the gradient, so the variables that it reads are watched.
+_IN_A_PASS = ("on_step_begin", "get_batch_samples", "training_step", "compute_loss")
 # A hook that changes the weights in every step shows itself at once.
 _THOROUGH_STEPS = 2
 
@@ -93,6 +95,7 @@ class Loop:
             on_step=self._commit,
         )
         self._checks = HookChecks(self.run, model, self._observers)
+        self._checks.watch_variables([trainer, trainer.compute_loss_func, *callbacks], _IN_A_PASS)
         # The trainer has begun the first epoch itself.
         self._epochs = EpochStarts(self._checks, self._begin_epoch, latest=0)
         folder, device = self._args.output_dir, self._args.device

@@ -40,6 +40,17 @@ from spareline.state.model import exclude_from_state
 from spareline.training.update import Commit
 
 _MAY_RUN_AT_COMMIT = ("on_train_batch_end", "on_train_epoch_end", "on_train_epoch_start")
+# The script's code in these can reach the gradient, so the variables that it reads are watched.
+_IN_A_PASS = (
+    "on_before_batch_transfer",
+    "transfer_batch_to_device",
+    "on_after_batch_transfer",
+    "on_train_batch_start",
+    "training_step",
+    "on_before_backward",
+    "backward",
+    "on_after_backward",
+)
 # A hook that changes the weights in every step shows itself at once.
 _THOROUGH_STEPS = 2
 
@@ -123,6 +134,7 @@ class Loop:
             on_step=self._commit,
         )
         self._checks = HookChecks(self.run, self._module, self._observers)
+        self._checks.watch_variables([trainer.datamodule, *trainer.callbacks], _IN_A_PASS)
         self._epochs = EpochStarts(self._checks, self._begin_epoch, latest=-1)
         folder = trainer.default_root_dir
         self.records = Records(self.run, folder, device, self._save_records, self._load_records)
