@@ -42,14 +42,15 @@ With passes of 20 s, a step has time for one check, and not for two or for a han
 | Give a checker two batches in one round | It takes as long. |
 | Do not sample long steps | Those are the runs that Spareline is for. |
 | Commit the doubtful gradient when time is up | A wrong answer. |
-| Go on without the doubtful groups | Chosen. They keep their batches, so the doubt comes back with them. |
+| Go on without the doubtful groups | Chosen. They keep their batches, and are checked when they are back. |
 
 The leader does so once a step is over 5 s late and another pass would make that 25 s. A step that is on time always gets its check, or
 none would ever be made. The pass of a check now also counts against the longest margin, so a checker that hangs is given up 5 s after its peers,
 and not 20 s.
 
-One case is left as it was. If a sample finds two ordinary gradients to differ, the doubt would not come back by itself, and a machine that
-computes subtly wrong would never be caught. That step waits for its third opinion.
+At first we made an exception. If a sample finds two ordinary gradients to differ, that doubt would not come back by itself, so the step waited for
+its third opinion. Now the log notes that every group that was left out owes a check, as a host that was caught does. Our first version of that
+left out only the batch's own group, and its test committed a wrong gradient: the checker had been the one at fault. Both now sit out.
 
 ## Where the checker was wrong
 

@@ -83,5 +83,5 @@ synced with the last blocks. We did not measure either.
 
 Another trial showed a restore that waited for a lost shard, although a host that had since lost its slot had loaded it. Such a host now counts as a source.
 
-After these two fixes, 772,000 seeds ran on 16 machines of 8 cores, from 3,200,000,000 on and a million apart. Three failed, and none has been traced. Seed 3208050473
+After these two fixes, 772,000 seeds ran on 16 machines of 8 cores, from 3,200,000,000 on and a million apart. Three failed, and were traced later. Seed 3208050473
 had 13 checkpoints in its catalog, 3209020442 blamed a healthy host, and 3214045440 did not return to full strength.

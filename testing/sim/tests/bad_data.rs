@@ -459,3 +459,19 @@ fn a_long_step_in_whose_sampled_check_a_host_hangs_is_in_time() {
     world.inflict(Fault::Hang { node: holder(&world, "g1r0"), is_deaf: false }, FOR_GOOD);
     commit_in_time(&mut world, Duration::ZERO, "");
 }
+
+/// A wrong sign shows only in a sample, and it takes a third group to tell whose it is.
+#[test]
+fn a_long_step_puts_off_a_third_opinion_and_the_wrong_host_is_still_caught() {
+    let pass = Duration::from_secs(20);
+    let mut shape = Shape { compute_time: pass, ..shape() };
+    (shape.spec.checks.sample_share, shape.spec.min_groups) = (0.2, 1);
+    let mut world = start(shape);
+    let is_checking = |it: &World| it.run_state().is_some_and(|it| !it.reviews().checks.is_empty());
+    assert_eq!(world.run_until(FOR_GOOD, is_checking), Ok(true));
+    world.inflict(Fault::WrongSign(holder(&world, "g2r1")), FOR_GOOD);
+    commit_in_time(&mut world, Duration::ZERO, "the sampled step");
+    // The checker allows no wrong step, so the host must not work again without a check.
+    (0..6).for_each(|nth| commit_in_time(&mut world, pass, &format!("step {nth}")));
+    assert_eq!(blamed(&world.take_changes()), [("g2r1".into(), Cause::Miscomputed)]);
+}

@@ -289,6 +289,10 @@ impl RunState {
                 self.reviews.counts.inconclusive += inconclusive.len() as u64;
                 confirmed.iter().for_each(|group| self.assignments.pass_check(group, Some(step)));
                 inconclusive.iter().for_each(|group| self.assignments.pass_check(group, None));
+                if membership.faults.is_empty() {
+                    let left_out = participants.without(&membership.participants);
+                    left_out.iter().for_each(|group| self.assignments.owe_check(group));
+                }
             }
             Review::Retry => {
                 self.reviews.retry += 1;

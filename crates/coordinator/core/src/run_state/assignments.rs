@@ -51,8 +51,9 @@ pub struct HostRecord {
 /// How far a machine's arithmetic is trusted.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Trust {
-    /// How often it was caught with a wrong gradient, less the checks that it has passed since.
-    /// While this is not 0, each of its gradients is checked before it commits.
+    /// How often it was caught with a wrong gradient, less the checks that it has passed since. A
+    /// check that was put off makes it at least 1. While it is not 0, each of the host's gradients is
+    /// checked before it commits.
     pub caught: u32,
     /// The first step that it may have worked on since its last check.
     pub unchecked_since: Option<Step>,
@@ -398,6 +399,14 @@ impl Assignments {
             let trust = &mut self.hosts[host.index()].trust;
             trust.caught = trust.caught.saturating_sub(1);
             trust.unchecked_since = trust.unchecked_since.max(confirmed.map(Step::next));
+        }
+    }
+
+    /// A step has gone on before the doubt about this group's gradient was settled.
+    pub(super) fn owe_check(&mut self, group: GroupId) {
+        for host in self.assigned_slots[group.index()].iter().flatten() {
+            let trust = &mut self.hosts[host.index()].trust;
+            trust.caught = trust.caught.max(1);
         }
     }
 

@@ -25,6 +25,7 @@ pub enum Review {
         early_by: u64,
     },
     /// The checks are over, and the step goes on. The entry's membership names any host at fault.
+    /// If it names none, the groups that it leaves out are checked when they are back.
     Close {
         /// The groups whose gradients another group has confirmed.
         confirmed: GroupSet,
