@@ -28,7 +28,8 @@ class Bytes:
 @final
 class Sum:
     count: int
-    def __new__(cls, blocks: Sequence[Bytes], count: int) -> Sum: ...
+    is_partial: bool
+    def __new__(cls, blocks: Sequence[Bytes], count: int, is_partial: bool = False) -> Sum: ...
     def copy_into(self, target: _Memory, start: int) -> None: ...
     def is_view_of(self, whole: Bytes) -> bool: ...
 
@@ -91,6 +92,7 @@ class Roster:
     connected_in: int
     next_generation: int
     receivers: dict[int, int]
+    stripe: list[int] | None
     def __new__(
         cls,
         round: tuple[int, int, int],
@@ -100,6 +102,7 @@ class Roster:
         own_groups: Sequence[int],
         is_ordered: bool = True,
         connected_in: int | None = None,
+        stripe: Sequence[int] | None = None,
     ) -> Roster: ...
 
 @final
@@ -205,7 +208,7 @@ class Done:
     class Raised(Done): ...
 
     class Exchanged(Done):
-        def __init__(self, total: Bytes, norm_squared: float) -> None: ...
+        def __init__(self, total: Bytes, norm_squared: float, is_partial: bool) -> None: ...
 
     class Overflowed(Done): ...
 

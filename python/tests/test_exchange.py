@@ -92,6 +92,7 @@ class Lane:
             self.hosts = [Host(kind, "gloo", wire_dtype) for _ in range(hosts)]
         self.step, self.generation, self.is_ordered = 1, 0, True
         self.connected_in: int | None = None
+        self.stripe: list[int] | None = None
         self._peer, self._wire_dtype = peer, wire_dtype
 
     def announce(self, workers: list[int] | None = None) -> list[Roster]:
@@ -102,7 +103,7 @@ class Lane:
             own = [group for group, worker in enumerate(workers) if worker == rank]
             members = [self._peer] * size, rank
             round = 0, self.generation, self.step
-            options = self.is_ordered, self.connected_in
+            options = self.is_ordered, self.connected_in, self.stripe
             rosters.append(Roster(round, members, members, workers, own, *options))
             host.sends.clear()
             host.rosters.put(rosters[-1])
@@ -499,6 +500,29 @@ def test_a_sum_that_a_slow_peer_still_holds_makes_no_gpu_pin_more_memory(lane_of
         held += lane.exchange(lane.announce())
     used = {np.frombuffer(done.total, np.uint8).ctypes.data for done in held}
     assert used == reserved or kind == "cpu"
+
+
+@pytest.mark.parametrize("stripe", [[], [0, 40, 9_000, 25_000, 30_000, 30_004]])
+def test_a_gpu_copies_only_the_stripe_that_its_host_stores(lane_of, kind, stripe):
+    lane = lane_of(1)
+    (host,), lane.stripe = lane.hosts, stripe
+    for block in host.gradients._buffer._free if kind != "cpu" else []:
+        block.fill_(255)
+    (done,) = lane.exchange(lane.announce())
+    assert done.is_partial == (kind != "cpu")
+    total, layout = Sum([done.total], 1, done.is_partial), host.gradients.layout
+    with host.gradients.averaged(total) as average:
+        assert [bits(p.grad) for p in host.model.parameters()] == [*map(bits, host.left[0][0])]
+        assert average.loss == 0
+        whole = host.gradients._buffer._on_gpu
+    if done.is_partial:
+        expected = np.full(layout.size_bytes, 255, np.uint8)
+        edges = [*stripe, 4 * layout.gradient_floats, layout.size_bytes]
+        for part in map(slice, edges[::2], edges[1::2]):
+            expected[part] = whole[part].cpu().numpy()
+        assert bytes(done.total) == expected.tobytes()
+        with pytest.raises(RuntimeError, match="overwritten"), host.gradients.averaged(total):
+            pass
 
 
 def test_the_next_round_does_not_keep_the_last_gradient_alive(lane_of):

@@ -49,7 +49,10 @@ pub struct Round {
     /// The number that the next generation will have, for which trainers may connect in advance.
     /// It rises when a transfer is given up, because that may have aborted the communicator.
     pub next_generation: Generation,
-    /// Unlike the other fields, this and `next_generation` may change during the round.
+    /// Whether some host may follow the run without taking part, and so fetch the sum: a group is
+    /// absent, or a replacement is preparing.
+    pub has_standbys: bool,
+    /// Unlike the other fields, the last three may change during the round.
     pub transfer: Option<Transfer>,
 }
 

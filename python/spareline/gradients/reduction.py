@@ -81,6 +81,7 @@ class Reduction(ABC):
         workers: For each gradient, in the order of addition, the rank that computes it. In a
             replay a rank may have several gradients, or none.
         on_slice: Called when a slice has been launched on a GPU, or has moved on over Gloo.
+        stripe: As for `SumBuffer.begin`.
     """
 
     def __init__(
@@ -89,8 +90,9 @@ class Reduction(ABC):
         lane: Lane,
         workers: Sequence[int],
         on_slice: Callable[[], object] = lambda: None,
+        stripe: list[int] | None = None,
     ) -> None:
-        self.progress = Progress()
+        self.progress, self._stripe = Progress(), stripe
         self._settings, self._layout, self._buffer = settings, settings.layout, settings.buffer
         self._lane, self._workers, self._on_slice = lane, list(workers), on_slice
         self._counts = [self._workers.count(rank) for rank in range(lane.size)]
@@ -256,7 +258,7 @@ class Reduction(ABC):
     def _staging(self) -> Tensor:
         """The buffer is taken late, because the previous step's update uses it until the pass."""
         if self._flat is None:
-            self._flat = self._buffer.begin()
+            self._flat = self._buffer.begin(self._stripe)
         return self._flat
 
     def _stale(self, gradients: Sequence[Gradient]) -> Tensor:

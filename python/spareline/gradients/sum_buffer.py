@@ -2,7 +2,8 @@
 
 The host keeps each committed sum in host memory for the groups that are catching up. On a CPU that
 is the staging memory itself. On a GPU it is a pinned copy, which a third stream fills bucket by
-bucket. A participant applies the sum from the GPU, and never reads that copy's gradients.
+bucket. A participant applies the sum from the GPU, and never reads that copy's gradients. So while
+no group is catching up, only the stripe that the host stores is copied, and the notes.
 
     the loop's stream    backward ──event──┐                         ┌─► update
     Spareline's stream                     └─► pack, reduce ─┬─ ... ─┘ (after the host has waited)
@@ -11,6 +12,7 @@ bucket. A participant applies the sum from the GPU, and never reads that copy's 
 
 import threading
 import weakref
+from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -40,8 +42,10 @@ class SumBuffer:
         self._free: list[Tensor] = []
         #: The host memory of the sum in progress.
         self._block: Tensor | None = None
+        #: Set if only these parts of its gradients are copied there.
+        self._stripe: list[int] | None = None
         self._on_gpu: Tensor | None = None
-        #: The bytes that `_on_gpu` still equals.
+        #: The bytes whose sum `_on_gpu` still holds.
         self._mirrored: _native.Bytes | None = None
         #: The host memory of the sum that was handed over last.
         self._handed_over: Tensor | None = None
@@ -85,8 +89,17 @@ class SumBuffer:
         finally:
             free.append(lent)
 
-    def begin(self) -> Tensor:
-        """The bytes to build a sum in, on the device. Their padding is zero."""
+    @property
+    def is_partial(self) -> bool:
+        """Whether host memory gets only a stripe of the latest sum."""
+        return self._stripe is not None
+
+    def begin(self, stripe: list[int] | None = None) -> Tensor:
+        """The bytes to build a sum in, on the device. Their padding is zero.
+
+        `stripe` is as in a `Roster`. Without it, the host needs all of the sum.
+        """
+        self._stripe = None if self._on_gpu is None else stripe
         was_aborted, self._mirrored = self._block is not None, None
         self._block = self._take() if self._block is None else self._block
         self._forget_unshown()
@@ -115,7 +128,8 @@ class SumBuffer:
         if self._on_gpu is not None:
             self._copy_stream.wait_for(self.stream.record())
             with self._copy_stream.as_current():
-                self._block[start:stop].copy_(self._on_gpu[start:stop], non_blocking=True)
+                for part in self._needed_by_host(start, stop):
+                    self._block[part].copy_(self._on_gpu[part], non_blocking=True)
         is_copied = self._copy_stream.record()
         self._unshown.append((start, self._block[start:stop].numpy(), is_copied))
         return is_copied
@@ -154,6 +168,8 @@ class SumBuffer:
         if self._on_gpu is not None and mirrored is not None and total.is_view_of(mirrored):
             return self._on_gpu
         del mirrored
+        if total.is_partial:
+            raise RuntimeError("a sum that only the GPU held was overwritten before its update")
         # An aborted round may still be writing to both memories. Its abort ends this wait.
         self._copy_stream.wait_for(self.stream.record())
         if (is_idle := self._copy_stream.record()) is not None:
@@ -164,6 +180,14 @@ class SumBuffer:
         self._block = None
         self._free.append(block)
         return self._staging(block).copy_(block)
+
+    def _needed_by_host(self, start: int, stop: int) -> Iterator[slice]:
+        edges = [start, stop]
+        if self._stripe is not None and start < 4 * self._layout.gradient_floats:
+            # An odd number of edges before an offset means that it lies inside a range.
+            first, last = bisect_right(self._stripe, start), bisect_left(self._stripe, stop)
+            edges = [start] * (first % 2) + self._stripe[first:last] + [stop] * (last % 2)
+        return map(slice, edges[::2], edges[1::2])
 
     def _forget_unshown(self) -> None:
         with self._unshown_lock:

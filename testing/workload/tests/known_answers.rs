@@ -43,8 +43,7 @@ fn step(slice: &mut Slice, parts: &[Part]) {
     let sum = gradients.reduce(|sum, part| sum.iter().zip(part).map(|(a, b)| a + b).collect());
     // Blocks that end in the middle of the kernels' runs.
     let blocks = sum.as_ref().unwrap().chunks(3001).map(bytemuck::cast_slice);
-    let sum =
-        Sum { blocks: blocks.map(Bytes::copy_from_slice).collect(), count: parts.len() as u32 };
+    let sum = Sum::whole(blocks.map(Bytes::copy_from_slice).collect(), parts.len() as u32);
     assert_eq!(slice.apply(&sum), (before, slice.digest()));
 }
 

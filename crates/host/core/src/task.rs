@@ -4,7 +4,7 @@
 //! It also lets another thread take a [`Snapshot`] of any chunk of its state. A snapshot overlaps
 //! only with tasks that do not change the state.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use spareline_protocol::{
@@ -147,6 +147,9 @@ pub struct Roster {
     /// The group that this host works for. `None` if it has no part in the round, or no longer.
     pub own_group: Option<GroupId>,
     pub reduction: Reduction,
+    /// Set if the host will read only these bytes of the sum, which it stores. A trainer with a
+    /// device may then leave the rest there. Only an announced roster has this.
+    pub stripe: Option<Vec<Range<usize>>>,
 }
 
 /// The result of a trainer's own exchange. It is the same on every participant of the lane.
@@ -154,6 +157,9 @@ pub struct Roster {
 pub struct Reduced {
     /// Of the size that the [`Layout`] says. The host keeps it for standbys, and never reads it.
     pub sum: Bytes,
+    /// Whether only the roster's `stripe` of it is valid. The trainer keeps the whole sum until it
+    /// has applied it, or has been given another round.
+    pub is_partial: bool,
     /// This rank's part of the averaged gradient's squared norm, or 0 if the update needs none.
     pub norm_squared: f64,
 }
@@ -247,4 +253,12 @@ pub struct Sum {
     pub blocks: Vec<Bytes>,
     /// The number of groups in it.
     pub count: u32,
+    /// See [`Reduced::is_partial`]. No peer may be given such a sum.
+    pub is_partial: bool,
+}
+
+impl Sum {
+    pub fn whole(blocks: Vec<Bytes>, count: u32) -> Self {
+        Self { blocks, count, is_partial: false }
+    }
 }

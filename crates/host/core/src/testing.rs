@@ -100,6 +100,7 @@ pub fn vote(generation: u64, step: u64) -> Vote {
         waited: None,
         stop_asked_in: None,
         has_transferred: false,
+        is_sum_partial: false,
     }
 }
 

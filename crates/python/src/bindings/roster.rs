@@ -30,6 +30,9 @@ pub struct Roster {
     next_generation: u64,
     /// The ranks in `lane` that are to receive the state, each with its group.
     receivers: BTreeMap<usize, u32>,
+    /// Unless the host needs the whole sum: the start and the end of each range of bytes that it
+    /// does need, in ascending order.
+    stripe: Option<Vec<usize>>,
 }
 
 /// Hosts in ascending order of group, and this host's rank among them.
@@ -37,7 +40,7 @@ type Members = (Vec<Peer>, usize);
 
 impl Roster {
     pub fn new(roster: &host::Roster, own: protocol::Peer) -> Self {
-        let host::Roster { round, lane, own_group, reduction } = roster;
+        let host::Roster { round, lane, own_group, reduction, stripe } = roster;
         let members = |peers: Vec<protocol::Peer>| {
             let rank = peers.iter().position(|peer| peer.incarnation == own.incarnation)?;
             Some((peers.into_iter().map(Peer::from).collect(), rank))
@@ -63,6 +66,7 @@ impl Roster {
             connected_in: round.connected_in.0,
             next_generation: round.next_generation.0,
             receivers: receivers.map(|(rank, group)| (rank, group.0)).collect(),
+            stripe: stripe.as_ref().map(|it| it.iter().flat_map(|it| [it.start, it.end]).collect()),
         }
     }
 }
@@ -70,7 +74,8 @@ impl Roster {
 #[pymethods]
 impl Roster {
     #[new]
-    #[pyo3(signature = (round, participants, lane, workers, own_groups, is_ordered = true, connected_in = None))]
+    #[pyo3(signature = (round, participants, lane, workers, own_groups, is_ordered = true, connected_in = None, stripe = None))]
+    #[expect(clippy::too_many_arguments)]
     fn from_fields(
         round: (u64, u64, u64),
         participants: Option<Members>,
@@ -79,6 +84,7 @@ impl Roster {
         own_groups: Vec<u32>,
         is_ordered: bool,
         connected_in: Option<u64>,
+        stripe: Option<Vec<usize>>,
     ) -> Self {
         let connected_in = connected_in.unwrap_or(round.1);
         let (next_generation, receivers) = (round.1 + 1, BTreeMap::new());
@@ -92,6 +98,7 @@ impl Roster {
             connected_in,
             next_generation,
             receivers,
+            stripe,
         }
     }
 }

@@ -108,6 +108,7 @@ pub enum Done {
     Exchanged {
         total: Bytes,
         norm_squared: f64,
+        is_partial: bool,
     },
     Overflowed {},
     Unreachable {
@@ -316,8 +317,8 @@ impl From<Done> for host::Done {
                 }
             }
             Done::Raised {} => Self::Raised,
-            Done::Exchanged { total, norm_squared } => {
-                Self::Exchanged(host::Reduced { sum: total.0, norm_squared })
+            Done::Exchanged { total, norm_squared, is_partial } => {
+                Self::Exchanged(host::Reduced { sum: total.0, is_partial, norm_squared })
             }
             Done::Overflowed {} => Self::Overflowed,
             Done::Unreachable { incarnations } => {

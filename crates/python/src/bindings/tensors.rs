@@ -49,8 +49,15 @@ pub struct Sum(pub host::Sum);
 #[pymethods]
 impl Sum {
     #[new]
-    fn new(blocks: Vec<Bytes>, count: u32) -> Self {
-        Self(host::Sum { blocks: blocks.into_iter().map(|block| block.0).collect(), count })
+    #[pyo3(signature = (blocks, count, is_partial = false))]
+    fn new(blocks: Vec<Bytes>, count: u32, is_partial: bool) -> Self {
+        let blocks = blocks.into_iter().map(|block| block.0).collect();
+        Self(host::Sum { blocks, count, is_partial })
+    }
+
+    #[getter]
+    fn is_partial(&self) -> bool {
+        self.0.is_partial
     }
 
     #[getter]

@@ -49,7 +49,7 @@ impl Trainer {
             // A stub has no network of its own, so its group falls back to a resync.
             Task::Connect(_) | Task::Send { .. } | Task::Receive(_) => Done::Failed,
             Task::Exchange { .. } => {
-                Done::Exchanged(Reduced { sum: Bytes::from_static(&SUM), norm_squared: 0.0 })
+                Done::Exchanged(Reduced { sum: Bytes::from_static(&SUM), ..Reduced::default() })
             }
             Task::Apply { step, sum, .. } => {
                 let before = self.state;

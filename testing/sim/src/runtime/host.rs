@@ -146,8 +146,8 @@ impl World {
                 }
             }
             Effect::CloseMember(MemberId(id)) => self.close(ConnectionId(id as usize).listener()),
-            // The simulated trainer sends nothing before its task, which has the roster too.
-            Effect::Roster(_) => {}
+            // The simulated trainer sends nothing before its task, which has the rest of this too.
+            Effect::Roster(roster) => self.hosts[node.0].trainer.stripe = roster.stripe,
             Effect::Connect(peers) => {
                 for to in peers {
                     self.link(node, Purpose::Lane { to, is_bulk: false });

@@ -1,6 +1,6 @@
 //! A simulated trainer. Its tasks take time, and some are collectives that wait for other trainers.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use spareline_host_core::{Done, Event, Reduced, StepRole, Task, TaskProgress};
 use spareline_protocol::{
@@ -52,9 +52,9 @@ fn is_same_call(one: &Task, other: &Task) -> bool {
             Task::Compute { step: s, part: p, members: c, .. },
         ) => (step, part, members.version) == (s, p, c.version),
         (Task::Exchange { roster: a, .. }, Task::Exchange { roster: b, .. }) => {
-            // Only these two fields may change during a round.
-            let Round { next_generation, transfer, .. } = a.round.clone();
-            a.round == Round { next_generation, transfer, ..b.round.clone() }
+            // Only these fields may change during a round.
+            let Round { next_generation, has_standbys, transfer, .. } = a.round.clone();
+            a.round == Round { next_generation, has_standbys, transfer, ..b.round.clone() }
         }
         (
             Task::Send { roster: a, .. } | Task::Receive(a),
@@ -75,6 +75,14 @@ fn abort_last_collective(results: &mut [Done], index: usize) {
             }
         }
     }
+}
+
+/// A trainer with a device leaves garbage wherever the host has said that it will not read.
+fn copied_to_host(words: &[u32], stripe: Option<&[Range<usize>]>) -> Vec<u32> {
+    let is_read = |at: usize| {
+        stripe.is_none_or(|ranges| ranges.iter().any(|it| it.start < at + 4 && at < it.end))
+    };
+    (0..).zip(words).map(|(nth, &word)| if is_read(4 * nth) { word } else { 0x3f3f_3f3f }).collect()
 }
 
 impl World {
@@ -417,11 +425,15 @@ impl World {
             }
             Task::Exchange { .. } => {
                 let words = self.exchanged(node, collective_peers);
-                let slice = &self.hosts[node.0].trainer.slice;
-                Done::Exchanged(Reduced {
-                    sum: pack(&words, self.shape.ballast_bytes),
-                    norm_squared: slice.norm_squared(&words),
-                })
+                let trainer = &mut self.hosts[node.0].trainer;
+                let stripe = trainer.stripe.as_deref().filter(|_| self.shape.wants_transfer);
+                let reduced = Reduced {
+                    sum: pack(&copied_to_host(&words, stripe), self.shape.ballast_bytes),
+                    is_partial: stripe.is_some(),
+                    norm_squared: trainer.slice.norm_squared(&words),
+                };
+                trainer.on_device = Some(words);
+                Done::Exchanged(reduced)
             }
             Task::Connect(_) => Done::Connected,
             Task::Send { .. } => Done::Sent,
@@ -429,7 +441,11 @@ impl World {
             Task::Apply { step, sum, norm_squared, .. } => {
                 let version = trainer.settings_until.iter().filter(|&&last| last < step).count();
                 let before = slice.digest();
-                slice.update(&slice.unpack(&sum.blocks), sum.count, norm_squared, version);
+                let words = match trainer.on_device.take() {
+                    own if sum.is_partial => own.expect("a partial sum is applied once"),
+                    _ => slice.unpack(&sum.blocks),
+                };
+                slice.update(&words, sum.count, norm_squared, version);
                 if trainer.bad_update.take_if(|it| *it == step).is_some() {
                     slice.flip(node.0 as u64);
                     (trainer.was_flipped, self.checker.steps_since_loss) = (true, 0);

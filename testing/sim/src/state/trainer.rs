@@ -1,6 +1,6 @@
 //! A simulated trainer's memory, and the task that it is running.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use spareline_host_core::{GroupMembers, Task};
 use spareline_protocol::{Generation, Slot, Step};
@@ -31,6 +31,10 @@ pub struct Trainer {
     pub updates_missed: u32,
     /// The generation whose communicator it has aborted in a transfer.
     pub aborted_lane: Option<Generation>,
+    /// The bytes of the round's sum that the host has asked for, unless it wants all.
+    pub stripe: Option<Vec<Range<usize>>>,
+    /// The sum of its latest exchange, until an update overwrites that.
+    pub on_device: Option<Vec<u32>>,
     pub stop: Stop,
     pub running: Option<Running>,
     pub tasks_begun: u64,

@@ -159,6 +159,8 @@ impl Leader {
                 && view.members(group).all(|host| agrees(host) && !view.is_leaving(host))
         }));
         let ready = ready_replacements(view).filter(|it| it.iter().all(|to| agrees(to.host)));
+        // A replacement that came only during this round may be unable to fetch its sum.
+        let ready = ready.filter(|_| !self.votes.is_sum_partial());
         membership.moves = ready.flatten().collect();
         let has_faster_spare = |slot| self.scheduler(view, &[]).has_faster_spare(slot);
         evict_stragglers(view, &self.stragglers, has_faster_spare, &mut membership);

@@ -116,6 +116,11 @@ impl Votes {
         self.all().all(|vote| vote.has_transferred)
     }
 
+    /// Whether any voter would refuse the sum to a standby.
+    pub fn is_sum_partial(&self) -> bool {
+        self.all().any(|vote| vote.is_sum_partial)
+    }
+
     pub fn check_digests(&self, run_state: &RunState) -> DigestCheck {
         DigestCheck::of(run_state, |rank| {
             let vote = |group: GroupId| {

@@ -268,10 +268,13 @@ impl Replica {
         }
         let at = view.state_id(slot.rank, commit.step);
         if let Some((voted_as, sum)) = staged {
-            self.sums.push_staged(commit, at, Some(voted_as), sum.blocks);
+            self.sums.push_staged(commit, at, Some(voted_as), sum);
         } else if let Some(blocks) = view.blocks(layout, slot.rank, commit.participants.len()) {
             match transferred {
-                Some(sum) => self.sums.push_staged(commit, at, None, blocks.cut(&sum)),
+                Some(sum) => {
+                    let sum = Sum::whole(blocks.cut(&sum), commit.groups.len() as u32);
+                    self.sums.push_staged(commit, at, None, sum)
+                }
                 None => self.sums.push_missed(commit, at, blocks),
             }
         }

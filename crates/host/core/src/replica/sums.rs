@@ -126,7 +126,7 @@ impl Download {
 
 #[derive(Debug)]
 enum Content {
-    Complete(Vec<Bytes>),
+    Complete(Sum),
     Fetching(Box<Download>),
 }
 
@@ -144,7 +144,7 @@ pub struct Committed {
 impl Committed {
     /// The sum, once the host has all of it. It shares its bytes with `self`.
     pub fn sum(&self) -> Option<Sum> {
-        Some(Sum { blocks: self.blocks()?.to_vec(), count: self.record.groups.len() as u32 })
+        self.complete().cloned()
     }
 
     pub fn role(&self) -> StepRole {
@@ -159,12 +159,12 @@ impl Committed {
         }
     }
 
-    fn blocks(&self) -> Option<&[Bytes]> {
-        if let Content::Complete(blocks) = &self.content { Some(blocks) } else { None }
+    fn complete(&self) -> Option<&Sum> {
+        if let Content::Complete(sum) = &self.content { Some(sum) } else { None }
     }
 
     fn is_complete(&self) -> bool {
-        self.blocks().is_some()
+        self.complete().is_some()
     }
 
     fn download(&mut self) -> Option<&mut Download> {
@@ -173,7 +173,8 @@ impl Committed {
 
     fn complete_if_fetched(&mut self) {
         if let Some(download) = self.download().filter(|download| download.missing == 0) {
-            self.content = Content::Complete(download.blocks.drain(..).flatten().collect());
+            let blocks = download.blocks.drain(..).flatten().collect();
+            self.content = Content::Complete(Sum::whole(blocks, self.record.groups.len() as u32));
         }
     }
 }
@@ -220,9 +221,9 @@ impl Sums {
         record: StepRecord,
         at: StateId,
         voted_as: Option<Slot>,
-        blocks: Vec<Bytes>,
+        sum: Sum,
     ) {
-        let content = Content::Complete(blocks);
+        let content = Content::Complete(sum);
         self.steps.push_back(Committed { record, at, voted_as, content });
     }
 
@@ -332,7 +333,8 @@ impl Sums {
 
     /// Answers a peer's request for blocks of a committed sum.
     pub fn serve(&mut self, peer: Peer, at: StateId, wanted: &[u32], out: &mut Vec<Effect>) {
-        let Some(blocks) = self.find(at).and_then(|committed| committed.blocks()) else {
+        let sum = self.find(at).and_then(|committed| committed.complete());
+        let Some(Sum { blocks, is_partial: false, .. }) = sum else {
             return out.push(Effect::message(peer, PeerMessage::NoSum { at }));
         };
         for &block in wanted.iter().take(blocks.len()) {
@@ -396,6 +398,16 @@ mod tests {
         sums.trim(Step(6), &layout(), 0);
         assert_eq!(asked(&mut sums, ms(0)), Some(vec![]));
         assert!(sums.get(Step(5)).is_some());
+    }
+
+    #[test]
+    fn a_sum_that_is_mostly_on_the_device_is_applied_but_given_to_no_peer() {
+        let (mut sums, mut out) = (Sums::default(), Vec::new());
+        let sum = Sum { is_partial: true, ..Sum::whole(vec![Bytes::from_static(&[0; 4])], 2) };
+        sums.push_staged(commit(&[0, 1], 5), at(5), None, sum);
+        assert_eq!(sums.reach(Step(4)), Step(5));
+        sums.serve(peer(2), at(5), &[0], &mut out);
+        assert!(matches!(sent(&mut out)[..], [(_, PeerMessage::NoSum { .. })]));
     }
 
     #[test]

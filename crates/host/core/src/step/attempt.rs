@@ -133,7 +133,8 @@ impl Attempt {
             Exchange::ByTrainer(..) => return None,
             Exchange::Stored(_, load) => load.sum.clone()?,
         };
-        Some(Sum { blocks, count: self.group_count })
+        let is_partial = self.reduced().is_some_and(|it| it.is_partial);
+        Some(Sum { blocks, count: self.group_count, is_partial })
     }
 
     /// What the trainer has measured in its own exchange, once that is complete.

@@ -10,7 +10,7 @@ mod host_exchange;
 mod participants;
 mod roster;
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use spareline_protocol::{
@@ -133,11 +133,13 @@ impl CurrentStep {
         &mut self,
         view: &ClusterView,
         layout: Option<&Layout>,
+        stripe: impl FnOnce() -> Option<Vec<Range<usize>>>,
         out: &mut Vec<Effect>,
     ) {
         if layout.is_some() && self.host_exchange.is_none() {
             // A round of checks exchanges nothing.
-            self.rosters.update(view, self.attempt.is_some() && view.round.checks.is_empty(), out);
+            let has_attempt = self.attempt.is_some() && view.round.checks.is_empty();
+            self.rosters.update(view, has_attempt, stripe, out);
         }
     }
 
@@ -305,6 +307,7 @@ impl CurrentStep {
             waited: attempt.straggler(),
             stop_asked_in: gradients.stop_asked_in,
             has_transferred,
+            is_sum_partial: attempt.reduced().is_some_and(|it| it.is_partial),
         };
         attempt.set_vote(Some(CastVote { slot, vote }));
         Some(vote)

@@ -3,6 +3,8 @@
 //! The trainer hears this whatever task it is working on. So it can connect to its peers and send
 //! buckets during the backward pass, and can abort that as soon as the leader has evicted a peer.
 
+use std::ops::Range;
+
 use spareline_protocol::{Generation, Slot, Step};
 
 use crate::{io::Effect, task::Roster, view::ClusterView};
@@ -18,12 +20,19 @@ pub struct RosterAnnouncer {
 }
 
 impl RosterAnnouncer {
-    pub fn update(&mut self, view: &ClusterView, has_attempt: bool, out: &mut Vec<Effect>) {
+    pub fn update(
+        &mut self,
+        view: &ClusterView,
+        has_attempt: bool,
+        stripe: impl FnOnce() -> Option<Vec<Range<usize>>>,
+        out: &mut Vec<Effect>,
+    ) {
         let (round, lane) = (&view.round, view.lane());
         let round = (round.generation, round.step, round.next_generation, round.transfer.is_some());
         let current = Some((round, lane.version, view.slot(), has_attempt));
         if std::mem::replace(&mut self.announced, current) != current {
-            out.push(Effect::Roster(Box::new(roster(view, has_attempt))));
+            let stripe = if view.round.has_standbys { None } else { stripe() };
+            out.push(Effect::Roster(Box::new(Roster { stripe, ..roster(view, has_attempt) })));
         }
     }
 }
@@ -34,6 +43,7 @@ pub fn roster(view: &ClusterView, has_attempt: bool) -> Roster {
         lane: view.lane().peers.clone(),
         own_group: view.active_slot().filter(|_| has_attempt).map(|slot| slot.group),
         reduction: view.spec().map(|spec| spec.reduction).unwrap_or_default(),
+        stripe: None,
     }
 }
 
@@ -47,7 +57,7 @@ mod tests {
         let (mut announcer, view) = (RosterAnnouncer::default(), view(&[0, 1], 5));
         let announced = [true, true, false].map(|has_attempt| {
             let mut out = Vec::new();
-            announcer.update(&view, has_attempt, &mut out);
+            announcer.update(&view, has_attempt, || None, &mut out);
             let Some(Effect::Roster(roster)) = out.pop() else { return None };
             Some(roster.own_group)
         });

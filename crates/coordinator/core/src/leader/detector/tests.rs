@@ -74,6 +74,7 @@ fn vote(cluster: &Cluster, took_ms: u64, excused_ms: u64, blocked_ms: u64) -> Vo
         waited: None,
         stop_asked_in: None,
         has_transferred: false,
+        is_sum_partial: false,
     }
 }
 
