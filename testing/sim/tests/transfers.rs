@@ -94,6 +94,15 @@ fn a_group_that_resyncs_in_chunks_does_so_only_after_a_slow_rendezvous() {
 }
 
 #[test]
+fn a_group_that_gets_no_transfer_on_capped_links_still_meets_before_it_resyncs() {
+    let mut shape = Shape { meeting_time: ms(9000), ..shape() };
+    shape.spec.resync_mbit = 1000;
+    let mut world = without_a_group(shape, 0);
+    finish(&mut world);
+    assert_eq!(copies(&mut world), [0, 2]);
+}
+
+#[test]
 fn a_receiver_that_fails_in_mid_copy_costs_the_others_one_deadline() {
     let faults = [crash, Fault::Pause, |node| Fault::Hang { node, is_deaf: true }];
     for (seed, fault) in (0..).zip(faults) {

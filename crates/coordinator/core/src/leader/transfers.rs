@@ -110,8 +110,7 @@ impl Transfers {
             self.attempts.get(&group).is_some_and(|&(of, n)| of == version && n >= ATTEMPTS_MAX);
         // A replay may load its sums, and a pause has no round in which to transfer.
         run_state.phase() != Phase::Training
-            // A second copy of the state is worth more than the saving, and must not wait.
-            || run_state.participants().len() == 1
+            || view.resyncs_before_meeting()
             || spec.link_mbit > 0
             || spec.resync_mbit > 0
             || has_failed
@@ -181,6 +180,12 @@ impl View<'_> {
         let report = &self.session(host).report;
         report.reception != Reception::Unwanted
             && self.run_state.group_version_of(host) == Some(report.activity.group_version)
+    }
+
+    /// A second copy of the state must not wait for a rendezvous. Otherwise the state comes last,
+    /// because a host cannot apply steps while it meets its group, and would have to fetch it twice.
+    pub(super) fn resyncs_before_meeting(&self) -> bool {
+        self.run_state.participants().len() < 2
     }
 
     /// Whether only the state keeps the host from being admitted.
