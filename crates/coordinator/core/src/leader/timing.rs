@@ -41,6 +41,12 @@ impl MovingMedian {
         self.value
     }
 
+    /// Drops the newest samples. If none is left, the median is `otherwise` until the next one.
+    pub fn forget(&mut self, newest: usize, otherwise: Duration) {
+        self.samples.truncate(self.samples.len().saturating_sub(newest));
+        self.value = median(self.samples.iter().copied()).unwrap_or(otherwise);
+    }
+
     /// The largest recent sample, or `None` until there are enough samples to rely on.
     pub fn largest(&self) -> Option<Duration> {
         self.samples.iter().max().copied().filter(|_| self.samples.len() >= SAMPLES_TO_RELY_ON)

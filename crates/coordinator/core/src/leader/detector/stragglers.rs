@@ -74,6 +74,21 @@ impl Stragglers {
         }
     }
 
+    /// Follows an eviction. Once every straggler has gone, the steps that they have slowed down must
+    /// not widen the deadlines for the next fault.
+    pub fn forget_slow_steps(&mut self, run_state: &RunState, timing: &mut TimingStats) {
+        let version = |it: &Streak| run_state.assignments().group_version(it.slowest.group);
+        if self.streaks.values().all(|it| it.group_version != version(it))
+            && let Some(longest) =
+                std::mem::take(&mut self.streaks).values().max_by_key(|it| it.steps)
+            && let Evidence::Straggler { steps, peers_took, .. } = longest.evidence
+        {
+            timing.step.forget(steps as usize, peers_took);
+            timing.slowest.forget(steps as usize, peers_took);
+            timing.spread.forget(steps as usize, Duration::ZERO);
+        }
+    }
+
     /// Those of `suspects`, at most `most`, without which the run commits batches fastest. Leaving
     /// a slow group out gains nothing while another as slow stays.
     pub fn worth_leaving_out(&self, suspects: &GroupSet, most: usize) -> GroupSet {

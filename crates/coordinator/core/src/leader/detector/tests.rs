@@ -52,6 +52,16 @@ fn very_long_steps(cluster: &mut Cluster) {
     reports.for_each(|report| report.activity.times.record(Compute, ms(100_000)));
 }
 
+/// Passes usually take a second. These stood still until a redo, which was ten seconds ago.
+fn held_up_for_a_minute(cluster: &mut Cluster) {
+    let timing = cluster.timing();
+    (timing.round_began_at, timing.redos) = (NOW - ms(10_000), 1);
+    timing.step_began_at = timing.round_began_at - ms(60_000);
+    timing.slowest.push(ms(1000));
+    let reports = cluster.leader.sessions.all.iter_mut().map(|session| &mut session.report);
+    reports.for_each(|report| report.activity.times.record(Compute, ms(60_500)));
+}
+
 /// Has a host vote before any heartbeat has shown its gradient.
 fn votes(cluster: &mut Cluster, slot: &str) {
     let (from, vote) = (cluster.incarnations(&[slot])[0], vote(cluster, 1000, 0, 0));
@@ -166,6 +176,9 @@ fn a_participant_has_a_deadline_for_each_phase() {
                 c.doing("g1r1", Compute, 111_000);
             },
             &[("g1r1", Late, Blocking)]),
+        ("a pass whose clock a redo has restarted gets no time for its peers' wait",
+            |c| { held_up_for_a_minute(c); c.doing("g1r1", Compute, 7000); }, &[("g1r1", Late, Blocking)]),
+        ("but time for a whole pass", |c| { held_up_for_a_minute(c); c.doing("g1r1", Compute, 1500); }, &[]),
         ("a long update", |c| _ = c.doing("g1r1", Update, 1100), &[]),
         ("a hung update", |c| _ = c.doing("g1r1", Update, 1200), &[("g1r1", Late, Blocking)]),
         ("hung in a checksum after its gradient",
@@ -331,6 +344,21 @@ fn a_straggler_is_slow_in_five_steps_in_a_row() {
         ("worth waiting for", |c| steps(c, 9, 1200, 0), &[]),
         ("slow batches", |c| steps(c, 9, 5000, 4000), &[]),
     ]);
+}
+
+#[test]
+fn the_steps_of_a_straggler_widen_no_deadline_once_it_has_gone() {
+    for (evicted, is_forgotten) in [(1, true), (2, false)] {
+        let mut cluster = Cluster::new();
+        steps(&mut cluster, 9, 9000, 0);
+        (0..9).for_each(|_| cluster.timing().step.push(ms(9000)));
+        cluster.evict(&[evicted], Some((&format!("g{evicted}r1"), Cause::Slow)));
+        let Cluster { run_state, leader } = &mut cluster;
+        let timing = &mut leader.sessions.timing;
+        leader.stragglers.forget_slow_steps(run_state, timing);
+        let longest = [&timing.step, &timing.slowest, &timing.spread].map(|it| it.get());
+        assert_eq!(longest.map(|it| it <= ms(1000)), [is_forgotten; 3]);
+    }
 }
 
 #[test]
