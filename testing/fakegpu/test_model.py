@@ -126,6 +126,19 @@ def test_a_collective_waits_for_ever_and_an_abort_leaves_garbage():
     assert on_ranks(2, second_all_reduce_alone) == [True, False]
 
 
+def test_an_all_to_all_without_data_still_waits_for_every_rank():
+    def second_one_alone(nccl, rank):
+        own = torch.ones(1, device="cuda")
+        sizes = [int(each == rank) for each in range(2)]
+        for _ in range(2 - rank):
+            nccl.alltoall_base(torch.empty_like(own), own, sizes, sizes).wait()
+        is_waiting = not has_ended(torch.cuda.current_stream(), PATIENCE_S if rank else WATCH_S)
+        nccl.abort()
+        return is_waiting
+
+    assert on_ranks(2, second_one_alone) == [True, False]
+
+
 def test_a_hung_gpu_finishes_nothing_until_it_recovers(faults):
     hang = strike(faults, "gpu-hang")
     torch.ones(1, device="cuda")

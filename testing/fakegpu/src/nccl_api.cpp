@@ -53,12 +53,20 @@ ncclResult_t enqueue_call(const char* call, ncclComm_t handle, cudaStream_t stre
   return ncclGroupEnd();
 }
 
+// An empty collective is dropped (enqueue.cc, taskAppend). An empty send still connects, and its
+// receive waits for it (p2pTaskAppend and addP2pToPlan; device/sendrecv.h, runRecv).
+void add_transfer(Kernel& kernel, const Transfer& transfer) {
+  if (transfer.bytes || transfer.kind == Transfer::kPointToPoint) {
+    kernel.transfers.push_back(transfer);
+  }
+}
+
 void add_send(Kernel& kernel, Transfer::Kind kind, int peer, const void* data, size_t bytes) {
-  if (bytes) kernel.transfers.push_back({Transfer::kSend, kind, peer, (char*)data, bytes});
+  add_transfer(kernel, {Transfer::kSend, kind, peer, (char*)data, bytes});
 }
 
 void add_receive(Kernel& kernel, Transfer::Kind kind, int peer, void* data, size_t bytes) {
-  if (bytes) kernel.transfers.push_back({Transfer::kReceive, kind, peer, (char*)data, bytes});
+  add_transfer(kernel, {Transfer::kReceive, kind, peer, (char*)data, bytes});
 }
 
 // Sends `bytes` to each rank, from places that are `stride` apart.
