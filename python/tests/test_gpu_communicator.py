@@ -14,7 +14,7 @@ import torch
 import torch.distributed as dist
 
 from cluster import PATIENCE_S
-from spareline._native import Peer
+from spareline._native import BadInputError, Peer
 from spareline.parallel import backends
 from spareline.parallel.backends import Backends
 from spareline.parallel.communicator import Communicator, PeerLostError
@@ -181,6 +181,17 @@ def test_the_scripts_options_are_left_as_they_are(connect):
     assert ours._backend.native.options.is_high_priority_stream
     ours.abort("the test is over")
     assert options.config.blocking == blocking
+
+
+def test_blocking_communicators_are_refused_by_name(monkeypatch):
+    options = dist.ProcessGroupNCCL.Options()
+    options.config.blocking = 1
+    with pytest.raises(BadInputError, match=r"config\.blocking"):
+        Backends.named("nccl", options=options)
+    monkeypatch.setenv("NCCL_COMM_BLOCKING", "1")
+    with pytest.raises(BadInputError, match="NCCL_COMM_BLOCKING"):
+        Backends.named("nccl")
+    Backends.named("gloo")
 
 
 _BROKEN_BATCH = """
