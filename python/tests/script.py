@@ -23,6 +23,7 @@ parser.add_argument("--fsdp", action="store_true")
 parser.add_argument("--catch", action="store_true", help="use run.train, not a for loop")
 parser.add_argument("--device", default="cpu")
 parser.add_argument("--own-gpu", action="store_true", help="so that the groups use NCCL")
+parser.add_argument("--synchronize", action="store_true", help="after each backward pass")
 parser.add_argument("--transfers", action="store_true", help="also over Gloo")
 parser.add_argument("--workers", type=int, default=0)
 parser.add_argument("--noisy", action="store_true", help="like a nondeterministic kernel")
@@ -116,6 +117,8 @@ def train_step(batch: list[torch.Tensor]) -> None:
     if args.own_gpu and not run.is_warmup_pass:
         fill_cache()
     loss = workload.backward(model, points, labels)
+    if args.synchronize:
+        torch.cuda.synchronize()
     if strikes("flip"):
         workload.flip(optimizer.state[model.wide]["exp_avg"])
     if strikes("nan"):

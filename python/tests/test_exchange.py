@@ -22,7 +22,7 @@ from spareline.gradients import layout, probe, reduction, transfer
 from spareline.gradients.averaging import Gradients
 from spareline.gradients.reduction import Reduction
 from spareline.gradients.stream import SideStream
-from spareline.parallel.communicator import Backends
+from spareline.parallel.communicator import Backends, PeerLostError
 from spareline.state.state import State
 from spareline.tcp_store import StoreServer
 
@@ -39,7 +39,7 @@ class Host:
         self.state = State(self.model, [], {})
         self.gradients = Gradients(self.state, wire_dtype)
         self.is_cancelled = False
-        self.waits_for_lane = threading.Event()
+        self.waits_for_lane, self.held_up_s = threading.Event(), 0.0
         self.offered: dict[int, bytes] = {}
         self.rosters: SimpleQueue[Roster | None] = SimpleQueue()
         self.gradients.connect(Backends.named(backend), self, self.gradients.parameters)
@@ -64,7 +64,7 @@ class Host:
             self.waits_for_lane.set()
 
     def set_held_up(self, seconds: float) -> None:
-        pass
+        self.held_up_s = seconds
 
     def backward(self, layers: int = 5) -> None:
         inputs = torch.randn(3, self.WIDTH, device=self.last.device)
@@ -364,6 +364,25 @@ def test_an_abort_frees_a_script_that_waits_for_the_gpu_and_keeps_its_gradient(l
         rosters = lane.announce()
         assert all(each.result(PATIENCE_S) for each in passes)
     lane.check(lane.exchange(rosters, body=None))
+
+
+@ONLY_ON_NCCL
+def test_a_loop_that_waits_for_the_whole_gpu_is_excused_for_a_late_peer(lane_of):
+    lane = lane_of(2)
+    for _ in range(2):
+        lane.run_step()
+    early, late = lane.hosts
+
+    def body(host: Host) -> None:
+        if host is late:
+            assert early.waits_for_lane.wait(PATIENCE_S)
+            time.sleep(1)
+        host.backward()
+        torch.cuda.synchronize(host.last.device)
+
+    early.waits_for_lane.clear()
+    lane.run_step(body)
+    assert early.held_up_s > late.held_up_s + 0.5
 
 
 def test_a_gradient_that_was_computed_again_replaces_what_was_sent(lane_of, caplog):
@@ -704,6 +723,78 @@ with Communicator("left open", peer, 0, 1, backends).use():
 print("met", flush=True)
 """
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "met\n"
+
+
+@pytest.fixture
+def ends(lane_of) -> tuple[Lane, bytes, list[transfer.Transfer]]:
+    """A sender with a staged sum, and a receiver that does not have that."""
+    lane = lane_of(2)
+    total = bytes(lane.exchange(lane.announce())[0].total)
+    buffer = lane.hosts[1].gradients._buffer
+    for memory in [buffer._on_gpu, buffer._handed_over, *buffer._free]:
+        memory.zero_()
+    parts = [(it.gradients._rounds._active.lane, it.gradients._buffer, it) for it in lane.hosts]
+    return lane, total, [transfer.Transfer(on, [1], buffer, host) for on, buffer, host in parts]
+
+
+def run_transfer(lane: Lane, ends: list[transfer.Transfer]) -> transfer.Received:
+    def on_own_gpu(rank: int, call, *arguments):
+        with torch.cuda.device(rank):
+            return call(lane.hosts[rank].state, *arguments)
+
+    with ThreadPoolExecutor(2) as pool:
+        pool.submit(on_own_gpu, 0, ends[0].send, 0)
+        return pool.submit(on_own_gpu, 1, ends[1].receive).result(PATIENCE_S)
+
+
+@ONLY_ON_NCCL
+@pytest.mark.parametrize("what_lags", ["an aborted round", "the windows", "the copy to the host"])
+def test_a_transfer_brings_the_state_and_the_sum_to_a_gpu_that_lags(ends, what_lags, monkeypatch):
+    (lane, total, ends), write = ends, transfer._Concatenated.write
+    buffer = lane.hosts[1].gradients._buffer
+    if what_lags == "the copy to the host":
+        with buffer._copy_stream.as_current():
+            torch.cuda._sleep(1_000_000_000)
+    elif what_lags == "an aborted round":
+        with buffer.stream.as_current():
+            torch.cuda._sleep(1_000_000_000)
+            buffer._on_gpu.fill_(7)
+    else:
+        late_write = lambda *it: (torch.cuda._sleep(100_000_000), write(*it))  # noqa: E731
+        monkeypatch.setattr(transfer._Concatenated, "write", late_write)
+    assert bytes(run_transfer(lane, ends).total) == total
+    assert bits(lane.hosts[1].last.detach()) == bits(lane.hosts[0].last.detach())
+
+
+@ONLY_ON_NCCL
+def test_the_garbage_of_an_aborted_transfer_reaches_no_state(ends, monkeypatch):
+    (lane, _, ends), read = ends, transfer._Concatenated.read
+    receiver, before = lane.hosts[1], bits(lane.hosts[1].last.detach())
+
+    def stop_at_the_tensors(run, start, rows):
+        if len(run._tensors) > 1:
+            time.sleep(0.3)
+            receiver.is_cancelled = True
+            raise PeerLostError("the sender has died")
+        read(run, start, rows)
+
+    first = receiver.model[0].weight
+    monkeypatch.setattr(transfer._Concatenated, "read", stop_at_the_tensors)
+    with pytest.raises(PeerLostError):
+        run_transfer(lane, ends)
+    assert first.isfinite().all() and bits(receiver.last.detach()) == before
+
+
+@ONLY_ON_NCCL
+def test_the_next_exchange_follows_all_that_a_failed_transfer_has_queued(ends):
+    lane, _, (sender, _) = ends
+    flag = torch.zeros((), device="cuda:0")
+    with pytest.raises(PeerLostError), torch.cuda.device(0), sender._watched():
+        torch.cuda._sleep(500_000_000)
+        flag.fill_(1)
+        raise PeerLostError("the receiver has died")
+    with lane.hosts[0].gradients.stream.as_current():
+        assert flag.item() == 1
 
 
 def test_a_transfer_fills_tensors_of_any_strides_from_windows_of_any_size():

@@ -151,6 +151,16 @@ def test_a_host_that_stops_every_gpu_costs_only_its_own_group(cluster: Cluster):
     finish_unsharded(cluster)
 
 
+@pytest.mark.parametrize("queues", [in_full(32)])
+def test_a_slow_gpu_is_replaced_although_every_loop_waits_for_its_whole_device(cluster: Cluster):
+    cluster.start(f"--groups 3 --spares 1 {OPTIONS}", "--device cuda --own-gpu --synchronize")
+    cluster.train(groups=3)
+    slow = cluster.holder(2)
+    with costing_only(cluster, 2), fault(cluster, "gpu-slow", slow, content="3000"):
+        cluster.until("the slow GPU was replaced", lambda: cluster.holder(2) != slow)
+    finish_unsharded(cluster)
+
+
 @QUEUES
 def test_nccls_own_all_reduce_on_gpus_is_restored_from_its_sums_or_halts(cluster: Cluster):
     options = "--checkpoint-every 0 --stored-sums sync --set reduction=backend"

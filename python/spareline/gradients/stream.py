@@ -100,13 +100,18 @@ class Progress:
 class HoldUps:
     """Measures how long a pass on the current stream stands behind the lane's collectives.
 
-    It does if they share a hardware queue. The slowest group then sets the pace of every pass, and
-    without this figure the leader could not tell which group that is.
+    It does if they share a hardware queue, or if the loop waits for the whole device. The slowest
+    group then sets the pace of every pass, and without this figure the leader could not tell which
+    group that is.
     """
 
-    def __init__(self, device: torch.device) -> None:
+    def __init__(self, device: torch.device, side: SideStream) -> None:
         self._stream = torch.cuda.current_stream(device) if device.type == "cuda" else None
-        self._launches: list[tuple[torch.cuda.Event, torch.cuda.Event, torch.cuda.Event]] = []
+        self._side = side
+        #: Each wait begins when the first two events have both passed, and ends with the third.
+        self._waits: list[tuple[torch.cuda.Event, torch.cuda.Event, torch.cuda.Event]] = []
+        #: Follows the latest launch, on Spareline's stream.
+        self._is_reduced: Event = None
 
     @contextmanager
     def during_launch(self, is_ready: Event) -> Iterator[None]:
@@ -116,14 +121,22 @@ class HoldUps:
             return
         before = _timed_event(self._stream)
         yield
-        self._launches.append((is_ready, before, _timed_event(self._stream)))
+        self._waits.append((is_ready, before, _timed_event(self._stream)))
+        with self._side.as_current():
+            self._is_reduced = record_event(self._stream.device)
+
+    def end_backward(self) -> None:
+        """A loop that comes here only after the lane has finished may have waited for that."""
+        if self._is_reduced is not None and self._is_reduced.query():
+            is_ready, _, after = self._waits[-1]
+            self._waits.append((is_ready, after, self._is_reduced))
 
     def seconds(self) -> float:
         """Call this when the device has finished the pass."""
         return 1e-3 * sum(
             max(0, min(is_ready.elapsed_time(after), before.elapsed_time(after)))
-            for is_ready, before, after in self._launches
-            if is_ready.query() and after.query()
+            for is_ready, before, after in self._waits
+            if is_ready.query() and before.query() and after.query()
         )
 
 
