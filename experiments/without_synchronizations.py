@@ -70,6 +70,29 @@ REMOVALS = {
     "drain-gloo": ("gradients/rounds.py", "round.reduction.drain()", "pass"),
     "probe-after-aborts": ("gradients/probe.py", "share(not self._aborts_end())", "share(False)"),
     "probe-after-device": ("gradients/probe.py", "device(self._stream.record(),", "device(None,"),
+    "transfer-after-round": (
+        "gradients/transfer.py",
+        "torch.cuda.current_stream(device).wait_event(is_idle)",
+        "pass",
+    ),
+    "round-after-transfer": ("gradients/transfer.py", "wait_for(record_event(device))", "record()"),
+    "window-after-device": (
+        "gradients/transfer.py",
+        "wait_for_device(record_event(self._buffer.device),",
+        "wait_for_device(None,",
+    ),
+    "check-after-window": ("gradients/transfer.py", "        lane.check()\n", ""),
+    "copy-after-transfer": (
+        "gradients/transfer.py",
+        "self._buffer.stream.wait_for(record_event(self._buffer.device))",
+        "pass",
+    ),
+    "report-after-transfer": (
+        "gradients/transfer.py",
+        "wait_for_device(self._buffer.mark_final(0, len(total)),",
+        "slice(self._buffer.mark_final(0, len(total)),",
+    ),
+    "task-after-watchdog": ("gradients/transfer.py", "watcher.result()", "pass"),
     "free-after-users": ("parallel/communicator.py", "lambda: self._users == 0", "lambda: True"),
     "snapshot-after-copy": ("tensors.py", "self._stream.synchronize()", "pass"),
     "own-pinned-copy": (
