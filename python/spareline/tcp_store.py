@@ -1,5 +1,6 @@
 """The key-value store that every host serves, so that any of them can host a rendezvous."""
 
+import ctypes
 import socket
 import threading
 from collections.abc import Callable, Iterator
@@ -7,14 +8,14 @@ from contextlib import contextmanager
 
 import torch.distributed as dist
 
-from spareline import timeouts
+from spareline import timeouts, torch_compat
 from spareline._native import Peer
 from spareline.background import exiting
 
 _RETRY_S = 0.05
 _CLIENTS_MAX = 64
 
-# Each new TCPStore client looks up its address in the DNS, which can take seconds.
+# A client is kept, because a new one needs an answer from a peer that may be paused.
 _clients: dict[tuple[object, ...], dist.Store] = {}
 _lock = threading.Lock()
 
@@ -25,13 +26,27 @@ class StoreServer:
         family = socket.AF_INET6 if ":" in ip else socket.AF_INET
         listener = socket.create_server((ip, 0), family=family, backlog=socket.SOMAXCONN)
         self.port: int = listener.getsockname()[1]
-        self.store = dist.TCPStore(
-            ip,
-            self.port,
-            is_master=True,
-            wait_for_workers=False,
-            master_listen_fd=listener.detach(),
-        )
+        # Both ends of each connection look up a name for their logs, and a lost answer stops them
+        # for 5 s. PyTorch gives that up for the whole process once a lookup has failed.
+        with _without_name_servers(), torch_compat.without_cpp_warnings():
+            self.store = dist.TCPStore(
+                ip,
+                self.port,
+                is_master=True,
+                wait_for_workers=False,
+                master_listen_fd=listener.detach(),
+            )
+
+
+class _Resolver(ctypes.Structure):
+    """The first fields of the C library's `_res`, of which each thread has its own."""
+
+    _fields_ = (
+        ("retrans", ctypes.c_int),
+        ("retry", ctypes.c_int),
+        ("options", ctypes.c_ulong),
+        ("nscount", ctypes.c_int),
+    )
 
 
 @contextmanager
@@ -61,6 +76,21 @@ def forget_store(peer: Peer, user: object) -> None:
     """For a client that has failed, or that a thread may be stuck in."""
     with _lock:
         _clients.pop(_key(peer, user), None)
+
+
+@contextmanager
+def _without_name_servers() -> Iterator[None]:
+    """Makes this thread's lookups in the DNS fail at once. See resolver(3)."""
+    libc = ctypes.CDLL(None)
+    libc["__res_init"]()
+    address_of = libc["__res_state"]
+    address_of.restype = ctypes.POINTER(_Resolver)
+    resolver = address_of().contents
+    servers, resolver.nscount = resolver.nscount, 0
+    try:
+        yield
+    finally:
+        resolver.nscount = servers
 
 
 def _key(peer: Peer, user: object) -> tuple[object, ...]:

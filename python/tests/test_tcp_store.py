@@ -1,0 +1,30 @@
+"""The store at which hosts meet."""
+
+import ctypes
+import select
+import socket
+import struct
+from concurrent.futures import ThreadPoolExecutor
+
+from spareline import tcp_store
+from spareline._native import Peer
+
+
+def test_no_client_waits_for_a_name_server(capfd):
+    def connect() -> list[socket.socket]:
+        server, address_of = tcp_store.StoreServer("127.0.0.1"), ctypes.CDLL(None)["__res_state"]
+        address_of.restype = ctypes.POINTER(tcp_store._Resolver)
+        resolver = address_of().contents
+        assert resolver.nscount > 0
+        # This thread now asks only a name server that never answers. Its address follows `nscount`.
+        resolver.nscount = resolver.retrans = resolver.retry = 1
+        address = struct.pack("=H", socket.AF_INET) + struct.pack("!H4B", port, 127, 0, 0, 1)
+        ctypes.memmove(ctypes.addressof(resolver) + type(resolver).nscount.offset + 4, address, 8)
+        with tcp_store.store_of(Peer("127.0.0.1", server.port), lambda: True):
+            return select.select([name_server], [], [], 0)[0]
+
+    with socket.socket(type=socket.SOCK_DGRAM) as name_server, ThreadPoolExecutor(1) as pool:
+        name_server.bind(("127.0.0.1", 0))
+        port = name_server.getsockname()[1]
+        assert not pool.submit(connect).result()
+    assert "hostname" not in capfd.readouterr().err
