@@ -94,6 +94,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Without each synchronization](each-synchronization.md) | Which waits of the exchange a test holds, and why the others stay. |
 | [Rejoining in one round](rejoining-in-one-round.md) | The state over NCCL after the warm-up, and why CPUs keep their chunks. |
 | [The GPU paths together](the-gpu-paths-together.md) | What failed when they first ran as one, and a replay within the warm-up's memory. |
+| [What the GPU paths still cost](what-the-gpu-paths-still-cost.md) | A stripe in place of the whole sum, why NCCL's thread and its connects stay, and a stall that was the DNS. |
 | [Digests beside other work, and a step's memory](digests-and-memory.md) | Which checks may overlap, and where two more gradients went. |
 | [Between two computes](between-two-computes.md) | A step's overhead, millisecond by millisecond. |
 | [Where the stalls were](where-the-stalls-were.md) | A new leader had to learn its deadlines again, and two wrong guesses. |

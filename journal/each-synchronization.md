@@ -27,6 +27,11 @@ None was deleted. The model can show that a wait is needed, but not that it is n
 | A probe waiting for aborted kernels to end | In the model they end within milliseconds, far inside a pair's deadline. We ran only the tests of dead paths. | A real abort can take seconds. The next pair would spend its deadline behind it, and a sound path would be blamed. |
 | The private pinned copy in `to_device` | Every test passes numbers or pageable memory, which CUDA stages before the call returns. | CUDA may wait for the stream to do that, and a script may pass a pinned tensor that it goes on to change. |
 
+## The transfer's seven
+
+The transfer came later, and has seven more. Three new tests miss six of them. The seventh is the wait for its watchdog thread. That thread
+could otherwise take the next task's cancellation for its own, but only within one poll, which no test hits. It costs nothing, and stays.
+
 ## A wrong result of our own
 
 The first campaign ran at a low priority on an overloaded machine, and reported several removals as hangs. They were

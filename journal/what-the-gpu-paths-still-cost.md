@@ -1,0 +1,68 @@
+# What the GPU paths still cost
+
+2027-01-01
+
+**The question.** Three costs were left on GPUs: a copy of the whole sum in every step, a thread for every collective, and the wait
+while NCCL connects. Which of them does safety need? All runs here are on [the model of a GPU](../testing/fakegpu/README.md),
+and no time is a GPU's. The source that we cite is NCCL 2.30.7.
+
+## The copy of the sum
+
+A participant applies the sum from its GPU. Its host needs the stripe that it stores, and all of it only to serve a standby.
+[We had thought](the-gpu-paths-together.md#why-the-whole-sum-is-still-copied-to-the-host) that a standby shows only after the update has
+overwritten the sum. But a round in which every group votes leaves the sum with every group, so the log knows in advance.
+
+| Way | Why not, or why |
+|---|---|
+| Keep the sum on the GPU, and copy it when a peer asks | The update would need a second gradient of memory, and a request could still come after the next pass had begun. |
+| Copy the rest at the commit | It delays the update by the whole copy, just when a group is catching up. |
+| **The round says whether it has standbys** | Without any, a host copies its stripe, and refuses that sum to peers as it does an old one. A wrong guess costs time only. |
+
+With a gradient of 3,125 MB and 48 groups, a step now copies 130 MB. The stripe is 498 blocks, so the host spends 4.2 ms on their
+launches during the backward pass, where it spent 1.3 ms. That is the CPU time of a Xeon with `FAKEGPU_DRY=1`, without a driver.
+
+The simulated trainer now leaves garbage outside its stripe. One seed in 3,000 then found the wrong guess. A replacement was chosen, resynced
+and took over within one round, could not fetch that round's sum, and was blamed. A vote now says whether its sum is partial, and the
+replacement waits for the next commit. To ask instead when it had been chosen would have delayed drains on CPUs too.
+
+## The thread for each collective
+
+We had hoped that a communicator could be blocking once it has connected. It cannot, and a blocking one is now refused by name.
+
+- The mode is fixed at the start (`init.cc`).
+- Connecting never ends for good. A message of another size may choose another algorithm, which connects then (`ncclCollPreconnect`).
+- A connected launch can still wait for a dead peer, when the queue of work is full (`waitWorkFifoAvailable`).
+- `ncclCommRevoke` joins a launch only if that runs on NCCL's own thread (`ncclGroupJobAbort`). It then stops the proxy and clears the abort
+  flag. On a blocking communicator it would do both under the caller, who may never see the flag.
+
+`NCCL_COMM_BLOCKING=1` overrides the option that we set, which we had missed.
+
+## The wait for the connections
+
+[Earlier](one-order-of-launch.md#which-waits-for-a-connect-can-be-avoided) we had found no way to connect without a kernel. So we looked for a
+kernel that waits for no peer, since a background thread could launch that at any place in the order.
+
+| Way | Why not |
+|---|---|
+| An all-to-all of no bytes | It does connect every pair. But an empty receive still waits for its send (`runRecv`). The model dropped empty messages, so there it would have seemed to work. We corrected the model. |
+| Only sends, from the participants to the returning group | That kernel waits for nobody, and the transfer could begin connected. But the participants' connections among themselves would then be made in the next exchange, so the run would wait as long. |
+| A CUDA graph that is never launched | While one stream captures, `torch.cuda.synchronize()` in any thread fails. A capture of seconds beside the script is not safe. |
+
+Every participant must receive from every other, and each receive is a kernel that waits. So a change of participants still costs one wait for the connections.
+
+## One resync
+
+On capped links, in a replay and after slow transfers, a group still resynced before it met, and lost that state in a slow rendezvous.
+The leader had used one message for "no transfer" and for "now". It now sends that when the host has met its group.
+With a single participant the resync still comes first. There it makes the second copy of the state, and we choose that over the time.
+
+## What the whole matrix found
+
+- **A hung GPU stalled the run for 45 s**, with one hardware queue, just after a slow one had been replaced. The leader took steps of 10 s for usual, and so
+  redid the round after 10 s. The hung host's clock began 5 s later. Its limit was the peers' pass, which included those 10 s, and a margin of 20 s.
+  The leader now forgets a straggler's steps when it has gone, and does not grant the wait before a redo twice.
+- **A connect that hung stalled the run for 69 s.** The probe's pairs had taken 10 s to reach a store on the same machine. Both ends of
+  each TCPStore connection look up a name for their logs, the server inside its only thread, and the name server had dropped queries.
+  PyTorch stops those lookups once one has failed. So each process makes its first one fail, and 41 connections went from 41 queries to none.
+- **A slow GPU hid behind `torch.cuda.synchronize()`**, which made every group's pass as long as its own. A loop that goes on only
+  after its lane has finished is now excused for that wait.
