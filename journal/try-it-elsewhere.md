@@ -62,6 +62,9 @@ figures. No vote can decide that. So each group checks the next, and such a step
 retries, and the next ones show who is wrong. That costs a minute, and takes two rare events in one step. A gradient that has vanished now needs
 the same confirmation as one that is too large.
 
+Within minutes a seed (3807024311) showed what that had been hiding. A group that had trained alone has the only batch of its replayed steps, so an outlier
+among them had no checker, and the replay halted. Large outliers had always done that. Groups without a batch now belong to the ring.
+
 ## What is caught in a real model's gradients
 
     PYTHONPATH=examples python experiments/wrong_gradients/offline.py 1500 16 1

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Cause, Change, Evidence, Review, SkipReason};
-use spareline_protocol::{Ending, GroupId, RefusalKind, Step};
+use spareline_protocol::{Ending, GroupId, RefusalKind, Step, StoredSumsMode};
 use spareline_sim::{Detail, Disk, Fault, Flaw, Node, Shape, World};
 
 const LIMIT: Duration = Duration::from_secs(120);
@@ -160,6 +160,25 @@ fn a_gradient_that_has_vanished_does_not_commit_unless_another_group_confirms_it
     world.inflict(Fault::BadBatch(GroupId(1), Flaw::VanishesUnchecked), Duration::ZERO);
     let changes = commit(&mut world, 4);
     assert_eq!((skips(&changes), blamed(&changes)), (vec![(1, SkipReason::KeptFailing)], vec![]));
+}
+
+/// One group trained alone, so its outlier committed. In the replay, the other has no batch of its own.
+#[test]
+fn a_group_without_a_batch_confirms_an_outlier_in_a_replay() {
+    let mut shape = Shape { spares_per_domain: 0, has_collectives: true, ..Shape::plain(2, 2) };
+    (shape.spec.min_groups, shape.spec.stored_sums) = (1, StoredSumsMode::Off);
+    let mut world = start(shape);
+    let crash = |node| Fault::Crash { node, disk: Disk::Kept, loses_power: false };
+    world.inflict(crash(holder(&world, "g1r0")), Duration::from_secs(8));
+    world.inflict(Fault::BadBatch(GroupId(0), Flaw::Outlier), Duration::ZERO);
+    // The limits forget the outlier over a few hundred steps.
+    (0..6).for_each(|_| drop(commit(&mut world, 60)));
+    world.host_nodes().for_each(|node| world.inflict(crash(node), Duration::from_secs(1)));
+    let has_replayed = |world: &World| {
+        world.run_state().is_some_and(|it| it.restore().0 == 1 && it.position() > Step(8))
+    };
+    assert_eq!(world.run_until(Duration::from_secs(30), has_replayed), Ok(true));
+    assert_eq!(world.run_state().unwrap().reviews().counts.retries, 0);
 }
 
 #[test]

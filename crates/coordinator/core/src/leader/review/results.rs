@@ -33,24 +33,29 @@ pub struct StepResults {
 
 /// The groups that can confirm an outlier. If any group could, two machines that are wrong alike
 /// would confirm each other.
-pub enum Witnesses {
+pub struct Witnesses {
     /// These groups have an ordinary gradient of their own. In a replay, one of several is enough.
-    Ordinary(GroupSet),
-    /// No group has one, so nothing shows which machine is right. Each of these groups is checked by
-    /// the next alone, and the step commits only if they all agree.
-    Ring(GroupSet),
+    ordinary: GroupSet,
+    /// These have a finite one, or no batch at all, as in a replay of a step that they missed.
+    able: GroupSet,
+    limits: Limits,
 }
 
 impl Witnesses {
-    /// The groups that may check a batch of the group `own`.
-    pub fn of(&self, own: GroupId) -> impl Iterator<Item = GroupId> {
-        let (groups, after, count) = match self {
-            Self::Ordinary(groups) => (groups, None, usize::MAX),
-            Self::Ring(groups) => (groups, Some(own), 1),
-        };
-        let (later, earlier) = (move |it: &_| Some(*it) > after, move |it: &_| Some(*it) <= after);
-        let in_turn = groups.iter().filter(later).chain(groups.iter().filter(earlier));
-        in_turn.filter(move |&it| it != own).take(count)
+    /// Whether no other group has shown that it is sound, so that nothing says which machine is right.
+    /// The next group alone then checks the batch, and the step commits only if the whole ring agrees.
+    pub fn is_ring(&self, own: &GroupResult) -> bool {
+        !self.limits.is_plausible(own) && self.ordinary.iter().all(|it| it == own.by)
+    }
+
+    /// The groups that may check a batch, given its own result.
+    pub fn of(&self, own: &GroupResult) -> Vec<GroupId> {
+        if self.is_ring(own) {
+            let others = self.able.iter().filter(|&it| it != own.by);
+            Vec::from_iter(others.min_by_key(|&it| it < own.by))
+        } else {
+            self.ordinary.iter().filter(|&it| it != own.by).collect()
+        }
     }
 }
 
@@ -90,15 +95,21 @@ impl StepResults {
         let groups = |has: &dyn Fn(&GroupResult) -> bool| {
             GroupSet::from_iter(batches.iter().map(Batch::own).filter(|it| has(it)).map(|it| it.by))
         };
-        let witnesses = match groups(&|it| limits.is_plausible(it)) {
-            ordinary if ordinary.is_empty() => Witnesses::Ring(groups(&|it| it.norm().is_some())),
-            ordinary => Witnesses::Ordinary(ordinary),
-        };
-        for batch in &mut batches {
-            let own = batch.own().by;
+        let (ordinary, mut able) =
+            (groups(&|it| limits.is_plausible(it)), groups(&|it| it.norm().is_some()));
+        if view.run_state.position() < view.run_state.committed() {
+            let busy = view.run_state.round().parts().map(|(_, by)| by).collect();
+            let idle = view.run_state.participants().without(&busy);
+            // Such a group has no batch with which to show that a failed check was not its fault.
+            controls.extend(idle.iter().map(|group| (group, false)));
+            able.extend(idle.iter());
+        }
+        let witnesses = Witnesses { ordinary, able, limits };
+        for batch in batches.iter_mut().filter(|it| it.results.len() > 1) {
+            let (own, may_confirm) = (batch.own().by, witnesses.of(batch.own()));
             batch.results.retain(|it| {
                 let is_outlier = it.norm().is_some() && !limits.is_plausible(it);
-                it.by == own || !is_outlier || witnesses.of(own).any(|group| group == it.by)
+                it.by == own || !is_outlier || may_confirm.contains(&it.by)
             });
         }
         Self { batches, controls, limits, witnesses }
