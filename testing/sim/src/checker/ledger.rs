@@ -66,8 +66,10 @@ impl World {
             _ => self.checker.orders.close(id),
         }
         match (command, answer) {
+            // Commands that wait at the same time, as for a paused leader, have no order.
             (Command::Plan(PlanChange::Pin(step)), Ok(()))
-                if !self.checker.orders.is_unpinned_after(id, step) =>
+                if !self.checker.orders.is_unpinned_after(id, step)
+                    && !self.checker.orders.is_unpinning(step) =>
             {
                 self.checker.counts.pins += 1;
                 if !self.write_ledger(|ledger, _| ledger.pin(step)) {
