@@ -185,6 +185,9 @@ class Operator:
             self.until("accept-loss", lambda: self.ask("accept-loss", "--yes") is not None)
             self.note("kept", steps=len(self.until("the log", self.log)))
             self.export(f"after-{int(saved)}")
+            # A fault that starts the run again would take that flag back before the replay.
+            if self.shape.has_backend_reduction:
+                self.recover()
         shutil.rmtree(self.folder / "backup")
 
     def stop(self) -> None:
