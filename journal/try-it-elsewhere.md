@@ -65,6 +65,10 @@ the same confirmation as one that is too large.
 Within minutes a seed (3807024311) showed what that had been hiding. A group that had trained alone has the only batch of its replayed steps, so an outlier
 among them had no checker, and the replay halted. Large outliers had always done that. Groups without a batch now belong to the ring.
 
+The audit showed that the next batches do not always help. In a real spike the weights are the cause, so they are outliers too, and one wrong
+machine made the run skip batches until it halted. The case that cannot be decided needs an ordinary result somewhere in the ring. Without one, a third group now
+decides, as it does in a sampled check.
+
 ## What is caught in a real model's gradients
 
     PYTHONPATH=examples python experiments/wrong_gradients/offline.py 1500 16 1

@@ -154,6 +154,44 @@ fn machines_that_are_wrong_alike_are_found_although_every_sound_one_has_a_real_o
     }
 }
 
+/// New batches do not help if the weights are why every gradient is an outlier.
+#[test]
+fn a_wrong_machine_is_found_although_all_gradients_have_grown_for_good() {
+    for fault in [Fault::WrongSign, Fault::Miscompute] {
+        let mut world = start(with_short_retries());
+        world.inflict(Fault::BadBatch(GroupId(0), Flaw::FirstOfOutliers), Duration::ZERO);
+        commit(&mut world, 1);
+        world.inflict(fault(holder(&world, "g2r1")), FOR_GOOD);
+        let changes = commit(&mut world, 4);
+        let expected = vec![("g2r1".into(), Cause::Miscomputed)];
+        assert_eq!((skips(&changes), blamed(&changes)), (vec![], expected));
+    }
+}
+
+/// The only group with an ordinary gradient has an outlier too, which no other can confirm.
+#[test]
+fn a_replay_by_fewer_groups_gets_past_real_outliers() {
+    let mut shape = Shape { spares_per_domain: 0, ..with_short_retries() };
+    (shape.spec.groups, shape.spec.checkpoint_every_steps) = (3, 0);
+    shape.spec.stored_sums = StoredSumsMode::Off;
+    for outliers in [[0, 1], [0, 2], [1, 2]] {
+        let mut world = start(shape.clone());
+        for group in outliers {
+            world.inflict(Fault::BadBatch(GroupId(group), Flaw::Outlier), Duration::ZERO);
+        }
+        // By then the outliers no longer count as usual.
+        (0..20).for_each(|_| drop(commit(&mut world, 60)));
+        let lost = ["g2r0", "g2r1"].map(|slot| holder(&world, slot));
+        for node in world.host_nodes() {
+            let away = if lost.contains(&node) { 10 * FOR_GOOD } else { Duration::from_secs(1) };
+            world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, away);
+        }
+        assert_eq!(world.run_for(LIMIT), Ok(()));
+        assert_eq!(world.run_state().unwrap().ending(), None, "{outliers:?}");
+        assert!(world.counts().replayed_steps > 10);
+    }
+}
+
 #[test]
 fn a_gradient_that_has_vanished_does_not_commit_unless_another_group_confirms_it() {
     let mut world = start(with_short_retries());
@@ -493,4 +531,25 @@ fn a_long_step_puts_off_a_third_opinion_and_the_wrong_host_is_still_caught() {
     // The checker allows no wrong step, so the host must not work again without a check.
     (0..6).for_each(|nth| commit_in_time(&mut world, pass, &format!("step {nth}")));
     assert_eq!(blamed(&world.take_changes()), [("g2r1".into(), Cause::Miscomputed)]);
+}
+
+/// A batch that needs two checks in a row would otherwise be put off whenever its group is back.
+#[test]
+fn a_long_step_puts_a_doubtful_batch_off_only_once() {
+    let mut shape = Shape { compute_time: Duration::from_secs(20), ..with_short_retries() };
+    shape.spec.checks.sample_share = 0.0;
+    let run = |shape, flaw| {
+        let mut world = start(shape);
+        world.inflict(Fault::BadBatch(GroupId(1), flaw), Duration::ZERO);
+        assert_eq!(world.run_for(FOR_GOOD / 2), Ok(()));
+        world
+    };
+    let changes = run(shape.clone(), Flaw::VanishesUnchecked).take_changes();
+    assert_eq!(skips(&changes), [(1, SkipReason::KeptFailing)]);
+    assert!(short_steps(&changes) <= 3, "{}", short_steps(&changes));
+
+    shape.spec.checks.skip_budget = 0.0;
+    let world = run(shape, Flaw::NotFinite);
+    let ending = world.run_state().unwrap().ending();
+    assert!(matches!(ending, Some(Ending::Failed(it)) if it.kind == RefusalKind::BadData));
 }

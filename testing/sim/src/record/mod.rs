@@ -151,7 +151,9 @@ impl Checker {
     /// Whether the group's next batch gives no gradient on any host.
     pub fn next_batch_fails(&self, group: GroupId) -> bool {
         let flaw = self.flaws.get(&self.replay.position(self.replay.part(group, 0)));
-        flaw.is_some_and(|it| !matches!(it, Flaw::LossSpike | Flaw::Outlier))
+        flaw.is_some_and(|it| {
+            !matches!(it, Flaw::LossSpike | Flaw::Outlier | Flaw::FirstOfOutliers)
+        })
     }
 
     /// A new restore has begun, in which the hosts load this state or else keep theirs.

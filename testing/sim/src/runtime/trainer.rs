@@ -457,7 +457,9 @@ impl World {
 
     fn compute(&self, node: Node, part: Part, error: f32, stop_asked_in: Option<Step>) -> Done {
         let slice = &self.hosts[node.0].trainer.slice;
-        let flaw = self.checker.flaws.get(&self.checker.replay.position(part)).copied();
+        let (flaws, position) = (&self.checker.flaws, self.checker.replay.position(part));
+        let has_shifted = flaws.range(..=position).any(|(_, &it)| it == Flaw::FirstOfOutliers);
+        let flaw = has_shifted.then_some(Flaw::Outlier).or(flaws.get(&position).copied());
         let is_own = self.hosts[node.0].trainer.slot.is_some_and(|it| it.group == part.group);
         let raises = flaw == Some(Flaw::Raises) || flaw == Some(Flaw::VanishesUnchecked) && !is_own;
         if raises && slice.rank().0 == 0 {

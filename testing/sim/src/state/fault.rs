@@ -28,6 +28,8 @@ pub enum Flaw {
     LossSpike,
     /// Its gradient is reported as far larger than the others'.
     Outlier,
+    /// The same, and so is every later batch's, as when the weights are the cause.
+    FirstOfOutliers,
     /// Its gradient is reported as zero by its own group, and no other group can read it.
     VanishesUnchecked,
 }

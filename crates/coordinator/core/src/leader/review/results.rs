@@ -39,13 +39,24 @@ pub struct Witnesses {
     /// These have a finite one, or no batch at all, as in a replay of a step that they missed.
     able: GroupSet,
     limits: Limits,
+    /// The whole ring has got nothing but outliers. So the weights are the cause, and new batches would
+    /// not help. Every able group is then a witness, and a majority decides.
+    is_spike: bool,
 }
 
 impl Witnesses {
     /// Whether no other group has shown that it is sound, so that nothing says which machine is right.
-    /// The next group alone then checks the batch, and the step commits only if the whole ring agrees.
+    /// The next group alone then checks the batch, and nobody is blamed for a difference.
     pub fn is_ring(&self, own: &GroupResult) -> bool {
-        !self.limits.is_plausible(own) && self.ordinary.iter().all(|it| it == own.by)
+        !self.is_spike
+            && !self.limits.is_plausible(own)
+            && self.ordinary.iter().all(|it| it == own.by)
+    }
+
+    fn has_only_outliers(&self, batch: &Batch) -> bool {
+        let has_checked = |by| batch.results.iter().any(|it| it.by == by && it.norm().is_some());
+        !batch.results.iter().any(|it| self.limits.is_plausible(it))
+            && self.of(batch.own()).into_iter().all(has_checked)
     }
 
     /// The groups that may check a batch, given its own result.
@@ -54,7 +65,8 @@ impl Witnesses {
             let others = self.able.iter().filter(|&it| it != own.by);
             Vec::from_iter(others.min_by_key(|&it| it < own.by))
         } else {
-            self.ordinary.iter().filter(|&it| it != own.by).collect()
+            let groups = if self.is_spike { &self.able } else { &self.ordinary };
+            groups.iter().filter(|&it| it != own.by).collect()
         }
     }
 }
@@ -104,7 +116,8 @@ impl StepResults {
             controls.extend(idle.iter().map(|group| (group, false)));
             able.extend(idle.iter());
         }
-        let witnesses = Witnesses { ordinary, able, limits };
+        let mut witnesses = Witnesses { ordinary, able, limits, is_spike: false };
+        witnesses.is_spike = batches.iter().all(|it| witnesses.has_only_outliers(it));
         for batch in batches.iter_mut().filter(|it| it.results.len() > 1) {
             let (own, may_confirm) = (batch.own().by, witnesses.of(batch.own()));
             batch.results.retain(|it| {
