@@ -3,6 +3,7 @@
 import copy
 import math
 import time
+from functools import wraps
 from types import SimpleNamespace
 
 import pytest
@@ -172,6 +173,25 @@ def test_an_update_waits_for_a_digest_that_another_thread_is_slow_to_take(tmp_pa
     workload.flip(host.model.wide)
     applied = host.trainer.serve(Task.Apply(3, done.total, 0.0, True, True, True))
     assert applied.before != done.digest
+
+
+@pytest.mark.parametrize("wrapped", ["nothing", "the optimizer", "its class"])
+def test_the_digest_after_an_update_follows_what_has_moved(tmp_path, device, monkeypatch, wrapped):
+    host = Host(tmp_path, device)
+    owner = type(host.optimizer) if wrapped == "its class" else host.optimizer
+    if wrapped == "its class":
+        del host.optimizer.step  # The scheduler's wrapper, which has the class's former `step`.
+
+    @wraps(inner := owner.step)
+    def step_and_move(*arguments):
+        inner(*arguments)
+        host.model.wide.data = host.model.wide.data / 2
+
+    if wrapped != "nothing":
+        monkeypatch.setattr(owner, "step", step_and_move)
+    assert host.trainer._update.is_in_place == (wrapped == "nothing")
+    for step in range(1, 16):  # Some parameters get their optimizer state only on the way.
+        assert host.apply(step, host.compute(step)) == host.state.digest().wait()
 
 
 def test_a_host_that_an_evaluation_left_in_eval_mode_agrees_with_the_others(tmp_path):
