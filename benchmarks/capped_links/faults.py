@@ -13,10 +13,23 @@ from statistics import median
 
 from job import Job, Settings
 from network import isolate, network
+from steps import measure
 from workload import WARMUP_STEPS, Shape
 
 SHAPE = Shape(groups=8, gradient_mib=64, compute_s=1.5, gbit=2)
 PARTS = ("spareline", "torchft", "torchrun", "replay")
+
+
+def fastest_plain(scratch: Path, sizes_mib: list[int]) -> tuple[Shape, float]:
+    """The shape with DDP's best buckets, and the seconds of its step without faults."""
+    seconds = {}
+    for mib in sizes_mib:
+        shape = replace(SHAPE, bucket_mib=mib)
+        timing = measure(scratch, Settings("plain", shape, WARMUP_STEPS + 6))
+        print(f"plain DDP with buckets of {mib} MiB: {timing}")
+        seconds[shape] = min(timing.step_s, timing.median_s)
+    best = min(seconds, key=seconds.get)
+    return best, seconds[best]
 
 
 def under_kills(scratch: Path, settings: Settings, plain_s: float, args: argparse.Namespace) -> str:
@@ -33,8 +46,9 @@ def under_kills(scratch: Path, settings: Settings, plain_s: float, args: argpars
         gaps = [b - a for (step, a), (_, b) in pairwise(ends) if step >= WARMUP_STEPS]
         longest = ", ".join(f"{gap:.2f}" for gap in sorted(gaps, reverse=True)[: args.kills])
         missing = sum(groups - len(present) for present in job.groups_by_step().values())
+        step_s = job.seconds_per_step()
         return (
-            f"{plain_s / job.seconds_per_step():.1%}; median step {median(gaps):.3f} s, "
+            f"{plain_s / step_s:.1%} ({step_s:.3f} s); median step {median(gaps):.3f} s, "
             f"longest {longest} s; {missing} batches left out"
         )
 
@@ -66,7 +80,10 @@ def main() -> None:
     parser.add_argument("--kills", type=int, choices=range(1, SHAPE.groups + 1), default=3)
     parser.add_argument("--every", type=int, default=20, help="steps for each kill")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--gloo-timeouts", type=float, nargs="+", default=[0.5], help="for torchft")
+    parser.add_argument("--buckets", type=int, nargs="+", default=[1, 4, 8], help="DDP's, in MiB")
+    parser.add_argument(
+        "--gloo-timeouts", type=float, nargs="+", default=[0.75], help="for torchft"
+    )
     parser.add_argument("--dcp-every", type=int, nargs="+", default=[4], help="for torchrun")
     args = parser.parse_args()
     scratch = isolate()
@@ -80,13 +97,15 @@ def main() -> None:
         contenders[name] = replace(base, system="torchrun", save_every=steps)
 
     with network(SHAPE.groups + args.kills, SHAPE.ranks, SHAPE.gbit):
-        with Job(scratch, Settings("plain", SHAPE, WARMUP_STEPS + 10)) as job:
-            job.finish()
-            plain_s = job.seconds_per_step()
-        print(f"{SHAPE}: plain DDP takes {plain_s:.3f} s a step without faults")
+        print(SHAPE)
+        shape, plain_s = fastest_plain(scratch, args.buckets)
         for name, settings in contenders.items():
             if settings.system in args.parts:
-                print(f"{name}: {under_kills(scratch, settings, plain_s, args)}")
+                try:
+                    outcome = under_kills(scratch, replace(settings, shape=shape), plain_s, args)
+                except TimeoutError as error:
+                    outcome = f"stalled: {error}"
+                print(f"{name}: {outcome}")
         if "replay" in args.parts:
             print("replay:", replay(scratch, SHAPE, plain_s))
 
