@@ -108,5 +108,6 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Measuring against plain PyTorch](measuring-against-plain-pytorch.md) | Capped links, strong rivals, and checked weights. |
 | [The benchmarks of earlier versions](earlier-benchmarks.md) | Every run up to e478ea6, from 18 commits. |
 | [The cost of a step](the-cost-of-a-step.md) | A fair benchmark, a tenth of the Python for each tensor, and the aims that we still miss. |
+| [The passes over memory](the-passes-over-memory.md) | Why an update in parts lost, what a bucket costs, and what was wrong with the rivals under kills. |
 | [Beside torchft](beside-torchft.md) | Where we win, and where we lose. |
 | [One launcher, and whose fault an exception is](one-launcher.md) | The leader judges exceptions, and a spare starts over only if it has read its rank. |

@@ -66,8 +66,7 @@ measured. The price is scratch memory: a host has 2.07 to 2.4 gradients of extra
 once took the wait for the exchange in `ddp4` from 27 and 33 ms to 20. The step did not get shorter, probably because the digest
 shares its two cores with that work.
 
-Not tried: starting the digest before the update during the wait for the commit, letting the clipping make the copy of the sum,
-and a cheaper proxy process group.
+[A second attempt](the-passes-over-memory.md) tried to hide those passes.
 
 ## Under kills
 
@@ -78,13 +77,21 @@ and a cheaper proxy process group.
 | Spareline | 104, 109, 113% | 1.77, 1.75, 1.74 s | 1.92 to 2.15 s |
 | torchft | 95%; two runs did not end within our 185 s | 1.87 s | 3.57 and 3.94 s |
 
-**Do not quote these shares.** Plain DDP took 1.88 to 2.03 s a step here, for 1.5 s of compute, and we did not find out why. Its buckets were not
-swept for this shape. Against the 1.61 s that it takes with four groups, Spareline's shares would be about 89 to 90%.
+**Do not quote these shares.** Plain DDP took 1.88 to 2.03 s a step here, for 1.5 s of compute, and its buckets had not been swept
+for this shape. [Both rivals were set up badly](the-passes-over-memory.md#the-rivals-under-kills).
 
 ## Three things that the review left open
 
-Two of its runs failed the check of the weights by exactly the last step. Both had faked digests, and we did not run those patches
-again. We suspected that a host forgets its part in the last step when the run stops, but its role comes from the commit's own
-record. The benchmark now fails by name if a step is missing from the record, and no run has. The cause remains unknown.
+Two of its runs failed the check of the weights by exactly the last step. **The weights were right, and the check was wrong.** We ran its
+patches again at e478ea6, and two of three variants failed in the same way at the first try:
+
+1. Those variants faked the digest after an update: they reported the step's number.
+2. The review's jobs took turns, so each stood still for 8 s before its last step.
+3. A run pauses once its last step has committed. A host whose state was last checked that long ago then reads it, before it applies that step.
+4. That real digest was not the faked one. So every host dropped its state, and the run restored step 0 and replayed 12 stored sums.
+5. The benchmark records only the steps for which `run.step` returns a commit. It had 11, and computed its reference for 11.
+
+Against a reference of 12 steps, all hosts of both runs pass. Our first guess, that a host forgets its part in the last step when the run
+stops, was wrong. The benchmark now fails by name if a step is missing from its record.
 
 A fault test hung once, with patches that we did not take as they were. `test_faults.py` passed in the one run that we made, on a heavily loaded machine.
