@@ -100,9 +100,9 @@ impl Default for Overhead {
     fn default() -> Self {
         Self {
             exchange_s: 0.025,
-            host_s: 0.075,
+            host_s: 0.065,
             device_s: 0.015,
-            stored_sum_s: 0.02,
+            stored_sum_s: 0.03,
             commit_s: 0.06,
             checks_s: 0.01,
         }
