@@ -68,6 +68,7 @@ On the Xeon, without the parts, the median step of `launch-bound` was 1.09 and 1
 
 `host_time.py` on the Xeon gave 97 ms against plain PyTorch's 68. Of ours, 65 follow the commit, and 36 of those are the optimizer's own. No
 other item exceeds 10 ms, and that one, the gradient's hashes and norms, is launched while a GPU would still be in its backward pass.
+Over 80 steps the medians were 100 and 72 ms, and the means 124 and 82. Spareline had three full garbage collections in them, and plain PyTorch four.
 
 The wait for the commit is 11 to 12 ms, of which consensus takes 3. Most of the rest is the stored sum: blocks are written early as guesses,
 so the store checksums the whole stripe of 32 MiB again. Kestrel's stripes are four times as large. To trust the guesses would save that, but
