@@ -60,8 +60,9 @@ left out only the batch's own group, and its test committed a wrong gradient: th
 - **A replay after a resize.** The checker allows one pass for each group of each step. It took the number of groups from the start of the
   run, which had since grown from four to eight and shrunk to one. It now takes the larger of that and the step's own number.
 
-## What we left
+## A spare that is cut off
 
-A spare that reaches only some of its lane kept its group out for 14 s in a staged run with steps of 0.1 s, while the others trained. It got the state,
-was late in its first step, and then stalled in a resync whose limit that failure had doubled. Without the doubling, a healthy host with a slow resync would be replaced
-every time, so it stays.
+In a staged run with steps of 0.1 s, a spare that reached only the slow host that it replaced kept its group out for 13 s. It got the state, was
+late in its first step, and then stalled in a resync whose limit that failure had doubled. Dropping the doubling would replace a healthy host with a slow resync
+every time. But the spare's pings already showed that more time would not help. A standby that two participants of its lane do not answer now gets two heartbeat timeouts, and the
+group is out for 3 s. One unanswered participant is not enough, since it may be the one at fault.

@@ -158,3 +158,19 @@ fn a_group_that_replays_the_batch_of_another_does_not_wait_for_its_relay() {
     let last = world.committed();
     assert_eq!(world.run_until(secs(4), |world| world.committed() > last), Ok(true));
 }
+
+/// With one group above the quorum, the spare gets the state from the slow host, and then the slot.
+#[test]
+fn a_spare_that_reaches_no_other_group_soon_makes_way_for_the_next() {
+    for (min_groups, limit) in [(1, secs(5)), (2, secs(12))] {
+        let mut shape = Shape { compute_time: Duration::from_millis(100), ..Shape::plain(3, 2) };
+        (shape.spec.min_groups, shape.spec.borrow_spares) = (min_groups, true);
+        let mut world = at_step(shape, 0, 12);
+        let (slow, spare) = (holder(&world, "g0r0"), world.host_nodes().nth(2).unwrap());
+        let (from, to) = (vec![spare], vec![holder(&world, "g1r0"), holder(&world, "g2r0")]);
+        world.inflict(Fault::Cut { from, to, is_one_way: false, severs: false }, FOR_GOOD);
+        world.inflict(Fault::Slow(slow, 3), FOR_GOOD);
+        let is_back = |it: &World| is_whole(it) && ![slow, spare].contains(&holder(it, "g0r0"));
+        assert_eq!(world.run_until(limit, is_back), Ok(true), "{min_groups}");
+    }
+}

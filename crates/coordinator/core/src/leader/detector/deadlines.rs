@@ -140,6 +140,9 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
         HostPhase::Update if was_late(host) => {
             Deadline::new(view, host, None, view.heartbeat_timeout)
         }
+        HostPhase::Resync if is_cut_off(view, host) => {
+            Deadline::new(view, host, None, view.heartbeat_timeout * 2)
+        }
         _ => Deadline::new(view, host, None, backed_off(view, host, stall)),
     };
     let is_one_behind =
@@ -216,6 +219,19 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
         assignments.host(host).role.target_slot().is_some_and(|it| copies.has_other(it.rank, host))
     };
     out.extend(stalled.into_iter().filter(|it| has_source(it.fault.host)));
+}
+
+/// Whether a standby's pings to several participants of its lane have long gone unanswered. Those
+/// reach each other and the leader, so more time would not help the standby.
+fn is_cut_off(view: View, host: HostId) -> bool {
+    let is_mute = |&&(peer, silence): &&(_, Duration)| {
+        view.run_state.assignments().by_incarnation(peer).is_some_and(|peer| {
+            // A peer that the leader did not hear either was away, which says nothing about a link.
+            let silence = silence.min(view.now.saturating_sub(view.session(peer).returned_at));
+            view.participates(peer) && view.is_alive(peer) && silence > view.heartbeat_timeout * 2
+        })
+    };
+    view.session(host).report.unanswered.iter().filter(is_mute).count() > 1
 }
 
 /// Suspects one of the ranks of an absent group that are overdue in a collective of their update.
