@@ -3,6 +3,11 @@
 //! The dialler's frame has the protocol version as its header and a [`Greeting`] as its payload,
 //! so that any later version can still be told why it is refused. An [`Answer`] comes back.
 
+use std::{
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    time::Duration,
+};
+
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{Incarnation, PROTOCOL_VERSION, Peer, Refusal, RunId, is_valid_name};
 
@@ -43,6 +48,23 @@ pub enum Purpose {
     Inspect,
     /// From a machine's launcher to a coordinator: the status, and errors of the script.
     Launcher,
+    /// Like `Control`, from a host that is not in the run yet or that has a relay. It will soon close
+    /// the connection again, and a coordinator takes only so many of these at a time.
+    Arrival {
+        /// A hash of the host's domain. Hosts that get their slots together are let in together.
+        domain: u64,
+        /// A hash of its machine.
+        machine: u64,
+    },
+}
+
+/// Why a node does not take a connection whose greeting is in order.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Denial {
+    /// The caller has reached the wrong node, or one that is not ready.
+    Refused(Refusal),
+    /// The node is busy, and the caller's turn comes after this time.
+    Busy(Duration),
 }
 
 /// Identifies both ends of a connection between hosts. The address alone is not enough, because
@@ -62,13 +84,25 @@ pub(crate) enum Answer {
     Welcome { name: String },
     Incompatible(Refusal),
     Refused(Refusal),
+    Busy(Duration),
 }
 
 impl Purpose {
+    /// The [`Self::Arrival`] of a host in this domain and on this machine.
+    pub fn arrival(domain: &str, machine: &str) -> Self {
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        Self::Arrival {
+            domain: hasher.hash_one(domain),
+            machine: hasher.hash_one((domain, machine)),
+        }
+    }
+
     /// The role of the node that listens.
     pub fn served_by(self) -> Role {
         match self {
-            Self::Control | Self::Raft | Self::Admin | Self::Launcher => Role::Coordinator,
+            Self::Control | Self::Arrival { .. } | Self::Raft | Self::Admin | Self::Launcher => {
+                Role::Coordinator
+            }
             Self::Relay(_) | Self::Lane(_) | Self::Bulk(_) | Self::Shards | Self::Inspect => {
                 Role::Host
             }
@@ -78,7 +112,11 @@ impl Purpose {
     /// Whether a dialler with this role may open such a connection.
     pub fn admits(self, role: Role) -> bool {
         match self {
-            Self::Control | Self::Relay(_) | Self::Lane(_) | Self::Bulk(_) => role == Role::Host,
+            Self::Control
+            | Self::Arrival { .. }
+            | Self::Relay(_)
+            | Self::Lane(_)
+            | Self::Bulk(_) => role == Role::Host,
             Self::Raft => role == Role::Coordinator,
             Self::Admin => role != Role::Host,
             Self::Launcher => role == Role::Host,
@@ -89,9 +127,12 @@ impl Purpose {
 
     pub(crate) fn priority(self) -> Priority {
         match self {
-            Self::Control | Self::Raft | Self::Admin | Self::Launcher | Self::Relay(_) => {
-                Priority::Control
-            }
+            Self::Control
+            | Self::Arrival { .. }
+            | Self::Raft
+            | Self::Admin
+            | Self::Launcher
+            | Self::Relay(_) => Priority::Control,
             Self::Lane(_) => Priority::Lane,
             Self::Bulk(_) => Priority::Resync,
             Self::Shards => Priority::Bulk,
@@ -103,7 +144,7 @@ impl Purpose {
         const MIB: u32 = 1 << 20;
         const GIB: u64 = 1 << 30;
         let (header_bytes_max, payload_bytes_max) = match self {
-            Self::Control | Self::Relay(_) => (64 * MIB, 0),
+            Self::Control | Self::Arrival { .. } | Self::Relay(_) => (64 * MIB, 0),
             Self::Raft | Self::Admin => (1024 * MIB, GIB),
             Self::Launcher => (64 * MIB, 0),
             // A trainer that does its own exchange returns the sum as one block, and a standby

@@ -25,7 +25,7 @@ mod writer;
 
 pub use credentials::Credentials;
 pub use frame::Frame;
-pub use greeting::{Greeting, Introduction, Purpose};
+pub use greeting::{Denial, Greeting, Introduction, Purpose};
 pub use io_threads::IoThreads;
 pub use listener::Listener;
 pub use network::{Connection, DialError, Network, Security};

@@ -12,7 +12,7 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    Connection, FrameReader, FrameWriter, Greeting, Network, Role, greeting::Answer,
+    Connection, Denial, FrameReader, FrameWriter, Greeting, Network, Role, greeting::Answer,
     network::HANDSHAKE_TIMEOUT, tcp, tls,
 };
 
@@ -28,7 +28,7 @@ const PENDING_MAX: usize = 1024;
 const PENDING_GRACE: Duration = Duration::from_millis(500);
 const ACCEPT_RETRY: Duration = Duration::from_millis(10);
 
-type GreetingCheck = Box<dyn Fn(&Greeting) -> Result<(), Refusal> + Send + Sync>;
+type GreetingCheck = Box<dyn Fn(&Greeting) -> Result<(), Denial> + Send + Sync>;
 
 /// A listening socket that runs handshakes concurrently, and yields the connections that pass.
 pub struct Listener {
@@ -58,7 +58,7 @@ impl Network {
         &self,
         address: SocketAddr,
         role: Role,
-        check_greeting: impl Fn(&Greeting) -> Result<(), Refusal> + Send + Sync + 'static,
+        check_greeting: impl Fn(&Greeting) -> Result<(), Denial> + Send + Sync + 'static,
     ) -> Result<Listener, Refusal> {
         self.security().check_listen(address)?;
         Listener::bind(self.clone(), address, role, Box::new(check_greeting))
@@ -230,7 +230,10 @@ impl Acceptor {
             let cause = format!("the node is a {}, not a {}", self.role, purpose.served_by());
             return Err(Answer::Refused(Refusal::new(cause, "check the address")));
         }
-        (self.check_greeting)(greeting).map_err(Answer::Refused)
+        (self.check_greeting)(greeting).map_err(|denial| match denial {
+            Denial::Refused(refusal) => Answer::Refused(refusal),
+            Denial::Busy(wait) => Answer::Busy(wait),
+        })
     }
 }
 

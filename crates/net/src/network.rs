@@ -100,6 +100,9 @@ pub enum DialError {
     /// The node at the address is not the expected one, or is not ready. A retry may succeed.
     #[error(transparent)]
     Refused(Refusal),
+    /// The node is busy, and has told the caller to come back after this time.
+    #[error("the node is busy, and this one's turn comes in {0:.1?}")]
+    Busy(Duration),
     /// The versions or the credentials do not match. A retry fails until an operator fixes that.
     #[error(transparent)]
     Incompatible(Refusal),
@@ -224,6 +227,7 @@ impl Network {
         let peer_name = match reader.recv().await.map_err(explain)? {
             Answer::Welcome { name } => name,
             Answer::Refused(refusal) => return Err(DialError::Refused(at(refusal))),
+            Answer::Busy(wait) => return Err(DialError::Busy(wait)),
             Answer::Incompatible(refusal) => return Err(DialError::Incompatible(at(refusal))),
         };
         Ok(Connection { peer_name, purpose, reader, writer }.establish(self.hooks()).await)

@@ -6,21 +6,22 @@ use crate::DialError;
 
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
-/// A node that refuses may be overloaded, and each attempt costs it time.
+/// A node that refuses will most likely do so again.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(2);
-/// Each further refusal in a row adds as much again, up to this many times.
-const REFUSALS_COUNTED_MAX: u32 = 5;
+/// The longest wait for a turn, whatever a busy node says.
+const TURN_MAX: Duration = Duration::from_secs(600);
 
 /// The pauses between attempts to keep one connection open: short at first, then longer.
 #[derive(Debug)]
 pub struct Redial {
     pause: Duration,
-    refusals: u32,
+    /// The wait that a busy node has asked for. It replaces the next pause.
+    turn: Option<Duration>,
 }
 
 impl Default for Redial {
     fn default() -> Self {
-        Self { pause: PAUSE_MIN, refusals: 0 }
+        Self { pause: PAUSE_MIN, turn: None }
     }
 }
 
@@ -34,11 +35,12 @@ impl Redial {
         has_lasted
     }
 
-    /// Lengthens the next pause if the node refused the connection.
+    /// Lengthens the next pause if the node refused the connection, or was busy.
     pub fn note_failure(&mut self, error: &DialError) {
-        if matches!(error, DialError::Refused(_)) {
-            self.refusals = REFUSALS_COUNTED_MAX.min(self.refusals + 1);
-            self.pause = PAUSE_AFTER_REFUSAL * self.refusals;
+        match *error {
+            DialError::Refused(_) => self.pause = PAUSE_AFTER_REFUSAL,
+            DialError::Busy(wait) => self.turn = Some(wait),
+            DialError::Unreachable(_) | DialError::Incompatible(_) => {}
         }
     }
 
@@ -49,6 +51,9 @@ impl Redial {
 
     /// Sleeps until the next attempt is due, and doubles the next pause up to its maximum.
     pub async fn pause(&mut self) {
+        if let Some(wait) = self.turn.take() {
+            return tokio::time::sleep(wait.clamp(PAUSE_MIN, TURN_MAX)).await;
+        }
         // Without the jitter, thousands of hosts would dial at the same moment.
         tokio::time::sleep(self.pause.mul_f64(rand::random_range(0.5..1.5))).await;
         self.pause = PAUSE_MAX.min(self.pause * 2);

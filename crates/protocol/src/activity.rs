@@ -30,6 +30,33 @@ pub struct Activity {
     pub times: PhaseTimes,
 }
 
+/// The parts of an [`Activity`] that change all the time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PhaseProgress {
+    phase: HostPhase,
+    elapsed: Duration,
+    waits_for: Option<Blocker>,
+    collectives: u32,
+    blocked: Duration,
+}
+
+impl Activity {
+    /// The parts that change all the time.
+    pub fn progress(&self) -> PhaseProgress {
+        let Self { phase, elapsed, waits_for, collectives, blocked, .. } = *self;
+        PhaseProgress { phase, elapsed, waits_for, collectives, blocked }
+    }
+
+    /// Replaces those parts.
+    pub fn update(
+        &mut self,
+        PhaseProgress { phase, elapsed, waits_for, collectives, blocked }: PhaseProgress,
+    ) {
+        (self.phase, self.elapsed, self.waits_for) = (phase, elapsed, waits_for);
+        (self.collectives, self.blocked) = (collectives, blocked);
+    }
+}
+
 /// The things that a host can be doing. A step goes through them from `Snapshot` on, in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HostPhase {

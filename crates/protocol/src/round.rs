@@ -116,7 +116,7 @@ pub struct StepRecord {
     pub participants: GroupSet,
     /// The groups whose batches are in the sum.
     pub groups: GroupSet,
-    /// For each rank, the digest of the state *before* this step.
+    /// For each rank, the digest of the state *before* this step. A notice may carry only some.
     pub digests: Vec<Digest>,
     /// The squared norm of the reduced gradient, added up over the ranks. Clipping needs it.
     pub norm_squared: f64,

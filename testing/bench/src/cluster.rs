@@ -21,7 +21,7 @@ use tempfile::TempDir;
 use crate::history::{self, Line};
 
 pub const COORDINATORS: [&str; 3] = ["c0", "c1", "c2"];
-const WAIT_MAX: Duration = Duration::from_secs(300);
+const WAIT_MAX: Duration = Duration::from_secs(600);
 const POLL_GAP: Duration = Duration::from_millis(20);
 
 /// The executable and the folder with which clusters are started.

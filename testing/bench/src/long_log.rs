@@ -132,6 +132,8 @@ impl Pool {
         let (coordinators, stats) = (cluster.addresses.clone(), SharedStats::default());
         let mut pool = Self {
             pool_config: PoolConfig {
+                neighbours: None,
+                leader: None,
                 coordinators,
                 compute: Duration::ZERO,
                 commit_delay: Duration::ZERO,

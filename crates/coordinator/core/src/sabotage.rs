@@ -55,5 +55,10 @@ pub(crate) fn early_news(run_state: &RunState, entry: &Entry) -> Option<Down> {
     let (mut hoped, log_id) = (run_state.clone(), run_state.log_id());
     hoped.apply(LogId { index: log_id.index + 1, ..log_id }, entry.clone());
     let records = hoped.records_since((run_state.restore(), run_state.position()));
-    Some(Down::All(Notice::Advance { log_id, records, round: hoped.round().into() }))
+    Some(Down::All(Notice::Advance {
+        log_id,
+        records,
+        first_rank: spareline_protocol::Rank(0),
+        round: hoped.round().into(),
+    }))
 }

@@ -15,6 +15,7 @@
 #![warn(missing_docs)]
 
 pub mod admin;
+mod connection_limit;
 mod contain;
 mod disk;
 mod driver;

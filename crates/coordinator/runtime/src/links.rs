@@ -3,11 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc, thread, time::Duration};
 
 use spareline_coordinator_core::machine::LinkId;
-use spareline_net::{Connection, Frame, Greeting, IoThreads, Outbox, Purpose};
-use spareline_protocol::{Refusal, RunSpec, Up};
+use spareline_net::{Connection, Frame, IoThreads, Outbox};
+use spareline_protocol::{RunSpec, Up};
 use tokio::{sync::oneshot, time::timeout};
 
-use crate::inbox::{Inbox, Input, Link};
+use crate::{
+    connection_limit::Ticket,
+    inbox::{Inbox, Input, Link},
+};
 
 /// A host's connection is closed when this much is queued for it. The host catches up when it
 /// reconnects.
@@ -17,38 +20,6 @@ const OUTBOX_BYTES_MAX: usize = 4 << 20;
 const LINKS_PER_WRITER: usize = 24;
 const WRITERS_MAX: usize = 8;
 const FLUSH_MAX: Duration = Duration::from_millis(50);
-
-/// The file descriptors that are reserved for handshakes, peers, operators and files.
-const DESCRIPTORS_KEPT: u64 = 1536;
-
-/// Keeps hosts from using up every file descriptor. A large run starts with more hosts than a
-/// process may have sockets. The hosts that are admitted move behind their relays, which makes room
-/// for the rest.
-#[derive(Clone)]
-pub struct ConnectionLimit {
-    /// Each open link holds a clone.
-    tickets: Arc<()>,
-    links_max: u64,
-}
-
-impl ConnectionLimit {
-    pub fn new(open_files_limit: Option<u64>) -> Self {
-        let limit = open_files_limit.unwrap_or(u64::MAX);
-        Self { tickets: Arc::default(), links_max: limit - DESCRIPTORS_KEPT.min(limit / 4) }
-    }
-
-    pub fn check_greeting(&self, greeting: &Greeting) -> Result<(), Refusal> {
-        let links = Arc::strong_count(&self.tickets) as u64;
-        if greeting.purpose == Purpose::Control && links >= self.links_max {
-            let cause = format!("it has no room for more than {} hosts", self.links_max);
-            return Err(Refusal::unavailable(
-                cause,
-                "if this lasts, raise its limit on open files",
-            ));
-        }
-        Ok(())
-    }
-}
 
 /// The threads that write to the links. Every step waits for its commit to reach the last of them.
 pub fn start_writers(spec: &RunSpec) -> IoThreads {
@@ -69,7 +40,7 @@ pub async fn serve(
     connection: Connection,
     inbox: Inbox,
     writers: Arc<IoThreads>,
-    _ticket: ConnectionLimit,
+    _ticket: Ticket,
 ) {
     let Connection { mut reader, writer, .. } = connection;
     let Ok(last_seen @ Up::LastSeen(_)) = reader.recv().await else { return };

@@ -85,7 +85,7 @@ impl Peers {
             };
             wait = if outcome.is_ok() { REDIAL_MIN } else { REDIAL_MAX.min(2 * wait) };
             let refusal = match outcome {
-                Ok(()) | Err(DialError::Unreachable(_)) => None,
+                Ok(()) | Err(DialError::Unreachable(_) | DialError::Busy(_)) => None,
                 Err(DialError::Refused(why) | DialError::Incompatible(why)) => Some(why),
             };
             let _ = inbox.send(Input::PeerLink(peer, Err(refusal))).await;

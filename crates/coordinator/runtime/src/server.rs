@@ -6,6 +6,7 @@ use std::{
     net::{SocketAddr, ToSocketAddrs},
     path::PathBuf,
     sync::Arc,
+    time::Instant,
 };
 
 use spareline_coordinator_core::machine::LinkId;
@@ -16,10 +17,11 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     admin,
+    connection_limit::ConnectionLimit,
     driver::Driver,
     http::Page,
     inbox::{INBOX_MAX, Inbox, Input},
-    links::{self, ConnectionLimit},
+    links,
     peers::Peers,
     store_watch::StoreWatch,
 };
@@ -82,10 +84,11 @@ impl Server {
             config.listen.map_or_else(|| resolve(&config.coordinators[&config.name]), Ok)?;
         let folder = Folder::open(&config.dir, spareline_node::Owner::Coordinator(&config.name))?;
         spareline_node::raise_open_files_limit();
-        let limit = ConnectionLimit::new(spareline_node::open_files_limit());
+        let limit = ConnectionLimit::new(&config.spec, spareline_node::open_files_limit());
         let listener_limit = limit.clone();
-        let listener = network
-            .listen(listen, Role::Coordinator, move |it| listener_limit.check_greeting(it))?;
+        let listener = network.listen(listen, Role::Coordinator, move |it| {
+            listener_limit.check(Instant::now(), it.purpose)
+        })?;
         let page = config.http.map(|address| Page::bind(address, &network)).transpose()?;
         let history = History::open(config.history.as_deref())?;
         let hooks = Hooks::connect(config.hooks.as_deref(), &config.name, None).await?;
@@ -126,8 +129,9 @@ async fn accept(
     for id in (0..).map(LinkId) {
         let (connection, inbox) = (listener.accept().await, inbox.clone());
         match connection.purpose {
-            Purpose::Control => {
-                tokio::spawn(links::serve(id, connection, inbox, writers.clone(), limit.clone()));
+            purpose @ (Purpose::Control | Purpose::Arrival { .. }) => {
+                let ticket = limit.admit(purpose);
+                tokio::spawn(links::serve(id, connection, inbox, writers.clone(), ticket));
             }
             Purpose::Raft => drop(tokio::spawn(peers.clone().serve(connection, inbox))),
             Purpose::Admin | Purpose::Launcher => {

@@ -81,6 +81,8 @@ pub enum Effect {
     Dial {
         coordinators: bool,
         relay: Option<Peer>,
+        /// Whether the host is in the run and has no relay, so that it will stay on the coordinators.
+        is_direct: bool,
     },
     /// The leader's list of coordinator addresses, which may be newer than the host's own.
     Coordinators(Vec<String>),

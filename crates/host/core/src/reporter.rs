@@ -1,7 +1,8 @@
 //! What the host has to tell the leader, and when.
 //!
 //! Each report replaces the previous one, so none needs an acknowledgement. A report goes out with
-//! every heartbeat, and at once if the leader may be waiting for its news.
+//! every heartbeat, and at once if the leader may be waiting for its news. If only the host's
+//! progress has changed, only that is sent.
 
 use spareline_protocol::{Inventory, Passes, Report, Request, Trouble, TroubleKind};
 
@@ -12,6 +13,8 @@ pub struct Reporter {
     /// Why the host cannot go on. It stands until the leader responds or the cause goes away.
     trouble: Option<Trouble>,
     last_sent: Report,
+    /// Whether the leader's copy equals `last_sent`, so that a heartbeat can refer to it.
+    has_leader_last_sent: bool,
     /// The shards on this host's disk, which every new leader needs to hear of.
     pub inventory: Option<Inventory>,
     /// The trainer's settings, as a request, which every new leader is sent too.
@@ -63,6 +66,7 @@ impl Reporter {
     /// Makes a standby tell a new session about its state without waiting for a heartbeat.
     pub fn on_welcome(&mut self) {
         self.last_sent.holding = None;
+        self.has_leader_last_sent = false;
     }
 
     /// Whether it is worth building a report between two heartbeats. A participant's votes show
@@ -79,16 +83,27 @@ impl Reporter {
             || is_awaited && passes != self.last_sent.passes.as_ref()
     }
 
-    /// Returns the report if it is to be sent now.
-    pub fn submit(&mut self, report: Report, is_heartbeat: bool) -> Option<Report> {
-        let last = &self.last_sent;
+    /// The leader corrects its copy of the report from a vote, so the next report must be whole.
+    pub fn on_voted(&mut self) {
+        self.has_leader_last_sent = false;
+    }
+
+    /// Returns the request that tells the leader of the report, if it is to be sent now.
+    pub fn submit(&mut self, report: Report, is_heartbeat: bool) -> Option<Request> {
+        let last = &mut self.last_sent;
         let is_news = (report.holding, report.ready_for, &report.trouble, &report.passes)
             != (last.holding, last.ready_for, &last.trouble, &last.passes)
             || report.reception != last.reception;
-        (is_heartbeat || is_news || report.restarting != last.restarting).then(|| {
-            self.last_sent = report.clone();
-            report
-        })
+        if !(is_heartbeat || is_news || report.restarting != last.restarting) {
+            return None;
+        }
+        let progress = report.activity.progress();
+        last.activity.update(progress);
+        if std::mem::replace(&mut self.has_leader_last_sent, true) && *last == report {
+            return Some(Request::Heartbeat(progress));
+        }
+        last.clone_from(&report);
+        Some(Request::Report(Box::new(report)))
     }
 }
 
@@ -126,5 +141,21 @@ mod tests {
         let ready = Report { ready_for: Some(1), ..Report::default() };
         let sent = [false, false, true].map(|it| reporter.submit(ready.clone(), it).is_some());
         assert_eq!(sent, [true, false, true]);
+    }
+
+    #[test]
+    fn a_heartbeat_is_short_only_if_the_leader_has_the_rest_of_the_report() {
+        let (mut reporter, mut report) = (Reporter::default(), Report::default());
+        let mut is_short = |change: fn(&mut Reporter, &mut Report)| {
+            change(&mut reporter, &mut report);
+            matches!(reporter.submit(report.clone(), true), Some(Request::Heartbeat(_)))
+        };
+        assert!(!is_short(|_, _| {}));
+        assert!(is_short(|_, report| report.activity.collectives += 1));
+        assert!(!is_short(|_, report| report.activity.group_version += 1));
+        assert!(!is_short(|_, report| report.leaving = true));
+        assert!(!is_short(|reporter, _| reporter.on_voted()));
+        assert!(!is_short(|reporter, _| reporter.on_welcome()));
+        assert!(is_short(|_, _| {}));
     }
 }

@@ -44,12 +44,19 @@ pub(super) struct Setup {
     /// Start the machines at random within this time
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     start_within: u64,
+    /// Let hosts reach a relay in their own process without a socket, and answer their own pings, so
+    /// that ten times as many fit
+    #[arg(long)]
+    channels: bool,
+    /// Let arriving hosts dial only the first leader. The coordinators share one network interface
+    #[arg(long, requires = "no_faults")]
+    dial_leader_only: bool,
     /// Leave the hosts to other machines, whose `stub-pool` processes connect to this address.
     /// Anyone who can reach this machine can then join the run
     #[arg(long, value_name = "IP:PORT", requires = "pools")]
     listen: Option<SocketAddr>,
-    /// How many `stub-pool` processes to wait for. Start one for each core
-    #[arg(long, requires = "listen", value_parser = clap::value_parser!(u32).range(1..))]
+    /// How many `stub-pool` processes to start, or with --listen to wait for. Each needs a core
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pools: Option<u32>,
 }
 
@@ -84,6 +91,11 @@ impl Rig {
         let (mut stub_pools, _local_pools) = gather_pools(shape, setup).await?;
         let launched_t = unix_seconds();
         let cluster = Cluster::start_at(site, spec, true, setup.listen.map(|it| it.ip()))?;
+        let mut leader = None;
+        if setup.dial_leader_only {
+            let name = cluster.status().await?.coordinator;
+            leader = COORDINATORS.iter().position(|it| *it == name);
+        }
         let (compute, count) = (Duration::from_millis(setup.compute_ms), stub_pools.len());
         let first = |nth: usize| (u64::from(shape.hosts()) * nth as u64 / count as u64) as u32;
         let ips = Vec::from_iter(stub_pools.iter().map(|pool| pool.ip));
@@ -95,6 +107,8 @@ impl Rig {
                 compute,
                 start_within: Duration::from_secs(setup.start_within),
                 coordinators: cluster.addresses.clone(),
+                uses_channels: setup.channels,
+                leader,
             })?;
         }
         row("hosts", format!("{} in {groups} groups and {count} processes", shape.hosts()));

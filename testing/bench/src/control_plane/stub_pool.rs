@@ -48,6 +48,8 @@ pub struct Share {
     /// The machines start at random within this time.
     pub start_within: Duration,
     pub coordinators: Vec<String>,
+    pub uses_channels: bool,
+    pub leader: Option<usize>,
 }
 
 /// How hosts die.
@@ -80,6 +82,8 @@ pub async fn serve(args: Args) -> Result<()> {
             compute: share.compute,
             commit_delay: COMMIT_DELAY,
             stats: SharedStats::default(),
+            leader: share.leader,
+            neighbours: share.uses_channels.then(Default::default),
         };
         let start = |host| Ok((host, stub_host::start(config_of(host, &share, ip), &pool_config)?));
         let mut hosts = share.hosts.clone().map(start).collect::<Result<BTreeMap<_, _>>>()?;

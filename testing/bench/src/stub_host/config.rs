@@ -4,7 +4,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use spareline_protocol::PlacementHint;
 
-use super::stats::SharedStats;
+use super::{pipe::Neighbours, stats::SharedStats};
 
 /// What tells one stub host from another.
 pub struct HostConfig {
@@ -27,4 +27,8 @@ pub struct PoolConfig {
     /// its work would otherwise delay a thousand others in reading their sockets.
     pub commit_delay: Duration,
     pub stats: SharedStats,
+    /// If set, only relays connect to the other coordinators.
+    pub leader: Option<usize>,
+    /// If set, a host whose relay is in the same process reaches it without a socket.
+    pub neighbours: Option<Neighbours>,
 }

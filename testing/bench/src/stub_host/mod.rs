@@ -7,6 +7,7 @@ mod config;
 mod connections;
 mod dial;
 mod disk;
+mod pipe;
 mod stats;
 pub mod trainer;
 
@@ -20,8 +21,8 @@ use std::{
 };
 
 use spareline_host_core::{Config, Done, Effect, Event, Host};
-use spareline_net::{Listener, Network, Role, Security};
-use spareline_protocol::{Identity, Incarnation, Model, Peer, Refusal, SumDiskEvent};
+use spareline_net::{Listener, Network, Purpose, Role, Security};
+use spareline_protocol::{Identity, Incarnation, Model, Peer, PeerMessage, Refusal, SumDiskEvent};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep_until},
@@ -64,6 +65,7 @@ struct StubHost {
     stats: SharedStats,
     me: Incarnation,
     delay: Duration,
+    uses_channels: bool,
 }
 
 pub fn start(host_config: HostConfig, pool_config: &PoolConfig) -> Result<Running, Refusal> {
@@ -73,6 +75,7 @@ pub fn start(host_config: HostConfig, pool_config: &PoolConfig) -> Result<Runnin
     let listener = network.listen(listen, Role::Host, |_| Ok(()))?;
     let (me, address) = (Incarnation(rand::random()), listener.local_address());
     let peer = Peer { incarnation: me, address, trainer_port: 0 };
+    let arrival = Purpose::arrival(&domain, &machine);
     let identity = Identity {
         machine,
         machine_hosts,
@@ -94,7 +97,7 @@ pub fn start(host_config: HostConfig, pool_config: &PoolConfig) -> Result<Runnin
         }),
         started: Instant::now(),
         pending: VecDeque::new(),
-        connections: Connections::new(network, peer, pool_config.clone(), inputs),
+        connections: Connections::new(network, peer, arrival, pool_config.clone(), inputs),
         trainer: Trainer::new(pool_config.compute),
         disk: Disk::default(),
         has_power: has_power.clone(),
@@ -102,6 +105,7 @@ pub fn start(host_config: HostConfig, pool_config: &PoolConfig) -> Result<Runnin
         stats: pool_config.stats.clone(),
         me,
         delay,
+        uses_channels: pool_config.neighbours.is_some(),
     };
     Ok(Running {
         _task: AbortOnDropHandle::new(tokio::spawn(stub_host.run(listener, inbox))),
@@ -110,7 +114,7 @@ pub fn start(host_config: HostConfig, pool_config: &PoolConfig) -> Result<Runnin
 }
 
 impl StubHost {
-    async fn run(mut self, mut listener: Listener, mut inbox: mpsc::Receiver<connections::Input>) {
+    async fn run(mut self, mut listener: Listener, mut inbox: mpsc::Receiver<pipe::Input>) {
         tokio::time::sleep(self.delay).await;
         let mut alarm = std::pin::pin!(sleep_until(self.started));
         loop {
@@ -145,13 +149,20 @@ impl StubHost {
 
     fn carry_out(&mut self, effect: Effect) {
         match effect {
-            Effect::Dial { coordinators, relay } => self.connections.keep(coordinators, relay),
+            Effect::Dial { coordinators, relay, is_direct } => {
+                self.connections.keep(coordinators, relay, is_direct)
+            }
             Effect::Up(route, up) => {
                 self.stats.lock().note_sent(self.me, &up);
                 self.connections.send_up(route, &up);
             }
             Effect::ToMembers(members, down) => self.connections.send_down(&members, &down),
             Effect::CloseMember(member) => self.connections.close_member(member),
+            // Hosts that wait ping four others, which would take eight sockets for each.
+            Effect::ToPeer { peer, message: PeerMessage::Ping, payload } if self.uses_channels => {
+                let message = PeerMessage::Pong;
+                self.pending.push_back(Event::FromPeer { peer, message, payload });
+            }
             Effect::ToPeer { peer, message, payload } => {
                 self.connections.send_across(peer, &message, payload);
             }

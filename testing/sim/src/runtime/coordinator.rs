@@ -174,6 +174,14 @@ impl World {
                         self.send(id.listener(), Packet::Down(down.clone()));
                     }
                 }
+                Effect::Multicast(messages) => {
+                    let each = messages
+                        .iter()
+                        .flat_map(|(down, ids)| ids.iter().map(move |id| (id.0, down)));
+                    for (id, down) in std::collections::BTreeMap::from_iter(each) {
+                        self.send(ConnectionId(id as usize).listener(), Packet::Down(down.clone()));
+                    }
+                }
                 Effect::Changed { log_id, change, .. } => self.check_change(node, log_id, &change),
                 Effect::Rejected { from, step, why, .. } => self.trace_summary(|world| {
                     let from = world.host_name(node, from);

@@ -138,7 +138,7 @@ impl World {
 
     fn carry_out(&mut self, node: Node, effect: Effect) {
         match effect {
-            Effect::Dial { coordinators, relay } => self.keep_routes(node, coordinators, relay),
+            Effect::Dial { coordinators, relay, .. } => self.keep_routes(node, coordinators, relay),
             Effect::Up(route, up) => self.send_up(node, route, up),
             Effect::ToMembers(members, down) => {
                 for MemberId(id) in members {

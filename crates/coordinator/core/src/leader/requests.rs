@@ -29,6 +29,10 @@ impl Leader {
         match (request, host.filter(|&host| self.sessions[host].link == Some(link))) {
             (Request::Hello(hello), _) => self.on_hello(now, run_state, link, hello),
             (Request::Report(report), Some(host)) => self.on_report(now, run_state, host, *report),
+            (Request::Heartbeat(progress), Some(host)) => {
+                self.sessions[host].report.activity.update(progress);
+                self.on_heard(now, run_state, host);
+            }
             (Request::Vote(vote), Some(host)) => self.on_vote(run_state, host, vote),
             (Request::Inventory(inventory), Some(host)) => {
                 self.checkpoint_manager.on_inventory(now, host, *inventory);
@@ -55,10 +59,8 @@ impl Leader {
         }
     }
 
-    fn on_report(&mut self, now: Now, run_state: &RunState, host: HostId, report: Report) {
-        if report.built != self.sessions[host].report.built {
-            self.built.note(run_state, host, report.built);
-        }
+    /// Call this once the session has the host's latest report.
+    fn on_heard(&mut self, now: Now, run_state: &RunState, host: HostId) {
         if let Some(slot) = run_state.assignments().host(host).slot() {
             let gap = self.sessions[host].silent_for(now);
             self.sessions.timing.record_gap(slot.group, gap);
@@ -70,12 +72,19 @@ impl Leader {
             session.returned_at = now;
         }
         session.heard_at = now;
-        if !report.leaving {
+        if !session.report.leaving {
             session.staying_at = now;
         }
-        if !report.deaf {
+        if !session.report.deaf {
             session.hearing_at = now;
         }
+    }
+
+    fn on_report(&mut self, now: Now, run_state: &RunState, host: HostId, report: Report) {
+        if report.built != self.sessions[host].report.built {
+            self.built.note(run_state, host, report.built);
+        }
+        let session = &mut self.sessions[host];
         let Report { computed, ready_for, .. } = session.report;
         // The review of a failed pass or of a check needs no vote, so it must not wait for one.
         let awaits_review = report.passes != session.report.passes
@@ -89,6 +98,7 @@ impl Leader {
         session.rejoin.note(now, &session.report, &report);
         session.has_seen_state |= report.shows_state();
         session.report = report;
+        self.on_heard(now, run_state, host);
         if is_urgent {
             self.wake_now();
         }

@@ -8,6 +8,7 @@ use spareline_protocol::{Now, PlanChange, Refusal, Step};
 
 use super::{
     Action, CommandId, Leader, PendingRewind, Presence,
+    copies::Copies,
     recovery::{lost_lane, ready_groups},
 };
 use crate::{
@@ -31,14 +32,10 @@ impl Leader {
         if !(is_needed || is_behind) || !view.has_hosts_for_quorum() || self.rewind.is_some() {
             return None;
         }
-        // A host that has lost its slot since it loaded is as good a source as any.
-        let has_copy = |rank| {
-            let mut hosts = run_state.assignments().hosts();
-            hosts.any(|(host, _)| view.is_alive(host) && view.copy(host) == Some(rank))
-        };
         // The other hosts can resync from those that have loaded, so no lost shard is waited for.
+        // A host that has lost its slot since it loaded is as good a source as any.
         let can_resync =
-            is_loading && run_state.spec().ranks().all(has_copy) && lost_lane(view).is_none();
+            is_loading && Copies::of(view).has_every_rank() && lost_lane(view).is_none();
         if !is_needed || can_resync {
             let from =
                 if is_needed { run_state.restored_from() } else { run_state.position().next() };

@@ -14,6 +14,7 @@ use crate::run_state::RunState;
 
 /// A search for lost sums visits every stripe, so it is not made at every poll.
 const SEARCH_GAP: Duration = Duration::from_secs(1);
+const SEARCH_GAP_PER_HOST: Duration = Duration::from_micros(100);
 
 #[derive(Debug, Default)]
 pub(super) struct SumHolders {
@@ -130,7 +131,8 @@ impl SumHolders {
         if view.now < self.next_search_at {
             return None;
         }
-        self.next_search_at = view.now + SEARCH_GAP;
+        self.next_search_at =
+            view.now + SEARCH_GAP.max(SEARCH_GAP_PER_HOST * self.disks.len() as u32);
         self.lost = self.last_lost(view);
         self.lost.filter(|_| view.run_state.spec().checkpoint_every_steps > 0)
     }

@@ -76,6 +76,8 @@ pub enum Effect {
     Down(LinkId, Down),
     /// Send a message on every connection that has sent [`Up::LastSeen`].
     Broadcast(Down),
+    /// Send each of these messages on its connections. A step is announced in this way.
+    Multicast(Vec<(Down, Vec<LinkId>)>),
     /// Record a change of the run state. This comes before any host is told of it, and is repeated
     /// when the entry is applied again after a restart.
     Changed {

@@ -57,6 +57,10 @@ impl HostLinks {
         self.hung_up.retain(|_, at| now < *at + HANG_UP_LASTS);
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = LinkId> {
+        self.names.keys().copied()
+    }
+
     pub fn count(&self) -> usize {
         self.names.len()
     }

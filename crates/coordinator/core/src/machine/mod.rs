@@ -341,6 +341,7 @@ impl Coordinator {
                 }
                 Action::Send(link, down) => Effect::Down(link, down),
                 Action::Broadcast(down) => Effect::Broadcast(down),
+                Action::Announce(it) => Effect::Multicast(it.divide(self.links.ids())),
                 Action::Rejected { from, step, why } => {
                     Effect::Rejected { log_id, from, step, why }
                 }

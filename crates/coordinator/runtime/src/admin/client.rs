@@ -262,7 +262,7 @@ impl Endpoint {
                 Some(connection) => connection,
                 None => match self.network.dial(&self.address, self.purpose).await {
                     Ok(connection) => connection,
-                    Err(DialError::Unreachable(error)) => {
+                    Err(error @ (DialError::Unreachable(_) | DialError::Busy(_))) => {
                         break Err(unavailable(error.to_string()));
                     }
                     Err(DialError::Refused(why) | DialError::Incompatible(why)) => {

@@ -1,12 +1,12 @@
 //! Carries out what the coordinator asks for, in order.
 
 use spareline_coordinator_core::{
-    machine::{Effect, Event},
+    machine::{Effect, Event, LinkId},
     run_state::Change,
 };
 use spareline_net::Frame;
 use spareline_node::{Moment, unix_seconds};
-use spareline_protocol::{Command, Down, Notice};
+use spareline_protocol::{Command, Down};
 use tokio::task::yield_now;
 
 use super::Driver;
@@ -55,7 +55,10 @@ impl Driver {
                     self.send_to_peer(peer, CoordinatorMessage::Replica(message));
                 }
                 (Effect::Down(link, down), _) => self.links.send(&[link], &Frame::new(&down)),
-                (Effect::Broadcast(down), _) => self.broadcast(&down, has_committed).await,
+                (Effect::Broadcast(down), _) => {
+                    self.links.send(&self.links.ids(), &Frame::new(&down))
+                }
+                (Effect::Multicast(messages), _) => self.multicast(messages, has_committed).await,
                 (Effect::Changed { log_id, unix_ms, change }, Some(run_state)) => {
                     has_committed |= matches!(change, Change::Committed { .. });
                     self.recorder.record(run_state, log_id, unix_ms, &change);
@@ -75,18 +78,22 @@ impl Driver {
         Ok(())
     }
 
-    async fn broadcast(&mut self, down: &Down, has_committed: bool) {
-        let (frame, ids) = (Frame::new(down), self.links.ids());
-        let tells_commit = has_committed && matches!(down, Down::All(Notice::Advance { .. }));
-        let mut rest = &ids[..];
-        if tells_commit && self.hooks.is_armed(Moment::Commit) {
-            let first;
-            (first, rest) = ids.split_at(ids.len() / 2);
-            self.links.send(first, &frame);
-            self.links.flush().await;
-            self.hooks.reach(Moment::Commit);
+    async fn multicast(&mut self, messages: Vec<(Down, Vec<LinkId>)>, has_committed: bool) {
+        let mut frames = Vec::new();
+        for (down, ids) in messages {
+            let frame = Frame::new(&down);
+            frames.extend(ids.into_iter().map(|id| (id, frame.clone())));
         }
-        self.links.send(rest, &frame);
+        frames.sort_unstable_by_key(|&(id, _)| id);
+        let halfway =
+            (has_committed && self.hooks.is_armed(Moment::Commit)).then_some(frames.len() / 2);
+        for (nth, (id, frame)) in frames.into_iter().enumerate() {
+            if halfway == Some(nth) {
+                self.links.flush().await;
+                self.hooks.reach(Moment::Commit);
+            }
+            self.links.send(&[id], &frame);
+        }
     }
 
     pub(super) fn send_to_peer(&self, peer: usize, message: CoordinatorMessage) {

@@ -77,6 +77,7 @@ impl Relay {
     fn linger(&self, request: &Request) -> Duration {
         match request {
             Request::Report(report) if report.trouble.is_none() => ROUTINE_LINGER,
+            Request::Heartbeat(_) => ROUTINE_LINGER,
             // Every host sends one of these in each step, or in each save.
             Request::Sums(SumReport::Written { .. }) | Request::Inventory(_) => ROUTINE_LINGER,
             // A commit needs every vote, so only the members' last vote is urgent. If votes were sent

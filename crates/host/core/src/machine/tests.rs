@@ -103,6 +103,7 @@ impl Fixture {
 
     fn advance(&mut self, commits: &[StepRecord], round: Round) {
         self.tell(Notice::Advance {
+            first_rank: Rank(0),
             log_id: LogId::default(),
             records: commits.to_vec(),
             round: round.into(),

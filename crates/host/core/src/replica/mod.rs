@@ -255,7 +255,8 @@ impl Replica {
     pub fn on_commit(
         &mut self,
         view: &ClusterView,
-        commit: StepRecord,
+        mut commit: StepRecord,
+        first_rank: Rank,
         staged: Option<(Slot, Sum)>,
         transferred: Option<Bytes>,
     ) -> Result<(), Discard> {
@@ -267,6 +268,8 @@ impl Replica {
             return Ok(());
         }
         let at = view.state_id(slot.rank, commit.step);
+        let index = slot.rank.index().checked_sub(first_rank.index());
+        commit.digests = Vec::from_iter(index.and_then(|it| commit.digests.get(it).copied()));
         if let Some((voted_as, sum)) = staged {
             self.sums.push_staged(commit, at, Some(voted_as), sum);
         } else if let Some(blocks) = view.blocks(layout, slot.rank, commit.participants.len()) {
@@ -486,7 +489,7 @@ impl Replica {
         view: &ClusterView,
         may_start: bool,
     ) -> Result<Option<Order>, Discard> {
-        let Some(Memory { slot, state, .. }) = &mut self.memory else {
+        let Some(Memory { state, .. }) = &mut self.memory else {
             let (Some(run), Some(slot), Some(spec), true) =
                 (view.run(), view.slot(), view.spec(), may_start)
             else {
@@ -535,9 +538,9 @@ impl Replica {
                 install(chunks).or_else(|| apply(resync.next_update()?, false))
             }
             State::Verified(Verified { step, digest, .. }) => {
-                // Each commit has the digests of the state that its gradients were computed from.
+                // Each commit has the digest of the state that its gradients were computed from.
                 let logged = self.sums.get(step.next()).map(|next| &next.record.digests);
-                if logged.is_some_and(|digests| digests.get(slot.rank.index()) != Some(digest)) {
+                if logged.is_some_and(|digests| *digests != [*digest]) {
                     return Err(Discard::CorruptByLog);
                 }
                 apply(step.next(), true)

@@ -133,6 +133,7 @@ enum Content {
 /// A committed step.
 #[derive(Debug)]
 pub struct Committed {
+    /// Of its digests, only that of this host's rank is kept.
     pub record: StepRecord,
     /// The state that this step leads to.
     at: StateId,

@@ -129,7 +129,9 @@ impl Driver {
 
     fn carry_out(&mut self, effect: Effect) {
         match effect {
-            Effect::Dial { coordinators, relay } => self.routes.keep(coordinators, relay),
+            Effect::Dial { coordinators, relay, is_direct } => {
+                self.routes.keep(coordinators, relay, is_direct)
+            }
             Effect::Coordinators(addresses) => self.pending.extend(self.routes.learn(addresses)),
             Effect::Up(route, up) => self.pending.extend(self.routes.send(route, &up)),
             Effect::ToMembers(members, down) => {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use spareline_host_core::{Event, MemberId};
-use spareline_net::{Connection, Frame, FrameReader, Greeting, IoThreads, Outbox, Purpose};
+use spareline_net::{Connection, Denial, Frame, FrameReader, Greeting, IoThreads, Outbox, Purpose};
 use spareline_protocol::{Chunk, Incarnation, Inspected, Peer, Refusal, RunId};
 use tokio::{sync::oneshot, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -26,14 +26,15 @@ const YIELD_BYTES: usize = 64 << 10;
 pub(super) fn check_greeting(
     incarnation: Incarnation,
     run: Arc<OnceLock<RunId>>,
-) -> impl Fn(&Greeting) -> Result<(), Refusal> {
+) -> impl Fn(&Greeting) -> Result<(), Denial> {
     move |greeting| match greeting.purpose {
         // A peer can hear of this host a moment before the host hears that it has joined.
         Purpose::Relay(call) | Purpose::Lane(call) | Purpose::Bulk(call)
             if call.to != incarnation || run.get().is_some_and(|&run| run != call.run) =>
         {
             let cause = "another host process has this address now";
-            Err(Refusal::unavailable(cause, "wait for the leader to name the slot's new holder"))
+            let hint = "wait for the leader to name the slot's new holder";
+            Err(Denial::Refused(Refusal::unavailable(cause, hint)))
         }
         _ => Ok(()),
     }
@@ -81,7 +82,11 @@ impl Inbound {
                 }
             }
             // The listener refuses these, which are for coordinators.
-            Purpose::Control | Purpose::Raft | Purpose::Admin | Purpose::Launcher => {}
+            Purpose::Control
+            | Purpose::Arrival { .. }
+            | Purpose::Raft
+            | Purpose::Admin
+            | Purpose::Launcher => {}
         }
     }
 

@@ -18,7 +18,7 @@ use std::{
 };
 
 use spareline_host_core::{Config, Event, Host as Machine};
-use spareline_net::{Listener, Network, Role, Security};
+use spareline_net::{Listener, Network, Purpose, Role, Security};
 use spareline_node::{Folder, History, Hooks};
 use spareline_protocol::{Ending, Identity, Incarnation, Model, Peer, Refusal};
 use tokio::{
@@ -109,6 +109,7 @@ impl Runtime {
         } = options;
         tracing::info!(name, domain, %address, "looking for the leader");
         let machine_hosts = machine_hosts.map_or(1, u32::from);
+        let arrival = Purpose::arrival(&domain, &machine);
         let identity = Identity {
             name,
             domain,
@@ -130,7 +131,7 @@ impl Runtime {
             }),
             started: Instant::now(),
             pending: VecDeque::new(),
-            routes: Routes::new(context.clone(), coordinators),
+            routes: Routes::new(context.clone(), coordinators, arrival),
             peers: Peers::new(context.clone(), options.lane_threads),
             inbound: Inbound::new(context.clone()),
             trainer: Trainer::new(task_queue.clone(), progress, snapshotter, local.clone()),

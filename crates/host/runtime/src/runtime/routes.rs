@@ -20,7 +20,9 @@ pub(super) struct Routes {
     given: usize,
     /// Routes that turned out to lead to a coordinator that another route reaches already.
     aliases: BTreeSet<Route>,
-    wants_coordinators: bool,
+    arrival: Purpose,
+    /// With what purpose to dial the coordinators, if at all.
+    coordinator_purpose: Option<Purpose>,
     relay: Option<Peer>,
     diallers: BTreeMap<Route, Dialler>,
     serials: u64,
@@ -29,18 +31,20 @@ pub(super) struct Routes {
 
 struct Dialler {
     serial: u64,
+    purpose: Purpose,
     open: Option<(String, Outbox)>,
     _task: AbortOnDropHandle<()>,
 }
 
 impl Routes {
-    pub fn new(context: Context, coordinators: Vec<String>) -> Self {
+    pub fn new(context: Context, coordinators: Vec<String>, arrival: Purpose) -> Self {
         Self {
+            arrival,
             context,
             given: coordinators.len(),
             coordinators: coordinators.into_iter().map(Some).collect(),
             aliases: BTreeSet::new(),
-            wants_coordinators: false,
+            coordinator_purpose: None,
             relay: None,
             diallers: BTreeMap::new(),
             serials: 0,
@@ -48,8 +52,9 @@ impl Routes {
         }
     }
 
-    pub fn keep(&mut self, coordinators: bool, relay: Option<Peer>) {
-        (self.wants_coordinators, self.relay) = (coordinators, relay);
+    pub fn keep(&mut self, coordinators: bool, relay: Option<Peer>, is_direct: bool) {
+        let purpose = if is_direct { Purpose::Control } else { self.arrival };
+        (self.coordinator_purpose, self.relay) = (coordinators.then_some(purpose), relay);
         self.reconcile();
     }
 
@@ -103,7 +108,11 @@ impl Routes {
                 Some(Event::RouteOpened(route))
             }
             RouteEvent::Down(down) => dialler.open.is_some().then_some(Event::Down(route, down)),
-            RouteEvent::Closed => dialler.open.take().map(|_| Event::RouteClosed(route)),
+            RouteEvent::Closed => {
+                let closed = dialler.open.take().map(|_| Event::RouteClosed(route));
+                self.reconcile();
+                closed
+            }
             RouteEvent::Incompatible(refusal) if !self.ever_opened => return Err(refusal),
             RouteEvent::Incompatible(_) => None,
         })
@@ -122,9 +131,8 @@ impl Routes {
     }
 
     fn wanted(&self) -> BTreeMap<Route, (String, Purpose)> {
-        let indices = self.coordinators.iter().enumerate().filter(|_| self.wants_coordinators);
-        let coordinators = indices.filter_map(|(index, address)| {
-            Some((Route::Coordinator(index), (address.clone()?, Purpose::Control)))
+        let coordinators = self.coordinators.iter().enumerate().filter_map(|(index, address)| {
+            Some((Route::Coordinator(index), (address.clone()?, self.coordinator_purpose?)))
         });
         let relay = self.relay.zip(self.context.run.get()).map(|(relay, &run)| {
             let call = Introduction { run, from: self.context.peer, to: relay.incarnation };
@@ -136,14 +144,17 @@ impl Routes {
     /// Starts and stops diallers. Returns the routes that were open and no longer are.
     fn reconcile(&mut self) -> Vec<Route> {
         let wanted = self.wanted();
-        let stopped = self.diallers.extract_if(.., |route, _| !wanted.contains_key(route));
+        // A host that has become a relay must not wait for its turn among the arrivals.
+        let stopped = self.diallers.extract_if(.., |route, dialler| {
+            wanted.get(route).is_none_or(|it| it.1 != dialler.purpose && dialler.open.is_none())
+        });
         let closed = stopped.filter_map(|(route, dialler)| dialler.open.map(|_| route)).collect();
         for (route, (address, purpose)) in wanted {
             self.diallers.entry(route).or_insert_with(|| {
                 self.serials += 1;
                 let call = DialTask { context: self.context.clone(), route, serial: self.serials };
                 let task = AbortOnDropHandle::new(tokio::spawn(call.keep_open(address, purpose)));
-                Dialler { serial: self.serials, open: None, _task: task }
+                Dialler { serial: self.serials, purpose, open: None, _task: task }
             });
         }
         closed

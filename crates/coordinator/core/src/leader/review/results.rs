@@ -157,8 +157,13 @@ fn result(
     by: GroupId,
     outcome: impl Fn(&Passes) -> Option<PassOutcome>,
 ) -> Option<GroupResult> {
-    let ranks = view.members(by).map(|host| outcome(view.passes(host)?));
-    Some(GroupResult { by, ranks: ranks.collect::<Option<_>>()? })
+    // Every commit waits for this, and in a large run each read misses the cache. In two short
+    // loops the processor overlaps those misses.
+    let id = view.members(by).next().and_then(|host| view.run_state.pass_id(host));
+    let reported = view.members(by).map(|host| view.session(host).report.passes.as_ref());
+    let passes: Vec<_> =
+        reported.map(|it| it.filter(|it| Some(it.id) == id)).collect::<Option<_>>()?;
+    Some(GroupResult { by, ranks: passes.into_iter().map(outcome).collect::<Option<_>>()? })
 }
 
 /// Outliers are measured against earlier steps, so that they show even if most groups have them.
