@@ -100,6 +100,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Where the stalls were](where-the-stalls-were.md) | A new leader had to learn its deadlines again, and two wrong guesses. |
 | [Ten times Kestrel on the control plane](ten-times-kestrel.md) | 34,560 hosts at one door. |
 | [The real shape: 48 groups of 512](the-real-shape.md) | How many hosts a relay should serve, a missed latency, and PyTorch on 47 machines. |
+| [Hosts take turns to connect](hosts-take-turns.md) | Why a large launch got stuck, a cheaper commit, and two shapes that did badly. |
 | [The store after an accepted loss](after-an-accepted-loss.md) | Which checkpoints are given up, and how their steps are saved again. |
 | [How a job ends](how-a-job-ends.md) | One SIGTERM among dead hosts, and what a stop must wait for. |
 | [The last step in a replay](the-last-step-in-a-replay.md) | What stands in for its digest, and a limit that deleted the sums that were needed first. |

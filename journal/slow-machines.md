@@ -42,6 +42,18 @@ Evictions are counted in periods of two minutes.
 The late evictions are trials of machines that might have recovered. In the third row, 7 steps had only the quorum, all within 6 s of
 a kill or of the slowdown's start. Before, 339 of 542 did.
 
+**With PyTorch.** `experiments/separate_machines/unequal.sh` trains `examples/gpt.py` in 8 groups with `min_groups` 4, on ten VMs of one core.
+Busy loops make two of the groups and both spares three times as slow, and one group half as slow again. The VMs also differed by
+themselves, by up to 1.75 times in a matrix product. Each version ran once for ten minutes, one after the other on the same VMs.
+
+| | Batches a second | Evictions in periods of two minutes | Steps with only the quorum |
+|---|--:|---|--:|
+| e478ea6 | 12.0 | 48, 37, 37, 32, 32 | 356 of 1,373 |
+| Now | 13.6 | 26, 12, 5, 10, 1 | 1 of 1,507 |
+
+The evictions thin out but do not end, since slow machines are tried again. Seven of the 54 hit two machines without a busy loop, and
+nine a third, which was the slowest by itself.
+
 **A wrong bound.** At first a shared slowdown was waited for up to `late_max`, 20 s. The simulator found, in one of about 400,000 seeds,
 that a pass of 15 s then lengthens the next deadline, and a hang stalls the run for 31 s. The bound is now half of `late_max`.
 

@@ -5,7 +5,7 @@
 **Problem.** The control plane had run only with groups of 64, without checkpoints, on one machine. The reference cluster has
 27,648 hosts on 3,456 machines: groups of 512, eight hosts to a machine, and eight spares in each domain of 72. We aimed for
 25 ms at p99 from the last vote to the last host told, a leader under one core, and one fault for a machine or a domain.
-**The latency was missed, and ten times the groups was not reached.**
+**The latency was missed, and ten times the groups was not reached.** [A later entry](hosts-take-turns.md) goes on from here.
 
 **Hardware.** Shared VMs (AMD EPYC, Linux 7.3), joined by tunnels in user space with round trips of about 1 ms. Three real
 coordinators shared a VM of 8 cores, whose tunnel moves about 100,000 packets a second. The hosts ran the real decisions over

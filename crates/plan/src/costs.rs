@@ -103,7 +103,7 @@ impl Default for Overhead {
             host_s: 0.065,
             device_s: 0.015,
             stored_sum_s: 0.03,
-            commit_s: 0.06,
+            commit_s: 0.07,
             checks_s: 0.01,
         }
     }

@@ -79,7 +79,7 @@ const ROWS: &[Row] = rows! {
     overhead.host_s: Assumed, Some([0.01, 0.13]), "1,134 tensors after the commit, on a fake GPU";
     overhead.device_s: Assumed, Some([0.01, 0.025]), "about 40 GB read at 2.5 TB/s";
     overhead.stored_sum_s: Assumed, Some([0.0, 0.05]), "8 ms for a quarter of the stripe, on CPUs";
-    overhead.commit_s: Measured, Some([0.025, 0.1]), "27,648 stub hosts on shared VMs";
+    overhead.commit_s: Measured, Some([0.025, 0.15]), "27,648 stub hosts on shared VMs";
     overhead.checks_s: Measured, None, "0.2% of a step, on CPUs";
     costs.silence_s: Measured, None, "the leader's rule on a quiet cluster";
     costs.grace_s: Measured, None, "the leader's rule on a quiet cluster";
