@@ -163,6 +163,18 @@ def test_a_cache_and_its_length_train_as_in_plain_pytorch(train):
     assert train(weigh)[0].equal(plain(weigh))
 
 
+@pytest.mark.parametrize("size", [8, 10_000])
+def test_a_cache_whose_key_comes_back_trains_as_in_plain_pytorch(train, size: int):
+    cache = SimpleNamespace(key=None, table=None)
+
+    def weigh(step: int) -> torch.Tensor:
+        if cache.key != step % 2:
+            cache.key, cache.table = step % 2, torch.full((size,), 1.0 + step % 2)
+        return cache.table.mean()
+
+    assert train(weigh)[0].equal(plain(weigh))
+
+
 def test_a_meter_after_the_step_costs_no_pass(train):
     meter = SimpleNamespace(total=0)
     _, extra_passes = train(lambda _: 1, lambda n: setattr(meter, "total", meter.total + n))
