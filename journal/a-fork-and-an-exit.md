@@ -56,6 +56,21 @@ have no stack from that hang.
 Workers also inherit the host's sockets, but they die with their parent, and they do not inherit the
 folder's record lock. That needed no change.
 
+## The second lock
+
+The same test hung twice more with that mutex released, each time as a worker opened its second file. Opening the loader
+thousands of times in one process never hung, and nor did 124,000 calls of Arrow's reader. So we ran the test itself in a loop on an overloaded
+machine, with py-spy and gdb ready. It hung in 2 of 30 runs.
+
+The worker was joining one of Arrow's threads. That thread was exiting, and waited for the lock of **glibc's resolver**, which no
+thread of the worker held. Every new client of a TCPStore looks up a name, and a host connects just when it forks its workers. Arrow makes no lookup. We infer that its thread had reused
+the stack of a parent's thread, with the resolver's state in it. A worker that reads from S3 would hang in its first lookup.
+
+We had guessed at Arrow's thread pool, at its allocator and at a lost wake-up. The list of mutexes above could not have this lock, because it is a bare futex.
+
+To hold back the fork during Spareline's lookups would stall it for as long as the DNS takes, and would miss the threads that take the lock as they exit. So the
+child's probe now runs into this lock too, and the child releases it. Beside three threads that kept taking it, 3 of 130 children hung before, and none of 1,530 after.
+
 ## A host that aborts instead of exiting
 
 **The problem.** `test_resyncs_under_tls_and_a_link_cap` failed with a lane's communicator "still blocked at

@@ -41,3 +41,28 @@ def test_a_worker_that_is_forked_while_pytorch_holds_its_lock_delivers_batches()
     finally:
         libc.pthread_mutex_unlock(mutex)
     assert next(batches).tolist() == [0, 1, 2, 3]
+
+
+RESOLVING = """
+import ctypes, os, signal, threading
+import spareline.data.workers
+
+read_configuration = getattr(ctypes.CDLL(None), "__res_init")
+
+def resolve():
+    while True:
+        read_configuration()
+
+for _ in range(3):
+    threading.Thread(target=resolve, daemon=True).start()
+for _ in range(200):
+    if not (child := os.fork()):
+        signal.alarm(60)
+        read_configuration()
+        os._exit(0)
+    assert os.waitpid(child, 0)[1] == 0
+"""
+
+
+def test_a_worker_that_is_forked_during_a_name_lookup_can_use_the_resolver():
+    subprocess.run([sys.executable, "-c", RESOLVING], check=True)

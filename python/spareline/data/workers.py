@@ -11,7 +11,7 @@ import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from spareline.data.fork_lock import release_inherited_lock
+from spareline.data.fork_lock import release_inherited_locks
 
 _PR_SET_PDEATHSIG = 1
 
@@ -37,7 +37,7 @@ def _after_fork() -> None:
     gc.freeze()
     if getattr(_thread, "is_loading", False):
         die_with_parent()
-    release_inherited_lock()
+    release_inherited_locks()
 
 
 os.register_at_fork(after_in_child=_after_fork)
