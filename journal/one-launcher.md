@@ -50,3 +50,18 @@ ignored. Lightning really uses it, so its spares start over. A read by C code is
 The first version let the leader treat that restart like a death. Five hosts on three launchers then started over 8 times
 before the first step: each one that came back took the slot of another that was restarting. It ended by chance, which it would not with 512
 ranks. Now the process says that it will be back, and the leader keeps its slot for up to 60 s. The same test then had 2 restarts in all.
+
+## A joining host, and an evaluation by the clock
+
+Two cases were left. A host that joined with a package missing halted the run from its evaluations, since an `ImportError` needed no
+second machine. And a bug in an hourly evaluation needed three reports, since only the third shows a schedule.
+
+| For the joining host | Verdict |
+|---|---|
+| Make another group the main one | It is the direct way to try elsewhere, but every host derives the main group from the step's record, so the log would change. Not built. |
+| Dismiss the host | A run without slack in its quorum would pause. Not built. |
+| Compare the hosts' packages | It misses a file that one machine lacks. Not built. |
+| **Any exception of a host that got its first state from a peer may be its machine's** | Chosen. The launcher reads that from the host's history. |
+
+For the clock, the leader now does hear that an evaluation has worked. What was missing before was *which* one, and the line of the
+`with` statement says that. A block that is shared with code that works still falls back on the schedule.

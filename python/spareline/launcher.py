@@ -7,9 +7,11 @@ passes it on to the leader, which halts the run if the script is at fault.
 import atexit
 import errno
 import json
+import math
 import os
 import re
 import sys
+import time
 import traceback
 from collections.abc import Callable
 from contextlib import suppress
@@ -28,6 +30,8 @@ _DEVICE_FAULTS = re.compile(
     r"|\b(NCCL|ECC|Xid|NVLink)\b|killed by signal|exited unexpectedly"
 )
 _MESSAGE_CHARACTERS_MAX = 300
+# A trainer may enter a block in every step.
+_EVALUATED_EVERY_S = 10.0
 
 
 def is_present() -> bool:
@@ -49,8 +53,9 @@ def after_step(step: int) -> Activity:
 
 
 def report_error(
-    error: BaseException, during: Activity, *, is_caught: bool, is_in_evaluation: bool = False
+    error: BaseException, during: Activity, *, is_caught: bool, block: str | None = None
 ) -> None:
+    """`block` is the main group's `run.evaluating()` that the error has left, if any."""
     if not is_present():
         return
     name, frames = type(error).__name__, traceback.extract_tb(error.__traceback__)
@@ -62,17 +67,12 @@ def report_error(
         "message": message,
         "traceback": "".join(traceback.format_exception(error)) if frames else "",
         # The same machine may evaluate every time, so waiting for a second would lose them all.
-        "may_be_machine": isinstance(error, _MAY_BE_MACHINE) and not is_in_evaluation,
+        "may_be_machine": isinstance(error, _MAY_BE_MACHINE) and block is None,
         "during": None if _is_not_the_scripts(error) else during,
         "is_caught": is_caught,
+        "block": block,
     }
     report({"error": fields})
-
-
-def warn(text: str) -> None:
-    """The terminal shows it once, however many of the machine's hosts report it."""
-    fields = {"origin": text, "message": "", "traceback": f"warning: {text}", "during": None}
-    report({"error": fields | {"may_be_machine": False, "is_caught": True}})
 
 
 def halt_run(refusal: SparelineError) -> None:
@@ -88,19 +88,24 @@ class CrashReporter:
         self._activity = activity
         #: An exception on its way up. Libraries such as Hydra catch it and call `sys.exit(1)`.
         self.escaping: BaseException | None = None
-        #: Whether an exception has left the main group's `run.evaluating()` since the last pass.
-        self.has_evaluation_failed = False
+        #: The main group's innermost `run.evaluating()` that has raised since the last pass.
+        self.failed_block: str | None = None
+        self._reported_at: dict[str, float] = {}
         if is_present():
             atexit.register(self._report)
+
+    def note_evaluated(self, block: str) -> None:
+        """The leader takes two exceptions of a block for a bug, unless it has worked in between."""
+        if time.monotonic() > self._reported_at.get(block, -math.inf) + _EVALUATED_EVERY_S:
+            self._reported_at[block] = time.monotonic()
+            report({"evaluated": block})
 
     def _report(self) -> None:
         error, during = getattr(sys, "last_value", None) or self.escaping, self._activity()
         if error is None and during is not None and "pass" in during:
             error = RuntimeError("the script exited in the middle of a step")
         if isinstance(error, Exception):
-            report_error(
-                error, during, is_caught=False, is_in_evaluation=self.has_evaluation_failed
-            )
+            report_error(error, during, is_caught=False, block=self.failed_block)
 
 
 def _is_not_the_scripts(error: BaseException | None) -> bool:

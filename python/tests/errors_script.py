@@ -33,6 +33,10 @@ def step(x: torch.Tensor) -> None:
     loss.backward()
     time.sleep(0.05)
     commit = run.step(loss)
+    if commit and commit.step in (13, 31) and run.is_main:
+        time.sleep(3 * (where == "clock"))
+        with run.evaluating():
+            bug("clock")
     if commit and commit.step % 10 == 0 and run.is_main_group:
         with run.evaluating():
             bug("evaluation")

@@ -109,6 +109,25 @@ def test_a_runtime_error_ends_the_run_though_one_machine_always_evaluates(machin
     assert "the script keeps raising `RuntimeError" in machines.output()
 
 
+def test_a_bug_in_an_evaluation_without_a_schedule_ends_the_run_at_its_second(machines: Machines):
+    machines.begin("groups=1", "timeouts.step_retry_s=1")
+    launcher = machines.add("a", 1, ERRORS, machines.out, "clock", FOREVER)
+    assert launcher.wait(PATIENCE_S) == 3, machines.output()
+    assert "`KeyError: 'my bug in clock'`, last on a-0 after step 31" in machines.output()
+
+
+def test_a_joining_machine_whose_evaluations_fail_does_not_end_the_run(machines: Machines):
+    machines.begin("groups=2", "min_groups=2", "timeouts.step_retry_s=0.1")
+    sound = {name: machines.add(name, 1, ERRORS, machines.out, "nowhere", FOREVER) for name in "ab"}
+    machines.train(groups=2)
+    machines.add("c", 1, ERRORS, machines.out, "evaluation", FOREVER)
+    machines.until("it was a spare", lambda: machines.status()["host_counts"]["spare"] == 1)
+    sound[machines.holder(0).removesuffix("-0")].kill()
+    machines.until("it had kept failing", lambda: machines.output().count("c-0 has ended") >= 3)
+    machines.train(groups=2)
+    assert "the script keeps raising `KeyError" in machines.status()["script_error"]
+
+
 def test_a_machine_restarts_one_process_outlives_faults_and_drains(machines: Machines):
     machines.begin("groups=2", "timeouts.step_retry_s=0.1")
     launcher = machines.add("a", 3, ERRORS, machines.out, "nowhere", FOREVER)
@@ -160,7 +179,9 @@ def test_a_spare_starts_over_only_if_it_has_read_a_wrong_rank(cluster: Cluster, 
     assert_as_in_plain_pytorch(cluster.out)
     assert ("h4 starts over: it is now rank 1" in cluster.output()) == (when == "early")
     assert "[h0] the site is customized" in cluster.output()
-    assert "frame #" not in "".join(log.read_text() for log in cluster.dir.glob("logs/*"))
+    logs = "".join(log.read_text() for log in cluster.dir.glob("logs/*"))
+    # Nothing can keep a TCPStore quiet whose server dies in the moment in which it connects.
+    assert logs.count("frame #0") == logs.count("TCP client failed to connect/validate")
 
 
 def test_machines_give_a_sharded_script_its_true_rank(machines: Machines):

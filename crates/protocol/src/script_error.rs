@@ -11,10 +11,13 @@ pub struct ScriptError {
     pub origin: String,
     /// The exception's class and the first line of its message.
     pub message: String,
-    /// Whether a faulty machine can raise such an exception too, as it can a `RuntimeError`.
+    /// Whether its machine may be the cause. That holds for a `RuntimeError`, and for any exception
+    /// of a host that has joined a running job, because that may have other packages or files.
     pub may_be_machine: bool,
     /// What the script was doing.
     pub during: ScriptActivity,
+    /// Where the block under `run.evaluating()` is that the main group has raised it in, if any.
+    pub block: Option<String>,
     /// The name of the host.
     pub host: String,
     /// The name of its machine.

@@ -21,14 +21,17 @@ use spareline_coordinator::{
     admin::Client,
     status::{State, Status},
 };
-use spareline_protocol::Refusal;
+use spareline_protocol::{Command, Refusal};
 
 pub use self::{
     environment::{HostPlace, Script, machine_name},
     process::Node,
     terminal::without_numbers,
 };
-use self::{report::ToLeader, terminal::Terminal};
+use self::{
+    report::{Report, ToLeader},
+    terminal::Terminal,
+};
 
 pub const TICK: Duration = Duration::from_millis(100);
 /// Far more than one machine can hold, but a typo must not start a million interpreters.
@@ -84,9 +87,25 @@ impl Machine {
                 continue;
             }
             self.terminal.relay(node);
-            for error in node.read_reports() {
-                self.terminal.show_error(node, &error.origin, &error.traceback);
-                self.leader.tell(node.name(), &node.machine, error);
+            for report in node.read_reports() {
+                match report {
+                    Report::Error(error) => {
+                        self.terminal.show_error(node, &error.origin, &error.traceback);
+                        self.leader.tell(
+                            node.name(),
+                            &node.machine,
+                            node.has_joined_later(),
+                            error,
+                        );
+                    }
+                    Report::Evaluated(block) => {
+                        self.leader.send(Command::ScriptEvaluated { block })
+                    }
+                    Report::Warning(text) => {
+                        self.terminal.show_error(node, &text, &format!("warning: {text}"));
+                    }
+                    Report::Warm | Report::Rank(_) | Report::Restart(_) => {}
+                }
             }
         }
         exits
@@ -143,7 +162,7 @@ impl Machine {
             return Ok(());
         }
         if let Some(error) = node.life.last_error.take() {
-            self.leader.tell(node.name(), &node.machine, error);
+            self.leader.tell(node.name(), &node.machine, node.has_joined_later(), error);
         }
         if !node.life.is_warm {
             self.failed_starts += 1;

@@ -1,6 +1,8 @@
 //! One node of the run, and the process that currently runs it.
 
 use std::{
+    fs::File,
+    io::{BufRead, BufReader},
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus},
@@ -130,19 +132,19 @@ impl Node {
         self.end()
     }
 
-    /// Takes in the new reports, and returns the exceptions that the process has survived.
-    pub(super) fn read_reports(&mut self) -> Vec<Exception> {
-        let (lines, mut caught) = (self.reports.new_lines(!self.listing.alive), Vec::new());
+    /// Takes in the new reports, and returns those that concern the terminal or the leader now.
+    pub(super) fn read_reports(&mut self) -> Vec<Report> {
+        let (lines, mut others) = (self.reports.new_lines(!self.listing.alive), Vec::new());
         for report in lines.iter().filter_map(|line| serde_json::from_str(line).ok()) {
             match report {
                 Report::Warm => (self.life.is_warm, self.failing_since) = (true, None),
                 Report::Rank(rank) => set_rank(&mut self.command, rank),
                 Report::Restart(reason) => self.life.restart_reason = Some(reason),
-                Report::Error(error) if error.is_caught => caught.push(error),
-                Report::Error(error) => self.life.last_error = Some(error),
+                Report::Error(error) if !error.is_caught => self.life.last_error = Some(error),
+                other => others.push(other),
             }
         }
-        caught
+        others
     }
 
     pub fn restart_after(&mut self, delay: Duration) {
@@ -168,6 +170,15 @@ impl Node {
         let text = tail(&self.history, 0);
         let mut events = text.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
         events.any(|event| event["event"] == "applied" && event["step"] == step.0)
+    }
+
+    /// Whether this host got its first state from a peer, and not at the start or in a restore.
+    pub(super) fn has_joined_later(&self) -> bool {
+        let Ok(file) = File::open(&self.history) else { return false };
+        let lines = BufReader::new(file).lines().map_while(Result::ok);
+        let mut events = lines.filter_map(|line| serde_json::from_str::<Value>(&line).ok());
+        let first = events.find(|it| it["event"] == "restored" || it["event"] == "resynced");
+        first.is_some_and(|it| it["event"] == "resynced")
     }
 
     /// Whether its latest process ended with a Spareline error that a restart would only repeat.

@@ -14,6 +14,10 @@ pub enum Report {
     /// It is about to exit in order to start over, for this reason.
     Restart(String),
     Error(Exception),
+    /// As the main process, it has got through this block under `run.evaluating()`.
+    Evaluated(String),
+    /// A check has found something that the user must see, although the process goes on.
+    Warning(String),
 }
 
 /// See [`ScriptError`] for the fields.
@@ -25,6 +29,7 @@ pub struct Exception {
     may_be_machine: bool,
     /// `None` if the exception says nothing about the script, as when a device has failed.
     during: Option<ScriptActivity>,
+    block: Option<String>,
     /// Whether the process goes on.
     pub is_caught: bool,
 }
@@ -35,17 +40,22 @@ impl Exception {
     }
 }
 
-/// Passes exceptions on to the leader.
+/// Passes reports on to the leader, and does not wait for its answers.
 pub struct ToLeader(pub Client);
 
 impl ToLeader {
-    /// It does not wait for the answer. A report that is lost is made again, if its error lasts.
-    pub fn tell(&self, host: &str, machine: &str, error: Exception) {
-        let Exception { origin, message, may_be_machine, during: Some(during), .. } = error else {
-            return;
-        };
-        let (host, machine, client) = (host.into(), machine.into(), self.0.clone());
-        let error = ScriptError { origin, message, may_be_machine, during, host, machine };
-        tokio::spawn(async move { client.command(Command::ScriptFailed(error)).await });
+    /// A report that is lost is made again, if its error lasts. A host that `has_joined_later` may
+    /// have other packages or files than the run began with, so it cannot halt the run alone.
+    pub fn tell(&self, host: &str, machine: &str, has_joined_later: bool, error: Exception) {
+        let Exception { origin, message, block, during: Some(during), .. } = error else { return };
+        let may_be_machine = error.may_be_machine || has_joined_later;
+        let (host, machine) = (host.into(), machine.into());
+        let error = ScriptError { origin, message, may_be_machine, during, block, host, machine };
+        self.send(Command::ScriptFailed(error));
+    }
+
+    pub fn send(&self, command: Command) {
+        let client = self.0.clone();
+        tokio::spawn(async move { client.command(command).await });
     }
 }

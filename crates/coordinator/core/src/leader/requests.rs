@@ -175,6 +175,10 @@ impl Leader {
                     _ => return self.actions.push(Action::Answer(id, Ok(()))),
                 }
             }
+            Command::ScriptEvaluated { block } => {
+                self.script_errors.note_evaluated(&block);
+                return self.actions.push(Action::Answer(id, Ok(())));
+            }
             Command::Resume => Ok(Entry::Resume),
             Command::Plan(PlanChange::Rewind { to, earlier_rewinds }) => {
                 match self.on_rewind(run_state, id, to, earlier_rewinds).transpose() {

@@ -27,6 +27,7 @@ pub(super) struct ScriptErrors(BTreeMap<(String, bool), Series>);
 
 /// Reports of one exception, between which its code does not seem to have worked.
 struct Series {
+    /// Its `block` is taken away once that has worked.
     latest: ScriptError,
     began: Now,
     latest_at: Now,
@@ -92,6 +93,13 @@ impl ScriptErrors {
         })
     }
 
+    /// A block under `run.evaluating()` has worked, so its next exception is not simply a repeat.
+    pub fn note_evaluated(&mut self, block: &str) {
+        for series in self.0.values_mut() {
+            series.latest.block.take_if(|it| it == block);
+        }
+    }
+
     /// Describes an exception that has followed several steps, and seems not to have passed.
     pub fn recurring(&self, run_state: &RunState) -> Option<String> {
         // Its code has worked if it was due twice since, and has not raised.
@@ -107,8 +115,11 @@ impl Series {
 
     /// Whether a new report, of an exception after `step`, belongs to this series.
     fn goes_on(&self, now: Now, step: Step, run_state: &RunState) -> bool {
-        // Steps commit whether or not an evaluation works, and nobody reports that it has. But
-        // evaluations keep a schedule, of steps or of time, and unrelated outages do not.
+        if self.latest.block.is_some() && matches!(self.latest.during, ScriptActivity::After(_)) {
+            return true;
+        }
+        // An evaluation may be in no block, or share one with code that works. But evaluations
+        // keep a schedule, of steps or of time, and unrelated outages do not.
         let (steps, time) = self.until(now, step);
         let is_on_schedule = match self.interval {
             None => step.0.is_multiple_of(steps),
@@ -179,7 +190,7 @@ mod tests {
     fn error(host: u32, during: ScriptActivity, may_be_machine: bool) -> ScriptError {
         let (origin, message) = ("train.py:7".into(), "Error: no".into());
         let (host, machine) = (format!("h{host}"), format!("m{host}"));
-        ScriptError { origin, message, may_be_machine, during, host, machine }
+        ScriptError { origin, message, may_be_machine, during, block: None, host, machine }
     }
 
     #[test]
@@ -211,6 +222,19 @@ mod tests {
                 errors.note(Now::from_secs(second), &run_state, error).is_some()
             });
             assert_eq!(has_halted, *halts, "{name}");
+        }
+    }
+
+    #[test]
+    fn an_evaluation_that_fails_twice_in_a_row_halts_the_run_whatever_its_schedule() {
+        for (worked, halts) in [("train.py:9", false), ("train.py:20", true)] {
+            let (run_state, mut errors) = (Cluster::new().run_state, ScriptErrors::default());
+            let block = Some("train.py:9".to_owned());
+            let at =
+                |host, step| ScriptError { block: block.clone(), ..error(host, after(step), true) };
+            assert_eq!(errors.note(Now::ZERO, &run_state, at(0, 713)), None);
+            errors.note_evaluated(worked);
+            assert_eq!(errors.note(Now::from_secs(3600), &run_state, at(1, 1431)).is_some(), halts);
         }
     }
 

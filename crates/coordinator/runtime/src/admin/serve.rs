@@ -26,7 +26,11 @@ pub async fn serve(mut connection: Connection, inbox: Inbox) -> io::Result<()> {
 
 /// A launcher has only a host's credentials, with which it must not steer the run.
 fn is_open_to_launchers(request: &AdminRequest) -> bool {
-    matches!(request, AdminRequest::Status(_) | AdminRequest::Command(Command::ScriptFailed(_)))
+    use Command::{ScriptEvaluated, ScriptFailed};
+    matches!(
+        request,
+        AdminRequest::Status(_) | AdminRequest::Command(ScriptFailed(_) | ScriptEvaluated { .. })
+    )
 }
 
 /// Passes a request to the driver. Returns `None` if the driver is too busy, or has stopped.
