@@ -44,3 +44,12 @@ A timer that is read before `run.step` draws that warning too. Until now the war
 Two of our rules conflict here. A comparison of gradients must not end a run, and a script must not train something else after a fault. **We chose safety**, where the
 evidence is complete: the host has seen the change, six passes agree, and a second group has found it too. The halt loses nothing. The second group
 is new, and uses the store in which hosts already compare stray writes. A change that only the main group makes is therefore a warning now, and was a halt before.
+
+## What one host cannot see: `LOCAL_RANK`
+
+The source is read for uses of `LOCAL_RANK` as a rank, which misses `own_part(samples, number)`. But all hosts of a lane run the same warm-up batch on the
+same weights, so we [built the comparison after all](ten-more-ports.md#limits-that-were-wrong-answers). Each host leaves 1,024 sums of its gradient in its own store, and
+reads two others' in its first exchange. As a fact of the run, a checksum would have needed exact kernels, and would have refused a resume after any edit of the code.
+
+It cannot replace the reading of the source. On machines that are all alike, `LOCAL_RANK % 2` agrees in every lane until a spare comes, and a spare of a sharded model
+never runs a pass on the initial weights.

@@ -2,6 +2,7 @@
 
 import sys
 import sysconfig
+from contextlib import suppress
 from pathlib import Path
 
 _LIBRARY_FOLDERS = {"site-packages", "dist-packages"}
@@ -17,6 +18,15 @@ def source_file(module: str | None) -> Path | None:
     path = Path(file)
     is_library = _LIBRARY_FOLDERS & set(path.parts) or path.is_relative_to(_STANDARD_LIBRARY)
     return None if is_library else path
+
+
+def sources() -> dict[Path, str]:
+    """The text of each of the script's own modules that has been imported."""
+    texts = {}
+    for file in filter(None, map(source_file, list(sys.modules))):
+        with suppress(OSError, ValueError):
+            texts[file] = file.read_text()
+    return texts
 
 
 def is_scripts_own(module: str | None) -> bool:

@@ -59,8 +59,8 @@ STORE_WAIT = timedelta(minutes=30)
 
 #: A host whose state has changed waits this long to hear whether another's has too.
 WITNESS_S = 1.0
-#: A host whose gradient depends on an unsaved change waits longer, since only that would stop it.
-WITNESS_OF_UNSAVED_S = 10.0
+#: A check of the script waits longer, because without an answer it could only warn.
+WITNESS_OF_SCRIPT_S = 10.0
 #: At the end of a run, the batches that are left in a stream are counted for this long.
 COUNT_UNREAD_S = 2.0
 #: After a trainer's last commit, the other processes give the main one this long to take the lock

@@ -4,6 +4,8 @@ from collections.abc import Generator
 from queue import SimpleQueue
 from types import SimpleNamespace
 
+from torch.distributed import HashStore
+
 from spareline._native import Done, GroupMembers, Peer, Roster, Sum, Task
 
 
@@ -23,7 +25,11 @@ class StubRun:
     def connect(self, parameters, facts, steps, **_) -> SimpleNamespace:
         """Takes the place of `Connection`."""
         host = _Host(self, steps)
-        return SimpleNamespace(host=host, close=lambda: host.rosters.put(None))
+        return SimpleNamespace(
+            host=host,
+            store=SimpleNamespace(store=HashStore()),
+            close=lambda: host.rosters.put(None),
+        )
 
 
 class _Host:

@@ -7,6 +7,7 @@ import textwrap
 import time
 import weakref
 from collections import deque
+from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
@@ -15,9 +16,11 @@ import torch
 from tqdm import tqdm
 
 import spareline
+from cluster import PATIENCE_S, Cluster
 from spareline import BadInputError
 from test_plain_pytorch import stub_run  # noqa: F401
 
+HOST_DATA = Path(__file__).with_name("host_data_script.py")
 WEIGHT = 1.0
 
 
@@ -355,3 +358,16 @@ def test_local_rank_taken_for_the_rank_is_refused(line: str, tmp_path, monkeypat
 )
 def test_local_rank_may_choose_what_belongs_to_the_machine(line: str, tmp_path, monkeypatch):
     build_run_beside(line, tmp_path, monkeypatch)
+
+
+def test_local_rank_under_another_name_is_refused_before_the_first_step(cluster: Cluster):
+    cluster.launch("--groups 3 --min-groups 3 --spares 0", HOST_DATA, "argument")
+    assert cluster.launcher.wait(PATIENCE_S) != 0
+    assert "computed different gradients in their warm-up" in cluster.output()
+    assert not cluster.commits()
+
+
+def test_one_host_that_differs_may_be_a_faulty_machine_and_is_only_named(cluster: Cluster):
+    cluster.launch("--groups 3 --min-groups 3 --spares 0", HOST_DATA, "comparison")
+    cluster.finish()
+    assert "[h0] warning: this host and others computed different" in cluster.output()

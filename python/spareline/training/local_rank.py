@@ -3,29 +3,30 @@
 That is right under torchrun on one machine. Here it numbers a machine's hosts, so the spare that
 replaces a rank has another, and would silently take another part of the data or of the model.
 
-No pass can show that. A host with another number may come only weeks later, and to change the
-number in a pass would send tensors to another host's GPU. So this check reads the script's source.
+`WarmupComparison` shows that if the hosts of a lane begin with different numbers. But on machines
+that are all alike, such a host may come only weeks later, and to change the number in a pass would
+send tensors to another host's GPU. So this check reads the script's source.
 """
 
 import ast
 import re
-import sys
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 
+from spareline import script
 from spareline.heuristics import Check
-from spareline.script import source_file
 
 # What belongs to the machine may follow its number. Seeds are replaced or compared anyway.
 _OF_THE_MACHINE = re.compile(r"cuda|xpu|device|gpu|cpu|core|numa|affinity|port|sleep|seed", re.I)
 _CHOOSES_A_PART = re.compile(r"(\w+_)?(rank|index|stage|shard)(_id|_index)?")
 
 
+def reads_local_rank() -> bool:
+    return any("local_rank" in source.lower() for source in script.sources().values())
+
+
 def check_local_rank() -> None:
-    sources = {}
-    for file in filter(None, map(source_file, list(sys.modules))):
-        with suppress(OSError, ValueError):
-            sources[file] = file.read_text()
+    sources = script.sources()
     # A helper often leaves the number in an attribute, such as `args.local_rank`, for other files.
     shared = {name for it in sources.values() for name in _names(_parse(it, ()), ()) if "." in name}
     for file, source in sources.items():

@@ -1,9 +1,12 @@
 """Asks whether a host of another group has found the same, which no faulty machine can explain."""
 
+from collections.abc import Callable, Iterator
 from concurrent.futures import as_completed
 from contextlib import suppress
 from functools import partial
 from uuid import uuid4
+
+import torch.distributed as dist
 
 from spareline._native import Peer, Roster
 from spareline.background import in_background
@@ -28,13 +31,26 @@ class Witness:
     def confirms(self, finding: str, seconds: float) -> bool:
         """Of the hosts that have the same finding, all but the first learn of another."""
         stores = self.peers[:_STORES] if len(self.peers) > 1 else []
-        asked = [in_background("witness", partial(self._ask, it, finding)) for it in stores]
-        with suppress(TimeoutError):
-            answers = as_completed(asked, seconds)
-            return any(each.exception() is None and each.result() for each in answers)
-        return False
+        firsts = self._ask(stores, lambda it: it.compare_set(finding, "", self._name), seconds)
+        return any(name != self._name.encode() for name in firsts)
 
-    def _ask(self, peer: Peer, key: str) -> bool:
-        attempts = iter([True])
-        with store_of(peer, lambda: next(attempts, False), user=self) as store:
-            return store.compare_set(key, "", self._name) != self._name.encode()
+    def read(self, key: str, seconds: float) -> Iterator[bytes]:
+        """What some other hosts have put into their own stores."""
+        peers, own = (self.roster and self.roster.participants) or ([], 0)
+        others = [*peers[:own], *peers[own + 1 :]][:_STORES]
+        values = self._ask(others, lambda it: it.get(key) if it.check([key]) else b"", seconds)
+        return filter(None, values)
+
+    def _ask(
+        self, peers: list[Peer], question: Callable[[dist.Store], bytes], seconds: float
+    ) -> Iterator[bytes]:
+        """The answers that come in time."""
+
+        def ask(peer: Peer) -> bytes:
+            attempts = iter([True])
+            with store_of(peer, lambda: next(attempts, False), user=self) as store:
+                return question(store)
+
+        asked = [in_background("witness", partial(ask, each)) for each in peers]
+        with suppress(TimeoutError):
+            yield from (it.result() for it in as_completed(asked, seconds) if not it.exception())
