@@ -1,6 +1,7 @@
 """A script with state that Spareline does not know gives plain PyTorch's result, or is refused."""
 
 import copy
+import re
 from pathlib import Path
 from signal import SIGKILL
 
@@ -541,6 +542,7 @@ def test_a_write_through_data_is_not_blamed_on_the_machine(
     assert cluster.launcher.wait(PATIENCE_S) != 0
     assert cause in cluster.output()
     assert "Run(on_step=...)" in cluster.output()
+    assert re.search(r"`model\.bias\.data` in line .*`model\.weight\.data\[0\]`", cluster.output())
 
 
 def test_a_spare_does_not_train_on_without_a_change_that_was_refused(cluster: Cluster):

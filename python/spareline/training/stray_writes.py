@@ -7,9 +7,13 @@ A group that trains alone has no witness. If its change is more than one bit, th
 to resume then costs little, whereas to undo a write of the script's would train something else.
 """
 
+import ast
+import re
 from collections import deque
+from collections.abc import Iterator
+from contextlib import suppress
 
-from spareline import timeouts
+from spareline import script, timeouts
 from spareline.heuristics import Check
 from spareline.state.digest import is_one_bit
 from spareline.state.state import State
@@ -17,6 +21,7 @@ from spareline.training.witness import Witness
 
 _CHANGES_MAX = 3
 _WITHIN_DIGESTS = 16
+_LISTED_MAX = 5
 
 
 class StrayWrites:
@@ -44,8 +49,35 @@ class StrayWrites:
         Check.STRAY_WRITES.refuse(
             f"near step {step}, a parameter or an optimizer's state has changed outside a commit, "
             f"{sign}. That is the sign of a loop that writes to it through `.data` or numpy, "
-            "which a host that catches up would miss",
+            f"which a host that catches up would miss{_list_writes()}",
             "move code such as `p.data.clamp_(...)` into Run(on_step=...), which every host calls "
             "once for each step; if there is no such code, test this machine's memory",
             halts_run=halts_run,
         )
+
+
+def _list_writes() -> str:
+    """The digest is one sum over all tensors, so the script's source has to name the tensor."""
+    found = []
+    for file, source in script.sources().items():
+        with suppress(SyntaxError, ValueError):
+            targets = sorted(_targets(ast.parse(source)), key=lambda it: it.lineno)
+            named = ((ast.unparse(each), each.lineno) for each in targets)
+            found += [
+                f"`{text}` in line {line} of {file.name}"
+                for text, line in named
+                if re.search(r"\.(data\b|numpy\(\))", text) and ".grad." not in text
+            ]
+    return f". The script writes to {', '.join(found[:_LISTED_MAX])}" if found else ""
+
+
+def _targets(tree: ast.AST) -> Iterator[ast.expr]:
+    """All that is assigned to, or changed by a method such as `clamp_`."""
+    for node in ast.walk(tree):
+        match node:
+            case ast.Assign(targets=targets):
+                yield from targets
+            case ast.AugAssign(target=target):
+                yield target
+            case ast.Call(func=ast.Attribute(value=target, attr=method)) if method.endswith("_"):
+                yield target
