@@ -26,7 +26,7 @@ With 951 modules and 1,140 parameters, all checks of the loop took 5.1 ms of the
 ## What to watch
 
 In a `for` loop the body's temporaries are in the same frame as its state. To test `loss` and `logits` would stall every run for two passes on
-each new host. So the bytecode decides: a variable is left out if the loop always assigns it before it reads it, or only adds to it, as to
+each new host. So the source decides: a variable is left out if the loop always assigns it before it reads it, or only adds to it, as to
 a running loss. An ordinary loop then has nothing that changes.
 
 [We had believed](ten-more-ports.md#limits-that-were-wrong-answers) that a frame's variables cannot be set from outside. They can, as a debugger sets them.
@@ -37,7 +37,11 @@ Before Python 3.13, `f_locals` is a copy that would keep the last pass's activat
 A test shows that the gradient of *this* step does not depend on a value. A penalty that is applied in every 16th step passes it, and so does a
 counter that matters from step 1,000 on. We considered setting a counter forward, but that would run the script's evaluations and exits. So a value that
 passes is named in a warning, unless the pass sets it again. The same holds for the count of `enumerate`, and for a tensor that is too large to keep a copy of.
-A timer that is read before `run.step` draws that warning too. Until now the warnings of checks had not reached the terminal of `spareline run` at all.
+Until now the warnings of checks had not reached the terminal of `spareline run` at all.
+
+The first version read bytecode, and warned of every timer and meter that a loop updates before `run.step`, as most real loops do. To tell those apart takes
+statements and branches, which the syntax tree has and which do not change with Python's version. A value that flows only into other such values, into logs or
+into code of the main group now draws no warning. That guess goes by names, so it only decides on the warning, and every change is still tested.
 
 ## Halting a run that has been training
 

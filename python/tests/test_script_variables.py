@@ -2,6 +2,7 @@
 
 import copy
 import importlib
+import math
 import sys
 import textwrap
 import time
@@ -18,6 +19,7 @@ from tqdm import tqdm
 import spareline
 from cluster import PATIENCE_S, Cluster
 from spareline import BadInputError
+from spareline.training.variables import Search
 from test_plain_pytorch import stub_run  # noqa: F401
 
 HOST_DATA = Path(__file__).with_name("host_data_script.py")
@@ -270,15 +272,47 @@ def test_an_ordinary_for_loop_trains_as_in_plain_pytorch_without_a_test_or_a_war
     assert not any(passes[passes.index(False) :]) and not caplog.text
 
 
-def test_a_timer_costs_one_test_and_is_named(caplog):
-    (model, run), ended, passes = build(), time.monotonic(), []
-    for batch in run.batches(ones, steps=7):
-        passes.append((run.is_warmup_pass, time.monotonic() - ended))
-        model(batch).square().mean().backward()
-        if run.step():
-            ended = time.monotonic()
-    assert [is_warmup for is_warmup, _ in passes[-13:]].count(True) <= 2
-    assert caplog.text.count("changes the variable `ended` on this host only") == 1
+class Meter:
+    total = count = average = 0
+
+    def update(self, value: float) -> None:
+        self.total += value
+        self.count += 1
+        self.average = self.total / self.count
+
+
+def test_timers_meters_and_logs_before_the_step_cost_one_test_and_draw_no_warning(caplog):
+    (model, run), ended, waits, passes = build(), time.time(), Meter(), []
+    smoothed, best = 0.0, math.inf
+    for number, batch in enumerate(run.batches(ones, steps=12)):
+        waits.update(time.time() - ended)
+        passes.append(run.is_warmup_pass)
+        if run.is_main and run.current_step > 1:
+            with run.evaluating():
+                best = min(best, model(batch).sum().item())
+        (loss := model(batch).square().mean()).backward()
+        smoothed = 0.9 * smoothed + 0.1 * loss.item()
+        if number % 10 == 0:
+            print(number, smoothed, waits.average)
+        run.step()
+        ended = time.time()
+    assert not caplog.text
+    # `best` begins to change later than the others, and so has a test of its own.
+    assert sum(passes[passes.index(False) :]) <= 6
+
+
+def test_a_dataset_in_nested_lists_is_not_read_in_every_step():
+    rows = [[[1.0] * 200 for _ in range(200)] for _ in range(20)]
+    search = Search([lambda: rows], [], torch.nn.Identity(), [])
+    assert sum(len(each.read()) for each in search.variables[1:]) < 2500
+
+
+def test_a_loop_whose_source_is_missing_is_named(caplog):
+    model, run = build()
+    source = "def step(batch): model(batch).sum().backward(); run.step()"
+    exec(compile(source, "gone.py", "exec"), names := globals() | {"model": model, "run": run})
+    run.train(names["step"], ones, steps=1)
+    assert "the source of the loop is not available" in caplog.text
 
 
 def test_a_value_that_matters_only_in_some_steps_is_named(train, caplog):

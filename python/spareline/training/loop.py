@@ -16,13 +16,15 @@ from types import FrameType
 from typing import Any
 
 from spareline.errors import refusal
-from spareline.training.bytecode import Loop, find_loop
+from spareline.training.syntax import Loop, find_loop
 
 
 class Batches:
     """Iterate over it once. Call `close` to take this host out of the run on purpose."""
 
-    def __init__(self, loop: Generator[Any, None, None], watch: Callable[[Loop], None]) -> None:
+    def __init__(
+        self, loop: Generator[Any, None, None], watch: Callable[[Loop | None], None]
+    ) -> None:
         """`watch` is given the script's loop, before the first batch."""
         self._loop, self._watch = loop, watch
 
@@ -44,9 +46,8 @@ class Batches:
         self._loop.close()
 
     def _find_script(self) -> None:
-        is_first = inspect.getgeneratorstate(self._loop) == inspect.GEN_CREATED
-        if is_first and (loop := find_loop(sys._getframe())):
-            self._watch(loop)
+        if inspect.getgeneratorstate(self._loop) == inspect.GEN_CREATED:
+            self._watch(find_loop(sys._getframe()))
 
 
 def _refuse_unless_raising(frame: FrameType | None, handled: BaseException | None) -> None:
