@@ -123,6 +123,24 @@ fn a_device_that_is_cut_off_or_hangs_in_a_collective_is_the_first_to_be_replaced
     }
 }
 
+/// The other ranks' collectives fail before the leader has missed a heartbeat.
+#[test]
+fn no_other_rank_is_blamed_when_a_machine_loses_power() {
+    for seed in 0..20 {
+        let mut world = at_step(sharded(4, 3, 100 + 100 * (seed % 4)), seed, 3);
+        assert_eq!(world.run_for(Duration::from_millis(13 * seed)), Ok(()));
+        let node = holder(&world, "g1r1");
+        world.take_changes();
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, FOR_GOOD);
+        assert_comes(&mut world, |world| holder(world, "g1r1") != node && is_whole(world));
+        for change in world.take_changes() {
+            if let Change::Fault { slot, .. } = change {
+                assert_eq!(slot.unwrap().to_string(), "g1r1", "seed {seed}");
+            }
+        }
+    }
+}
+
 #[test]
 fn a_group_without_a_spare_returns_when_its_dead_path_works_again() {
     let mut world = at_step(Shape { spares_per_domain: 0, ..sharded(4, 3, 100) }, 0, 8);

@@ -92,6 +92,9 @@ impl Leader {
         if report.computed > computed || report.ready_for > ready_for || awaits_review {
             session.finished_at = now;
         }
+        if report.trouble != session.report.trouble {
+            session.troubled_at = now;
+        }
         let is_urgent = awaits_review
             || report.trouble != session.report.trouble
             || report.reception != session.report.reception && self.votes.is_complete();

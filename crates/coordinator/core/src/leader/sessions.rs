@@ -51,6 +51,8 @@ pub struct Session {
     pub(super) finished_at: Now,
     /// How it has fared since its group last changed.
     pub(super) rejoin: Rejoin,
+    /// When it first reported its present trouble.
+    pub(super) troubled_at: Now,
     /// When this leader gave it its slot.
     pub(super) assigned_at: Now,
     /// When it last reported that it hears the leader.

@@ -46,12 +46,10 @@ pub(super) fn detect(view: View, stragglers: &Stragglers) -> Vec<Suspicion> {
 fn check_host(view: View, host: HostId) -> Option<Suspicion> {
     let (session, timing, participates) =
         (view.session(host), view.timing(), view.participates(host));
-    let is_group_alive =
-        || view.group(host).is_some_and(|it| view.members(it).all(|h| view.is_alive(h)));
     let fact = match (view.presence(host), view.trouble(host)) {
         (Presence::Closed, _) if participates => Some(Cause::Closed),
         (Presence::Alive, Some(TroubleKind::Corrupt)) => Some(Cause::Corrupt),
-        (Presence::Alive, Some(TroubleKind::Failed)) if participates || is_group_alive() => {
+        (Presence::Alive, Some(TroubleKind::Failed)) if !may_have_lost_a_rank(view, host) => {
             Some(Cause::TrainerFailed)
         }
         (Presence::Alive, _) if participates && view.holding(host).is_none() => {
@@ -93,4 +91,18 @@ fn check_host(view: View, host: HostId) -> Option<Suspicion> {
     let observed = session.heard_at.saturating_sub(session.hearing_at);
     (session.report.deaf && view.is_alive(host) && observed > limit)
         .then(|| Suspicion::new(severity, host, Cause::Deaf, Evidence::Deaf { observed, limit }))
+}
+
+/// Whether the host's trainer may have failed only because another rank of its group is gone.
+///
+/// A machine that loses power closes no connection, but can break a collective at once. So a failure
+/// counts only when the other ranks have been heard after it, or have had the time to be evicted.
+fn may_have_lost_a_rank(view: View, host: HostId) -> bool {
+    let failed_at = view.session(host).troubled_at;
+    // The last heartbeat of a dead host may still be on its way.
+    let since = failed_at + view.run_state.spec().heartbeat() / 2;
+    let group = view.group(host).into_iter().flat_map(|it| view.members(it));
+    let is_in_doubt = |it| !view.is_alive(it) || view.session(it).heard_at < since;
+    group.filter(|&it| it != host).any(is_in_doubt)
+        && !(view.participates(host) && view.now > failed_at + view.heartbeat_timeout * 3)
 }
