@@ -17,6 +17,7 @@ from pathlib import Path
 ROOT = Path(__file__).parents[1]
 #: The tests of each file. The others are tested by test_exchange.py.
 TESTS = {
+    "gradients/paths.py": ["test_gpu_faults.py", "-k", "between_groups and faults0"],
     "gradients/probe.py": ["test_gpu_faults.py", "-k", "between_groups and faults0"],
     "parallel/communicator.py": ["test_gpu_communicator.py"],
     "tensors.py": ["test_trainer.py", "test_digest.py", "-k", "cuda or gpu"],
@@ -68,8 +69,12 @@ REMOVALS = {
         "self._drain(round)",
     ),
     "drain-gloo": ("gradients/rounds.py", "round.reduction.drain()", "pass"),
-    "probe-after-aborts": ("gradients/probe.py", "share(not self._aborts_end())", "share(False)"),
-    "probe-after-device": ("gradients/probe.py", "device(self._stream.record(),", "device(None,"),
+    "probe-after-aborts": (
+        "gradients/probe.py",
+        "share(not self._paths.aborts_end())",
+        "share(False)",
+    ),
+    "probe-after-device": ("gradients/paths.py", "device(self._stream.record(),", "device(None,"),
     "transfer-after-round": (
         "gradients/transfer.py",
         "torch.cuda.current_stream(device).wait_event(is_idle)",

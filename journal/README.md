@@ -90,6 +90,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Buckets during the backward pass](buckets-during-backward.md) | Early buckets as checked guesses, over NCCL or Gloo. |
 | [One order of launch](one-order-of-launch.md) | An exchange that cannot deadlock on NCCL, and blame when no group finishes. |
 | [Blame inside a group](blame-inside-a-group.md) | Finding the slow, hung or cut-off GPU when all ranks look alike. |
+| [Finding a dead path, whatever the size](finding-a-dead-path.md) | One communicator for most rounds, a witness for two hosts, and set-up. |
 | [Two reductions](two-reductions.md) | The ordered exchange against the backend's own all-reduce. |
 | [Without each synchronization](each-synchronization.md) | Which waits of the exchange a test holds, and why the others stay. |
 | [Rejoining in one round](rejoining-in-one-round.md) | The state over NCCL after the warm-up, and why CPUs keep their chunks. |

@@ -31,6 +31,9 @@ STANDSTILL_S = 0.5
 #: A rank whose rendezvous has failed on NCCL waits this long for the others to get stuck too and
 #: begin a probe, and then for the leader's verdict.
 RENDEZVOUS_PROBE_S = 2 * NCCL_CONNECT_S
+#: A set-up is aborted and probed once all of its ranks have stood in collectives for this long. It
+#: doubles after each probe that finds no broken path.
+SETUP_STALL_S = 30.0
 #: If a connection fails and no process is replaced, the network is at fault. Starting over retries.
 REPLACEMENT_S = 60.0
 #: A rank that catches up waits at least this long for the others, if they must update together.

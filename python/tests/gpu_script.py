@@ -33,6 +33,9 @@ torch.use_deterministic_algorithms(True)
 loader = DataLoader(Text(CONTEXT), batch_size=4, shuffle=True)
 
 spareline.init_process_group(device_id=int(os.environ["LOCAL_RANK"]))
+# A test may strike this process before it has used any path.
+while (out / "set-up.hold").exists():
+    time.sleep(0.05)
 torch.manual_seed(0)
 part = parallelize(kind, "cuda")
 optimizers = build_optimizers(part.model, "adamw", lr=5e-3)

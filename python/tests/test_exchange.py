@@ -9,6 +9,7 @@ import weakref
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import nullcontext
 from functools import reduce
+from itertools import combinations
 from queue import SimpleQueue
 
 import numpy as np
@@ -55,6 +56,9 @@ class Host:
 
     def offer_sum(self, round: object, offset: int, bucket: np.ndarray) -> None:
         self.offered[offset] = bucket.tobytes()
+
+    def witness(self) -> None:
+        pass
 
     def count_collective(self) -> None:
         pass
@@ -699,13 +703,10 @@ def test_the_warm_up_holds_all_the_memory_that_the_exchange_takes_later(
 
 @pytest.mark.parametrize("size", [2, 3, 4, 7, 48])
 def test_a_probe_pairs_every_two_hosts_once(size):
-    rounds = [
-        [probe.partner(i, nth, size) for i in range(size)] for nth in range(probe.rounds_for(size))
-    ]
-    assert all(each[each[rank]] == rank for each in rounds for rank in range(size))
-    for rank in range(size):
-        met = [each[rank] for each in rounds if each[rank] != rank]
-        assert sorted([rank, *met]) == list(range(size))
+    rounds = probe.in_rounds(probe.all_pairs(size))
+    assert len(rounds) == size - 1 + size % 2
+    assert all(len(set(sum(each, ()))) == 2 * len(each) for each in rounds)
+    assert sorted(pair for each in rounds for pair in each) == [*combinations(range(size), 2)]
 
 
 def test_no_communicator_is_connecting_while_the_interpreter_shuts_down(peer, monkeypatch):

@@ -4,7 +4,10 @@ Each run must end with the weights of a reference that follows its log. `make te
 sets FULL_FAULTS, for every layout with one hardware queue and with eight.
 """
 
+import json
 import shutil
+import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
@@ -349,6 +352,53 @@ def test_faults_between_groups_of_gpus(cluster: Cluster, layout, queues, faults,
         finish_unsharded(cluster)
     else:
         finish_sharded(cluster, layout, groups)
+
+
+@pytest.mark.parametrize(("groups", "queues"), [in_full(2, 1), in_full(2, 8), in_full(8, 1)])
+def test_a_dead_nic_among_few_gpus_or_many_is_replaced_first(cluster: Cluster, groups: int):
+    """Two groups need a spare as their witness, and the probe of eight has a sweep."""
+    cluster.start(f"--groups {groups} --spares 1 {OPTIONS}", "--device cuda --own-gpu")
+    cluster.train(groups=groups)
+    for group in 0, 1:
+        cluster.until("there was a spare", lambda: len(cluster.status()["hosts"]) > groups)
+        host = cluster.holder(group)
+        with (
+            costing_only(cluster, group),
+            replacing_first(cluster, host),
+            fault(cluster, "nic", host),
+        ):
+            cluster.train(groups=groups - 1, steps=1)
+        cluster.train(groups=groups)
+    if groups > 2:
+        # The last round of the probe has this pair.
+        ends = groups - 2, groups - 1
+        with costing_only(cluster, *ends), fault(cluster, "path", *map(cluster.holder, ends)):
+            cluster.train(groups=groups - 1, steps=1)
+    cluster.train(groups=groups, steps=15)
+    cluster.stop()
+    check(cluster, groups=groups, device="cuda")
+
+
+@pytest.mark.parametrize("queues", [1])
+@pytest.mark.parametrize(
+    ("arguments", "expected"),
+    [
+        ("9 path-2-3 path-2-7", {"2": [3, 7]}),
+        ("2 nic-0", {"0": [1, 2]}),
+        in_full("2 nic-1", {"1": [0, 2]}),
+        in_full("2 path-0-1", {"0": [1], "1": [0]}),
+        in_full("8", {}),
+        in_full("24 path-22-23", {"22": [23], "23": [22]}),
+        in_full("8 nic-5", {"5": [2, 4]}),
+        in_full("7 connect-hang-0", {"0": [2, 4]}),
+        # Ranks 0 and 5 share neither a row nor a column, so training does not need their path.
+        in_full("16 path-1-13 path-0-5 path-0-6 --mesh-width 4", {"1": [13], "13": [1]}),
+    ],
+)
+def test_a_probe_among_many_gpus_names_the_dead_paths(arguments: str, expected: dict):
+    command = [sys.executable, HERE / "probe_script.py", *arguments.split()]
+    printed = subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout
+    assert json.loads(printed)["unreachable"] == expected
 
 
 @pytest.mark.parametrize("queues", [in_full(1), in_full(8)])

@@ -85,7 +85,7 @@ def a_stuck_script(cluster: Cluster, ranks: int) -> None:
 
 
 def dead_paths_to_all_mates(cluster: Cluster, ranks: int) -> None:
-    """With two ranks, nothing shows which end is at fault."""
+    """With two ranks this is one path, and nothing shows which end is at fault."""
     host, *mates = (cluster.holder(0, (1 + rank) % ranks) for rank in range(ranks))
     suspects = [host, *mates * (ranks == 2)]
     with replacing_first(cluster, 0, *suspects) as wait, ExitStack() as faults:
@@ -114,12 +114,9 @@ def a_hanging_connect(cluster: Cluster, ranks: int) -> None:
     with fault(cluster, "connect-hang", host):
         cluster.send(SIGKILL, killed)
         cluster.until("the slot was filled", lambda: cluster.holder(1, 0) != killed)
-        suspects = [host, *[cluster.holder(1, 0)] * (ranks == 2)]
-        with replacing_first(cluster, 1, *suspects) as wait:
+        with replacing_first(cluster, 1, host) as wait:
             wait()
-            cluster.until(
-                "the host had lost its slot", lambda: ranks == 2 or host not in slots(cluster)
-            )
+            cluster.until("the host had lost its slot", lambda: host not in slots(cluster))
     cluster.train(groups=GROUPS, steps=3)
 
 
@@ -182,23 +179,60 @@ def test_the_host_at_fault_among_a_groups_gpus_is_replaced_first(
 
 
 @NEEDS_NEW_TORCH
-@pytest.mark.parametrize(("layout", "queues"), [in_full("fsdp+tp", 1), in_full("fsdp+pp", 8)])
-def test_a_gpu_whose_nic_is_dead_is_replaced_first(cluster: Cluster, layout: str):
-    """It takes three groups and three ranks to tell a dead NIC from the other end of its path."""
-    with training(cluster, layout, groups=3):
-        # The NIC dies at any moment, which is mostly in a pass.
-        host = cluster.holder(0, 1)
-        with replacing_first(cluster, 0, host) as wait, fault(cluster, "nic", host):
-            wait()
-        # A dead path holds this host in the exchange until its NIC has died.
-        host = cluster.holder(1, 2)
-        with replacing_first(cluster, 1, host) as wait, ExitStack() as faults:
-            with fault(cluster, "path", host, cluster.holder(2, 2)):
-                generation = cluster.status()["generation"]
-                cluster.until("a redo", lambda: cluster.status()["generation"] > generation)
-                time.sleep(1)
-                faults.enter_context(fault(cluster, "nic", host))
-            wait()
+@pytest.mark.parametrize(
+    ("layout", "groups", "queues"),
+    [
+        *(in_full("fsdp+tp", 3, 1), in_full("fsdp+pp", 3, 8)),
+        *(in_full("fsdp", 2, 1), in_full("fsdp+ep", 2, 8)),
+    ],
+)
+def test_a_gpu_whose_nic_is_dead_is_replaced_first(cluster: Cluster, layout: str, groups: int):
+    """Among two groups or two ranks, it takes a witness to tell it from the end of its one path."""
+    with training(cluster, layout, groups):
+        for group, rank in (0, 1), (1, 0):
+            # The NIC dies at any moment, which is mostly in a pass.
+            host = cluster.holder(group, rank)
+            with replacing_first(cluster, group, host) as wait, fault(cluster, "nic", host):
+                wait()
+            # A dead path holds this host in the exchange until its NIC has died.
+            host = cluster.holder(group, rank)
+            with replacing_first(cluster, group, host) as wait, ExitStack() as faults:
+                with fault(cluster, "path", host, cluster.holder(1 - group, rank)):
+                    generation = cluster.status()["generation"]
+                    cluster.until("a redo", lambda g=generation: cluster.status()["generation"] > g)
+                    time.sleep(1)
+                    faults.enter_context(fault(cluster, "nic", host))
+                wait()
+
+
+@NEEDS_NEW_TORCH
+@pytest.mark.parametrize(
+    ("layout", "queues", "kind"),
+    [
+        in_full("fsdp+tp", 1, "nic"),
+        in_full("fsdp", 8, "nic"),
+        in_full("fsdp+pp", 8, "connect-hang"),
+    ],
+)
+def test_a_gpu_that_is_cut_off_before_the_loop_is_replaced_first(
+    cluster: Cluster, layout: str, kind: str
+):
+    hold, ranks = cluster.out / "set-up.hold", RANKS[layout]
+    hold.touch()
+    options = f"--groups {GROUPS} --hosts-per-group {ranks} --spares 1 {OPTIONS}"
+    cluster.launch(options, HERE / "gpu_script.py", cluster.out, layout)
+    cluster.until(
+        "all hosts had joined", lambda: len(cluster.status().get("hosts", [])) > 2 * ranks
+    )
+    cluster.until("all slots were filled", lambda: len(slots(cluster)) == 2 * ranks)
+    host, before = cluster.holder(1, 1), set(slots(cluster))
+    with fault(cluster, kind, host):
+        hold.unlink()
+        cluster.until("a host was replaced", lambda: before - set(slots(cluster)))
+        assert before - set(slots(cluster)) == {host}
+        cluster.train(groups=GROUPS)
+    cluster.stop()
+    assert_identical(cluster.export(), follow_log(cluster, layout, "adamw", GROUPS, ranks, "cuda"))
 
 
 @contextmanager

@@ -19,7 +19,7 @@ pub struct Activity {
     pub waits_for: Option<Blocker>,
     /// How long ago the trainer was told to abort its task, if it has still not returned.
     pub cancelled_for: Option<Duration>,
-    /// How many collectives the trainer has entered in its current or latest rendezvous or
+    /// How many collectives the trainer has entered in its current or latest set-up, rendezvous or
     /// forward and backward pass, in all of its process groups together.
     pub collectives: u32,
     /// How long the trainer has been blocked in those collectives.

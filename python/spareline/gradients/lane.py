@@ -64,10 +64,10 @@ class Lane:
         self._is_on_gpu = device.type == "cuda"
         self._may_use_nccl = self._is_on_gpu and backends.uses_nccl
         self._unfinished: list[dist.Work] = []
-        self._own_store_user = name, rank
+        self.own_store_user = name, rank
         self._communicator = None
         if self.size > 1:
-            store_user = store_user or self._own_store_user
+            store_user = store_user or self.own_store_user
             backends = replace(backends, own_ip=peers[rank].ip)
             gpu = device if self._is_on_gpu else None
             self._communicator = Communicator(
@@ -82,6 +82,10 @@ class Lane:
     def has_met(self) -> bool:
         """Whether all hosts have reached the store, from where on only the backend is at work."""
         return self._communicator is None or self._communicator.has_met
+
+    @property
+    def met_at(self) -> float:
+        return 0.0 if self._communicator is None else self._communicator.met_at
 
     @property
     def is_connected(self) -> bool:
@@ -117,6 +121,13 @@ class Lane:
         options = dist.BroadcastOptions()
         options.rootRank = root
         return self._launch(lambda group: group.broadcast, ([tensor],), options)
+
+    def send_and_receive(self, message: Tensor, peer: int) -> None:
+        """Only for NCCL. The current stream waits for both, and no other host takes part."""
+        assert self._communicator is not None
+        with self._communicator.use() as group:
+            for call in (group.send, group.recv)[:: 1 if self.rank < peer else -1]:
+                call([message], peer, 0).wait()
 
     def wait(self, work: dist.Work | None) -> None:
         if work is not None and self._communicator is not None:
@@ -154,7 +165,7 @@ class Lane:
         self.is_aborted = True
         if self._communicator is not None:
             self._communicator.abort(reason, wait=False)
-            forget_store(self.peers[0], self._own_store_user)
+            forget_store(self.peers[0], self.own_store_user)
 
     def _launch(
         self, method: Callable[[Any], Any], arguments: tuple[object, ...], options: Any

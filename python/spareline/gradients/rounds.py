@@ -17,7 +17,7 @@ import numpy as np
 import torch
 
 from spareline import timeouts, torch_compat
-from spareline._native import Done, Roster
+from spareline._native import Done, Peer, Roster
 from spareline.background import exiting, in_background
 from spareline.gradients.gradient import Gradient, Offer
 from spareline.gradients.lane import Lane, Lanes
@@ -43,6 +43,9 @@ class Host(Protocol):
 
     def offer_sum(self, round: tuple[int, int, int], offset: int, bucket: np.ndarray) -> None:
         """Shows the host a reduced bucket, so that it can store that before the sum is whole."""
+
+    def witness(self) -> Peer | None:
+        """An idle host against which this one may test its GPU's network."""
 
     def count_collective(self) -> None:
         """Shows the failure detector that the current task is making progress."""
@@ -239,7 +242,7 @@ class Rounds:
         probe = self._probe_of(round) if round.lane.is_untried_nccl else None
         if probe is not None:
             self._wait_for_verdict(round, unless=lambda: probe.has_everyone)
-            findings = probe.run()
+            findings = probe.run(self.host.witness)
             if findings.unreachable:
                 return Done.Unreachable([peer.incarnation for peer in findings.unreachable])
             if findings.has_hung:

@@ -17,10 +17,11 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Callable
 from contextlib import suppress
-from typing import TypeVar
+from typing import TypeAlias, TypeVar
 
 import torch
 
+from spareline import torch_compat
 from spareline._native import Host
 from spareline.background import exiting, in_background
 
@@ -29,11 +30,30 @@ _POLL_S = 0.01
 T = TypeVar("T")
 
 
+class _PinnedFlag:
+    """An event that is read from pinned memory.
+
+    To query a real one would break a CUDA graph that the script captures before its loop.
+    """
+
+    def record(self, stream: torch.cuda.Stream) -> None:
+        with torch_compat.without_dispatch_modes():
+            flag = torch.zeros(1, dtype=torch.int32, device="cpu", pin_memory=True)
+            flag.copy_(torch.ones(1, dtype=torch.int32, device=stream.device), non_blocking=True)
+            self._flag = flag.numpy()
+
+    def query(self) -> bool:
+        return bool(self._flag[0])
+
+
+_Mark: TypeAlias = "torch.cuda.Event | _PinnedFlag"
+
+
 class DeviceWaits:
     def __init__(self, host: Host, device: torch.device) -> None:
         self._host, self.device = host, device
         #: By stream, the events that it has not passed, each with whether it begins a wait.
-        self._marks: defaultdict[int, deque[tuple[torch.cuda.Event, bool]]] = defaultdict(deque)
+        self._marks: defaultdict[int, deque[tuple[_Mark, bool]]] = defaultdict(deque)
         #: Events that have been passed. To record one again is cheaper than to create one.
         self._spare: list[torch.cuda.Event] = []
         self._lock = threading.Lock()
@@ -44,14 +64,14 @@ class DeviceWaits:
         # Not the thread that aborts collectives: a driver that hangs in a query must not stop that.
         in_background("device waits", self._watch)
 
-    def around(self, call: Callable[[], T]) -> T:
+    def around(self, call: Callable[[], T], *, is_in_setup: bool) -> T:
         """Makes a call that may have the current stream wait for other ranks."""
         stream = torch.cuda.current_stream(self.device)
-        self._mark(stream, begins=True)
+        self._mark(stream, is_in_setup, begins=True)
         try:
             return call()
         finally:
-            self._mark(stream, begins=False)
+            self._mark(stream, is_in_setup, begins=False)
 
     def poll(self) -> None:
         # After a device error every query raises. The training loop meets that error too.
@@ -60,7 +80,8 @@ class DeviceWaits:
             for marks in list(self._marks.values()):
                 while marks and marks[0][0].query():
                     event, begins = marks.popleft()
-                    self._spare.append(event)
+                    if not isinstance(event, _PinnedFlag):
+                        self._spare.append(event)
                     self.moved_at = time.monotonic()
                     if begins:
                         self._host.count_collective()
@@ -69,9 +90,9 @@ class DeviceWaits:
                 self.is_blocked = is_blocked
                 (self._host.begin_wait if is_blocked else self._host.end_wait)()
 
-    def _mark(self, stream: torch.cuda.Stream, *, begins: bool) -> None:
+    def _mark(self, stream: torch.cuda.Stream, is_in_setup: bool, *, begins: bool) -> None:
         try:
-            event = self._spare.pop()
+            event: _Mark = _PinnedFlag() if is_in_setup else self._spare.pop()
         except IndexError:
             event = torch.cuda.Event()
         event.record(stream)

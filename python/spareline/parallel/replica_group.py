@@ -1,25 +1,22 @@
 """This process as one rank of a replica group, from `init_process_group` to the script's end."""
 
 import json
-import os
 import threading
-import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import wait
 from contextlib import contextmanager, suppress
-from datetime import timedelta
 from enum import Enum, auto
-from typing import Any, NamedTuple
+from typing import Any
 
 import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from spareline import launcher, timeouts, torch_compat
+from spareline import timeouts
 from spareline._native import GroupMembers, Task
 from spareline.background import in_background
 from spareline.connection import Connection
-from spareline.errors import ExitReason, GroupBroken, RestartRequired, RunExit, refusal
+from spareline.errors import GroupBroken, RestartRequired, refusal
 from spareline.parallel import lockstep
 from spareline.parallel.backends import Backends
 from spareline.parallel.process_group import Call, GroupFactory, ProxyGroup, Subgroup
@@ -32,88 +29,12 @@ _AGREED_VALUES_MAX = 4
 _current: "ReplicaGroup | None" = None
 
 
-class RunShape(NamedTuple):
-    """What every host of a run knows once it has a rank."""
-
-    #: How many replica groups the run has at full strength.
-    groups: int
-    #: How many hosts each of them has.
-    ranks: int
-    #: The run's `--seed`.
-    seed: int
-
-
-def init_process_group(
-    backend: str | None = None,
-    *,
-    timeout: timedelta | None = None,
-    device_id: torch.device | int | None = None,
-) -> RunShape:
-    """Takes the place of `torch.distributed.init_process_group` for a sharded model.
-
-    It joins the run and waits for a slot. Afterwards the world of torch.distributed is this host's
-    replica group. A spare waits here until it is needed, so do all that needs no rank before it.
-
-    Args:
-        backend: As for PyTorch. By default, NCCL for CUDA tensors and Gloo for CPU tensors.
-        timeout: Only a timeout above 30 minutes has an effect: the leader decides who is late.
-        device_id: This process's GPU. By default it is that of the first CUDA tensor that a
-            collective gets, or else the model's.
-
-    Returns:
-        The size and the seed of the run, as for dividing a global batch among the groups.
-
-    Raises:
-        RunExit: The run ended while this host was a spare.
-    """
+def join(
+    connection: Connection, slot: Task.Prepare, backends: Backends, device: torch.device | None
+) -> "ReplicaGroup":
     global _current
-    if dist.is_initialized() or _current is not None:
-        raise refusal(
-            "torch.distributed is already initialized",
-            "call spareline.init_process_group() once, in place of PyTorch's own",
-        )
-    device = torch.device("cuda", device_id) if isinstance(device_id, int) else device_id
-    if device is not None and device.type == "cuda":
-        torch.cuda.set_device(device)
-    else:
-        device = None
-    backend = backend or ("cpu:gloo,cuda:nccl" if torch.cuda.is_available() else "gloo")
-    # The launcher's `sitecustomize` keeps track. Without it, any script may have read the rank.
-    is_rank_unread = getattr(os.environ, "spareline_rank_is_unread", False)
-    torch_compat.check_sharding()
-    connection = Connection(0, [], None)
-    slot = connection.host.next_task()
-    if not isinstance(slot, Task.Prepare):
-        connection.close()
-        is_released = getattr(slot, "step", None) is None
-        raise RunExit(ExitReason.RELEASED if is_released else ExitReason.NO_FINAL_WEIGHTS)
-    _take_rank(connection, slot, is_rank_unread)
-    _current = ReplicaGroup(connection, slot, Backends.named(backend, timeout), device)
-    dist.init_process_group(
-        backend, store=dist.HashStore(), rank=slot.rank, world_size=slot.ranks, timeout=timeout
-    )
-    return RunShape(slot.groups, slot.ranks, slot.seed)
-
-
-def _take_rank(connection: Connection, slot: Task.Prepare, is_rank_unread: bool) -> None:
-    """Puts the rank in the environment, unless the script may have acted on another already."""
-    true = {"RANK": str(slot.rank), "WORLD_SIZE": str(slot.ranks)}
-    wrong = [name for name, value in true.items() if os.environ.get(name, value) != value]
-    launcher.report({"rank": slot.rank})
-    if wrong and not launcher.is_present():
-        raise refusal(
-            f"{wrong[0]} is {os.environ[wrong[0]]}, but it is {true[wrong[0]]} for this host's "
-            "place in its group, and the script may have read it already",
-            "start each machine's processes with `spareline launch`, in place of torchrun",
-        )
-    if wrong and not is_rank_unread:
-        connection.host.announce_restart()
-        time.sleep(timeouts.ANNOUNCEMENT_S)
-        raise RestartRequired(
-            f"it is now rank {slot.rank}, and has read RANK={os.environ['RANK']} before "
-            "spareline.init_process_group(); read it afterwards to keep spares warm"
-        )
-    os.environ.update(true, ROLE_RANK=true["RANK"])
+    _current = ReplicaGroup(connection, slot, backends, device)
+    return _current
 
 
 def current() -> "ReplicaGroup | None":

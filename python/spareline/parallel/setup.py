@@ -19,7 +19,7 @@ from concurrent.futures import wait
 from contextlib import suppress
 from datetime import timedelta
 from functools import partial
-from typing import Any, NoReturn, TypeVar
+from typing import Any, NoReturn, Protocol, TypeVar
 
 import torch.distributed as dist
 
@@ -41,6 +41,10 @@ _DONE = "setup-done"
 _ENTERED = "setup-entered/{}"
 # A key in the store of rank 0: some process among these members must run set-up together.
 _WANTED = "setup-wanted/{}"
+
+
+class Watch(Protocol):
+    def close(self) -> None: ...
 
 
 class GroupSetup:
@@ -67,6 +71,9 @@ class GroupSetup:
         #: can come together again, and rank 0 then still has its request for a set-up.
         self._settled_members: set[str] = set()
         self._is_asked_to_restart = False
+        #: Starts to watch these processes for a dead path, as they run set-up together.
+        self.watch: Callable[[list[Peer]], Watch] | None = None
+        self._watch: Watch | None = None
 
     def call(self, call: Call) -> dist.Work | None:
         self._begin()
@@ -99,6 +106,8 @@ class GroupSetup:
 
     def complete(self, findings: Any) -> None:
         """Ends a set-up that the group ran together."""
+        if self._watch is not None:
+            self._watch.close()
         if self._record is not None and self._record.is_complete:
             self._record.findings = findings
         else:
@@ -158,6 +167,7 @@ class GroupSetup:
         members = identify(peers)
         self._ask(0, lambda store: store.set(_WANTED.format(members), ""))
         self._router.connect(peers, None)
+        self._watch = None if self.watch is None else self.watch(peers)
         try:
             self._router.wait_until_connected([self._whole_group])
         except GroupBroken:

@@ -123,6 +123,43 @@ fn a_device_that_is_cut_off_or_hangs_in_a_collective_is_the_first_to_be_replaced
     }
 }
 
+fn on_gpus(groups: u32, ranks: u32) -> Shape {
+    let mut shape = Shape { own_exchange: true, ..sharded(groups, ranks, 100) };
+    shape.spec.min_groups = 1;
+    shape
+}
+
+/// A lane or a group of two has one path, whose ends only a third host can tell apart.
+#[test]
+fn a_dead_nic_at_either_end_of_the_only_path_is_the_first_to_be_replaced() {
+    let cases = [(2, 1, "g0r0"), (2, 1, "g1r0"), (4, 2, "g1r0"), (4, 2, "g1r1"), (48, 1, "g20r0")];
+    for (groups, ranks, slot) in cases {
+        let mut world = at_step(on_gpus(groups, ranks), 0, 8);
+        let node = holder(&world, slot);
+        let to = world.host_nodes().filter(|&other| other != node).collect();
+        world.inflict(Fault::DeadPath { node, to }, FOR_GOOD);
+        assert_only_replaced(&mut world, slot, node);
+    }
+}
+
+/// Both ends reach everybody else, so either may go. Without a spare they take turns.
+#[test]
+fn a_dead_path_between_two_groups_never_keeps_both_out() {
+    for (groups, spares_per_domain) in [(2, 0), (2, 1), (3, 0), (3, 1)] {
+        let mut world = at_step(Shape { spares_per_domain, ..on_gpus(groups, 2) }, 0, 8);
+        let [node, other] = ["g0r1", "g1r1"].map(|slot| holder(&world, slot));
+        world.inflict(Fault::DeadPath { node, to: vec![other] }, FOR_GOOD);
+        let two_are_out = |it: &World| {
+            it.run_state().is_some_and(|it| it.participants().len() + 1 < groups as usize)
+        };
+        for _ in 0..5 {
+            let before = world.committed();
+            assert_eq!(world.run_until(LIMIT, two_are_out), Ok(false));
+            assert!(world.committed() > before);
+        }
+    }
+}
+
 /// The other ranks' collectives fail before the leader has missed a heartbeat.
 #[test]
 fn no_other_rank_is_blamed_when_a_machine_loses_power() {

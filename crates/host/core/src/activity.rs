@@ -97,7 +97,10 @@ impl ActivityTracker {
             (self.progressed_at, self.script_time_before) = (now, progress.script_time());
         }
         self.progress = progress;
-        if let Doing::Task(Job::Rendezvous(_) | Job::Compute(..)) = self.doing {
+        if let Doing::Task(
+            Job::Prepare(_) | Job::WarmUp(_) | Job::Rendezvous(_) | Job::Compute(..),
+        ) = self.doing
+        {
             self.collectives = (progress.collectives, progress.blocked);
         }
     }

@@ -15,7 +15,8 @@ use spareline_protocol::{
 /// Work for a trainer. Each variant names the [`Done`] that answers it.
 #[derive(Clone, Debug)]
 pub enum Task {
-    /// Allocate the model state of `slot.rank`. Its content may be anything. Gives `Prepared`.
+    /// Allocate the model state of `slot.rank`. Its content may be anything. Gives `Prepared`, or
+    /// `Unreachable` if a dead path has stopped the collectives of a group's set-up.
     ///
     /// `earlier_settings` are those that the run had before the trainer's own, each with its last
     /// step. A replay of those steps must use them.

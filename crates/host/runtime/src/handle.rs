@@ -135,6 +135,12 @@ impl Host {
         self.task_queue.group()
     }
 
+    /// An idle host against which the trainer may test its device's network. The leader names one
+    /// to a host that waits in a lane or a group of two.
+    pub fn witness(&self) -> Option<Peer> {
+        self.task_queue.witness()
+    }
+
     /// How others reach this host.
     pub fn peer(&self) -> Peer {
         self.handle.peer

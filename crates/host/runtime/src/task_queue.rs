@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use spareline_host_core::{GroupMembers, Roster, Task};
-use spareline_protocol::Ending;
+use spareline_protocol::{Ending, Peer};
 
 /// What a trainer is to do next.
 #[derive(Debug)]
@@ -45,6 +45,7 @@ struct Shared {
     ending: Option<Ending>,
     result: Option<RunResult>,
     group: Option<GroupMembers>,
+    witness: Option<Peer>,
     roster: Option<Roster>,
 }
 
@@ -85,10 +86,15 @@ impl TaskQueue {
         self.shared.lock().group.clone()
     }
 
+    pub fn witness(&self) -> Option<Peer> {
+        self.shared.lock().witness
+    }
+
     /// The list of a group's hosts changes only with its version, so it is not compared.
-    pub fn set_group(&self, group: Option<&GroupMembers>) {
+    pub fn set_peers(&self, group: Option<&GroupMembers>, witness: Option<Peer>) {
         let key = |group: &GroupMembers| (group.slot, group.version);
         let mut shared = self.shared.lock();
+        shared.witness = witness;
         if shared.group.as_ref().map(key) != group.map(key) {
             shared.group = group.cloned();
         }

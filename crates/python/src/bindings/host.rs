@@ -12,6 +12,7 @@ use spareline_store::snapshot::{Label, Sink};
 use super::{
     failure,
     memory::Memory,
+    peer,
     roster::Roster,
     snapshot::View,
     task::{Assignment, Done, Task},
@@ -194,6 +195,12 @@ impl Host {
     fn assignment(&self) -> Option<Assignment> {
         let host = self.running.lock().clone()?;
         Some(Assignment::new(host.group()?, host.peer()))
+    }
+
+    /// An idle host against which this one may test its GPU's network.
+    fn witness(&self) -> Option<peer::Peer> {
+        let host = self.running.lock().clone()?;
+        host.witness().map(Into::into)
     }
 
     /// Whether the run has ended, or goes on without this host.

@@ -24,6 +24,7 @@ from spareline.integrations.lightning.loop import Loop
 from spareline.integrations.lightning.support import check_trainer
 from spareline.parallel import replica_group
 from spareline.run import Run
+from spareline.training.joining import init_process_group
 
 
 class _Strategy(Strategy):
@@ -213,7 +214,7 @@ class SparelineModelParallelStrategy(_Strategy, ModelParallelStrategy):
         if replica_group.current() is None:
             device = self.root_device if self.root_device.type == "cuda" else None
             backend = self._process_group_backend or (None if device else "gloo")
-            replica_group.init_process_group(backend, timeout=self._timeout, device_id=device)
+            init_process_group(backend, timeout=self._timeout, device_id=device)
         _set_logging_rank(self._group_rank())
         if self._data_parallel_size == "auto" and self._tensor_parallel_size != "auto":
             self._data_parallel_size = self.world_size // self._tensor_parallel_size

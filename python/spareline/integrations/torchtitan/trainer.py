@@ -28,8 +28,8 @@ from spareline.integrations.torchtitan import config as settings
 from spareline.integrations.torchtitan.data import GroupLoaders, StepData, validate_for_all_groups
 from spareline.integrations.torchtitan.experts import LoadBalancing, aux_loss_metrics
 from spareline.integrations.torchtitan.reporting import Reporter, without_writers
-from spareline.parallel.replica_group import init_process_group
 from spareline.run import Run
+from spareline.training.joining import init_process_group
 from spareline.training.trainer import Transport
 from spareline.training.update import Commit
 

@@ -27,7 +27,7 @@ const POLL: Duration = ms(100);
 /// A trainer aborts the collectives of a group that has changed once they stand still for this
 /// long.
 const STANDSTILL: Duration = ms(500);
-/// The ranks of a rendezvous take this long to find that all are stuck, and to probe their paths.
+/// The hosts of a collective take this long to find that all are stuck, and to probe their paths.
 const PROBE: Duration = ms(7000);
 
 fn changes_state(task: &Task) -> bool {
@@ -218,9 +218,7 @@ impl World {
         } else if !has_met {
             self.report_collective(node, true);
             self.look_again(POLL, node);
-        } else if !matches!(self.task_of(node), Some(Task::Exchange { .. }))
-            && self.has_dead_path(&collective_peers)
-        {
+        } else if self.has_dead_path(&collective_peers) {
             self.wait_on_dead_path(node, &collective_peers);
         } else if collective_peers.is_empty() {
             let done = self.perform(node, &[]);
@@ -228,10 +226,6 @@ impl World {
         } else {
             self.finish_together(collective_peers);
         }
-    }
-
-    fn task_of(&self, node: Node) -> Option<&Task> {
-        self.hosts[node.0].trainer.running.as_ref().map(|running| &running.task)
     }
 
     fn unreachable_from(&self, node: Node, peers: &[Peer]) -> Vec<Incarnation> {
@@ -243,13 +237,29 @@ impl World {
         peers.iter().any(|&peer| !self.unreachable_from(Self::node_of(peer), peers).is_empty())
     }
 
-    /// A pass stays stuck, and all its ranks look alike. In a rendezvous they probe their paths,
-    /// which counts as progress, and those with the most dead ones report them.
+    /// What a host's probe finds. Each of only two hosts also tries to reach its witness.
+    fn probe(&self, node: Node, peers: &[Peer]) -> Vec<Incarnation> {
+        let witness = self.hosts[node.0].machine.as_ref().and_then(|it| it.witness());
+        let witness = witness.filter(|&it| peers.len() == 2 && self.is_running(it));
+        [self.unreachable_from(node, peers), self.unreachable_from(node, witness.as_slice())]
+            .concat()
+    }
+
+    /// A pass stays stuck, and all its ranks look alike. In a rendezvous, and in the first exchange
+    /// of a communicator, they probe their paths. That counts as progress, and those with the most
+    /// dead paths report them.
     fn wait_on_dead_path(&mut self, node: Node, peers: &[Peer]) {
-        let count = |&peer: &Peer| self.unreachable_from(Self::node_of(peer), peers).len();
-        let (ours, most) = (self.unreachable_from(node, peers), peers.iter().map(count).max());
-        let Some(running) = &mut self.hosts[node.0].trainer.running else { return };
-        if matches!(running.task, Task::Rendezvous(_)) && running.probed_for < PROBE {
+        let count = |&peer: &Peer| self.probe(Self::node_of(peer), peers).len();
+        let (ours, most) = (self.probe(node, peers), peers.iter().map(count).max());
+        let trainer = &mut self.hosts[node.0].trainer;
+        let Some(running) = &mut trainer.running else { return };
+        let is_probing = match &running.task {
+            Task::Exchange { roster, .. } => {
+                trainer.working_lane != Some(roster.round.connected_in)
+            }
+            task => matches!(task, Task::Rendezvous(_)),
+        };
+        if is_probing && running.probed_for < PROBE {
             running.probed_for += POLL;
         }
         if running.probed_for >= PROBE && Some(ours.len()) == most {
@@ -262,7 +272,13 @@ impl World {
 
     fn finish_together(&mut self, collective_peers: Vec<Peer>) {
         let nodes: Vec<_> = collective_peers.into_iter().map(Self::node_of).collect();
-        nodes.iter().for_each(|&node| self.report_collective(node, false));
+        for &node in &nodes {
+            self.report_collective(node, false);
+            let trainer = &mut self.hosts[node.0].trainer;
+            if let Some(Running { task: Task::Exchange { roster, .. }, .. }) = &trainer.running {
+                trainer.working_lane = Some(roster.round.connected_in);
+            }
+        }
         let mut results: Vec<_> = nodes.iter().map(|&node| self.perform(node, &nodes)).collect();
         if results.iter().any(|done| matches!(done, Done::Sent))
             && self.rng.chance(self.shape.transfer_abort_chance)
@@ -337,6 +353,7 @@ impl World {
         let running = self.hosts[node.0].trainer.running.as_mut();
         if let Some(running) = running.filter(|it| {
             !matches!(it.task, Task::Exchange { .. } | Task::Send { .. } | Task::Receive(_))
+                || !it.probed_for.is_zero()
         }) {
             let blocked = self.now - *running.blocked_since.get_or_insert(self.now);
             let event = Event::Progress(TaskProgress {

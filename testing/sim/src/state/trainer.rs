@@ -35,6 +35,8 @@ pub struct Trainer {
     pub stripe: Option<Vec<Range<usize>>>,
     /// The sum of its latest exchange, until an update overwrites that.
     pub on_device: Option<Vec<u32>>,
+    /// The generation whose communicator has finished its latest exchange.
+    pub working_lane: Option<Generation>,
     pub stop: Stop,
     pub running: Option<Running>,
     pub tasks_begun: u64,
@@ -78,7 +80,7 @@ pub struct Running {
     pub is_cancelled: bool,
     /// When it had done its own part, and began to wait for the rest of its group.
     pub blocked_since: Option<Time>,
-    /// For how long its rendezvous has been looking for a dead path.
+    /// For how long it has been looking for a dead path.
     pub probed_for: Duration,
 }
 

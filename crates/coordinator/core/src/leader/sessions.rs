@@ -6,8 +6,8 @@ use std::{
 };
 
 use spareline_protocol::{
-    Activity, GroupId, GroupSet, Hello, Holding, HostId, HostPhase, Incarnation, Now, Passes, Rank,
-    Report, Step, Timeouts, TroubleKind,
+    Activity, GroupId, GroupSet, Hello, Holding, HostId, HostPhase, Incarnation, Now, Passes, Peer,
+    Rank, Report, Step, Timeouts, TroubleKind,
 };
 
 use super::timing::TimingStats;
@@ -70,6 +70,7 @@ pub struct Session {
     pub(super) told_relay: Option<Option<Incarnation>>,
     pub(super) told_rendezvous: Option<u64>,
     pub(super) told_resync: Option<u64>,
+    pub(super) told_witness: Option<Peer>,
 }
 
 /// What a host has reported under one version of its group.

@@ -89,7 +89,7 @@ impl Driver {
 
     fn feed(&mut self, now: Now, event: Event) {
         let effects = self.machine.handle(now, event);
-        self.task_queue.set_group(self.machine.group());
+        self.task_queue.set_peers(self.machine.group(), self.machine.witness());
         self.peers.set_groups(self.machine.group_count());
         for effect in effects {
             self.carry_out(effect);

@@ -189,7 +189,9 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
                 if phase != HostPhase::Rendezvous && activity.elapsed > view.heartbeat_timeout =>
             {
                 let it = deadline(host);
+                // A spare cannot overtake a rank whose set-up needs the rest of its group.
                 let usual = it.peers_took.filter(|_| phase == HostPhase::Init);
+                let usual = usual.filter(|_| !is_in_joint_setup(view, host));
                 let race = usual.map(|took| Deadline {
                     limit: took * PEER_FACTOR + view.heartbeat_timeout,
                     ..it
@@ -275,6 +277,12 @@ fn check_restarts(view: View, group: GroupId, stall: Duration) -> Option<Suspici
     let limit = backed_off(view, host, stall * RESTARTS_STALL_FACTOR);
     let deadline = Deadline { host, activity, limit, peers_took: None };
     deadline.is_missed().then(|| deadline.suspicion(Severity::Failed, Cause::Hung, 0))
+}
+
+fn is_in_joint_setup(view: View, host: HostId) -> bool {
+    let ranks = view.group(host).into_iter().flat_map(|group| view.members(group));
+    let mut others = ranks.filter(|&it| it != host).map(|it| view.activity(it));
+    others.any(|it| it.phase == HostPhase::Init && it.collectives > 0)
 }
 
 /// Suspects a standby that is more than `lag_max` behind the run, and loses ground with each update.

@@ -1,16 +1,17 @@
 //! Links that only their two ends see as broken, and reductions that stall for no known reason.
 
 use std::{
+    cell::LazyCell,
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
 };
 
 use spareline_protocol::{Activity, Blocker, HostId, HostPhase, TroubleKind};
 
-use super::{Severity, Suspicion};
+use super::{Severity, Suspicion, deadlines::is_busy};
 use crate::{
     leader::View,
-    run_state::{Cause, Evidence, FaultRecord},
+    run_state::{Cause, Evidence, FaultRecord, Role},
 };
 
 /// Pairs of hosts, each pair in both orders.
@@ -86,7 +87,7 @@ fn count_ends<'a>(links: impl Iterator<Item = &'a (HostId, HostId)>) -> BTreeMap
 }
 
 /// Returns the broken links that hold up a reduction or a collective, and those that only pings
-/// have shown. Only hosts that the leader hears count, because a silent host is evicted for its
+/// or witnesses have shown. Only hosts that the leader hears count, because a silent host is evicted for its
 /// silence.
 fn broken_links(view: View) -> (HostPairs, HostPairs) {
     let is_heard = |&host: &HostId| {
@@ -105,9 +106,11 @@ fn broken_links(view: View) -> (HostPairs, HostPairs) {
             if is_needed { &mut needed } else { &mut known }.extend([(host, peer), (peer, host)]);
         }
         if let Some(TroubleKind::GroupUnreachable { peers }) = view.trouble(host) {
-            needed.extend(
-                peers.iter().filter_map(find).flat_map(|peer| [(host, peer), (peer, host)]),
-            );
+            for peer in peers.iter().filter_map(find) {
+                let is_witness = view.group(peer) != view.group(host);
+                let links = if is_witness { &mut known } else { &mut needed };
+                links.extend([(host, peer), (peer, host)]);
+            }
         }
         // A complaint counts once both ends have waited long enough for their pings to show more.
         // An end that is still computing sends none, and is not waited for.
@@ -119,14 +122,52 @@ fn broken_links(view: View) -> (HostPairs, HostPairs) {
             && view.participates(host)
             && activity.elapsed >= view.start_up_allowance().max(view.heartbeat_timeout)
         {
-            for peer in peers.iter().filter_map(find).filter(|&peer| view.participates(peer)) {
-                // Until then the link still shows which end of another one is at fault.
-                let links = if is_about_to_ping(peer) { &mut known } else { &mut needed };
+            for peer in peers.iter().filter_map(find) {
+                // A link to a witness, or one that does not count yet, still shows which end of
+                // another link is at fault.
+                let is_in_lane = view.participates(peer) && view.group(peer) != view.group(host);
+                let is_needed = is_in_lane && !is_about_to_ping(peer);
+                let links = if is_needed { &mut needed } else { &mut known };
                 links.extend([(host, peer), (peer, host)]);
             }
         }
     }
     (needed, known)
+}
+
+/// Chooses a witness for each host that waits in a lane of two, or in an absent group of two.
+///
+/// A test of a dead path blocks both devices, so a witness must have nothing else to do. It is a spare
+/// or, while the lane holds up the step, another rank of the host's group.
+pub fn witnesses(view: View) -> Vec<(HostId, Option<HostId>)> {
+    let (run_state, assignments) = (view.run_state, view.run_state.assignments());
+    let spares = LazyCell::new(|| {
+        let spares = assignments.hosts().filter(|(_, it)| it.role == Role::Spare).map(|it| it.0);
+        let mut idle = Vec::from_iter(spares.filter(|&it| view.is_alive(it) && !is_busy(view, it)));
+        idle.sort_by_key(|&it| view.failures(it));
+        idle
+    });
+    let choose = |host| {
+        let group = view.group(host).filter(|_| view.participates(host));
+        let ranks = group.into_iter().flat_map(|it| view.members(it)).filter(|&it| it != host);
+        let mut candidates = ranks.chain(spares.iter().copied()).peekable();
+        let first = candidates.peek().copied();
+        // Two GPUs of one machine may reach each other without a NIC.
+        let is_apart = |&it: &_| assignments.host(it).machine != assignments.host(host).machine;
+        (host, candidates.find(is_apart).or(first))
+    };
+    let lanes = (run_state.participants().len() == 2).then(|| view.workers().map(|it| it.1));
+    let groups = (run_state.spec().hosts_per_group == 2)
+        .then(|| view.absent_groups().flat_map(|it| view.members(it)));
+    let is_held_up = view.now > view.timing().round_began_at + view.heartbeat_timeout;
+    let waits_for = |host| view.activity(host).waits_for;
+    let in_lanes = lanes
+        .into_iter()
+        .flatten()
+        .filter(|&it| is_held_up && waits_for(it) == Some(Blocker::Peers));
+    let in_groups =
+        groups.into_iter().flatten().filter(|&it| waits_for(it) == Some(Blocker::Collective));
+    in_lanes.chain(in_groups).map(choose).collect()
 }
 
 fn has_given_up(view: View, host: HostId) -> bool {

@@ -289,6 +289,8 @@ fn a_standby_has_a_longer_deadline() {
             },
             &[]),
         ("a slow start is raced", |c| _ = standby(c, None, Init, 7000), &[("g1r1", Cause::Slow, Slow)]),
+        ("a slow start that needs its group",
+            |c| { standby(c, None, Init, 20_000); c.doing("g1r0", Init, 100).collectives = 1 }, &[]),
         ("an endless start", |c| _ = standby(c, None, Init, 201_000), &[("g1r1", Cause::Slow, Slow), ("g1r1", Hung, Failed)]),
         ("slow to leave a broken collective", |c| standby(c, None, Compute, 5000).cancelled_for = Some(ms(4000)), &[]),
         ("late, and then not aborting",
