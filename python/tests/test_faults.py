@@ -181,6 +181,8 @@ def test_fsdp2_under_the_same_faults(cluster: Cluster, device: str):
     cluster.start(options, f"--fsdp --catch --device {device}")
     cluster.train(groups=2)
     pids, peer = cluster.pids(), cluster.holder(1, rank=0)
+    # A run begins without a group that is slow to start.
+    whole_at = min(step for step, groups in cluster.commits().items() if len(groups) == 2)
 
     zombie, wakes_at = cluster.holder(1, rank=1), time.monotonic() + 40
     cluster.send(SIGSTOP, zombie)
@@ -207,7 +209,7 @@ def test_fsdp2_under_the_same_faults(cluster: Cluster, device: str):
     cluster.send(SIGSTOP, peer)
     cluster.until("the zombie was back", lambda: cluster.events("resynced", zombie))
     cluster.train(groups=2)
-    assert all(0 in groups for groups in cluster.commits().values())
+    assert all(0 in groups for step, groups in cluster.commits().items() if step >= whole_at)
     assert not cluster.events("restore")
 
     cluster.black_out()
