@@ -126,10 +126,15 @@ impl Baseline {
         let towards = |old: f64, new: f64, steps| old + (new - old) / steps;
         if let Some((low, high)) = step.batch_norms {
             let (lowest, highest) = self.batch_norms.unwrap_or((low, high));
-            self.batch_norms = Some((
-                towards(lowest, low, NORM_RANGE_STEPS).min(low),
-                towards(highest, high, NORM_RANGE_STEPS).max(high),
-            ));
+            // The upper end falls by the 128th root of its excess. It would otherwise take a thousand
+            // steps to forget one large outlier, and gross errors would pass meanwhile. Unlike a
+            // logarithm, a square root has the same bits on every coordinator.
+            let fallen = match highest > high && high > 0.0 {
+                true => highest * (0..7).fold(high / highest, |ratio, _| ratio.sqrt()),
+                false => highest,
+            };
+            self.batch_norms =
+                Some((towards(lowest, low, NORM_RANGE_STEPS).min(low), fallen.max(high)));
         }
         for (mean, new) in [(&mut self.loss, step.loss), (&mut self.grad_norm, step.grad_norm)] {
             if let Some(new) = new.filter(|it| it.is_finite()) {
@@ -178,4 +183,18 @@ pub struct Reviews {
     pub baseline: Baseline,
     /// The totals over the whole run.
     pub counts: CheckCounts,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_huge_outlier_is_forgotten_within_a_few_hundred_steps() {
+        let mut baseline = Baseline::default();
+        for norm in [1e6, 0.0].into_iter().chain([1.0; 300]) {
+            baseline.update(Baseline::of_step(Some((norm, norm)), None));
+        }
+        assert!(baseline.batch_norms.is_some_and(|(_, highest)| (1.0..5.0).contains(&highest)));
+    }
 }
