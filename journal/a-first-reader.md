@@ -7,7 +7,7 @@ had to explain one step, one eviction and one rejoin from the Rust code. The tab
 to be skipped. It was on the screen with the rest, so this was not a blind test of the words.
 
 **The result.** All three could be explained, from `run_state/entry.rs`, `leader/decide.rs`,
-`leader/response.rs`, `leader/votes.rs` and the host's `lib.rs`, `machine/mod.rs` and `replica/resync.rs`.
+`leader/response.rs`, `leader/votes.rs` and the host's `lib.rs`, `machine/mod.rs` and `slice/resync.rs`.
 The host's `lib.rs` helped most. The leader had nothing like it.
 
 | What stopped or misled the reader | What changed |

@@ -110,7 +110,7 @@ None of these is built.
   begins when the host hears of the round, before the pass and independently of the task in flight.
   `CurrentStep::begin_round` and `abort_round` are where the trainer must be told. An attempt also
   ends without an effect in `on_state_discarded`, which must then tell the trainer too.
-- **Sums on disk.** Every update takes its sum from `Committed::sum` in `replica/sums.rs`. A stored
+- **Sums on disk.** Every update takes its sum from `Committed::sum` in `slice/sums.rs`. A stored
   sum is another variant of `Content`, and the wait for its write belongs in `Host::is_ready_to_vote`.
   ([It was built later](stored-sums.md) as a variant of the attempt, so that a vote still means that the host has the sum.)
 - **A rejoin by a whole copy.** It is another variant of the replica's `State`, which

@@ -69,6 +69,7 @@ That is 116 lines of 66,141. Fixes added more in the same hours, and the count t
 | Placement's *block*, for the ranks that share a domain | *Segment*, as in Slurm |
 | `SumPlan`, `LoadPlan` and a resync's `Plan` | `SumHandling`, `LoadSources` and `Chunking` |
 | The exchange's `Plan`, `Stream` and `Probe` | `Roster`, `SideStream` and `PathProbe` |
+| A host's `Replica`, which was neither a data-parallel replica nor one of Raft | `Slice` |
 
 A *plan* is what an operator intends for a run: the planner projects it, and a rewind or a resize changes it.
 *Block* alone still means a piece of a sum, and in the gate a range of terms. Ranks form a *machine block*.

@@ -15,7 +15,7 @@
 //! 3. The hosts of the lane all-reduce their gradients (`step`). PyTorch does that itself, and
 //!    begins during the backward pass. The sum is *staged*: it is kept, but not applied.
 //! 4. The host writes its part of the sum to its disk (`stored_sums`), and votes.
-//! 5. The leader commits the step to the Raft log. Only now does the host apply the sum (`replica`).
+//! 5. The leader commits the step to the Raft log. Only now does the host apply the sum (`slice`).
 //!
 //! If a group fails, the leader announces a new round without it. That is called *fencing* the
 //! group, and operators see it as an eviction. The other hosts drop their part of the exchange, keep
@@ -29,9 +29,9 @@
 //! 4. It verifies the digest of the state, and reports the state to the leader (`reporter`).
 //! 5. That round's commit names the group as a participant again.
 //!
-//! Where that is not possible, the host copies the state from its lane in chunks (`replica::resync`,
+//! Where that is not possible, the host copies the state from its lane in chunks (`slice::resync`,
 //! served by `snapshots`). The run goes on meanwhile, so the host also fetches and applies each
-//! committed sum (`replica::sums`).
+//! committed sum (`slice::sums`).
 //!
 //! Start reading at `io` and `task`, which are the interface, and then at `Host::advance`.
 
@@ -44,10 +44,10 @@ mod lifecycle;
 mod machine;
 mod pings;
 mod rendezvous;
-mod replica;
 mod reporter;
 #[cfg(feature = "sabotage")]
 pub mod sabotage;
+mod slice;
 mod snapshots;
 mod step;
 mod stored_sums;

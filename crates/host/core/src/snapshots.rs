@@ -11,7 +11,7 @@ use spareline_protocol::{
 
 use super::{
     io::{Effect, SnapshotId},
-    replica::pieces,
+    slice::pieces,
 };
 
 const QUEUED_MAX: usize = 256;

@@ -75,7 +75,7 @@ struct Memory {
 }
 
 #[derive(Debug, Default)]
-pub struct Replica {
+pub struct Slice {
     memory: Option<Memory>,
     pub sums: Sums,
     pub shard_locations: ShardLocations,
@@ -89,8 +89,8 @@ pub struct Replica {
     resyncs_begun: usize,
 }
 
-/// What the replica holds.
-impl Replica {
+/// What the slice holds.
+impl Slice {
     fn state(&self) -> &State {
         self.memory.as_ref().map_or(&State::Empty, |memory| &memory.state)
     }
@@ -221,7 +221,7 @@ impl Replica {
 }
 
 /// What the leader says.
-impl Replica {
+impl Slice {
     pub fn on_assigned(&mut self, slot: Slot) -> Result<(), Discard> {
         let Some(memory) = &mut self.memory else { return Ok(()) };
         if memory.slot.rank != slot.rank {
@@ -358,7 +358,7 @@ impl Replica {
 }
 
 /// Fetching what the state lacks.
-impl Replica {
+impl Slice {
     /// Starts a load or a resync if the state is empty, and sends the requests that are due.
     pub fn fetch(
         &mut self,
@@ -481,7 +481,7 @@ impl Replica {
 }
 
 /// The trainer's tasks, and its answers.
-impl Replica {
+impl Slice {
     /// The task that brings the state closer to the current one. A host with an unanswered trouble
     /// passes `may_start = false`, so that a failing trainer is not asked again in a loop.
     pub fn next_task(
@@ -649,24 +649,24 @@ mod tests {
     use crate::testing::{DIGEST, SLOT, layout, ms, sent, view};
 
     /// Starts a resync whose digest then turns out wrong. Returns how many chunks it was cut into.
-    fn fail_a_resync(replica: &mut Replica, view: &ClusterView) -> u32 {
+    fn fail_a_resync(slice: &mut Slice, view: &ClusterView) -> u32 {
         let mut out = Vec::new();
-        replica.fetch(ms(0), view, false, &mut out).unwrap();
+        slice.fetch(ms(0), view, false, &mut out).unwrap();
         let Some((_, PeerMessage::WantState { chunk, .. })) = sent(&mut out).pop() else {
             panic!("no chunk was requested");
         };
-        let reason = replica.on_digest(ms(0), view, DIGEST, &mut out).unwrap_err();
-        replica.discard(view, reason, &mut out);
+        let reason = slice.on_digest(ms(0), view, DIGEST, &mut out).unwrap_err();
+        slice.discard(view, reason, &mut out);
         chunk.of
     }
 
     #[test]
     fn an_update_that_may_span_chunks_gets_one_chunk_after_a_failed_resync() {
         for (update_may_span_chunks, expected) in [(false, 4), (true, 1)] {
-            let (mut replica, view) = (Replica::default(), view(&[1, 2], 8));
-            replica.on_allocated(&view, SLOT.rank, Layout { update_may_span_chunks, ..layout() });
-            assert_eq!(fail_a_resync(&mut replica, &view), 4);
-            assert_eq!(fail_a_resync(&mut replica, &view), expected);
+            let (mut slice, view) = (Slice::default(), view(&[1, 2], 8));
+            slice.on_allocated(&view, SLOT.rank, Layout { update_may_span_chunks, ..layout() });
+            assert_eq!(fail_a_resync(&mut slice, &view), 4);
+            assert_eq!(fail_a_resync(&mut slice, &view), expected);
         }
     }
 }
