@@ -75,6 +75,7 @@ class Operator:
                 options, sums = f"{options} --set reduction=backend", "sync"
             self.start(*options.split(), "--stored-sums", sums, "--store", self.store)
             self.recover()
+            self.strike_one_group()
             for nth in range(rounds):
                 # The fault lands while the command is still taking effect.
                 for act in commands[nth % len(commands)], faults[nth % len(faults)]:
@@ -88,6 +89,14 @@ class Operator:
                 self.export(step, f"--step={step}")
 
     # Faults.
+
+    def strike_one_group(self) -> None:
+        """The run is at full strength and has no command to follow, so promise 3 applies."""
+        faults = [self.kill_host, self.pause_host] + [self.break_nic] * (self.device == "cuda")
+        before, began_t = self.restores(), time.time()
+        (fault := self.dice.choice(faults))()
+        self.recover()
+        self.note("lone", name=fault.__name__, since=began_t, restores=self.restores() - before)
 
     def kill_host(self) -> None:
         self.send(signal.SIGKILL, self.dice.choice(self.workers()))
@@ -274,6 +283,9 @@ class Operator:
 
     def status(self) -> dict:
         return json.loads(self.ask("status", "--json", is_noted=False) or "{}")
+
+    def restores(self) -> int:
+        return self.until("a leader", self.status, is_met=lambda it: it.get("current"))["restores"]
 
     def workers(self, rank: int | None = None) -> list[str]:
         def find() -> list[str]:

@@ -129,14 +129,19 @@ def nothing_commits_without_a_quorum(record: Record) -> Iterator[str]:
                 yield f"scripts were told of the steps {sorted(new)} during {span}"
 
 
-def one_failure_costs_under_30_s(record: Record) -> Iterator[str]:
+def one_failure_costs_under_30_s_and_no_rollback(record: Record) -> Iterator[str]:
+    spans = [(it, it["since"], it["t"]) for it in record.noted("lone")]
     for act, following in pairwise(it for it in record.notes if it["event"] in ("act", "log")):
         earlier = [it["name"] for it in record.noted("act") if it["t"] < act["t"]]
         is_alone = earlier[-1:] == ["pin"]
         if act.get("name") in ONE_GROUP_FAULTS and is_alone and record.shape.ranks == 1:
-            times = [it["t"] for it in record.told if act["t"] < it["t"] < following["t"]]
-            if (gap := max(b - a for a, b in pairwise([act["t"], *times]))) > PROMISED_S:
-                yield f"no step for {gap:.0f} s after {act}"
+            spans.append((act, act["t"], following["t"]))
+    for fault, start, stop in spans:
+        times = [it["t"] for it in record.told if start < it["t"] < stop]
+        if (gap := max(b - a for a, b in pairwise([start, *times]))) > PROMISED_S:
+            yield f"no step for {gap:.0f} s after {fault}"
+        if fault.get("restores"):
+            yield f"the run went back to a checkpoint after {fault}"
 
 
 def exports_equal_a_replay(record: Record) -> Iterator[str]:
@@ -180,7 +185,7 @@ CHECKS = (
     weights_equal_a_replay,
     batches_are_used_once,
     nothing_commits_without_a_quorum,
-    one_failure_costs_under_30_s,
+    one_failure_costs_under_30_s_and_no_rollback,
     exports_equal_a_replay,
     commands_do_what_they_confirm,
 )
