@@ -189,9 +189,7 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
                 if phase != HostPhase::Rendezvous && activity.elapsed > view.heartbeat_timeout =>
             {
                 let it = deadline(host);
-                // A spare cannot overtake a rank whose set-up needs the rest of its group.
                 let usual = it.peers_took.filter(|_| phase == HostPhase::Init);
-                let usual = usual.filter(|_| !is_in_joint_setup(view, host));
                 let race = usual.map(|took| Deadline {
                     limit: took * PEER_FACTOR + view.heartbeat_timeout,
                     ..it
@@ -199,7 +197,7 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
                 stalled
                     .extend(it.is_missed().then(|| it.suspicion(Severity::Failed, Cause::Hung, 0)));
                 out.extend(
-                    race.filter(Deadline::is_missed)
+                    race.filter(|it| it.is_missed() && !is_in_joint_setup(view, host))
                         .map(|it| it.suspicion(Severity::Slow, Cause::Slow, 0)),
                 );
             }
@@ -279,6 +277,7 @@ fn check_restarts(view: View, group: GroupId, stall: Duration) -> Option<Suspici
     deadline.is_missed().then(|| deadline.suspicion(Severity::Failed, Cause::Hung, 0))
 }
 
+/// Whether the host's set-up needs the rest of its group, so that no spare could overtake it.
 fn is_in_joint_setup(view: View, host: HostId) -> bool {
     let ranks = view.group(host).into_iter().flat_map(|group| view.members(group));
     let mut others = ranks.filter(|&it| it != host).map(|it| view.activity(it));
