@@ -21,7 +21,8 @@ variables became one mechanism. `if step == 3: dropout.p = 0.5` is refused after
 
 Reading became cheap enough because an unchanged value runs no Python code: one `map` over the getters, and one over `is_not`.
 With 951 modules and 1,140 parameters, all checks of the loop took 5.1 ms of the thread's time in the median step against 4.3 to 4.4 ms, and
-5.9 to 6.1 ms against 5.4 to 7.0 ms in the mean, in two runs each on an overloaded machine.
+5.9 to 6.1 ms against 5.4 to 7.0 ms in the mean, in two runs each on an overloaded machine. In `benchmarks/host_time.py`, with 1,134 tensors on the model of a GPU, the reading took 1.9 ms
+of a median of 111 ms between two passes, in one run at five times as many busy threads as cores.
 
 ## What to watch
 
