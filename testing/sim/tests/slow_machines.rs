@@ -126,3 +126,18 @@ fn a_machine_that_has_recovered_gets_back_to_work() {
     watch(&mut world, MINUTE * 2);
     assert_eq!(watch(&mut world, MINUTE).fewest_groups, 8);
 }
+
+/// One commit then evicts the slow group and removes it.
+#[test]
+fn a_resize_may_remove_a_group_just_as_it_is_evicted_for_slowness() {
+    use spareline_protocol::{Command, PlanChange, Step};
+    for step in 13..22 {
+        let mut shape = Shape { compute_time: Duration::from_millis(100), ..Shape::plain(4, 1) };
+        shape.spec.min_groups = 1;
+        let mut world = at_step(shape, 0, 12);
+        world.inflict(Fault::Slow(holder(&world, "g3r0"), 2), FOR_GOOD);
+        assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() >= Step(step)), Ok(true));
+        world.command(Command::Plan(PlanChange::Resize(2)));
+        assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() >= Step(step + 3)), Ok(true));
+    }
+}

@@ -37,9 +37,10 @@ pub(super) struct Leavers {
 }
 
 impl Leavers {
-    /// Whether the host stays only because its disk is needed.
-    pub fn is_waiting(&self, host: HostId) -> bool {
-        self.waiting.contains_key(&host)
+    /// Whether the host stays only because its disk is needed. A restart cancels a drain before the
+    /// list is next pruned.
+    pub fn is_waiting(&self, view: View, host: HostId) -> bool {
+        self.waiting.contains_key(&host) && view.is_leaving(host)
     }
 
     /// Forgets the hosts that have left, or that no longer want to.

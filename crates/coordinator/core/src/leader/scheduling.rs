@@ -229,7 +229,7 @@ impl Scheduler<'_> {
         match self.view.run_state.phase() {
             Phase::Stopping => true,
             Phase::Starting | Phase::BelowQuorum | Phase::Loading(_) => {
-                self.leavers.is_waiting(host)
+                self.leavers.is_waiting(self.view, host)
             }
             Phase::Training | Phase::Replaying | Phase::Held | Phase::Ended(_) => false,
         }
@@ -315,7 +315,9 @@ impl Scheduler<'_> {
                 Health::Failed
             }
             // Its group need not stay out while its disk is being emptied.
-            Presence::Alive if self.leavers.is_waiting(host) && !self.is_kept_at_work(host) => {
+            Presence::Alive
+                if self.leavers.is_waiting(view, host) && !self.is_kept_at_work(host) =>
+            {
                 Health::Failed
             }
             Presence::Alive if self.suspicions.iter().any(is_stuck) => Health::Failed,
@@ -328,9 +330,30 @@ impl Scheduler<'_> {
 mod tests {
     use super::*;
     use crate::{
-        leader::testing::{Cluster, NOW, ms},
+        leader::{
+            leavers::DiskUse,
+            testing::{Cluster, NOW, ms},
+        },
         run_state::Cause,
     };
+
+    /// It could otherwise be a spare and a failed holder at once, and two such hosts would displace
+    /// each other without end.
+    #[test]
+    fn a_host_whose_drain_a_restart_has_cancelled_is_healthy_at_once() {
+        let mut cluster = Cluster::new();
+        cluster.evict(&[7], None);
+        let host = cluster.host("g7r0");
+        cluster.leader.leavers.waiting.insert(host, (NOW, DiskUse::Unknown));
+        let scheduler = Scheduler {
+            view: cluster.leader.view(NOW, &cluster.run_state),
+            suspicions: &[],
+            leavers: &cluster.leader.leavers,
+            starting_up: false,
+            expects_returns: false,
+        };
+        assert_eq!(scheduler.health(host, cluster.slot(host), ms(1000)), Health::Healthy);
+    }
 
     /// Otherwise its group would need two spares for one vacant slot, and the run would wait.
     #[test]
