@@ -66,3 +66,10 @@ With a single participant the resync still comes first. There it makes the secon
   PyTorch stops those lookups once one has failed. So each process makes its first one fail, and 41 connections went from 41 queries to none.
 - **A slow GPU hid behind `torch.cuda.synchronize()`**, which made every group's pass as long as its own. A loop that goes on only
   after its lane has finished is now excused for that wait.
+
+## A segmentation fault on PyTorch 2.11
+
+One run in five to ten of the test with compiled autograd crashed, each time in other code. We first blamed weak references to streams, which 2.11 does leave
+dangling, and then our watchdog thread. Valgrind named it in one run, and in a script without Spareline too. Importing
+`torch._inductor.cudagraph_trees` stores two objects for the current thread without counting the references, so they are freed twice when that thread ends.
+Only our tests compile on short-lived threads. They now import the module first, and Valgrind finds nothing.

@@ -9,6 +9,7 @@ import weakref
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import nullcontext
 from functools import reduce
+from importlib import import_module
 from itertools import combinations
 from queue import SimpleQueue
 
@@ -260,6 +261,8 @@ def test_buckets_leave_in_the_order_of_the_backward_pass(lane_of):
 
 @pytest.mark.parametrize("compiles_autograd", [False, True])
 def test_a_model_that_is_compiled_as_one_graph_is_exact(lane_of, compiles_autograd):
+    # PyTorch 2.11 frees two objects twice when the thread that has imported this module ends.
+    import_module("torch._inductor.cudagraph_trees")
     lane = lane_of(1)
     host = lane.hosts[0]
     model = torch.compile(host.model, backend="aot_eager", fullgraph=True)
