@@ -28,7 +28,7 @@ CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 
 .PHONY: test test-rust test-python test-fakegpu test-mesh test-random test-torchtitan \
 	test-torchtitan-full test-deploy test-outside test-seeds test-model fuzz build extension wheel \
-	test-outside-pytorch test-fakegpu-full test-older-torch \
+	test-outside-pytorch test-fakegpu-full test-fakegpu-soak test-older-torch \
 	test-older-torch-short docs check lint licenses advisories format golden
 
 test: build extension $(TORCHTITAN)/.ready
@@ -59,6 +59,10 @@ test-fakegpu: extension
 test-fakegpu-full: extension
 	FULL_FAULTS=1 testing/fakegpu/run pytest --numprocesses=2 python/tests/test_gpu_faults.py \
 		python/tests/test_gpu_groups.py python/tests/test_gpu_transfer.py
+
+# A hundred faults in each layout, with one hardware queue and with eight.
+test-fakegpu-soak: extension
+	SOAK=1 testing/fakegpu/run pytest --numprocesses=2 -rP python/tests/test_gpu_faults.py -k hundred
 
 # The other targets use the newest PyTorch that is supported, and these two by default the oldest.
 # The interpreter of its Triton fails with NumPy 2.4.

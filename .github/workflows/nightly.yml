@@ -23,6 +23,7 @@ jobs:
           - test-model
           - test-mesh
           - test-fakegpu-full
+          - test-fakegpu-soak
           - test-random
           - test-outside-pytorch
           - test-older-torch

@@ -6,18 +6,17 @@ change the weights.
 """
 
 import faulthandler
-import json
 import os
 import signal
 import sys
 import time
 from pathlib import Path
 
-import fakegpu
 import torch
 from torch.utils.data import DataLoader
 
 import spareline
+from held import note_what_is_held
 from spareline.gradients import layout
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "examples"))
@@ -47,14 +46,6 @@ def hang_while_asked(*_: object) -> None:
         time.sleep(0.05)
 
 
-def note_what_is_held() -> None:
-    held = fakegpu.resources()._asdict()
-    held["threads"], held["files"] = (len(os.listdir(f"/proc/self/{it}")) for it in ("task", "fd"))
-    held["resident_pages"] = int(Path("/proc/self/statm").read_text().split()[1])
-    with open(out / f"{os.environ['SPARELINE_NAME']}.held.jsonl", "a") as file:
-        print(json.dumps(held), file=file)
-
-
 def train_step(batch: list[torch.Tensor]) -> None:
     inputs, targets = (tensor.cuda() for tensor in batch)
     batch_id = run.batch_id
@@ -69,7 +60,7 @@ def train_step(batch: list[torch.Tensor]) -> None:
     if loss is not None:
         loss.item()  # With one hardware queue, this waits for the other groups.
     if run.step(loss):
-        note_what_is_held()
+        note_what_is_held(out)
 
 
 run.train(train_step, loader)

@@ -14,6 +14,7 @@ from torch.utils.data import DataLoader
 
 import spareline
 import workload
+from held import note_what_is_held
 from spareline.gradients import layout, transfer
 
 parser = argparse.ArgumentParser()
@@ -24,6 +25,7 @@ parser.add_argument("--catch", action="store_true", help="use run.train, not a f
 parser.add_argument("--device", default="cpu")
 parser.add_argument("--own-gpu", action="store_true", help="so that the groups use NCCL")
 parser.add_argument("--synchronize", action="store_true", help="after each backward pass")
+parser.add_argument("--note-held", action="store_true", help="on the fake GPU")
 parser.add_argument("--transfers", action="store_true", help="also over Gloo")
 parser.add_argument("--workers", type=int, default=0)
 parser.add_argument("--noisy", action="store_true", help="like a nondeterministic kernel")
@@ -127,6 +129,8 @@ def train_step(batch: list[torch.Tensor]) -> None:
     if (commit := run.step(loss)) and strikes("stop"):
         (args.out / "stopped").write_text(str(commit.step))
         run.stop()
+    if commit and args.note_held:
+        note_what_is_held(args.out)
 
 
 if args.catch:

@@ -5,6 +5,7 @@ sets FULL_FAULTS, for every layout with one hardware queue and with eight.
 """
 
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -401,16 +402,21 @@ def test_a_probe_among_many_gpus_names_the_dead_paths(arguments: str, expected: 
     assert json.loads(printed)["unreachable"] == expected
 
 
-@pytest.mark.parametrize("queues", [in_full(1), in_full(8)])
-def test_a_hundred_faults_leak_nothing_on_the_gpus_that_survive(cluster: Cluster):
-    options = f"--groups 3 --hosts-per-group 2 --spares 2 --checkpoint-every 20 {OPTIONS}"
+@pytest.mark.skipif(not os.environ.get("SOAK"), reason="this is for test-fakegpu-soak")
+@pytest.mark.parametrize(("layout", "queues"), list(product(["ddp", *RANKS], [1, 8])))
+def test_a_hundred_faults_leak_nothing_on_the_gpus_that_survive(cluster: Cluster, layout: str):
+    ranks = RANKS.get(layout, 1)
+    options = f"--groups 3 --hosts-per-group {ranks} --spares 2 --checkpoint-every 20 {OPTIONS}"
     # Hosts fail far more often here than any that the leader would go on using.
     options += " --set timeouts.quarantine_min_s=0.1 --set timeouts.link_memory_s=0.1"
-    cluster.launch(options, HERE / "gpu_script.py", cluster.out, "fsdp")
+    if layout == "ddp":
+        cluster.start(options, "--device cuda --own-gpu --note-held")
+    else:
+        cluster.launch(options, HERE / "gpu_script.py", cluster.out, layout)
     cluster.train(groups=3)
     survivor, chance, held = cluster.holder(0), Random(0), []
     for nth in range(100):
-        group, rank = chance.choice([1, 2]), chance.choice([0, 1])
+        group, rank = chance.choice([1, 2]), chance.choice(range(ranks))
         victim = cluster.holder(group, rank)
         if nth % 10 == 4:
             strike = fault(cluster, "path", cluster.holder(1, rank), cluster.holder(2, rank))
@@ -422,9 +428,10 @@ def test_a_hundred_faults_leak_nothing_on_the_gpus_that_survive(cluster: Cluster
             cluster.train(groups=2, steps=1)
         cluster.train(groups=3, steps=3)
         held.append(lines(cluster.out / f"{survivor}.held.jsonl")[-1])
-    cluster.stop()
-    assert not cluster.events("restore")
-    assert_identical(cluster.export(), follow_log(cluster, "fsdp", "adamw", 3, 2, "cuda"))
+    if layout == "ddp":
+        finish_unsharded(cluster)
+    else:
+        finish_sharded(cluster, layout, groups=3)
     # At any moment a communicator may be waiting to be freed, so this compares the least of many.
     first, last = (
         {k: min(it[k] for it in part) for k in held[0]} for part in (held[10:30], held[-20:])
