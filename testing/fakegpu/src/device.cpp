@@ -64,6 +64,9 @@ Devices& devices() {
   return all;
 }
 
+// A test that sets FAKEGPU_QUEUES for its children must not get those queues itself.
+[[maybe_unused]] const Devices& made_at_start = devices();
+
 // CUDA promises no timing, so these delays only choose among orders that a real device may take.
 class Delays {
  public:
