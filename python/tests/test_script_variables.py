@@ -180,6 +180,17 @@ def test_a_cache_whose_key_comes_back_trains_as_in_plain_pytorch(train, size: in
     assert train(weigh)[0].equal(plain(weigh))
 
 
+def test_a_hook_that_the_test_of_its_flag_has_doubled_is_refused():
+    (model, run), is_hooked = build(), False
+    with pytest.raises(BadInputError, match=r"has set the variable `is_hooked` back .* twice"):
+        for batch in run.batches(ones, steps=40):
+            if run.current_step >= 10 and not is_hooked:
+                model.register_forward_hook(lambda _module, _inputs, output: output * 1.001)
+                is_hooked = True
+            model(batch).square().mean().backward()
+            run.step()
+
+
 def test_a_meter_after_the_step_costs_no_pass(train):
     meter = SimpleNamespace(total=0)
     _, extra_passes = train(lambda _: 1, lambda n: setattr(meter, "total", meter.total + n))
