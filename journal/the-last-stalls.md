@@ -66,3 +66,17 @@ In a staged run with steps of 0.1 s, a spare that reached only the slow host tha
 late in its first step, and then stalled in a resync whose limit that failure had doubled. Dropping the doubling would replace a healthy host with a slow resync
 every time. But the spare's pings already showed that more time would not help. A standby that two participants of its lane do not answer now gets two heartbeat timeouts, and the
 group is out for 3 s. One unanswered participant is not enough, since it may be the one at fault.
+
+## A million more seeds
+
+Then 988,000 fresh seeds ran on 18 machines of 8 cores, from 3,600,000,000 on and a million apart. Five failed. Two were of the kinds in this entry, and
+the others were 3609028816, 3613002243 and 3615028798. The third row is from a smaller campaign on one machine.
+
+| Seed | What happened | Now |
+|---|---|---|
+| 3603023918 | The last group did not hear the leader. One host's complaint brings a new leader only if the run is stalled, which was to be shown by two steps without a commit. Steps took 20 s. | A run is stalled at once if a host that the quorum needs does not hear the leader. |
+| 3612002857 | A new leader had not heard a drained host, and so did not know that its update needs the group. It prepared a replacement, which took over at a commit and could not apply that step alone. | What the replacement reports counts too, and such a replacement is withdrawn. |
+| 3807106546 | The simulator pads a gradient with bytes that are taken from the lowest group, and not added up. After a resize from three groups to nine on a narrow link, whichever group was lowest sent late, and was evicted as slow. | Open |
+
+Our first fix for 3612002857 refused such a replacement for any slot. One of 20,000 seeds then failed, because a host that hangs in its start
+is raced by just such a replacement. The rule now holds only while the slot's group works.

@@ -174,3 +174,34 @@ fn a_spare_that_reaches_no_other_group_soon_makes_way_for_the_next() {
         assert_eq!(world.run_until(limit, is_back), Ok(true), "{min_groups}");
     }
 }
+
+/// The new leader has not heard the drained host, and so does not know what its update needs.
+#[test]
+fn a_replacement_never_takes_over_in_a_working_group_that_updates_together() {
+    for pause_ms in (1500..4000).step_by(250) {
+        let mut shape = Shape { coordinators: 1, ..updating_together() };
+        shape.spec.groups = 1;
+        let mut world = at_step(shape, 0, 4);
+        let (node, leader) = (holder(&world, "g0r1"), world.leader().unwrap());
+        world.inflict(Fault::Drain(node), Duration::ZERO);
+        assert_eq!(world.run_for(Duration::from_millis(50)), Ok(()));
+        world.inflict(Fault::Pause(node), Duration::from_millis(pause_ms));
+        crash(&mut world, leader, Duration::from_millis(300));
+        assert_eq!(world.run_for(secs(15)), Ok(()));
+        let faults = world.run_state().unwrap().faults();
+        assert!(faults.iter().all(|it| it.fault.cause != Cause::FellBehind), "{pause_ms}");
+    }
+}
+
+/// One host's complaint justifies a new leader only in a stalled run, which this one soon is.
+#[test]
+fn the_last_group_gets_a_leader_that_it_hears_without_waiting_for_a_long_step() {
+    let mut shape = Shape { compute_time: secs(20), spares_per_domain: 0, ..Shape::plain(2, 1) };
+    shape.spec.min_groups = 1;
+    let mut world = at_step(shape, 0, 2);
+    let (dead, from) = (holder(&world, "g1r0"), vec![world.leader().unwrap()]);
+    let to = vec![holder(&world, "g0r0")];
+    crash(&mut world, dead, FOR_GOOD);
+    world.inflict(Fault::Cut { from, to, is_one_way: true, severs: false }, FOR_GOOD);
+    assert_eq!(world.run_until(secs(30), |world| world.committed().0 > 2), Ok(true));
+}

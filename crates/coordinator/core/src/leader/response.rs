@@ -200,7 +200,9 @@ pub(super) fn quarantine_steps(cause: Cause, failures: u32) -> u32 {
 /// The replacements that are ready to take over participants' slots, in sets that must go together.
 pub(super) fn ready_replacements(view: View<'_>) -> impl Iterator<Item = Vec<Move>> + '_ {
     let is_ready = move |to: &Move| {
-        view.run_state.participants().contains(to.slot.group) && view.is_ready(to.host)
+        view.run_state.participants().contains(to.slot.group)
+            && view.is_ready(to.host)
+            && view.can_prepare_alone(to)
     };
     let complete = view.run_state.handovers().into_iter().filter(|it| it.is_complete);
     complete.map(|it| it.moves).filter(move |moves| moves.iter().all(is_ready))

@@ -141,6 +141,7 @@ impl Scheduler<'_> {
         let is_lost = |to: &Move| {
             matches!(view.presence(to.host), Presence::Closed | Presence::Silent)
                 || view.is_leaving(to.host)
+                || self.is_working(to.slot) && !view.can_prepare_alone(to)
         };
         let is_set = |host| {
             (view.has_copy(host) || view.awaits_transfer(host))
@@ -194,6 +195,7 @@ impl Scheduler<'_> {
                 && !assignments.replacements().contains_key(&slot)
                 && let moves = best_for(slot, is_slow)
                 && !moves.is_empty()
+                && moves.iter().all(|to| !self.is_working(slot) || view.can_prepare_alone(to))
                 && moves.iter().all(|to| copies.release(to.host, Some(to.slot.rank)))
             {
                 membership.replacements.extend(moves.iter().map(|to| (to.slot, Some(to.host))));
