@@ -69,13 +69,15 @@ group is out for 3 s. One unanswered participant is not enough, since it may be 
 
 ## A million more seeds
 
-Then 988,000 fresh seeds ran on 18 machines of 8 cores, from 3,600,000,000 on and a million apart. Five failed. Two were of the kinds in this entry, and
-the others were 3609028816, 3613002243 and 3615028798. The third row is from a smaller campaign on one machine.
+Then 988,000 fresh seeds ran on 18 machines of 8 cores, from 3,600,000,000 on and a million apart. Five failed. The last row is from a smaller campaign on one machine.
 
 | Seed | What happened | Now |
 |---|---|---|
 | 3603023918 | The last group did not hear the leader. One host's complaint brings a new leader only if the run is stalled, which was to be shown by two steps without a commit. Steps took 20 s. | A run is stalled at once if a host that the quorum needs does not hear the leader. |
 | 3612002857 | A new leader had not heard a drained host, and so did not know that its update needs the group. It prepared a replacement, which took over at a commit and could not apply that step alone. | What the replacement reports counts too, and such a replacement is withdrawn. |
+| 3613002243 | One commit evicted a slow group and removed it by a resize. The leader looked the group up, and panicked. | It takes in the resize first. |
+| 3609028816 | Two hosts whose drains a restart had cancelled counted as leaving and as spares, and displaced each other until the next poll. | Fixed |
+| 3615028798 | The only host whose script had asked to stop was replaced before a vote carried that. | The scenario was wrong. The scripts of spares now ask too. |
 | 3807106546 | The simulator pads a gradient with bytes that are taken from the lowest group, and not added up. After a resize from three groups to nine on a narrow link, whichever group was lowest sent late, and was evicted as slow. | Open |
 
 Our first fix for 3612002857 refused such a replacement for any slot. One of 20,000 seeds then failed, because a host that hangs in its start
