@@ -4,9 +4,8 @@ from collections.abc import Generator
 from queue import SimpleQueue
 from types import SimpleNamespace
 
-from torch.distributed import HashStore
-
 from spareline._native import Done, GroupMembers, Peer, Roster, Sum, Task
+from spareline.tcp_store import StoreServer
 
 
 def alone(step: int) -> Roster:
@@ -27,7 +26,7 @@ class StubRun:
         host = _Host(self, steps)
         return SimpleNamespace(
             host=host,
-            store=SimpleNamespace(store=HashStore()),
+            store=StoreServer("127.0.0.1"),
             close=lambda: host.rosters.put(None),
         )
 
@@ -40,6 +39,10 @@ class _Host:
 
     def next_roster(self) -> Roster | None:
         return self.rosters.get()
+
+    def has_ended(self) -> bool:
+        """No other host will ask this one to be a witness."""
+        return True
 
     def offer_sum(self, *_: object) -> None:
         pass
