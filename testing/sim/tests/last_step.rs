@@ -170,3 +170,18 @@ fn a_finished_run_that_is_started_again_commits_no_step_while_a_host_is_awaited(
     assert_eq!(world.run_for(secs(20)), Ok(()));
     assert_eq!(world.committed(), LAST);
 }
+
+/// A host's own digest shows nothing here, so only the comparison of its lane's votes can.
+#[test]
+fn a_wrong_update_before_the_last_is_outvoted_before_a_gradient_from_it_commits() {
+    for (groups, slot) in [(3, "g0r0"), (3, "g1r1"), (3, "g2r0"), (2, "g0r1"), (2, "g1r0")] {
+        let mut world = in_last_step(groups, None);
+        damage(&mut world, slot);
+        let verdict = world.run_until(secs(60), |world| world.committed().0 > LAST.0 + 5);
+        assert_eq!(verdict, Ok(true), "{slot} of {groups} groups");
+        // Two groups have no majority, so they go back to a checkpoint.
+        assert_eq!(world.run_state().unwrap().restore().0, u64::from(groups == 2));
+        let blamed = Vec::from_iter(world.run_state().unwrap().faults().iter().map(|it| it.slot));
+        assert!(groups == 2 || blamed == [slot.parse().ok()], "{blamed:?}");
+    }
+}
