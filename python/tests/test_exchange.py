@@ -522,10 +522,12 @@ def test_a_sum_that_a_slow_peer_still_holds_makes_no_gpu_pin_more_memory(lane_of
     lane = lane_of(1)
     reserved = {block.data_ptr() for block in lane.hosts[0].gradients._buffer._free}
     held = []
-    for lane.step in range(1, 4):
+    # A sum this small is also kept for 2 MiB of steps.
+    kept = (2 << 20) // lane.hosts[0].gradients.layout.size_bytes
+    for lane.step in range(1, 4 + kept):
         held += lane.exchange(lane.announce())
     used = {np.frombuffer(done.total, np.uint8).ctypes.data for done in held}
-    assert used == reserved or kind == "cpu"
+    assert (len(used) == len(held) and used <= reserved) or kind == "cpu"
 
 
 @pytest.mark.parametrize("stripe", [[], [0, 40, 9_000, 25_000, 30_000, 30_004]])

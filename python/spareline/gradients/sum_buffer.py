@@ -31,6 +31,8 @@ from spareline.tensors import storage_address
 _GROUPS_MAX = 4096
 # The largest temporary of a slice on a GPU is its copy in float64, for the norm.
 _TEMPORARY_SLICES = 2
+# The host keeps several small sums for its peers. These are twice its limits on them.
+_SMALL_SUMS_BYTES, _SMALL_SUMS_MAX = 4 << 20, 128
 
 
 class SumBuffer:
@@ -73,7 +75,8 @@ class SumBuffer:
         """
         # PyTorch's cache keeps this memory for Spareline's stream, on which it was allocated.
         self._for_temporaries = self._new_scratch(0)
-        self._free += [self._take() for _ in range(2 if self._on_gpu is None else 3)]
+        small = min(_SMALL_SUMS_BYTES // self._size_bytes, _SMALL_SUMS_MAX)
+        self._free += [self._take() for _ in range(2 if self._on_gpu is None else 3 + small)]
 
     @contextmanager
     def scratch(self) -> Iterator[Tensor]:
