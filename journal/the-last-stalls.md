@@ -69,7 +69,7 @@ group is out for 3 s. One unanswered participant is not enough, since it may be 
 
 ## A million more seeds
 
-Then 988,000 fresh seeds ran on 18 machines of 8 cores, from 3,600,000,000 on and a million apart. Five failed. The last row is from a smaller campaign on one machine.
+Then 988,000 fresh seeds ran on 18 machines of 8 cores, from 3,600,000,000 on and a million apart. Five failed. The last two rows are from a smaller campaign on one machine.
 
 | Seed | What happened | Now |
 |---|---|---|
@@ -78,6 +78,7 @@ Then 988,000 fresh seeds ran on 18 machines of 8 cores, from 3,600,000,000 on an
 | 3613002243 | One commit evicted a slow group and removed it by a resize. The leader looked the group up, and panicked. | It takes in the resize first. |
 | 3609028816 | Two hosts whose drains a restart had cancelled counted as leaving and as spares, and displaced each other until the next poll. | Fixed |
 | 3615028798 | The only host whose script had asked to stop was replaced before a vote carried that. | The scenario was wrong. The scripts of spares now ask too. |
+| 3807169405 | A pass that begins after a redo gets the time of a usual pass. In a replay, a new leader knew none and allowed 10 s, so groups whose passes took 18 s were evicted in turn without end. | Without a usual pass, it gets as long as its peers took. |
 | 3807106546 | The simulator pads a gradient with bytes that are taken from the lowest group, and not added up. After a resize from three groups to nine on a narrow link, whichever group was lowest sent late, and was evicted as slow. | Open |
 
 Our first fix for 3612002857 refused such a replacement for any slot. One of 20,000 seeds then failed, because a host that hangs in its start

@@ -182,6 +182,8 @@ fn a_participant_has_a_deadline_for_each_phase() {
         ("a pass whose clock a redo has restarted gets no time for its peers' wait",
             |c| { held_up_for_a_minute(c); c.doing("g1r1", Compute, 7000); }, &[("g1r1", Late, Blocking)]),
         ("but time for a whole pass", |c| { held_up_for_a_minute(c); c.doing("g1r1", Compute, 1500); }, &[]),
+        ("and as long as its peers, if the leader knows no usual pass",
+            |c| { held_up_for_a_minute(c); c.timing().slowest = Default::default(); c.doing("g1r1", Compute, 7000); }, &[]),
         ("a long update", |c| _ = c.doing("g1r1", Update, 1100), &[]),
         ("a hung update", |c| _ = c.doing("g1r1", Update, 1200), &[("g1r1", Late, Blocking)]),
         ("hung in a checksum after its gradient",
