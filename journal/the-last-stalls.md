@@ -83,3 +83,11 @@ Then 988,000 fresh seeds ran on 18 machines of 8 cores, from 3,600,000,000 on an
 
 Our first fix for 3612002857 refused such a replacement for any slot. One of 20,000 seeds then failed, because a host that hangs in its start
 is raced by just such a replacement. The rule now holds only while the slot's group works.
+
+## Four of the three million
+
+| Seed | What happened | Now |
+|---|---|---|
+| 3906012471 | The same as 3807169405. The campaign had begun before that fix. | It passes. |
+| 3905056570 | After `accept-loss`, an election took 11 s, because many pauses had lengthened the coordinators' timeouts. The leader then sent away the hosts with lost steps, and logged their closed connections. The checker took the run for quiet by then. | The checker counts such an exit as trouble. |
+| 3904049190, 3910021184 | A lane lost its last copy while a new host had all of the state and the sum in hand or on the way. That host had a copy 12 and 24 ms before the leader decided to restore, and its report was still in a relay's batch. | Open. It costs a replay. |

@@ -67,7 +67,11 @@ impl World {
             // The halt itself was checked when it was logged.
             RefusalKind::Halted => self.checker.counts.halts > 0,
             RefusalKind::OtherRun => self.hosts[node.0].is_stray,
-            RefusalKind::LogBehind | RefusalKind::Replaced => self.checker.log.was_over_budget(),
+            // The host then exits, so the leader is right to find its connection closed.
+            RefusalKind::LogBehind | RefusalKind::Replaced => {
+                self.checker.troubled_at = Some(self.now);
+                self.checker.log.was_over_budget()
+            }
             _ => false,
         };
         if !is_excused {
