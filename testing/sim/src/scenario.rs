@@ -468,7 +468,9 @@ impl World {
         self.demand("a rewind to a pinned checkpoint", self.recovery_time(), is_rewound)?;
         let rewind = self.committed();
         self.demand("a step after a rewind", self.recovery_time(), |it| it.committed() > rewind)?;
-        if self.checker.counts.restores > restores {
+        // A stop may come in between, which saves the loaded state under the rewind's number.
+        let was_resumed = self.run_state().is_some_and(|it| it.restored_from() == rewind);
+        if self.checker.counts.restores > restores + u64::from(was_resumed) {
             self.breach(Rule::Confirmed, format!("the pinned checkpoint {to} was not loaded"));
         }
         self.verdict()
