@@ -115,14 +115,16 @@ impl World {
             }
             SumDiskTask::Write { file, block, bytes } => {
                 let stored = trim(&bytes, checksum(file, block, &bytes));
-                return drop(files.get_mut(&file).map(|it| it.blocks.insert(block, stored)));
+                let Some(content) = files.get_mut(&file) else { return };
+                content.checksums.insert(block, stored.checksum);
+                return drop(content.blocks.insert(block, stored));
             }
             SumDiskTask::Finish(file) => {
                 let Some(content) = files.get_mut(&file) else { return };
                 content.is_finished = true;
                 content.is_whole = content.blocks.len() == content.block_count;
                 self.checker.sum_copies.insert((file, node));
-                let checksums = content.blocks.values().map(|block| block.checksum);
+                let checksums = std::mem::take(&mut content.checksums).into_values();
                 SumDiskEvent::Written { file, checksum: checksums.fold(0, u32::wrapping_add) }
             }
             SumDiskTask::Remove(file) => {

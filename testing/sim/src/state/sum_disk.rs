@@ -16,6 +16,8 @@ pub struct TrimmedBlock {
 pub struct SumFileContent {
     /// The blocks that would pass their checksums.
     pub blocks: BTreeMap<u32, TrimmedBlock>,
+    /// The checksums as they were written. The real store keeps them in memory, where no rot reaches.
+    pub checksums: BTreeMap<u32, u32>,
     /// How many blocks it is to have.
     pub block_count: usize,
     pub is_finished: bool,
