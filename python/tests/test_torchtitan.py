@@ -170,6 +170,7 @@ def test_through_a_kill_and_a_blackout_it_trains_as_plain_torchtitan_on_the_logg
 
     log = cluster.log()
     assert len(log[-1]) == GROUPS
+    assert "test is void" not in cluster.output()
     cluster.command("audit", cluster.dir)
     names = [LOSS, "grad_norm", "lr/", "validation_metrics/loss", AUX_LOSS]
     # Muon computes in bfloat16.

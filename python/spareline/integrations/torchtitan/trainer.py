@@ -166,7 +166,10 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         engine, size = self.engine, self.num_pp_microbatches
         own = torch.stack([each.loss_token_counts for each in data]).sum(0).to(engine.device)
         routed = torch.stack([each.routing_token_counts for each in data]).sum(0).to(engine.device)
-        counts = self._reduce(torch.cat([own.flatten(), routed.flatten()]), "dp", dist.ReduceOp.SUM)
+        # Only their ratios reach the gradient. The warm-up's test of collectives keeps those of a
+        # column, and changes those of a row.
+        column = torch.cat([own.flatten(), routed.flatten()]).unsqueeze(1)
+        counts = self._reduce(column, "dp", dist.ReduceOp.SUM).flatten()
         tokens = counts[0]
         # Further objectives have counts of their own, which keep their ratio to the first.
         is_allowed = self._groups == 1 or self.config.normalize_losses_per_group
