@@ -180,15 +180,15 @@ def test_a_cache_whose_key_comes_back_trains_as_in_plain_pytorch(train, size: in
     assert train(weigh)[0].equal(plain(weigh))
 
 
-def test_a_hook_that_the_test_of_its_flag_has_doubled_is_refused():
+def test_a_hook_that_a_redone_step_would_double_is_refused():
     (model, run), is_hooked = build(), False
     with pytest.raises(BadInputError, match=r"has set the variable `is_hooked` back .* twice"):
         for batch in run.batches(ones, steps=40):
             if run.current_step >= 10 and not is_hooked:
                 model.register_forward_hook(lambda _module, _inputs, output: output * 1.001)
-                is_hooked = True
             model(batch).square().mean().backward()
-            run.step()
+            if run.step():
+                is_hooked = run.current_step >= 10
 
 
 def test_a_meter_after_the_step_costs_no_pass(train):
@@ -318,12 +318,18 @@ def test_a_dataset_in_nested_lists_is_not_read_in_every_step():
     assert sum(len(each.read()) for each in search.variables[1:]) < 2500
 
 
-def test_a_loop_whose_source_is_missing_is_named(caplog):
+@pytest.mark.parametrize("file", ["gone.py", "<string>"])
+@pytest.mark.parametrize(
+    "loop",
+    [
+        "run.train(lambda batch: run.step(model(batch).sum().backward()), ones, steps=2)",
+        "for batch in run.batches(ones, steps=2): run.step(model(batch).sum().backward())",
+    ],
+)
+def test_a_loop_whose_source_is_missing_is_named(caplog, loop: str, file: str):
     model, run = build()
-    source = "def step(batch): model(batch).sum().backward(); run.step()"
-    exec(compile(source, "gone.py", "exec"), names := globals() | {"model": model, "run": run})
-    run.train(names["step"], ones, steps=1)
-    assert "the source of the loop is not available" in caplog.text
+    exec(compile(loop, file, "exec"), globals() | {"model": model, "run": run})
+    assert caplog.text.count("the source of the loop is not available") == 1
 
 
 def test_a_value_that_matters_only_in_some_steps_is_named(train, caplog):

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
 from types import CodeType, FrameType
-from typing import NamedTuple
+from typing import NamedTuple, TypeGuard
 
 #: The names that a statement assigns. `None` if it may do anything, and so may reach the gradient.
 Effect = frozenset[str] | None
@@ -16,6 +16,7 @@ Effect = frozenset[str] | None
 _FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
 _REPORTS = re.compile(r"print|(\b|_)log(ger|ging)?\b|writer|meter\b|bar\b|progress|wandb|save")
 _ON_ONE_GROUP = re.compile(r"\.evaluating\(|\.is_main")
+_RUN_STEP = re.compile(r"(?i)run\w*\.step$")
 _ONLY_ADD = ("append", "extend")
 
 
@@ -44,9 +45,9 @@ class Loop(NamedTuple):
 
 def find_loop(frame: FrameType | None) -> Loop | None:
     """That of the nearest caller which has one. Generators only pass the batches on."""
-    while frame is not None:
+    while frame is not None and linecache.getlines(frame.f_code.co_filename):
         code, line = frame.f_code, frame.f_lineno
-        scopes = [] if code.co_flags & inspect.CO_GENERATOR else _definitions(code)
+        scopes = [] if code.co_flags & inspect.CO_GENERATOR else definitions(code)
         nodes = (node for scope in scopes for node in _walk_scope(scope))
         loops = [it for it in nodes if isinstance(it, ast.For | ast.While)]
         around = [it for it in loops if it.lineno <= line <= (it.end_lineno or 0)]
@@ -57,18 +58,18 @@ def find_loop(frame: FrameType | None) -> Loop | None:
     return None
 
 
-def names_in_loop(loop: Loop) -> Names:
+def names_in_loop(loop: Loop, *, past_step: bool) -> Names:
     statement = loop.statement
-    reader = _Reader([statement], loop.frame.f_code)
+    reader = _Reader([statement], loop.frame.f_code, past_step=past_step)
     head = statement.target if isinstance(statement, ast.For) else statement.test
     reader.block([ast.Expr(head), *statement.body], set())
     return reader.names
 
 
-def names_in_function(code: CodeType) -> Names | None:
+def names_in_function(code: CodeType, *, past_step: bool) -> Names | None:
     """`None` if its source cannot be found."""
-    found = _definitions(code)
-    reader = _Reader(found, code)
+    found = definitions(code)
+    reader = _Reader(found, code, past_step=past_step)
     for each in found:
         body = each.body if not isinstance(each, ast.Lambda) else [ast.Return(each.body)]
         reader.block(body, set())
@@ -86,14 +87,68 @@ def may_reach_the_gradient(flows: Sequence[tuple[set[str], Effect]]) -> set[str]
     return found
 
 
+def is_run_step(node: ast.AST) -> TypeGuard[ast.Call]:
+    return isinstance(node, ast.Call) and bool(_RUN_STEP.search(ast.unparse(node.func)))
+
+
+def name_of(node: ast.AST, code: CodeType) -> str | None:
+    """That of a variable or an attribute, or a string that may be a key. `code` has the node."""
+    match node:
+        case ast.Attribute(attr=name) if name.startswith("__") and not name.endswith("__"):
+            owner = code.co_qualname.rpartition(".")[0].rpartition(".")[2]
+            return f"_{owner.lstrip('_')}{name}"
+        case ast.Name(id=name) | ast.Attribute(attr=name) | ast.Constant(value=str(name)):
+            return name
+    return None
+
+
+def unless_committed(root: ast.AST) -> Iterator[ast.AST]:
+    """The nodes that also run if the step has not committed, or in a warm-up pass."""
+    commits = {
+        ast.unparse(target)
+        for it in ast.walk(root)
+        if isinstance(it, ast.Assign | ast.NamedExpr) and is_run_step(it.value)
+        for target in (it.targets if isinstance(it, ast.Assign) else [it.target])
+    }
+
+    def needs(test: ast.expr) -> bool | None:
+        """Whether the test is true only with a commit, or is true whenever there is none."""
+        match test:
+            case ast.BoolOp(ast.And(), values) if any(map(needs, values)):
+                return True
+            case ast.BoolOp(ast.Or(), values) if False in map(needs, values):
+                return False
+            case ast.NamedExpr(value=it) | ast.Compare(it, [ast.IsNot()], [ast.Constant(None)]):
+                return needs(it)
+            case ast.UnaryOp(ast.Not(), it) | ast.Compare(it, [ast.Is()], [ast.Constant(None)]):
+                return None if (inner := needs(it)) is None else not inner
+        return True if is_run_step(test) or ast.unparse(test) in commits else None
+
+    def walk(nodes: Iterable[ast.AST]) -> Iterator[ast.AST]:
+        for node in nodes:
+            if not isinstance(node, ast.If) or (is_needed := needs(node.test)) is None:
+                yield node
+                for _, value in ast.iter_fields(node):
+                    values = value if isinstance(value, list) else [value]
+                    yield from walk(it for it in values if isinstance(it, ast.AST))
+                continue
+            branch = node.orelse if is_needed else node.body
+            yield from walk([node.test, *branch])
+            if branch and isinstance(branch[-1], ast.Continue | ast.Return):
+                return
+
+    return walk([root])
+
+
 class _Reader:
-    def __init__(self, nodes: Iterable[ast.AST], code: CodeType) -> None:
+    def __init__(self, nodes: Sequence[ast.AST], code: CodeType, *, past_step: bool) -> None:
+        """With `past_step`, it also reads what follows `run.step` and needs no commit."""
         self.names = Names()
-        calls = (it for node in nodes for it in ast.walk(node) if isinstance(it, ast.Call))
-        steps = (it for it in calls if re.search(r"(?i)run\w*\.step$", ast.unparse(it.func)))
+        steps = (it for node in nodes for it in ast.walk(node) if is_run_step(it))
         #: Where the last call of `run.step` ends.
         self._end = max(((it.end_lineno, it.end_col_offset) for it in steps), default=None)
-        self._class = code.co_qualname.rpartition(".")[0].rpartition(".")[2].lstrip("_")
+        self._code = code
+        self._also = {it for node in nodes if past_step for it in unless_committed(node)}
 
     def block(self, statements: Iterable[ast.stmt], assigned: set[str]) -> Effect:
         """`assigned` has the variables that are assigned on every way there, and is updated."""
@@ -132,7 +187,7 @@ class _Reader:
             inner.update(it.id for it in ast.walk(target) if isinstance(it, ast.Name))
         added_to, reads, stored = _added_to(statement), set(), set()
         for node in nodes:
-            name, is_variable = self._name_of(node), isinstance(node, ast.Name)
+            name, is_variable = name_of(node, self._code), isinstance(node, ast.Name)
             if name is None or (is_variable and name in inner):
                 continue
             if isinstance(getattr(node, "ctx", None), ast.Store | ast.Del):
@@ -146,17 +201,9 @@ class _Reader:
         assigned |= stored
         return reads
 
-    def _name_of(self, node: ast.AST) -> str | None:
-        match node:
-            case ast.Attribute(attr=name) if name.startswith("__") and not name.endswith("__"):
-                return f"_{self._class}{name}"
-            case ast.Name(id=name) | ast.Attribute(attr=name) | ast.Constant(value=str(name)):
-                return name
-        return None
-
     def _is_in_pass(self, node: ast.AST) -> bool:
         start = getattr(node, "lineno", 0), getattr(node, "col_offset", 0)
-        return self._end is None or start < self._end
+        return self._end is None or start < self._end or node in self._also
 
 
 def _effect(statement: ast.stmt) -> Effect:
@@ -195,10 +242,14 @@ def _together(effects: Sequence[Effect]) -> Effect:
     return frozenset().union(*known) if len(known) == len(effects) else None
 
 
-def _definitions(code: CodeType) -> Sequence[ast.Module | ast.FunctionDef | ast.Lambda]:
-    """There can be several lambdas in one line."""
+def definitions(code: CodeType) -> Sequence[ast.Module | ast.FunctionDef | ast.Lambda]:
     module, functions = _parse("".join(linecache.getlines(code.co_filename)))
-    return [module] if code.co_name == "<module>" else functions.get(code.co_firstlineno, [])
+    if code.co_name == "<module>":
+        return [module]
+    # There can be several lambdas in one line.
+    found = functions.get(code.co_firstlineno, [])
+    ends = {(line, column) for _, line, _, column in code.co_positions()}
+    return [it for it in found if (it.end_lineno, it.end_col_offset) in ends] or found
 
 
 @lru_cache(maxsize=64)
