@@ -284,12 +284,12 @@ def test_an_ordinary_for_loop_trains_as_in_plain_pytorch_without_a_test_or_a_war
 
 
 class Meter:
-    total = count = average = 0
+    mean = count = total = 0
 
     def update(self, value: float) -> None:
         self.total += value
         self.count += 1
-        self.average = self.total / self.count
+        self.mean = self.total / self.count
 
 
 def test_timers_meters_and_logs_before_the_step_cost_one_test_and_draw_no_warning(caplog):
@@ -304,7 +304,7 @@ def test_timers_meters_and_logs_before_the_step_cost_one_test_and_draw_no_warnin
         (loss := model(batch).square().mean()).backward()
         smoothed = 0.9 * smoothed + 0.1 * loss.item()
         if number % 10 == 0:
-            print(number, smoothed, waits.average)
+            print(number, smoothed, waits.mean)
         run.step()
         ended = time.time()
     assert not caplog.text

@@ -17,6 +17,8 @@ _FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
 _REPORTS = re.compile(r"print|(\b|_)log(ger|ging)?\b|writer|meter\b|bar\b|progress|wandb|save")
 _ON_ONE_GROUP = re.compile(r"\.evaluating\(|\.is_main")
 _RUN_STEP = re.compile(r"(?i)run\w*\.step$")
+# Meters have attributes that are named like these methods of a tensor.
+_REDUCTIONS = ("sum", "mean", "max", "min", "std")
 _ONLY_ADD = ("append", "extend")
 
 
@@ -185,6 +187,7 @@ class _Reader:
         inner = {it.arg for it in nodes if isinstance(it, ast.arg)}
         for target in (it.target for it in nodes if isinstance(it, ast.comprehension)):
             inner.update(it.id for it in ast.walk(target) if isinstance(it, ast.Name))
+        called = {it.func for it in nodes if isinstance(it, ast.Call)}
         added_to, reads, stored = _added_to(statement), set(), set()
         for node in nodes:
             name, is_variable = name_of(node, self._code), isinstance(node, ast.Name)
@@ -195,7 +198,8 @@ class _Reader:
                 if is_variable and node is not added_to:
                     stored.add(name)
             elif node is not added_to and self._is_in_pass(node):
-                reads.add(name)
+                if node not in called or name not in _REDUCTIONS:
+                    reads.add(name)
                 of_variables = names.temporaries if name in assigned else names.variables
                 (of_variables if is_variable else names.members).add(name)
         assigned |= stored
