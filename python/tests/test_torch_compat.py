@@ -60,7 +60,7 @@ def test_only_one_module_uses_private_names_of_pytorch():
             words = path.split(".")
             private = set(filter(_PRIVATE.fullmatch, words[1:] or words))
             if words[0] == "self":
-                private.discard(words[1])
+                private -= set(words[1:2])
             if "integrations" in file.parts and words[0] not in ("torch", "dist", "nn"):
                 # The trainers are pinned, and their private names stay with their integrations.
                 private &= known - {"_version"}  # Lightning's loggers have one too.
