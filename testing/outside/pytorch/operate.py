@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import select
 import shutil
 import signal
 import socket
@@ -240,10 +241,16 @@ class Operator:
         self.until("the bucket", make_bucket)
 
     def black_out(self) -> None:
-        pids = self.pids().values()
-        self.launcher.kill()
-        self.launcher.wait()
-        self.until("the end of all nodes", lambda: not any(map(is_running, pids)), may_end=True)
+        # On a busy machine, a pid soon belongs to another process. A pidfd does not.
+        with ExitStack() as opened:
+            nodes = []
+            for pid in self.pids().values():
+                with suppress(OSError):
+                    nodes.append(os.pidfd_open(pid))
+                    opened.callback(os.close, nodes[-1])
+            self.launcher.kill()
+            self.launcher.wait()
+            self.until("the end of all nodes", lambda: all(map(has_exited, nodes)), may_end=True)
 
     def recover(self) -> None:
         """Waits for three more steps with all groups, and notes the log as it is then."""
@@ -298,7 +305,7 @@ class Operator:
     def pids(self) -> dict[str, int]:
         with suppress(FileNotFoundError):
             nodes = json.loads((self.run / "nodes.json").read_text())
-            return {node["name"]: node["pid"] for node in nodes if node["pid"]}
+            return {node["name"]: node["pid"] for node in nodes if node["alive"]}
         return {}
 
     def send(self, number: signal.Signals, *names: str) -> None:
@@ -317,7 +324,5 @@ class Operator:
             diary.write(json.dumps({"event": event, "t": time.time(), **fields}) + "\n")
 
 
-def is_running(pid: int) -> bool:
-    with suppress(OSError):
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
-    return False
+def has_exited(pidfd: int) -> bool:
+    return bool(select.select([pidfd], [], [], 0)[0])
