@@ -96,7 +96,7 @@ def findings(case: Case, program: Path, folder: Path, seen: Seen) -> Iterator[tu
     record.pinned = {int(r.words[2]) for r in commands.replies_to(seen.replies, "checkpoint pin")}
     checks = [check_format, check_ending, *promises.CHECKS, last_checkpoint_is_on_disk]
     checks += [archive.store_is_in_order, *shortcuts.CHECKS]
-    checks += [service.check_figures, *service.CHECKS]
+    checks += [service.check_figures, service.training_resumes, *service.CHECKS]
     for check in checks:
         yield from ((check.__name__, finding) for finding in check(record))
     for promise in commands.CHECKS:

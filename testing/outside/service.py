@@ -94,7 +94,12 @@ def is_leader_in_the_dark(record: Record, start: float, stop: float) -> bool:
     return bool(is_new and record.struck(stop + 1e-6, stop + 1e-6, *DISABLING) & set(record.hosts))
 
 
-def stalls_are_explained(record: Record) -> Iterator[str]:
+def training_resumes(record: Record) -> Iterator[str]:
+    """No load on the machine excuses a stall this long, so it breaks the third or fifth promise."""
+    return stalls_are_explained(record, slack_s=30)
+
+
+def stalls_are_explained(record: Record, slack_s: float = 0) -> Iterator[str]:
     commits = [*sorted(record.commit_t.items()), (math.inf, end_t(record))]
     for (step, start), (_, stop) in pairwise(commits):
         if stop - start < recovery_s(record):
@@ -110,7 +115,7 @@ def stalls_are_explained(record: Record) -> Iterator[str]:
         allowed = recovery_s(record) + max(replays, default=0) * shifts * median_gap_s(record)
         if is_leader_in_the_dark(record, start, edges[-1]):
             allowed += UNHEARD_GRACE_S if replays else REACTION_S
-        if stop - edges[-1] > allowed:
+        if stop - edges[-1] > allowed + slack_s:
             yield (
                 f"after step {step}, nothing commits from {record.at(start)} to {record.at(stop)},"
                 f" though the last fault came or went at {record.at(edges[-1])}"
