@@ -24,7 +24,11 @@ impl World {
                 .proposals
                 .get(&log_id)
                 .is_some_and(|it| self.process(it.by).life == Some(it.life));
-        let is_from_backup = log.tips.len() > 1 && !is_recent;
+        // So may one that a deposed leader had kept in its log while that branch ran.
+        let proposed_at = |log_id| log.proposals.get(&log_id).map(|it| it.at);
+        let is_overtaken =
+            |&tip: &LogId| !log.is_current(tip) && proposed_at(tip) > proposed_at(log_id);
+        let is_from_backup = log.tips.len() > 1 && !is_recent || log.tips.iter().any(is_overtaken);
         for shard in &shards {
             let on_any_host = (*shard, Node(0))..=(*shard, Node(usize::MAX));
             let copies = self.checker.copies.range(on_any_host.clone()).count();
