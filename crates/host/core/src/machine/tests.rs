@@ -16,6 +16,7 @@ struct Fixture {
     task: Option<Task>,
     /// The effects of the latest event, apart from a task.
     effects: Vec<Effect>,
+    now: Now,
 }
 
 impl Fixture {
@@ -37,7 +38,7 @@ impl Fixture {
         };
         let model = Model { parameters: 1, facts: Vec::new() };
         let host = Host::new(Config { identity, model, remembered: None, exchange: None });
-        let mut it = Self { host, task: None, effects: Vec::new() };
+        let mut it = Self { host, task: None, effects: Vec::new(), now: Now::ZERO };
         it.handle(Event::RouteOpened(LEADER));
         it.handle(Event::Down(LEADER, Down::NewLeader { term: 1, coordinators: Vec::new() }));
         let (run, spec) = (RunId(1), Box::new(spec()));
@@ -88,7 +89,7 @@ impl Fixture {
 
     fn handle(&mut self, event: Event) {
         self.effects.clear();
-        for effect in self.host.handle(Now::ZERO, event) {
+        for effect in self.host.handle(self.now, event) {
             match effect {
                 Effect::Task(task) => assert!(self.task.replace(task).is_none()),
                 effect => self.effects.push(effect),
@@ -356,4 +357,19 @@ fn a_copy_that_arrives_while_a_host_loads_a_checkpoint_counts_as_progress() {
     it.host.handle(ms(90), Event::Inventory(inventory));
     let activity = it.host.report(ms(95)).activity;
     assert_eq!((activity.phase, activity.elapsed), (HostPhase::Resync, ms(5)));
+}
+
+/// Its mates have finished that pass, and would leave a second one blocked in its collectives.
+#[test]
+fn a_pass_that_ends_just_after_it_was_cancelled_for_a_checksum_makes_its_group_start_over() {
+    let mut it = Fixture::resynced();
+    let members = vec![peer(0), peer(9)];
+    it.tell(Notice::Assignment(Some(spareline_protocol::Assignment { members, ..assignment() })));
+    it.advance(&[], Round { generation: Generation(2), ..round(&[0, 1, 2], 5) });
+    let want = PeerMessage::WantState { at: at(4), chunk: Chunk { index: 0, of: 4 } };
+    (0..2).for_each(|_| it.send(1, want.clone(), 0.0));
+    it.now = ms(4000);
+    it.advance(&[], Round { generation: Generation(3), ..round(&[], 5) });
+    it.compute(1.0);
+    assert_eq!(it.host.report(it.now).trouble.map(|it| it.kind), Some(TroubleKind::Failed));
 }

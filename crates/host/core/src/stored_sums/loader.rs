@@ -189,10 +189,8 @@ impl Loader {
     /// A block counts even if its request has timed out. On a busy link the answers to the next
     /// request would queue behind it, and come later still.
     pub fn on_block(&mut self, now: Now, from: Incarnation, file: SumFile, it: StoredBlock) {
+        self.on_heard(now, from);
         let Some(download) = self.download() else { return };
-        // A holder answers in order, so any block shows that it is at work on all of its stripes.
-        let holders = download.stripes.values_mut().filter_map(|stripe| stripe.holder.as_mut());
-        holders.filter(|(peer, _)| peer.incarnation == from).for_each(|(_, at)| *at = now);
         let Some(stripe) = download.stripes.get_mut(&file) else { return };
         let block = it.block as usize;
         if download.blocks.get(block).is_none_or(Option::is_some)
@@ -208,6 +206,13 @@ impl Loader {
         }
         download.blocks[block] = Some(it);
         download.missing -= 1;
+    }
+
+    /// A holder answers in order, so any data from it shows that it is at work on all of its stripes.
+    pub fn on_heard(&mut self, now: Now, from: Incarnation) {
+        let Some(download) = self.download() else { return };
+        let holders = download.stripes.values_mut().filter_map(|stripe| stripe.holder.as_mut());
+        holders.filter(|(peer, _)| peer.incarnation == from).for_each(|(_, at)| *at = now);
     }
 
     pub fn on_refused(&mut self, from: Incarnation, file: SumFile) {
@@ -297,6 +302,15 @@ mod tests {
         send(&mut loader, 1, 7);
         assert_eq!(asked(&mut loader, &view, 1000), (vec![], vec![]));
         assert_eq!(loader.sum(), Some(&[float(1.0)][..]));
+    }
+
+    #[test]
+    fn a_holder_is_not_given_up_while_its_answers_to_earlier_requests_arrive() {
+        let (mut loader, view) = loading();
+        asked(&mut loader, &view, 0);
+        loader.on_heard(ms(1000), peer(1).incarnation);
+        loader.expire(ms(1000), TIMEOUT);
+        assert_eq!(asked(&mut loader, &view, 1000), (vec![], vec![]));
     }
 
     #[test]
