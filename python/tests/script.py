@@ -99,6 +99,16 @@ def fill_cache() -> None:
             blocks.append(torch.empty(2 << 20, dtype=torch.uint8, device="cuda"))
 
 
+def evaluate_other_weights() -> None:
+    """As an EMA's `store`, `copy_to` and `restore` do. It lasts until the test removes its file."""
+    with run.evaluating():
+        kept = model.wide.detach().clone()
+        model.wide.data.add_(1)
+        (args.out / f"{name}.swapped").touch()
+        hang_while_asked("swapped")
+        model.wide.data.copy_(kept)
+
+
 def train_step(batch: list[torch.Tensor]) -> None:
     indices, points, labels = batch
     part = run.batch_id
@@ -129,6 +139,8 @@ def train_step(batch: list[torch.Tensor]) -> None:
     if (commit := run.step(loss)) and strikes("stop"):
         (args.out / "stopped").write_text(str(commit.step))
         run.stop()
+    if commit and strikes("swap"):
+        evaluate_other_weights()
     if commit and args.note_held:
         note_what_is_held(args.out)
 

@@ -101,6 +101,23 @@ def test_a_flipped_bit_and_a_nan_reach_no_commit_or_checkpoint(cluster: Cluster,
     check(cluster, groups=2, device=device)
 
 
+def test_weights_swapped_in_for_an_evaluation_reach_no_checkpoint_or_new_host(cluster: Cluster):
+    cluster.start("--groups 2 --spares 0 --checkpoint-every 1")
+    cluster.train(groups=2)
+    evaluator, other = cluster.holder(0), cluster.holder(1)
+    (cluster.out / f"{evaluator}.swap").touch()
+    cluster.until("it had swapped", (swapped := cluster.out / f"{evaluator}.swapped").exists)
+    cluster.send(SIGKILL, other)
+    log = cluster.dir / f"logs/{other}.log"
+    cluster.until("it had joined again", lambda: log.read_text().count("joined the run") == 2)
+    time.sleep(2)  # It fetches the swapped weights meanwhile.
+    swapped.unlink()
+    cluster.train(groups=2, steps=20)
+    cluster.stop()
+    assert {event["host"] for event in cluster.events("fenced")} == {other}
+    check(cluster, groups=2)
+
+
 def test_a_transfer_also_works_over_gloo(cluster: Cluster):
     """Hosts that turn out to share a GPU use it."""
     cluster.start("--groups 3 --spares 1 --set timeouts.transfer_s=10", "--transfers")
