@@ -312,6 +312,17 @@ def test_timers_meters_and_logs_before_the_step_cost_one_test_and_draw_no_warnin
     assert sum(passes[passes.index(False) :]) <= 6
 
 
+def test_the_code_after_the_step_is_known_whatever_the_run_is_called(caplog):
+    model, seen = torch.nn.Linear(4, 2), SimpleNamespace(commits=0)
+    job = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=0.01))
+    for batch in job.batches(ones, steps=12):
+        model(batch).square().mean().backward()
+        if job.step():
+            seen.commits += 1
+            assert seen.commits
+    assert not caplog.text
+
+
 def test_a_dataset_in_nested_lists_is_not_read_in_every_step():
     rows = [[[1.0] * 200 for _ in range(200)] for _ in range(20)]
     search = Search([lambda: rows], [], torch.nn.Identity(), [])

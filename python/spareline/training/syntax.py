@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 from types import CodeType, FrameType
 from typing import NamedTuple, TypeGuard
+from weakref import WeakSet
 
 #: The names that a statement assigns. `None` if it may do anything, and so may reach the gradient.
 Effect = frozenset[str] | None
@@ -20,6 +21,8 @@ _RUN_STEP = re.compile(r"(?i)run\w*\.step$")
 # Meters have attributes that are named like these methods of a tensor.
 _REDUCTIONS = ("sum", "mean", "max", "min", "std")
 _ONLY_ADD = ("append", "extend")
+#: The calls of `step` on a name to which the same file assigns a `Run`, whatever that name is.
+_steps_of_runs: WeakSet[ast.Call] = WeakSet()
 
 
 @dataclass
@@ -90,7 +93,9 @@ def may_reach_the_gradient(flows: Sequence[tuple[set[str], Effect]]) -> set[str]
 
 
 def is_run_step(node: ast.AST) -> TypeGuard[ast.Call]:
-    return isinstance(node, ast.Call) and bool(_RUN_STEP.search(ast.unparse(node.func)))
+    if not isinstance(node, ast.Call):
+        return False
+    return node in _steps_of_runs or bool(_RUN_STEP.search(ast.unparse(node.func)))
 
 
 def name_of(node: ast.AST, code: CodeType) -> str | None:
@@ -268,7 +273,18 @@ def _parse(source: str) -> tuple[ast.Module, dict[int, list[ast.FunctionDef | as
         if isinstance(node, ast.FunctionDef | ast.Lambda):
             first = min(it.lineno for it in [node, *getattr(node, "decorator_list", [])])
             functions.setdefault(first, []).append(node)
+    _steps_of_runs.update(_find_steps_of_runs(module))
     return module, functions
+
+
+def _find_steps_of_runs(module: ast.Module) -> Iterator[ast.Call]:
+    steps: set[str] = set()
+    for node in ast.walk(module):
+        match node:
+            case ast.Assign(targets, ast.Call(ast.Name("Run") | ast.Attribute(attr="Run"))):
+                steps.update(f"{ast.unparse(each)}.step" for each in targets)
+    calls = (it for it in ast.walk(module) if isinstance(it, ast.Call)) if steps else ()
+    return (it for it in calls if ast.unparse(it.func) in steps)
 
 
 def _walk_scope(node: ast.AST) -> Iterator[ast.AST]:
