@@ -363,6 +363,26 @@ def test_a_count_by_enumerate_is_named_before_the_first_step(caplog):
         run.step()
 
 
+@pytest.mark.parametrize("counts_itself", [True, False])
+def test_a_counter_that_an_optimizers_hook_reads_is_named(caplog, counts_itself: bool):
+    model, iteration = torch.nn.Linear(4, 2), 0
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+
+    def by_the_counter(*_: object) -> None:
+        optimizer.param_groups[0]["lr"] = 0.01 / (1 + iteration)
+
+    def by_the_step(*_: object) -> None:
+        optimizer.param_groups[0]["lr"] = 0.01 / run.current_step
+
+    optimizer.register_step_pre_hook(by_the_counter if counts_itself else by_the_step)
+    run = spareline.Run(model, optimizer)
+    for batch in run.batches(ones, steps=5):
+        model(batch).square().mean().backward()
+        run.step()
+        iteration += 1
+    assert ("changes the variable `iteration`" in caplog.text) == counts_itself == bool(caplog.text)
+
+
 def test_a_value_that_every_later_pass_sets_is_not_named(train, caplog):
     args = SimpleNamespace(weight=1)
 
