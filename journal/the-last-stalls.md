@@ -84,10 +84,25 @@ Then 988,000 fresh seeds ran on 18 machines of 8 cores, from 3,600,000,000 on an
 Our first fix for 3612002857 refused such a replacement for any slot. One of 20,000 seeds then failed, because a host that hangs in its start
 is raced by just such a replacement. The rule now holds only while the slot's group works.
 
-## Four of the three million
+## Three million seeds
 
-| Seed | What happened | Now |
+3,154,000 fresh seeds ran for 14 minutes on 24 machines of 8 cores, from 3,902,000,000 on and a million apart. Fifteen failed. That version did not
+yet have the fix for 3807169405, and no campaign of this size has followed the fixes below.
+
+| Seeds | What happened | Now |
 |---|---|---|
-| 3906012471 | The same as 3807169405. The campaign had begun before that fix. | It passes. |
+| 3903067657, 3906012471, 3909119574, 3923088704 | The same as 3807169405. The checker saw a healthy host blamed, but these replays were making no progress at all. | All four pass. |
 | 3905056570 | After `accept-loss`, an election took 11 s, because many pauses had lengthened the coordinators' timeouts. The leader then sent away the hosts with lost steps, and logged their closed connections. The checker took the run for quiet by then. | The checker counts such an exit as trouble. |
-| 3904049190, 3910021184 | A lane lost its last copy while a new host had all of the state and the sum in hand or on the way. That host had a copy 12 and 24 ms before the leader decided to restore, and its report was still in a relay's batch. | Open. It costs a replay. |
+| 3904049190, 3910021184 | A lane lost its last copy while a new host had all of the state and the sum in hand or on the way. That host had a copy 12 and 24 ms before the leader restored, and the leader had not heard of it. | Open. It costs a replay. |
+| 3924083285 | The holders of a missing shard came back just as the wait for them ended. Hosts had loaded it 60 ms before the leader went two steps further back. | Open. It costs a longer replay. |
+| 3919100674 | Faults had stalled two of the three steps that the leader had timed, so it took 18 s for usual, and not 1.3 s. At the quorum, it waited 39 s before it brought in a standby, and then evicted a host for a dead path that had healed 22 s earlier. | Open |
+| 3919102470 | A holder woke from a pause and answered old requests first. The replay gave up the sum that was queued behind them, and halted. | Such data shows that the holder is at work. |
+| 3906090342 | One rank's pass ended just after it was cancelled for a checksum. It computed again alone, and was blocked for over a minute. | Its group starts over. |
+| 3902071947 | The pinned checkpoint was loaded. A stop then saved it under the rewind's number, and the run resumed from that. | The checker was wrong. |
+| 3917110999 | Three of four hosts had a forced drain pending, and left with their disks as soon as a rewind freed them. | The checker was wrong. |
+| 3923097286 | With too many bad disks, a deposed leader's checkpoint entry committed after `accept-loss`, when the lost branch had removed its shards. | The checker was wrong. |
+| 3921052659 | A block that rotted in an open file of a sum was left out of the checksum that its writer reported. The real store adds checksums in memory. | The model was wrong. |
+
+Beside that, about 180,000 seeds from 3,807,000,000 on ran on one machine, over four versions. Two of their five failures are in the table before this one.
+In 3807024311, a replayed step of one batch had [no checker for an outlier](try-it-elsewhere.md), and 3807056223 ended with the same refusal. In 3807033707 the checker was wrong about a pin and an
+unpin that waited together at a paused leader.
