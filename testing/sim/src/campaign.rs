@@ -2,12 +2,8 @@
 
 use std::{
     fmt,
-    ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::{
-        Mutex,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::Mutex,
 };
 
 use crate::{
@@ -70,12 +66,16 @@ pub struct Campaign {
     pub failures: Vec<Failure>,
 }
 
+/// Whether the seed's cluster has passes of two seconds or more, as one in fifty has.
+pub fn has_long_steps(seed: u64) -> bool {
+    Shape::draw(&mut SimRng::new(seed)).compute_time.as_secs() >= 2
+}
+
 /// Plays every seed. The number of threads does not change the result.
-pub fn campaign(seeds: Range<u64>, threads: usize) -> Campaign {
-    let (next, campaign) = (AtomicU64::new(seeds.start), Mutex::new(Campaign::default()));
+pub fn campaign(seeds: impl Iterator<Item = u64> + Send, threads: usize) -> Campaign {
+    let (seeds, campaign) = (Mutex::new(seeds), Mutex::new(Campaign::default()));
     let work = || {
-        let drawn = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-        for seed in drawn.take_while(|seed| seeds.contains(seed)) {
+        for seed in std::iter::from_fn(|| seeds.lock().ok()?.next()) {
             let (verdict, _) = simulate(seed, Detail::Nothing);
             let mut campaign = campaign.lock().expect("panics are caught within a seed");
             match verdict {

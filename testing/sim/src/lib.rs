@@ -36,7 +36,7 @@ mod time;
 mod world;
 
 pub use self::{
-    campaign::{Campaign, Failure, campaign, simulate},
+    campaign::{Campaign, Failure, campaign, has_long_steps, simulate},
     record::verdict::{Breach, Counts, Rule},
     shape::{Determinism, Shape},
     state::{

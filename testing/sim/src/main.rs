@@ -8,7 +8,7 @@ use std::{
 };
 
 use clap::Parser;
-use spareline_sim::{Detail, campaign, simulate};
+use spareline_sim::{Detail, campaign, has_long_steps, simulate};
 
 /// Run simulated clusters under random faults, and check the promises.
 #[derive(Parser)]
@@ -16,6 +16,9 @@ struct Args {
     /// The seeds to run, as in 0..10000.
     #[arg(long, default_value = "0..1000", value_parser = parse_range)]
     seeds: Range<u64>,
+    /// Run only those of them whose passes take two seconds or more.
+    #[arg(long, conflicts_with = "seed")]
+    long_steps: bool,
     /// Run this one seed.
     #[arg(long, conflicts_with = "seeds")]
     seed: Option<u64>,
@@ -52,15 +55,11 @@ fn run(args: Args, out: &mut impl Write) -> io::Result<bool> {
         return Ok(verdict.is_ok());
     }
     let threads = args.threads.or(std::thread::available_parallelism().ok());
-    let result = campaign(args.seeds.clone(), threads.map_or(1, NonZero::get));
+    let seeds = args.seeds.filter(|&seed| !args.long_steps || has_long_steps(seed));
+    let result = campaign(seeds.clone(), threads.map_or(1, NonZero::get));
     result.failures.iter().try_for_each(|failure| writeln!(out, "{failure}"))?;
     let failed = result.failures.len();
-    writeln!(
-        out,
-        "{failed} of {} seeds failed; the rest had {:?}",
-        args.seeds.count(),
-        result.counts
-    )?;
+    writeln!(out, "{failed} of {} seeds failed; the rest had {:?}", seeds.count(), result.counts)?;
     if failed > 0 {
         eprintln!("hint: --seed {} --trace shows what happened", result.failures[0].seed);
     }
