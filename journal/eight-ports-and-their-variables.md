@@ -30,6 +30,7 @@ of plain PyTorch, on the same batches and random numbers. So it tests Spareline,
 - **The warning** named a meter's `sum`, because the loop also calls a tensor's `sum()`. Such a call no longer counts as a read.
 - **A second warning** came with the first of these changes. minGPT's port calls its `Run` `self.job`, so `run.step` was not found, and the logging counted as part
   of the pass. Any name to which the same file assigns a `Run` is now recognized.
+- **A third** came with it too, in a plain Lightning script that we ran beside the ports. It named Lightning's own `_current_fx_name`, which is now left out.
 
 After these changes all eight ran again through the kill, with equal weights, no warning of a check, and no extra pass.
 

@@ -266,6 +266,11 @@ def test_what_would_differ_is_refused(stub, tmp_path, model, extra, changes, mes
         script.fit(script.build(SparelineStrategy(), tmp_path, extra, **changes), model())
 
 
+def test_lightnings_own_attributes_draw_no_warning(stub, tmp_path, caplog):
+    script.fit(script.build(SparelineStrategy(), tmp_path, max_steps=4), script.Classifier())
+    assert "the loop changes" not in caplog.text
+
+
 def test_a_lightning_checkpoint_is_not_resumed(stub, tmp_path):
     plain = script.build("auto", tmp_path, max_steps=1)
     script.fit(plain, script.Classifier())
