@@ -106,3 +106,16 @@ yet have the fix for 3807169405, and no campaign of this size has followed the f
 Beside that, about 180,000 seeds from 3,807,000,000 on ran on one machine, over four versions. Two of their five failures are in the table before this one.
 In 3807024311, a replayed step of one batch had [no checker for an outlier](try-it-elsewhere.md), and 3807056223 ended with the same refusal. In 3807033707 the checker was wrong about a pin and an
 unpin that waited together at a paused leader.
+
+## Long steps
+
+Only one seed in fifty has passes of two seconds or more, although those are the runs that Spareline is for. So `spareline-sim --long-steps` ran 85,891
+such seeds, for five minutes on seven machines of 8 cores, from 4,260,000,000 on and ten million apart. Five failed. None lost a commit or gave a wrong answer.
+
+| Seed | What happened |
+|---|---|
+| 4260285753 | All hosts were told to end at once. They count as leaving up to a heartbeat apart, and in between the leader had older shards copied to those that seemed to stay. A copy for the last save waited behind those, which did not count as progress, and the stop gave that save up. |
+| 4290349494 | Ranks that update together missed each other, and each asked for the state once for every rank that said so. A state took 26 s or more on the link, so the answers piled up, and were too old when they came. The group never returned. |
+| 4310654824 | The only step that the leader had timed had a sampled check. It took that second pass of 20 s for the time of an exchange, and so gave an exchange over a dead path 64 s. |
+| 4320188122 | One sound group had two batches to check, and began with the one that could have been put off. The step took three passes of 16 s. |
+| 4280078711 | On the simulator's links, each ping in a queue waited for a turn of its own, which came every 0.2 s. A sum stood behind so many pings that its receiver gave it up, and was blamed. The real turns take a millisecond. |
