@@ -73,3 +73,23 @@ One run in five to ten of the test with compiled autograd crashed, each time in 
 dangling, and then our watchdog thread. Valgrind named it in one run, and in a script without Spareline too. Importing
 `torch._inductor.cudagraph_trees` stores two objects for the current thread without counting the references, so they are freed twice when that thread ends.
 Only our tests compile on short-lived threads. They now import the module first, and Valgrind finds nothing.
+
+## The last run of the matrix, and the soaks
+
+`make test-fakegpu-full` has 90 cases. On one commit 75 passed and 6 failed, and time ran out before the other 9 had ended. The machine had 32 cores, and
+up to ten runnable threads for each. We read the failures from the runs' logs, and have not repeated them.
+
+| Failed | What the logs show |
+|---|---|
+| The order of launch with expert parallelism, twice | Steps took 2.6 s or more, so 50 did not fit into the test's 120 s. In the run that we read, nobody was evicted. |
+| A slow GPU with tensor parallelism, twice | It stretched steps of 2.9 to 4 s only to about 5 s. Of two groups, one is left out only if it doubles the step. |
+| A hanging connect in a group of two | The right host was replaced first. The test looked again, and saw its mate start over. It now judges by the first sight. |
+| A hanging connect before the loop, with a pipeline | **A defect.** The right host was blamed, but it started over and got its slot back, while a spare was idle. The cause is not known. |
+
+`make test-fakegpu-soak` took each of five layouts through 100 faults, with one hardware queue and with eight. The ten runs were on three commits.
+None deadlocked, and all ended with the weights of their references.
+Streams, communicators and device memory never grew.
+
+- With plain data parallelism, FSDP2 and expert parallelism all six passed. One first failed, because it pinned two more blocks for its small sums. The warm-up now reserves those.
+- With tensor or pipeline parallelism all four failed. The survivor had one to three more files at the end, of about 90, and up to two more threads, of 56.
+  Its resident memory rose by 2 to 3%, and steadily. We have not traced that.
