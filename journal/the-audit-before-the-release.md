@@ -78,3 +78,22 @@ Random seeds still draw no wrong update, no staged outlier and no two machines t
 We read each change to a checker that was announced in these hours. Most corrected a demand that a sound run could miss. Two are wider than their seeds needed.
 The simulator skips its last rewind to a pin if any host was forced out, and it expects sums for 10,000 steps from the second newest checkpoint, where
 the run counts from the newest.
+
+## The scenarios
+
+`spareline bench scenarios/NAME.toml --seed 10702` ran once for each at 351fbab, on a shared VM with 8 cores. All kept the promises and met their expectations.
+
+| Scenario | Goodput | Longest stall | Scenario | Goodput | Longest stall |
+|---|--:|--:|---|--:|--:|
+| `bad-data` | 92.9% | 2.4 s | `pauses` | 78.3% | 8.0 s |
+| `cascade` | 89.9% | 0.5 s | `quiet-faults` | 92.2% | 1.0 s |
+| `checkpoint-storm` | 70.3% | 6.6 s | `repack` | 82.5% | 0.0 s |
+| `demo` | 85.5% | 2.5 s | `store-only` | 84.4% | 5.0 s |
+| `full-disks` | 92.0% | 1.8 s | `unequal` | 59.2% | 0.8 s |
+| `machines` | 90.2% | 0.5 s | `big-saves` | 54.1% | 0.9 s |
+| `one-group` | 91.0% | 0.3 s | | | |
+
+The first run of `big-saves` trained to its end, and then had no room on its disk for the export. The table has a second one, on a larger disk and at abc75fb.
+
+The soak ran for half an hour on 3 cores, with seed 10701: 14,633 steps through 455 faults, with 8 restores and no unexplained eviction. Its goodput was 83.5%, and its
+longest stall 7.3 s. Memory, threads and disk were the same at the end as at half time, to within 1%, and a host had one more descriptor.

@@ -86,3 +86,24 @@ times out again. With 0.75 s it recovered from both kills of the same seed.
 
 `faults.py --kills 2 --seed 41` on the EPYC then gave Spareline, with the parts, 93.3% of plain DDP. Its median step explains 3.6 points of
 the loss, and four batches that were left out 1.2.
+
+## The last measurement
+
+ff7dcb5 on the Xeon, which then had no other work. `ddp4` and `ddp8` ran alone. The other shapes took turns on 8 cores, beside the benchmark
+of kills on 18 and `host_time.py` on 4, so they shared the memory's bandwidth. All times are means, in milliseconds.
+
+| `steps.py --turns 1 --shapes` | `--steps` | Plain | Spareline | Of that: digests | The commit | The exchange, beyond plain's |
+|---|--:|--:|--:|--:|--:|--:|
+| `ddp4` | 20 | 1,617 | 1,681 | 56 | 9 | -1 |
+| `ddp8` | 10 | 3,259 | 3,357 | 106 | 13 | -6 |
+| `hsdp2` | 10 | 2,233 | 2,369 | 74 | 26 | -8 |
+| `link-bound` | 20 | 1,021 | 1,213 | 56 | 19 | 116 |
+| `short` | 40 | 130 | 154 | 11 | 5 | 1 |
+| `launch-bound`, three turns | 30 | 735, 768, 567 | 824, 807, 758 | 31 | 8 | -11, -18, 50 |
+
+Without the digests, `ddp4` and `ddp8` would be within 1.01. `hsdp2` has been slower in each measurement than in the one before, on
+changing machines, and we have not run it in turns with e478ea6. `host_time.py --steps 48` gave medians of 105 ms against plain PyTorch's 66,
+and means of 138 against 74, because one step took 1.3 s. We have not found out how much of the rise from 29 ms is the reading of the script's variables.
+
+With one kill in 20 steps, Spareline kept 94.7, 93.8 and 94.6% of plain DDP, and torchft 92.5, 91.5 and 93.4%. Without the kill, torchft's step is within
+1% of plain DDP's and ours within 3.5%. We win only by what a kill costs: our longest step took 2.1 s, and torchft's 4.3 s.

@@ -2,7 +2,7 @@
 
 2027-01-01
 
-**The aim** was to end this round with fewer lines than at e478ea6, by removing mechanisms. We missed it by about 10,500 lines, or 19%.
+**The aim** was to end this round with fewer lines than at e478ea6, by removing mechanisms. We missed it by about 13,800 lines, or 25%.
 
     experiments/count-lines.sh e478ea6
     experiments/count-lines.sh
@@ -73,3 +73,5 @@ That is 116 lines of 66,141. Fixes added more in the same hours, and the count t
 
 A *plan* is what an operator intends for a run: the planner projects it, and a rewind or a resize changes it.
 *Block* alone still means a piece of a sum, and in the gate a range of terms. Ranks form a *machine block*.
+
+The last fixes, mostly checks of scripts and probes of paths, took the count to 69,197.
