@@ -106,7 +106,7 @@ class HookChecks:
 
     def watch_variables(self, owners: Iterable[object], hooks: Iterable[str]) -> None:
         """Names the methods through which a pass reaches the script's own code."""
-        self._run._trainer.checks.watch_hooks(owners, hooks)
+        self._run._trainer.checks.watch_hooks(owners, hooks, _TRAINERS_OWN)
 
     def on_every_host(self, changed: list[str]) -> AbstractContextManager[None]:
         """For changes that a host which joins later makes too. It notes their names."""
