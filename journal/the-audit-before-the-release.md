@@ -81,7 +81,7 @@ the run counts from the newest.
 
 ## The scenarios
 
-`spareline bench scenarios/NAME.toml --seed 10702` ran once for each at 351fbab, on a shared VM with 8 cores. All kept the promises and met their expectations.
+Each ran once, as in `spareline bench scenarios/cascade.toml --seed 10702`, at 351fbab, on a shared VM with 8 cores. All kept the promises and met their expectations.
 
 | Scenario | Goodput | Longest stall | Scenario | Goodput | Longest stall |
 |---|--:|--:|---|--:|--:|
