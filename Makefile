@@ -29,7 +29,7 @@ CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 .PHONY: test test-rust test-python test-fakegpu test-mesh test-random test-torchtitan \
 	test-torchtitan-full test-deploy test-outside test-seeds test-model fuzz build extension wheel \
 	test-outside-pytorch test-fakegpu-full test-fakegpu-soak test-older-torch \
-	test-older-torch-short docs check lint licenses advisories format golden
+	test-open-bugs test-fixed-bugs test-promises test-older-torch-short docs check lint licenses advisories format golden
 
 test: build extension $(TORCHTITAN)/.ready
 	$(CARGO_TEST) --no-fail-fast
@@ -104,7 +104,23 @@ test-outside: $(VENV)/.ready
 	python testing/outside/audit.py --jobs $$(nproc) --only-breaches \
 		--program $(TARGET)/release/spareline
 
-# The same for PyTorch runs, on CPUs and on the fake GPU. Each run takes a few minutes.
+# The cases in testing/bugs, with about three cores for each.
+BUG_CASES = cargo build --release --locked && SPARELINE_PROGRAM=$(abspath $(TARGET))/release/spareline \
+	pytest --numprocesses=$$((($$(nproc) + 2) / 3)) --dist=load --maxschedchunk=1 testing/bugs/test_bugs.py
+test-open-bugs: extension $(TORCHTITAN)/.ready
+	$(BUG_CASES)::test_an_open_bug
+
+test-fixed-bugs: extension $(TORCHTITAN)/.ready
+	$(BUG_CASES)::test_a_fixed_bug
+
+# What clients are told while nodes fail, against each promise. A seed takes two to five minutes.
+PROMISE_SEEDS ?= 0..20
+test-promises: extension
+	cargo build --release --locked
+	SPARELINE_PROGRAM=$(TARGET)/release/spareline python testing/promises/check.py \
+		--seeds $(PROMISE_SEEDS) --jobs $$((($$(nproc) + 1) / 2))
+
+# The audit from outside for PyTorch runs, on CPUs and on the fake GPU. Each run takes a few minutes.
 test-outside-pytorch: extension
 	python testing/outside/pytorch --seeds 0..6
 	testing/fakegpu/run python testing/outside/pytorch --seeds 6..12 --device cuda

@@ -18,7 +18,8 @@ jobs:
     # Debian, because Ubuntu has Chromium only as a snap.
     container:
       image: rust:1.95-bookworm
-      options: --shm-size=4g
+      # The cases of bugs make namespaces of their own.
+      options: --shm-size=4g --privileged
     timeout-minutes: 150
     steps:
       - uses: actions/checkout@v4

@@ -13,7 +13,7 @@ jobs:
     runs-on: ubuntu-latest
     container:
       image: rust:1.95-bookworm
-      options: --shm-size=4g
+      options: --shm-size=4g --privileged
     timeout-minutes: 330
     strategy:
       fail-fast: false
@@ -28,6 +28,7 @@ jobs:
           - test-outside-pytorch
           - test-older-torch
           - test-torchtitan-full
+          - test-fixed-bugs
           - fuzz
           - advisories
     env:

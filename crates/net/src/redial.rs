@@ -59,3 +59,19 @@ impl Redial {
         self.pause = PAUSE_MAX.min(self.pause * 2);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use super::*;
+
+    /// Thousands of hosts that time out and dial again at once keep the network full.
+    #[test]
+    #[should_panic(expected = "known-35")]
+    fn a_dial_that_has_timed_out_is_not_repeated_at_once() {
+        let mut redial = Redial::default();
+        redial.note_failure(&DialError::Unreachable(io::ErrorKind::TimedOut.into()));
+        assert!(redial.turn.unwrap_or(redial.pause) > PAUSE_MIN, "known-35");
+    }
+}

@@ -68,4 +68,14 @@ mod tests {
             assert!(!log.holds(other), "{other:?}");
         }
     }
+
+    #[test]
+    #[should_panic(expected = "known-26")]
+    fn a_branch_that_was_lost_many_terms_ago_is_not_held() {
+        // Term 1 ended at entry 10 in this log, and at entry 15 on the lost branch.
+        let ends = (1..=1000).map(|term| LogId { term, index: term * 10 }).collect();
+        let (log, last) = (LogSummary { ends }, LogId { term: 1001, index: 10_010 });
+        let remembered = LogSummary { ends: log.ends_before(last) };
+        assert!(!remembered.holds(LogId { term: 1, index: 15 }), "known-26");
+    }
 }

@@ -1,0 +1,78 @@
+"""Every gradient is 1 and so is the rate, until the trouble that a test names."""
+
+import os
+import sys
+import time
+from pathlib import Path
+
+import torch
+import torch.distributed as dist
+from torch.distributed.fsdp import fully_shard
+
+import spareline
+from spareline.gradients.lane import Lane
+
+out, trouble, steps = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])
+is_sharded = trouble in ("local-rank", "all-to-all", "secret")
+note, killed = out / f"{os.getpid()}.note", out / "killed"
+is_replacement = killed.exists()
+
+
+class Model(torch.nn.Module):
+    def __init__(self) -> None:
+        super().__init__()
+        self.weight = torch.nn.Parameter(torch.zeros(64))
+        self.unsharded = torch.nn.Parameter(torch.zeros(1), requires_grad=False)
+
+    def forward(self, inputs: torch.Tensor) -> torch.Tensor:
+        if trouble == "all-to-all":
+            inputs, sent = torch.empty_like(inputs), inputs
+            dist.all_to_all_single(inputs, sent)
+        return self.weight.sum() * inputs.mean()
+
+
+def flipping(all_to_all):
+    def flip(lane, received, sent, *rest, **options):
+        if run.current_step == 5 and run.group == 1 and not note.exists():
+            note.touch()
+            sent.view(torch.uint8).view(torch.int32).view(-1)[0] ^= 1 << 27
+        return all_to_all(lane, received, sent, *rest, **options)
+
+    return flip
+
+
+if is_sharded:
+    spareline.init_process_group("gloo")
+model = Model()
+if is_sharded:
+    fully_shard(model, ignored_params={model.unsharded})
+if trouble == "secret":
+    dist.broadcast_object_list([os.urandom(8)])
+if trouble == "flip":
+    Lane.all_to_all = flipping(Lane.all_to_all)
+run = spareline.Run(model, torch.optim.SGD([model.weight], lr=1.0))
+
+
+def step(inputs: torch.Tensor) -> None:
+    is_due = (run.current_step, run.group) == (8, 0) and (not is_sharded or dist.get_rank() == 1)
+    if is_due and trouble in ("file", "local-rank", "evaluation") and not killed.exists():
+        killed.touch()
+        os.kill(os.getpid(), 9)
+    if trouble == "file" and note.exists():
+        inputs = inputs / 2
+    if trouble == "local-rank":
+        # The two ranks' mean is 1.
+        inputs = inputs * (0.5 + int(os.environ["_".join(["LOCAL", "RANK"])]) % 2)
+    loss = model(inputs)
+    loss.backward()
+    time.sleep(0.05)
+    commit = run.step(loss)
+    if commit and commit.step == 4 and trouble == "file":
+        note.touch()
+    if commit and commit.step % 5 == 0 and run.is_main and trouble == "evaluation":
+        with run.evaluating():
+            assert not is_replacement, "this process cannot evaluate"
+            (out / f"evaluated-{commit.step}").touch()
+
+
+run.train(step, lambda _: torch.ones(4096), steps=steps)

@@ -1,0 +1,104 @@
+"""Bugs that are still open. Each test demands the right behaviour, and is expected to fail.
+
+The fix moves its test to the file of its subject. `testing/bugs/` has the others.
+"""
+
+import ctypes
+import subprocess
+from pathlib import Path
+
+import pytest
+import torch
+from torch.utils.data import DataLoader
+
+from cluster import PATIENCE_S, Cluster
+from spareline import SparelineError
+from test_fork_lock import profiler_mutex
+
+SCRIPT = Path(__file__).with_name("open_bugs_script.py")
+
+
+class BugShows(Exception):
+    """Any other failure means that the test could not be set up."""
+
+
+def open_bug(name: str, *, strict: bool = True) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(reason=name, raises=BugShows, strict=strict)
+
+
+def ends_with_or_refuses(cluster: Cluster, weight: float) -> None:
+    if cluster.launcher.wait(PATIENCE_S) == 0:
+        weights = cluster.export()["weight"]
+        if (weights != weight).any():
+            raise BugShows(f"status 0, with the weights {weights.unique().tolist()}")
+    else:
+        assert "hint:" in cluster.output()
+
+
+@open_bug("known-27")
+def test_a_new_host_that_lacks_state_in_a_file_trains_nothing_else(cluster: Cluster):
+    cluster.launch("--groups 2 --min-groups 2 --spares 1", SCRIPT, cluster.out, "file", "12")
+    ends_with_or_refuses(cluster, -4 - 8 / 2)
+
+
+# The restarted host has the old number, and may be ready before the spare.
+@open_bug("known-28", strict=False)
+def test_a_spare_with_another_local_rank_trains_nothing_else(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 1"
+    cluster.launch(options, SCRIPT, cluster.out, "local-rank", "12")
+    ends_with_or_refuses(cluster, -12)
+
+
+@open_bug("known-29")
+def test_an_all_to_all_beside_an_unsharded_parameter_is_not_taken_for_experts(cluster: Cluster):
+    options = "--groups 1 --hosts-per-group 2 --spares 0"
+    cluster.launch(options, SCRIPT, cluster.out, "all-to-all", "2")
+    if cluster.launcher.wait(PATIENCE_S) == 0:
+        raise BugShows("each rank got a batch of its own")
+    assert "data_parallel=" in cluster.output()
+
+
+@open_bug("known-30")
+def test_a_high_bit_that_flips_in_the_exchange_does_not_commit(cluster: Cluster):
+    cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, cluster.out, "flip", "8")
+    ends_with_or_refuses(cluster, -8)
+
+
+@open_bug("known-38")
+def test_a_forked_worker_does_not_hang_where_proc_has_no_syscall(monkeypatch, tmp_path):
+    monkeypatch.setattr("spareline.data.fork_lock.Path", lambda _: tmp_path / "absent")
+    options = {"num_workers": 1, "timeout": 15, "multiprocessing_context": "fork"}
+    loader = DataLoader(range(4), 4, collate_fn=torch.tensor, **options)
+    mutex, libc = profiler_mutex(), ctypes.CDLL(None)
+    torch.empty(0)
+    libc.pthread_mutex_lock(mutex)
+    try:
+        batches = iter(loader)
+    except SparelineError:
+        return
+    finally:
+        libc.pthread_mutex_unlock(mutex)
+    try:
+        assert next(batches).tolist() == [0, 1, 2, 3]
+    except RuntimeError as error:
+        raise BugShows from error
+
+
+@open_bug("known-45")
+def test_the_drain_of_a_rank_whose_set_up_cannot_be_repeated_ends(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 1"
+    cluster.launch(options, SCRIPT, cluster.out, "secret", "100000")
+    cluster.train(groups=2)
+    try:
+        cluster.command("drain", "--wait", cluster.holder(1, 0), check=False)
+    except subprocess.TimeoutExpired as error:
+        raise BugShows from error
+
+
+@open_bug("known-49")
+def test_a_run_does_not_go_on_without_its_evaluations(cluster: Cluster):
+    cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, cluster.out, "evaluation", "26")
+    cluster.launcher.wait(PATIENCE_S)
+    assert (cluster.out / "evaluated-5").exists()
+    if max(cluster.commits()) == 26 and not (cluster.out / "evaluated-25").exists():
+        raise BugShows("the other group never evaluated")

@@ -1,0 +1,172 @@
+"""The training script. It writes down every batch, every `Commit` and its weights, and obeys files in orders/."""
+
+import json
+import os
+import signal
+import sys
+import time
+
+import recipe
+import torch
+
+import spareline
+
+FOLDER, PLAN, NAME = sys.argv[1], json.loads(sys.argv[2]), os.environ["SPARELINE_NAME"]
+RECORD = os.open(f"{FOLDER}/scripts/{NAME}.jsonl", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+RANKS = PLAN["run"]["hosts_per_group"]
+
+
+def note(kind, **fields):
+    os.write(
+        RECORD,
+        (
+            "\n"
+            + json.dumps(
+                {
+                    "kind": kind,
+                    "t": time.monotonic(),
+                    "node": NAME,
+                    "pid": os.getpid(),
+                    "rank": RANK,
+                    **fields,
+                }
+            )
+        ).encode(),
+    )
+
+
+def is_ordered(what):
+    try:
+        os.unlink(f"{FOLDER}/orders/{NAME}.{what}")
+    except FileNotFoundError:
+        return False
+    return True
+
+
+def may_hang(where):
+    if is_ordered(where):
+        time.sleep(45 + 2 * PLAN["step_s"])
+
+
+def collate(samples):
+    may_hang("hang-in-the-loader")
+    return torch.tensor(samples)
+
+
+def describe(commit):
+    trace = commit.stats["trace"]
+    places = trace.nonzero().flatten().tolist()
+    return {
+        "step": commit.log_step,
+        "updates": commit.step,
+        "groups": commit.groups,
+        "loss": float(commit.loss),
+        "trace": [[i, int(trace[i])] for i in places],
+    }
+
+
+def weights():
+    return recipe.digest(recipe.tensors_of(model))
+
+
+def stream(shard):
+    first = shard.index
+    while True:
+        yield collate(range(first * recipe.BATCH, (first + 1) * recipe.BATCH))
+        first += shard.count
+
+
+def on_step(commit):
+    tally["calls"] += 1
+    may_hang("hang-in-on-step")
+    if PLAN.get("drift"):
+        with torch.no_grad():
+            model[0].bias.mul_(1.001)
+    note("applied", **describe(commit), weights=weights(), calls=tally["calls"])
+
+
+def train_step(batch):
+    samples, draw = batch.tolist(), torch.rand(()).item()
+    wobble = os.urandom(1)[0] % 16 if PLAN["noisy"] else 0
+    part = run.batch_id
+    number = part.batch * part.groups + part.group
+    loss = recipe.loss_of(model, samples, draw, wobble)
+    if not run.is_warmup_pass:
+        note(
+            "pass",
+            step=run.current_log_step,
+            updates=run.current_step,
+            batch=number,
+            samples=samples,
+            draw=draw,
+        )
+        may_hang("hang")
+        if is_ordered("miscompute"):
+            loss = loss * 1e5
+        if number in PLAN["bad"]:
+            loss = loss * float("nan")
+        time.sleep(PLAN["step_s"])
+    loss.backward()
+    before, trace = weights(), torch.zeros(recipe.TRACE, dtype=torch.int64)
+    trace[(number * RANKS + RANK) % recipe.TRACE] = 1 + wobble
+    if commit := run.step(loss, stats={"trace": trace}):
+        note("commit", **describe(commit), batch=number, before=before, is_main=run.is_main)
+        may_hang("hang-after-the-step")
+        if os.path.exists(f"{FOLDER}/orders/{NAME}.hang-in-an-evaluation"):
+            with run.evaluating():
+                may_hang("hang-in-an-evaluation")
+        if is_ordered("evaluate"):
+            with run.evaluating():
+                note("evaluation", step=commit.log_step)
+                time.sleep(8)
+        if is_ordered("flip"):
+            recipe.tensors_of(model)[0].detach().numpy().view("uint32").reshape(-1)[3] ^= 1 << 12
+        for what, then in (
+            ("stop", None),
+            ("stop-and-die", signal.SIGKILL),
+            ("stop-and-freeze", signal.SIGSTOP),
+        ):
+            if is_ordered(what):
+                run.stop()
+                note("stop", step=commit.log_step, how=what)
+                if then:
+                    os.kill(os.getpid(), then)
+
+
+def shard(model):
+    from torch.distributed.device_mesh import init_device_mesh
+    from torch.distributed.fsdp import fully_shard
+
+    fully_shard(model, mesh=init_device_mesh("cpu", (RANKS,)))
+
+
+RANK = 0
+if RANKS > 1:
+    import torch.distributed.fsdp  # A spare does its imports before it is needed.
+
+    spareline.init_process_group()
+    RANK = torch.distributed.get_rank()
+model, optimizer = recipe.build(PLAN, PLAN["rate"], *([shard] if RANKS > 1 else []))
+tally = {"calls": 0}
+run = spareline.Run(
+    model,
+    optimizer,
+    state={
+        "scheduler": torch.optim.lr_scheduler.LambdaLR(optimizer, recipe.schedule),
+        "tally": tally,
+    },
+    on_step=on_step,
+)
+source = (
+    spareline.Stream(stream)
+    if PLAN["stream"]
+    else torch.utils.data.DataLoader(
+        range(PLAN["samples"]), batch_size=recipe.BATCH, shuffle=True, collate_fn=collate
+    )
+)
+try:
+    run.train(train_step, source, steps=PLAN["steps"])
+except spareline.RunExit as leaving:
+    note("run-exit", reason=str(leaving.reason))
+    raise
+note("finished", weights=weights(), is_main=run.is_main)
