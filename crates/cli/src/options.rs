@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::PathBuf};
 
 use clap::builder::BoolishValueParser;
-use spareline_coordinator::admin::Client;
+use spareline_coordinator::admin::{Addressee, Client};
 use spareline_net::{Network, Role, Security};
 use spareline_protocol::{ConfigFile, Refusal};
 
@@ -61,7 +61,9 @@ impl Cluster {
 
     /// A client for the coordinators' admin API.
     pub fn client(&self) -> Result<Client, Refusal> {
-        Ok(Client::new(self.resolve()?.coordinators.into_values().collect(), self.network()?))
+        let file = self.resolve()?;
+        let run = Addressee::of(&file);
+        Ok(Client::new(file.coordinators.into_values().collect(), self.network()?).only_for(run))
     }
 
     /// The network through which an operator reaches any node.

@@ -11,6 +11,7 @@ mod control;
 mod disk;
 mod group_set;
 mod ids;
+mod issued;
 mod model;
 mod peer;
 mod plan;
@@ -29,6 +30,7 @@ pub use control::*;
 pub use disk::*;
 pub use group_set::*;
 pub use ids::*;
+pub use issued::*;
 pub use model::*;
 pub use peer::*;
 pub use plan::*;
@@ -41,7 +43,7 @@ pub use timeouts::*;
 pub use transfer::*;
 
 /// The version of the messages. Nodes with different versions refuse to connect to each other.
-pub const PROTOCOL_VERSION: u32 = 42;
+pub const PROTOCOL_VERSION: u32 = 43;
 
 /// A reading of one node's monotonic clock: the time since that node started.
 ///

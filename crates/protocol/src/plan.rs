@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Rank, Step};
 
-/// A change that an operator asks for. Asking twice has the same effect as asking once.
+/// A change that an operator asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PlanChange {
     /// Keep the checkpoint of this step until it is unpinned.
@@ -17,8 +17,6 @@ pub enum PlanChange {
     Rewind {
         /// The checkpoint's step.
         to: Step,
-        /// How many rewinds the operator knows of. It tells a repeated request from a new one.
-        earlier_rewinds: usize,
     },
     /// Train with this many groups, from the next commit on.
     Resize(u32),

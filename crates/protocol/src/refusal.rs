@@ -25,7 +25,7 @@ pub enum RefusalKind {
     BadData,
     /// A host has acted on a log entry that the coordinators no longer have.
     LogBehind,
-    /// The host belongs to another run.
+    /// The host or the request belongs to another run.
     OtherRun,
     /// The process had joined, but the log now has another process under its name, or none.
     Replaced,
@@ -35,6 +35,11 @@ pub enum RefusalKind {
     Unavailable,
     /// Spareline has a bug.
     Internal,
+    /// The command has changed nothing and never will, because another was logged after it had been
+    /// given. Its sender may give it anew.
+    Overtaken,
+    /// The leader answers only the latest of several requests for one rewind, and this is not it.
+    Superseded,
 }
 
 /// What a caller can do about a refusal. Exit codes and Python's exception classes follow from it.
@@ -56,7 +61,11 @@ impl RefusalKind {
         match self {
             Self::BadInput | Self::OtherRun => ErrorClass::BadInput,
             Self::Halted | Self::BadData | Self::LogBehind => ErrorClass::RunHalted,
-            Self::Unavailable | Self::NotLeader | Self::Replaced => ErrorClass::Unavailable,
+            Self::Unavailable
+            | Self::NotLeader
+            | Self::Replaced
+            | Self::Overtaken
+            | Self::Superseded => ErrorClass::Unavailable,
             Self::Internal => ErrorClass::Internal,
         }
     }

@@ -10,6 +10,8 @@ use crate::{CheckPolicy, GroupId, Rank, Refusal, RunId, Slot, Step, Timeouts, is
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ConfigFile {
+    /// The run's ID, as the status shows it. It tells apart runs that have the same name.
+    pub run_id: Option<String>,
     /// The `[run]` table.
     pub run: Option<RunSpec>,
     /// Each coordinator's `host:port`, by name.

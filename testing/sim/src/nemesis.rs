@@ -388,8 +388,7 @@ impl World {
 
     fn rewind(&mut self) -> Vec<Fault> {
         let to = self.any_checkpoint();
-        let earlier_rewinds = self.run_state().map_or(0, |it| it.steps().rewinds().0.len());
-        self.change_plan(PlanChange::Rewind { to, earlier_rewinds })
+        self.change_plan(PlanChange::Rewind { to })
     }
 
     fn pin(&mut self) -> Vec<Fault> {

@@ -467,7 +467,7 @@ impl World {
         let (to, earlier_rewinds) = (self.rng.pick(&pinned), self.checker.replay.rewinds().len());
         self.checker.expect = Expect::Anything;
         let restores = self.checker.counts.restores;
-        self.command(Command::Plan(PlanChange::Rewind { to, earlier_rewinds }));
+        self.command(Command::Plan(PlanChange::Rewind { to }));
         let is_rewound = |world: &Self| world.checker.replay.rewinds().len() > earlier_rewinds;
         self.demand("a rewind to a pinned checkpoint", self.recovery_time(), is_rewound)?;
         let rewind = self.committed();

@@ -4,11 +4,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use spareline_coordinator_core::{
-    checkpointing::ModelStore,
-    machine::{self, Coordinator},
-    run_state::RunState,
+    checkpointing::ModelStore, machine::Coordinator, run_state::RunState,
 };
-use spareline_protocol::{Command, Shard, Slot};
+use spareline_protocol::{IssuedCommand, Shard, Slot};
 
 use crate::{
     event_queue::EventQueue,
@@ -35,6 +33,10 @@ pub struct World {
     pub(crate) rng: SimRng,
     /// Draws nothing but the errors of wall clocks, so that those can be varied alone.
     pub(crate) wall_clock_dice: SimRng,
+    /// Draws nothing but the copies of commands that arrive late.
+    pub(crate) stray_dice: SimRng,
+    /// Copies of commands that are still in the network, and must change nothing.
+    pub(crate) strays: Vec<IssuedCommand>,
     pub(crate) now: Time,
     pub(crate) event_queue: EventQueue<SimEvent>,
     pub(crate) processes: Vec<Process>,
@@ -61,6 +63,8 @@ impl World {
         let mut world = Self {
             rng: SimRng::new(seed),
             wall_clock_dice: SimRng::new(!seed),
+            stray_dice: SimRng::new(mix(seed)),
+            strays: Vec::new(),
             now: Time::ZERO,
             event_queue: EventQueue::new(),
             processes: names.map(Process::named).collect(),
@@ -210,14 +214,5 @@ impl World {
     pub fn holder(&self, slot: Slot) -> Option<Node> {
         let assignments = self.run_state()?.assignments();
         self.named(&assignments.host(assignments.holder(slot)?).name)
-    }
-
-    /// Gives the leader a command, if there is a leader.
-    pub fn command(&mut self, command: Command) {
-        if let Some(leader) = self.leader() {
-            self.trace_event(|_| format!("operator: {command:?}"));
-            let event = machine::Event::Command(self.check_command(leader, &command), command);
-            self.after(Duration::ZERO, leader, Local::Coordinator(Box::new(event)));
-        }
     }
 }

@@ -138,7 +138,7 @@ fn both_holders_of_a_pinned_shard_can_leave_at_once() {
             take_when_dismissed(&mut world, &gone);
             let holders = shard_holders(&world, step);
             assert!(holders.len() == 2 && holders.iter().all(|node| !gone.contains(node)));
-            world.command(Command::Plan(PlanChange::Rewind { to: step, earlier_rewinds: 0 }));
+            world.command(Command::Plan(PlanChange::Rewind { to: step }));
             train(&mut world, 3);
             assert_eq!(world.run_state().unwrap().restored_from(), step);
         }

@@ -63,7 +63,7 @@ fn listed(world: &World) -> Vec<u64> {
 fn a_rewind_survives_an_interruption_and_a_replay() {
     for seed in 0..12 {
         let mut world = start(seed, |_| {});
-        change(&mut world, PlanChange::Rewind { to: Step(4), earlier_rewinds: 0 });
+        change(&mut world, PlanChange::Rewind { to: Step(4) });
         assert_eq!(listed(&world), [4, 8], "a rewind deletes nothing");
         interrupt(&mut world, seed);
         train(&mut world, 4);
@@ -75,11 +75,12 @@ fn a_rewind_survives_an_interruption_and_a_replay() {
 fn a_repeated_rewind_counts_once_and_another_can_undo_it() {
     let mut world = start(1, |_| {});
     change(&mut world, PlanChange::Pin(Step(8)));
+    let rewind = world.issue(Command::Plan(PlanChange::Rewind { to: Step(4) }));
     for _ in 0..2 {
-        change(&mut world, PlanChange::Rewind { to: Step(4), earlier_rewinds: 0 });
+        world.deliver(rewind.clone());
         train(&mut world, 8);
     }
-    change(&mut world, PlanChange::Rewind { to: Step(8), earlier_rewinds: 1 });
+    change(&mut world, PlanChange::Rewind { to: Step(8) });
     train(&mut world, 2);
     assert_eq!(world.run_state().unwrap().plan_events().len(), 2);
     replay_everything(&mut world);
@@ -88,7 +89,7 @@ fn a_repeated_rewind_counts_once_and_another_can_undo_it() {
 #[test]
 fn a_script_gets_all_of_its_updates_after_a_rewind() {
     let mut world = start(1, |shape| shape.last_step = Some(Step(12)));
-    change(&mut world, PlanChange::Rewind { to: Step(4), earlier_rewinds: 0 });
+    change(&mut world, PlanChange::Rewind { to: Step(4) });
     until(&mut world, |run| run.ending().is_some());
     assert_eq!(world.committed(), Step(11 + 8));
 }
@@ -180,7 +181,7 @@ fn retention_keeps_the_last_few_and_the_pinned_ones() {
 #[test]
 fn bad_input_changes_nothing() {
     let mut world = start(1, |shape| shape.spec.min_groups = 2);
-    let rewind = PlanChange::Rewind { to: Step(5), earlier_rewinds: 0 };
+    let rewind = PlanChange::Rewind { to: Step(5) };
     for bad in [
         rewind,
         PlanChange::Pin(Step(5)),

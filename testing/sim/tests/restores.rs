@@ -53,8 +53,7 @@ fn listed(world: &World) -> Vec<u64> {
 }
 
 fn rewind(world: &mut World, to: u64) {
-    let earlier_rewinds = world.run_state().unwrap().steps().rewinds().0.len();
-    world.command(Command::Plan(PlanChange::Rewind { to: Step(to), earlier_rewinds }));
+    world.command(Command::Plan(PlanChange::Rewind { to: Step(to) }));
 }
 
 #[test]

@@ -40,3 +40,8 @@ fn without_the_second_copy_a_checkpoint_hangs_on_one_disk() {
 fn without_the_rejoin_gate_a_step_commits_twice() {
     assert_caught(Safeguard::RejoinGate, Rule::Commit);
 }
+
+#[test]
+fn without_the_order_of_commands_a_late_one_undoes_a_confirmed_one() {
+    assert_caught(Safeguard::CommandOrder, Rule::Confirmed);
+}

@@ -65,6 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     let mut config = Config {
         name: node.name,
         dir: node.dir,
+        run_name_in_file: file.run.as_ref().map(|it| it.name.clone()),
         spec: spec.apply_to(file.run)?,
         coordinators: file.coordinators,
         listen,

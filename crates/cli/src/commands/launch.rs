@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, bail};
 use spareline_coordinator::{
-    admin::{Client, Error},
+    admin::{Addressee, Client, Error},
     status::{Detail, Status},
 };
 use spareline_net::{Network, Role, Security};
@@ -78,12 +78,14 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         let cause = format!("there is no script at {}", script.display());
         return Err(Refusal::new(cause, "put the script after spareline's own options").into());
     }
-    let coordinators: Vec<_> = args.cluster.resolve()?.coordinators.into_values().collect();
+    let file = args.cluster.resolve()?;
+    let coordinators: Vec<_> = file.coordinators.values().cloned().collect();
     let Cluster { credentials, insecure_network, .. } = &args.cluster;
     let security = Security::from_flags(credentials.as_deref(), Role::Host, *insecure_network)?;
     block_on(async {
         let mut signals = StopSignals::listen()?;
-        let client = Client::for_launcher(coordinators.clone(), Network::new("launcher", security));
+        let client = Client::for_launcher(coordinators.clone(), Network::new("launcher", security))
+            .only_for(Addressee::of(&file));
         let status = tokio::select! {
             status = first_status(&client) => status?,
             () = signals.next() => return Ok(Exit::Success),

@@ -6,7 +6,7 @@ use spareline_coordinator::{
     admin::{Client, Error},
     status::{Checkpoints, Condition, Detail, HostStatus, State, Status},
 };
-use spareline_protocol::{PlanChange, PlanEvent, PlanEventKind, Refusal, Step};
+use spareline_protocol::{PlanChange, Refusal, Step};
 
 use super::checkpoint::verify_without_hosts;
 use crate::{exit::Exit, options::Cluster, runtime};
@@ -242,12 +242,9 @@ async fn drain(options: &Options, host: String, force: bool) -> anyhow::Result<(
 /// Logs a rewind, and sees that the store records it. Returns the state that the run was in.
 pub async fn rewind(cluster: &Cluster, to: u64, waits: bool) -> anyhow::Result<State> {
     let client = cluster.client()?;
-    // With an old count of rewinds, the leader would take this one for a repeat, and do nothing.
-    let Status { state, plan_events, .. } = client.current_status(Detail::Summary).await?;
+    let state = client.current_status(Detail::Summary).await?.state;
     let has_ended = matches!(state, State::Stopped | State::Halted);
-    let is_rewind = |it: &&PlanEvent| matches!(it.kind, PlanEventKind::RewoundTo(_));
-    let earlier_rewinds = plan_events.iter().filter(is_rewind).count();
-    let change = PlanChange::Rewind { to: Step(to), earlier_rewinds };
+    let change = PlanChange::Rewind { to: Step(to) };
     client.command(spareline_protocol::Command::Plan(change)).await?;
     eprintln!("the run goes on from the state of step {to}");
     wait_until_store_knows(&client, "the rewind is logged", waits || has_ended).await?;

@@ -124,3 +124,21 @@ fn garbage_and_idle_connections_do_not_disturb_training() {
     assert_eq!(cluster.get("c0", "/readyz").unwrap().0, 200);
     cluster.audit();
 }
+
+#[test]
+fn the_file_of_another_run_neither_reads_nor_changes_this_one() {
+    let cluster = Cluster::training();
+    let file = std::fs::read_to_string(cluster.path("run.toml")).unwrap();
+    let id = cluster.until("it answers", |status| status.current).run_id.unwrap();
+    let others = [file.replace("'test'", "'old'"), format!("run_id = '0123456789abcdef'\n{file}")];
+    for other in others {
+        std::fs::write(cluster.path("old.toml"), other).unwrap();
+        for line in ["status", "log", "stop", "init", "checkpoint list", "accept-loss --yes"] {
+            let refusal = cluster.refusal(&format!("{line} --config old.toml"));
+            assert!(refusal.contains("this is meant for run"), "{line}: {refusal}");
+        }
+    }
+    std::fs::write(cluster.path("own.toml"), format!("run_id = '{id}'\n{file}")).unwrap();
+    cluster.run("resume --wait --config own.toml");
+    cluster.until_whole();
+}

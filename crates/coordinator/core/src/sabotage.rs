@@ -20,6 +20,8 @@ pub enum Safeguard {
     /// A coordinator that starts does not trust its disk. The code that creates the replica must
     /// check for this one.
     RejoinGate,
+    /// A command yields to what has been logged since it was given.
+    CommandOrder,
 }
 
 thread_local! {

@@ -8,7 +8,7 @@ use spareline_protocol::{Refusal, Up};
 use spareline_store::StoredRun;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::admin::messages::{AdminRequest, Reply};
+use crate::admin::messages::{Addressee, AdminRequest, Reply};
 
 /// When the inbox holds this many inputs, the readers wait, and TCP then makes the senders wait.
 pub const INBOX_MAX: usize = 4096;
@@ -24,7 +24,7 @@ pub enum Input {
     PeerLink(usize, Result<Outbox, Option<Refusal>>),
     PeerMoved,
     Peer(usize, CoordinatorMessage),
-    Admin(AdminRequest, oneshot::Sender<Reply>),
+    Admin(Addressee, AdminRequest, oneshot::Sender<Reply>),
     /// What the store has of this run.
     Stored(Vec<StoredRun>),
     TimelineSnapshot(oneshot::Sender<TimelineSnapshot>),

@@ -35,6 +35,9 @@ pub struct Config {
     pub dir: PathBuf,
     /// The run's settings. Those in the log take precedence once the run has begun.
     pub spec: RunSpec,
+    /// The run's name in the file that this coordinator was started with. A flag may have given the
+    /// run another, but an operator who has that file still means this run.
+    pub run_name_in_file: Option<String>,
     /// Where each coordinator is reached, as `host:port` by name. This one is among them.
     pub coordinators: BTreeMap<String, String>,
     /// Where to listen, if not at this coordinator's own address.
@@ -95,7 +98,14 @@ impl Server {
         network.set_hooks(&hooks);
         let writers = Arc::new(links::start_writers(&config.spec));
         let (spec, dir) = (config.spec, folder.path().into());
-        let driver = Driver::new(spec.clone(), dir, peers.clone(), history, hooks.clone())?;
+        let driver = Driver::new(
+            spec.clone(),
+            config.run_name_in_file,
+            dir,
+            peers.clone(),
+            history,
+            hooks.clone(),
+        )?;
         let store = StoreWatch::start(spec, peers.clone(), hooks, inbox.clone()).await?;
 
         let http = page.as_ref().map(|page| tracing::field::display(page.address()));

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use spareline_coordinator_core::{machine::CommandId, run_state::Tier};
 use spareline_protocol::{
-    Command, HostId, LogId, PlanChange, Refusal, RefusalKind, RunSpec, Shard,
+    Command, HostId, IssuedCommand, LogId, PlanChange, Refusal, RefusalKind, RunSpec, Shard,
 };
 
 use crate::{
@@ -24,7 +24,7 @@ impl World {
         let result = write(ledger, &self.shape.spec);
         ledger.release_sums(|step| self.checker.replay.resumes_at(step));
         // A `forget-store` that has had no answer may still undo what was just confirmed.
-        if self.checker.orders.open().any(|it| it.command == Command::ForgetStore) {
+        if self.checker.orders.open().any(|it| it.issued.command == Command::ForgetStore) {
             ledger.forget_store();
         }
         result
@@ -39,9 +39,9 @@ impl World {
     }
 
     /// A command that gives something up counts from the moment that it is given.
-    pub(crate) fn check_command(&mut self, to: Node, command: &Command) -> CommandId {
+    pub(crate) fn check_command(&mut self, to: Node, issued: &IssuedCommand) -> CommandId {
         let mut is_futile = false;
-        match *command {
+        match issued.command {
             Command::Plan(PlanChange::Unpin(step)) => {
                 self.write_ledger(|ledger, spec| ledger.unpin(spec, step));
             }
@@ -51,12 +51,12 @@ impl World {
             }
             _ => {}
         }
-        self.checker.orders.give(to, command.clone(), is_futile)
+        self.checker.orders.give(to, issued.clone(), is_futile)
     }
 
     /// A command that adds a promise counts from its answer.
     pub(crate) fn check_answer(&mut self, id: CommandId, answer: &Result<(), Refusal>) {
-        let command = self.checker.orders.command(id).clone();
+        let IssuedCommand { command, seen } = self.checker.orders.issued(id).clone();
         self.trace_event(|_| format!("answer to {command:?}: {answer:?}"));
         // A leader that resigns says so, but its entry may still commit.
         match answer {
@@ -66,18 +66,16 @@ impl World {
             _ => self.checker.orders.close(id),
         }
         match (command, answer) {
-            // Commands that wait at the same time, as for a paused leader, have no order.
             (Command::Plan(PlanChange::Pin(step)), Ok(()))
-                if !self.checker.orders.is_unpinned_after(id, step)
-                    && !self.checker.orders.is_unpinning(step) =>
+                if !self.checker.orders.is_unpinned_after(id, step) =>
             {
                 self.checker.counts.pins += 1;
                 if !self.write_ledger(|ledger, _| ledger.pin(step)) {
                     self.breach_promise(format!("checkpoint {step} is pinned after its removal"));
                 }
             }
-            (Command::Plan(PlanChange::Rewind { to, earlier_rewinds }), Ok(()))
-                if self.checker.replay.rewinds().get(earlier_rewinds) != Some(&to) =>
+            (Command::Plan(PlanChange::Rewind { to }), Ok(()))
+                if !self.checker.rewinds.iter().any(|&(at, it)| at > seen && it == to) =>
             {
                 self.breach_promise(format!("a rewind to step {to} is confirmed, but not made"));
             }

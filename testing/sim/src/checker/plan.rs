@@ -17,6 +17,7 @@ impl World {
         match event.kind {
             PlanEventKind::RewoundTo(to) => {
                 checker.counts.rewinds += 1;
+                checker.rewinds.push((log_id, to));
                 checker.stops_outdated_until = event.step;
                 (checker.rewound_by, checker.steps_since_loss, checker.full_steps) = (log_id, 0, 0);
                 self.check_rewind(event, to);
@@ -41,7 +42,7 @@ impl World {
         let Some(target) = self.checker.ledger.get(to).filter(|it| !it.is_diverged) else {
             return self.breach(Rule::Checkpoint, format!("{event}, which has no checkpoint"));
         };
-        let is_meant = |order: &&Order| matches!(order.command, Command::Plan(PlanChange::Rewind { to: it, .. }) if it == to);
+        let is_meant = |order: &&Order| matches!(order.issued.command, Command::Plan(PlanChange::Rewind { to: it, .. }) if it == to);
         // The hosts of a run that has ended are gone, so nobody can read their disks.
         let is_futile = self.is_destroyed(target)
             && !self.checker.has_ended

@@ -137,6 +137,8 @@ pub struct Checker {
     pub changes_plan: bool,
     /// The entry of the latest rewind.
     pub rewound_by: LogId,
+    /// The entry and the target of every rewind, on any branch.
+    pub rewinds: Vec<(LogId, Step)>,
     /// Whether random faults may make more disks bad than the run is promised to survive.
     pub may_exceed_budget: bool,
 }

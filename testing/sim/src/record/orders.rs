@@ -1,12 +1,12 @@
 //! The commands that an operator has given, and which of them have had no answer yet.
 
 use spareline_coordinator_core::machine::CommandId;
-use spareline_protocol::{Command, PlanChange, Step};
+use spareline_protocol::{Command, IssuedCommand, PlanChange, Step};
 
 use crate::{state::node::Node, time::Time};
 
 pub struct Order {
-    pub command: Command,
+    pub issued: IssuedCommand,
     to: Node,
     /// The command may still take effect.
     is_open: bool,
@@ -21,8 +21,8 @@ pub struct Order {
 pub struct Orders(Vec<Order>);
 
 impl Orders {
-    pub fn give(&mut self, to: Node, command: Command, is_futile: bool) -> CommandId {
-        self.0.push(Order { command, to, is_open: true, lost_at: None, is_futile });
+    pub fn give(&mut self, to: Node, issued: IssuedCommand, is_futile: bool) -> CommandId {
+        self.0.push(Order { issued, to, is_open: true, lost_at: None, is_futile });
         CommandId(self.0.len() as u64 - 1)
     }
 
@@ -45,8 +45,14 @@ impl Orders {
         lost.for_each(|it| it.is_open = false);
     }
 
-    pub fn command(&self, id: CommandId) -> &Command {
-        &self.0[id.0 as usize].command
+    pub fn issued(&self, id: CommandId) -> &IssuedCommand {
+        &self.0[id.0 as usize].issued
+    }
+
+    /// Whether the operator has since given a command that overrides or repeats this one.
+    pub fn is_given_up(&self, id: CommandId) -> bool {
+        let command = &self.issued(id).command;
+        self.0[id.0 as usize + 1..].iter().any(|it| command.is_overtaken_by(&it.issued.command))
     }
 
     pub fn open(&self) -> impl Iterator<Item = &Order> {
@@ -54,16 +60,18 @@ impl Orders {
     }
 
     pub fn has_forced_out(&self, name: &str) -> bool {
-        self.0.iter().any(|it| matches!(&it.command, Command::ForceOut { host } if host == name))
+        self.0
+            .iter()
+            .any(|it| matches!(&it.issued.command, Command::ForceOut { host } if host == name))
     }
 
     pub fn is_unpinning(&self, step: Step) -> bool {
-        self.open().any(|it| it.command == Command::Plan(PlanChange::Unpin(step)))
+        self.open().any(|it| it.issued.command == Command::Plan(PlanChange::Unpin(step)))
     }
 
     pub fn is_unpinned_after(&self, id: CommandId, step: Step) -> bool {
         self.0[id.0 as usize..]
             .iter()
-            .any(|it| it.command == Command::Plan(PlanChange::Unpin(step)))
+            .any(|it| it.issued.command == Command::Plan(PlanChange::Unpin(step)))
     }
 }

@@ -187,7 +187,7 @@ impl World {
                     let from = world.host_name(node, from);
                     format!("the leader rejects the vote of {from} for step {step}: {why}")
                 }),
-                Effect::Answer(id, answer) => self.check_answer(id, &answer),
+                Effect::Answer(id, answer) => self.on_answer(id, &answer),
             }
         }
     }

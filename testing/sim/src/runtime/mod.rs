@@ -8,6 +8,7 @@ mod faults;
 mod host;
 mod monitor;
 mod network;
+mod operator;
 mod process;
 mod shard_store;
 mod sum_store;

@@ -91,7 +91,7 @@ impl Location {
     }
 
     async fn search_run(&self) -> anyhow::Result<Locator> {
-        let spec = self.cluster.resolve()?.run;
+        let spareline_protocol::ConfigFile { run: spec, run_id, .. } = self.cluster.resolve()?;
         let location = spec.as_ref().and_then(|spec| spec.store.as_deref());
         match (Locator::of_run(&self.cluster).await, location) {
             (Ok(locator), location) => {
@@ -102,6 +102,7 @@ impl Location {
                 eprintln!("the run does not answer: reading only its store, {location}");
                 let mut locator = Locator::of_store(location).await?;
                 locator.keep_run(spec.as_ref().map(|spec| spec.name.as_str()));
+                locator.keep_run(run_id.as_deref());
                 Ok(locator)
             }
             (Err(error), _) => Err(error),

@@ -64,9 +64,7 @@ async fn wait(
     loop {
         let Status { checkpoints, term, current, warnings, summary, .. } =
             client.status(Detail::Summary).await?;
-        // A run that has just been rewound has the state of an earlier checkpoint.
-        let saved =
-            |tier: TierStatus| tier.step.filter(|&step| step >= wanted || tier.age_steps == 0);
+        let saved = |tier| saved_step(tier, wanted, current);
         let on_disks = saved(checkpoints.disks);
         let in_store = checkpoints.store.and_then(saved);
         if let Some(step) = if args.durable { in_store } else { on_disks.max(in_store) } {
@@ -84,5 +82,25 @@ async fn wait(
         }
         spinner.set_message(format!("{doing} ({why})"));
         sleep(POLL_GAP).await;
+    }
+}
+
+/// The tier's newest checkpoint, if it has the state of step `wanted` or a later one.
+fn saved_step(tier: TierStatus, wanted: Step, is_current: bool) -> Option<Step> {
+    // A run that has just been rewound has the state of an earlier checkpoint. To a coordinator that
+    // is cut off, any checkpoint may seem to be of the latest state.
+    tier.step.filter(|&step| step >= wanted || is_current && tier.age_steps == 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_leader_can_say_that_an_earlier_checkpoint_has_the_latest_state() {
+        let tier = || TierStatus { step: Some(Step(12)), age_steps: 0 };
+        assert_eq!(saved_step(tier(), Step(62), true), Some(Step(12)));
+        assert_eq!(saved_step(tier(), Step(62), false), None);
+        assert_eq!(saved_step(tier(), Step(12), false), Some(Step(12)));
     }
 }

@@ -14,7 +14,7 @@ use spareline_node::{
     local::{Listing, Port},
     write_atomically,
 };
-use spareline_protocol::{ConfigFile, Refusal, RunSpec};
+use spareline_protocol::{ConfigFile, Refusal, RunId, RunSpec};
 
 use super::Args;
 use crate::config;
@@ -29,6 +29,7 @@ const UNINITIALIZED: &str = "uninitialized";
 pub struct RunFolder {
     path: PathBuf,
     pub spec: RunSpec,
+    run_id: Option<String>,
     /// Each coordinator's address, by name.
     pub coordinators: BTreeMap<String, String>,
     /// The hosts that `nodes.json` listed before this command started, without their processes.
@@ -43,7 +44,7 @@ impl RunFolder {
         let mut before = saved_config(&path)?;
         if path.join(UNINITIALIZED).exists() {
             // Nothing has trained, so the flags of the attempt that failed do not bind this one.
-            before.run = None;
+            (before.run, before.run_id) = (None, None);
         } else if before.run.is_none() && path.exists() {
             return Err(not_made_here(&path).into());
         }
@@ -69,7 +70,9 @@ impl RunFolder {
             ports.push(port);
         }
         let earlier_hosts = earlier_hosts(&path);
-        let folder = Self { path, spec, coordinators, earlier_hosts, _ports: ports, _lock: lock };
+        let run_id = before.run_id;
+        let folder =
+            Self { path, spec, run_id, coordinators, earlier_hosts, _ports: ports, _lock: lock };
         folder.describe().with_context(|| format!("cannot write to {}", folder.path.display()))?;
         Ok(folder)
     }
@@ -79,8 +82,11 @@ impl RunFolder {
             fs::create_dir_all(self.path.join(part))?;
         }
         let spec = &self.spec;
-        let config =
-            ConfigFile { run: Some(spec.clone()), coordinators: self.coordinators.clone() };
+        let config = ConfigFile {
+            run_id: self.run_id.clone(),
+            run: Some(spec.clone()),
+            coordinators: self.coordinators.clone(),
+        };
         write_atomically(&self.config(), toml::to_string(&config)?.as_bytes())?;
         let run = spareline_audit::Run {
             name: spec.name.clone(),
@@ -98,9 +104,12 @@ impl RunFolder {
     }
 
     /// From here on, coordinators with empty folders mean lost data, and never a new run.
-    pub fn mark_as_begun(&self) -> io::Result<()> {
+    pub fn mark_as_begun(&mut self, run: RunId) -> anyhow::Result<()> {
+        // Another run may get this one's ports, and most have the same name.
+        self.run_id = Some(run.to_string());
+        self.describe()?;
         fs::remove_file(self.path.join(UNINITIALIZED))?;
-        File::open(&self.path)?.sync_all()
+        Ok(File::open(&self.path)?.sync_all()?)
     }
 
     pub fn config(&self) -> PathBuf {

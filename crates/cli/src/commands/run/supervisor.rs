@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::anyhow;
 use spareline_coordinator::{
-    admin::{Client, Init},
+    admin::{Client, Init, Initialized},
     status::{Condition, Detail, State, Status},
 };
 use spareline_net::{Network, Role, Security};
@@ -129,8 +129,9 @@ impl<'a> Supervisor<'a> {
     /// hold a committed step.
     async fn initialize(&mut self) -> anyhow::Result<()> {
         let client = self.client.clone();
-        init::explain(self.without_hosts(client.init(Init::within(INIT_TIMEOUT))).await?)?;
-        Ok(self.folder.mark_as_begun()?)
+        let outcome = self.without_hosts(client.init(Init::within(INIT_TIMEOUT))).await?;
+        let (Initialized::Now(run) | Initialized::Earlier(run)) = init::explain(outcome)?;
+        self.folder.mark_as_begun(run)
     }
 
     /// Keeps only the coordinators running until a request to them is answered.

@@ -2,11 +2,11 @@
 //! and decides on its next wake.
 
 use spareline_protocol::{
-    Activity, Blocker, Command, Ending, HostId, Incarnation, Now, PassOutcome, Passes, PlanChange,
-    Refusal, Report, Request, Vote,
+    Activity, Blocker, Command, Ending, HostId, Incarnation, IssuedCommand, Now, PassOutcome,
+    Passes, PlanChange, Refusal, Report, Request, Vote,
 };
 
-use super::{Action, CommandId, Leader, LinkId, settings::check_new_settings};
+use super::{Action, CommandId, Leader, LinkId, PendingRewind, settings::check_new_settings};
 use crate::run_state::{Entry, FailedUpdate, Role, RunState, Tier};
 
 const COMMANDS_WAITING_MAX: usize = 4096;
@@ -153,11 +153,19 @@ impl Leader {
         }
     }
 
-    pub(crate) fn on_command(&mut self, run_state: &RunState, id: CommandId, command: Command) {
-        let entry = match command {
-            _ if self.commands.len() >= COMMANDS_WAITING_MAX => {
-                Err(Refusal::unavailable("too many commands are waiting", "try again in a moment"))
-            }
+    pub(crate) fn on_command(
+        &mut self,
+        run_state: &RunState,
+        id: CommandId,
+        issued: IssuedCommand,
+    ) {
+        let is_full = self.commands.len() >= COMMANDS_WAITING_MAX;
+        let busy =
+            || Refusal::unavailable("too many commands are waiting", "try again in a moment");
+        if let Some(answer) = run_state.settled_answer(&issued).or(is_full.then(|| Err(busy()))) {
+            return self.actions.push(Action::Answer(id, answer));
+        }
+        let entry = match issued.command.clone() {
             Command::Save => {
                 self.checkpoint_manager.request_save();
                 return self.actions.push(Action::Answer(id, Ok(())));
@@ -183,8 +191,9 @@ impl Leader {
                 return self.actions.push(Action::Answer(id, Ok(())));
             }
             Command::Resume => Ok(Entry::Resume),
-            Command::Plan(PlanChange::Rewind { to, earlier_rewinds }) => {
-                match self.on_rewind(run_state, id, to, earlier_rewinds).transpose() {
+            Command::Plan(PlanChange::Rewind { to }) => {
+                let rewind = PendingRewind { id, to, seen: issued.seen };
+                match self.on_rewind(run_state, rewind).transpose() {
                     Some(entry) => entry,
                     None => return self.wake_now(),
                 }
@@ -201,10 +210,7 @@ impl Leader {
                 .and_then(|host| self.check_drain(run_state, host).map(|()| Entry::Drain(host))),
             Command::ForceOut { host } => run_state.host_named(&host).map(Entry::ForceOut),
         };
-        match entry {
-            Ok(entry) => self.commands.push_back((id, entry)),
-            Err(refusal) => self.actions.push(Action::Answer(id, Err(refusal))),
-        }
+        self.commands.push_back((id, Entry::Command { issued, decision: entry.map(Box::new) }));
         self.wake_now();
     }
 }

@@ -4,7 +4,7 @@
 //! Each of these discards the hosts' state. So none is logged until the checkpoint manager has found
 //! a verified copy of every shard.
 
-use spareline_protocol::{Now, PlanChange, Refusal, Step};
+use spareline_protocol::{Now, PlanChange, Refusal, RefusalKind, Step};
 
 use super::{
     Action, CommandId, Leader, PendingRewind, Presence,
@@ -61,11 +61,9 @@ impl Leader {
     pub(super) fn on_rewind(
         &mut self,
         run_state: &RunState,
-        id: CommandId,
-        to: Step,
-        earlier_rewinds: usize,
+        rewind @ PendingRewind { to, .. }: PendingRewind,
     ) -> Result<Option<Entry>, Refusal> {
-        let change = PlanChange::Rewind { to, earlier_rewinds };
+        let change = PlanChange::Rewind { to };
         run_state.check_plan_change(change)?;
         let view = self.sessions.view(self.now(), run_state);
         let mut hosts = run_state.assignments().hosts();
@@ -74,17 +72,18 @@ impl Leader {
         // A run that has ended has no host that could read the target, and no state to lose. The
         // operator's command has read it.
         let has_ended = run_state.is_starting_up() && !has_hosts;
-        if has_ended || earlier_rewinds < run_state.steps().rewinds().0.len() {
+        if has_ended {
             return Ok(Some(Entry::Plan(change)));
         }
         match self.rewind {
             None => self.checkpoint_manager.begin_check(to),
             // The client repeats its request while it waits, and listens only to the latest.
             Some(earlier) if earlier.to == to => {
-                let refusal = Refusal::unavailable(
+                let refusal = Refusal::new(
                     "the same rewind has been asked for again, and its target is still being read",
                     "`spareline status` shows the rewind once it has happened",
-                );
+                )
+                .of_kind(RefusalKind::Superseded);
                 self.actions.push(Action::Answer(earlier.id, Err(refusal)));
             }
             Some(other) => {
@@ -94,22 +93,22 @@ impl Leader {
                 ));
             }
         }
-        self.rewind = Some(PendingRewind { id, to, earlier_rewinds });
+        self.rewind = Some(rewind);
         Ok(None)
     }
 
-    /// Returns the pending rewind once its target has been verified, or refuses it.
+    /// Returns the pending rewind, or its refusal, once its target has been read.
     pub(super) fn verified_rewind(
         &mut self,
         now: Now,
         run_state: &RunState,
     ) -> Option<(CommandId, Entry)> {
-        let PendingRewind { id, to, earlier_rewinds } = self.rewind?;
+        let rewind @ PendingRewind { id, to, .. } = self.rewind?;
         let choice =
             self.with_cluster(now, run_state, |it, cluster| it.check_target(now, cluster, to));
         self.rewind.take_if(|_| choice != Choice::Undecided)?;
-        if choice == Choice::Nothing {
-            let refusal = Refusal::new(
+        let decision = if choice == Choice::Nothing {
+            Err(Refusal::new(
                 format!(
                     "the live hosts cannot read all of checkpoint {to}, so the run stays as it is"
                 ),
@@ -117,11 +116,11 @@ impl Leader {
                     "`spareline checkpoint verify --step {to}` shows what is missing; if no host \
                      can run, `spareline stop` first"
                 ),
-            );
-            self.actions.push(Action::Answer(id, Err(refusal)));
-            return None;
-        }
-        Some((id, Entry::Plan(PlanChange::Rewind { to, earlier_rewinds })))
+            ))
+        } else {
+            Ok(Box::new(Entry::Plan(PlanChange::Rewind { to })))
+        };
+        Some((id, Entry::Command { issued: rewind.issued(), decision }))
     }
 }
 
@@ -163,7 +162,7 @@ mod tests {
     #[test]
     fn a_state_that_hosts_have_loaded_is_not_restored_again_under_the_number_of_its_rewind() {
         let mut cluster = saved();
-        cluster.append(Entry::Plan(PlanChange::Rewind { to: Step(1), earlier_rewinds: 0 }));
+        cluster.append(Entry::Plan(PlanChange::Rewind { to: Step(1) }));
         let next = |step| after_look_ahead(&cluster.run_state, Choice::Usable(Step(step)), true);
         assert!(matches!(
             [1, 3, 4].map(next),
@@ -177,7 +176,7 @@ mod tests {
         let mut cluster = saved();
         cluster.append(Entry::Restore { step: Step(1) });
         let Cluster { leader, run_state } = &mut cluster;
-        let rewind = PendingRewind { id: CommandId(0), to: Step(1), earlier_rewinds: 0 };
+        let rewind = PendingRewind { id: CommandId(0), to: Step(1), seen: run_state.log_id() };
         leader.rewind = has_rewind.then_some(rewind);
         for now in (1..=140).map(|nth| NOW + ms(700 + 100 * nth)) {
             for (nth, slot) in run_state.spec().slots().enumerate() {
@@ -217,7 +216,9 @@ mod tests {
     }
 
     fn is_logged_unread(cluster: &mut Cluster) -> bool {
-        cluster.leader.on_rewind(&cluster.run_state, CommandId(0), Step(1), 0).unwrap().is_some()
+        let seen = cluster.run_state.log_id();
+        let rewind = PendingRewind { id: CommandId(0), to: Step(1), seen };
+        cluster.leader.on_rewind(&cluster.run_state, rewind).unwrap().is_some()
     }
 
     #[test]
@@ -237,9 +238,5 @@ mod tests {
         resumed.append(Entry::Resume);
         resumed.restart(0);
         assert!(!is_logged_unread(&mut resumed));
-
-        let mut repeated = saved();
-        repeated.append(Entry::Plan(PlanChange::Rewind { to: Step(1), earlier_rewinds: 0 }));
-        assert!(is_logged_unread(&mut repeated), "its entry changes nothing");
     }
 }

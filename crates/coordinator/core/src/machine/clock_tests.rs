@@ -117,7 +117,9 @@ fn the_configuration_of_the_process_that_started_last_counts_whatever_the_clocks
 fn only_a_process_that_started_after_the_end_may_reopen_a_run_whatever_the_clocks_say() {
     let mut cluster = Cluster::new([5, 9, 5]);
     cluster.elect(2);
-    cluster.feed(2, Event::Command(CommandId(1), Command::Stop));
+    let stop =
+        spareline_protocol::IssuedCommand { command: Command::Stop, seen: Default::default() };
+    cluster.feed(2, Event::Command(CommandId(1), stop));
     cluster.until(|it| it.nodes[2].coordinator.run_state().unwrap().ending().is_some());
     cluster.restart(0, 1, 100);
     let may_reopen = |leader: &Coordinator| leader.has_started_after(leader.state.ended_index);

@@ -1,7 +1,7 @@
 //! Everything that goes into a [`Coordinator`](super::Coordinator), and everything that comes out.
 
 use spareline_consensus::{CommitEvidence, Message, Write};
-use spareline_protocol::{Command, Down, HostId, LogId, Refusal, RunId, RunSpec, Step, Up};
+use spareline_protocol::{Down, HostId, IssuedCommand, LogId, Refusal, RunId, RunSpec, Step, Up};
 
 pub use crate::leader::{CommandId, LinkId};
 use crate::run_state::Change;
@@ -46,7 +46,7 @@ pub enum Event {
     /// The connection to another coordinator has closed.
     ReplicaHungUp(usize),
     /// An operator's command, which [`Effect::Answer`] will answer.
-    Command(CommandId, Command),
+    Command(CommandId, IssuedCommand),
     /// A replaced coordinator has a new address.
     Addresses(Vec<String>),
     /// Let another coordinator lead, if this one does.

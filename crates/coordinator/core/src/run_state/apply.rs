@@ -22,9 +22,14 @@ impl RunState {
     pub fn apply(&mut self, log_id: LogId, entry: Entry) -> Vec<Change> {
         assert!(log_id.index > self.log_id.index, "entries are applied once, in order");
         self.log_id = log_id;
-        let mut changes = Vec::new();
+        self.changes_of(entry)
+    }
+
+    pub(super) fn changes_of(&mut self, entry: Entry) -> Vec<Change> {
+        let (log_id, mut changes) = (self.log_id, Vec::new());
         let out = &mut changes;
         match entry {
+            Entry::Command { issued, decision } => return self.apply_command(issued, decision),
             Entry::Join { hosts, model } => {
                 self.model = self.model.take().or(model);
                 hosts.iter().for_each(|identity| self.note_launch(identity));
@@ -531,6 +536,7 @@ impl RunState {
         (self.last_ending, self.final_state) = (Some(ending.clone()), None);
         self.starting_up = true;
         self.machine_blocks.launched = 0;
+        self.commands.ended = self.log_id;
         self.set_participants(GroupSet::default(), false, out);
         let count = self.assignments.hosts().len() as u32;
         for host in (0..count).map(HostId) {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
-    Digest, Ending, Generation, GroupId, GroupSet, HostId, Identity, Model, PlanChange, PlanEvent,
-    Rank, Refusal, RestoreId, RunId, RunSpec, Settings, Slot, Step,
+    Digest, Ending, Generation, GroupId, GroupSet, HostId, Identity, IssuedCommand, Model,
+    PlanChange, PlanEvent, Rank, Refusal, RestoreId, RunId, RunSpec, Settings, Slot, Step,
 };
 
 use super::{CatalogChange, CatalogEntry, Fault, Review, SkippedBatch, WrittenSum};
@@ -126,6 +126,14 @@ pub enum Entry {
     /// Computing the last committed step again has given other gradients than at first. The replay
     /// drops them, and waits for the hosts that may have the stored sum.
     AwaitSum(Step),
+    /// An operator's or a launcher's command. A refusal is logged too, so that no delayed copy of
+    /// the command takes effect after it.
+    Command {
+        /// The command, and when it was given.
+        issued: IssuedCommand,
+        /// The entry that carries it out, or why the leader refuses it.
+        decision: Result<Box<Entry>, Refusal>,
+    },
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.
@@ -306,7 +314,7 @@ pub enum Change {
     Resumed,
     /// A change of plan has taken effect.
     Plan(PlanEvent),
-    /// An operator's entry no longer fitted, and changed nothing.
+    /// A command was refused, and changed nothing.
     Refused(Refusal),
     /// A replay has skipped the steps that a rewind abandoned.
     SkippedAbandonedSteps {

@@ -41,28 +41,21 @@ impl RunState {
     pub fn check_plan_change(&self, change: PlanChange) -> Result<(), Refusal> {
         match change {
             PlanChange::Pin(step) | PlanChange::Unpin(step) => self.check_listed(step),
-            PlanChange::Rewind { to, earlier_rewinds } => {
-                match self.steps.rewinds().0.get(earlier_rewinds) {
-                    Some(rewind) if rewind.to == to => Ok(()),
-                    Some(rewind) => Err(Refusal::new(
-                        format!("the run has just been rewound to step {}", rewind.to),
-                        "look at `spareline status`, and ask again if that is not enough",
-                    )),
-                    None if self.finishing && self.ending.is_none() => Err(Refusal::new(
-                        "the script has declared training finished",
-                        "wait until the run has stopped, and rewind it then",
-                    )),
-                    None if self.catalog.get(to).is_some_and(|it| it.is_diverged) => {
-                        Err(Refusal::new(
-                            format!(
-                                "checkpoint {to} is from before a replay diverged, so this run's log no longer leads to it"
-                            ),
-                            "export it, or start a new run from it with --from-store and --from-step",
-                        ))
-                    }
-                    None => self.check_listed(to),
-                }
+            PlanChange::Rewind { .. } if self.finishing && self.ending.is_none() => {
+                Err(Refusal::new(
+                    "the script has declared training finished",
+                    "wait until the run has stopped, and rewind it then",
+                ))
             }
+            PlanChange::Rewind { to } if self.catalog.get(to).is_some_and(|it| it.is_diverged) => {
+                Err(Refusal::new(
+                    format!(
+                        "checkpoint {to} is from before a replay diverged, so this run's log no longer leads to it"
+                    ),
+                    "export it, or start a new run from it with --from-store and --from-step",
+                ))
+            }
+            PlanChange::Rewind { to } => self.check_listed(to),
             PlanChange::Resize(groups) => self.check_resize(groups),
             PlanChange::NewSettings => self.check_new_settings(!self.participants.is_empty()),
         }
@@ -136,11 +129,7 @@ impl RunState {
         match change {
             PlanChange::Pin(step) => self.catalog.set_pinned(step, true),
             PlanChange::Unpin(step) => self.catalog.set_pinned(step, false),
-            PlanChange::Rewind { to, earlier_rewinds } => {
-                if earlier_rewinds >= self.steps.rewinds().0.len() {
-                    self.rewind(to, out);
-                }
-            }
+            PlanChange::Rewind { to } => self.rewind(to, out),
             PlanChange::Resize(groups) => {
                 self.plan.wanted_groups = Some(groups).filter(|&it| it != self.spec.groups);
             }

@@ -69,7 +69,7 @@ fn a_rewind_is_one_incident_that_names_the_operator() {
         Shard { id, start: 0, stop: 1, size_bytes: 8, digest: Digest(0), checksum: [0; 32] };
     let shards = vec![PlacedShard { shard, holders: Vec::new() }];
     rig.apply(Entry::Catalog(CatalogEntry::Complete { step: Step(7), term: 1, shards }));
-    rig.apply(Entry::Plan(PlanChange::Rewind { to: Step(7), earlier_rewinds: 0 }));
+    rig.apply(Entry::Plan(PlanChange::Rewind { to: Step(7) }));
     rig.t += 5.0;
     rig.admit(&[0, 1, 2, 3]);
     rig.steps(2);

@@ -4,13 +4,13 @@ use std::{sync::Arc, time::Duration};
 
 use spareline_coordinator_core::run_state::Catalog;
 use spareline_net::{Connection, DialError, Network, Purpose};
-use spareline_protocol::{Command, PlanChange, Refusal};
+use spareline_protocol::{Command, IssuedCommand, LogId, PlanChange, Refusal, RefusalKind};
 use tokio::{
     sync::{Mutex, mpsc},
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use super::messages::{AdminRequest, Reply, Span};
+use super::messages::{Addressee, AdminRequest, Reply, Span};
 use crate::status::{Detail, Status};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -19,6 +19,8 @@ const LEADER_GRACE: Duration = Duration::from_secs(1);
 /// A leader that takes longer than this has probably been replaced.
 const ATTEMPT: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(50);
+/// Each time that a command is overtaken, another has got through, so this bounds only contention.
+const OVERTAKEN_MAX: u32 = 100;
 
 /// Why a request to the coordinators failed.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -36,6 +38,7 @@ pub enum Error {
 pub struct Client {
     endpoints: Vec<Arc<Endpoint>>,
     timeout: Duration,
+    run: Addressee,
 }
 
 /// The address of one coordinator, and the connection to it if one is open.
@@ -67,6 +70,7 @@ impl Client {
         Self {
             endpoints: addresses.into_iter().map(endpoint).map(Arc::new).collect(),
             timeout: TIMEOUT,
+            run: Addressee::default(),
         }
     }
 
@@ -74,6 +78,12 @@ impl Client {
     #[must_use]
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// Makes the coordinators of any other run refuse this client's requests.
+    #[must_use]
+    pub fn only_for(self, run: Addressee) -> Self {
+        Self { run, ..self }
     }
 
     /// The leader's status. Without a leader, this returns the newest status that any coordinator
@@ -104,7 +114,9 @@ impl Client {
     pub async fn known_log(&self) -> Result<Vec<Span>, Error> {
         let deadline = Instant::now() + self.timeout;
         let (best, _) = self.best_status(Detail::Summary, deadline).await?;
-        match timeout_at(deadline, self.endpoints[best].ask(&AdminRequest::KnownLog)).await {
+        match timeout_at(deadline, self.endpoints[best].ask(&self.run, &AdminRequest::KnownLog))
+            .await
+        {
             Ok(Ok(Reply::Log(spans))) => Ok(spans),
             Ok(Ok(_)) => Err(unexpected()),
             Ok(Err(error)) => Err(error),
@@ -120,17 +132,48 @@ impl Client {
         }
     }
 
-    /// Returns once the command is in the log.
+    /// Returns once the command is in the log. It takes effect at most once, and never after a
+    /// command that was given once this call had ended and that it could undo.
+    pub async fn command(&self, command: Command) -> Result<(), Error> {
+        // A launcher's report is about a process from before the command that has overtaken it.
+        let is_report = matches!(command, Command::ScriptFailed(_));
+        let mut tries_left = if is_report { 1 } else { OVERTAKEN_MAX };
+        loop {
+            tries_left -= 1;
+            match self.issue(&command).await {
+                Err(Error::Refused(it)) if it.kind == RefusalKind::Overtaken && tries_left > 0 => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Sends copies of the command, all with the same place in the log, until one is answered.
     ///
     /// The leader answers a rewind only when hosts have read its target, which may take minutes. So
     /// that command is repeated for as long as there is a leader.
-    pub async fn command(&self, command: Command) -> Result<(), Error> {
+    async fn issue(&self, command: &Command) -> Result<(), Error> {
         let is_rewind = matches!(command, Command::Plan(PlanChange::Rewind { .. }));
+        let mut first = None;
         loop {
-            match self.ask_leader(AdminRequest::Command(command.clone())).await {
+            let request = |status: &Status| {
+                let place =
+                    || (status.run_id.clone(), LogId { term: status.term, index: status.index });
+                let (id, seen) = first.get_or_insert_with(place).clone();
+                let issued = IssuedCommand { command: command.clone(), seen };
+                (Addressee { id, ..self.run.clone() }, AdminRequest::Command(issued))
+            };
+            match self.ask_leader_for(request).await {
                 Err(Error::Unavailable(_))
                     if is_rewind
                         && self.status(Detail::Summary).await.is_ok_and(|it| it.current) => {}
+                // Another request for the same rewind has taken this one's place at the leader.
+                Err(Error::Refused(it)) if is_rewind && it.kind == RefusalKind::Superseded => {
+                    sleep(RETRY).await;
+                }
+                Err(Error::Unavailable(why)) if first.is_some() => {
+                    let doubt = "the command was sent, and may or may not take effect";
+                    return Err(Error::Unavailable(format!("{doubt}: {why}")));
+                }
                 outcome => return outcome.map(drop),
             }
         }
@@ -173,15 +216,22 @@ impl Client {
         stale.into_iter().max_by_key(|(_, status)| status.index).ok_or_else(|| sum_up(errors))
     }
 
-    /// Finds the leader, and sends the request only there. A copy that waited in a paused
-    /// follower's socket could take effect much later, and undo a later command.
     async fn ask_leader(&self, request: AdminRequest) -> Result<Reply, Error> {
+        self.ask_leader_for(|_| (self.run.clone(), request.clone())).await
+    }
+
+    /// Finds the leader, and sends it the request that is made from its status.
+    async fn ask_leader_for(
+        &self,
+        mut request: impl FnMut(&Status) -> (Addressee, AdminRequest),
+    ) -> Result<Reply, Error> {
         let deadline = Instant::now() + self.timeout;
         loop {
             let why = match self.best_status(Detail::Summary, deadline).await {
                 Ok((leader, status)) if status.current => {
                     let until = deadline.min(Instant::now() + ATTEMPT);
-                    match timeout_at(until, self.endpoints[leader].ask(&request)).await {
+                    let (run, request) = request(&status);
+                    match timeout_at(until, self.endpoints[leader].ask(&run, &request)).await {
                         Ok(Ok(Reply::NotLeader)) => "the leader has just changed".into(),
                         Ok(Err(Error::Unavailable(why))) => why,
                         Ok(outcome) => return outcome,
@@ -212,7 +262,7 @@ impl Client {
 
     pub(super) async fn ask_one(&self, nth: usize, request: &AdminRequest) -> Result<Reply, Error> {
         let endpoint = &self.endpoints[nth];
-        timeout(self.timeout, endpoint.ask(request))
+        timeout(self.timeout, endpoint.ask(&self.run, request))
             .await
             .unwrap_or_else(|_| Err(endpoint.silence()))
     }
@@ -221,6 +271,7 @@ impl Client {
         let (sender, replies) = mpsc::channel(self.endpoints.len().max(1));
         for (nth, endpoint) in self.endpoints.iter().cloned().enumerate() {
             let (sender, request, limit) = (sender.clone(), request.clone(), self.timeout);
+            let run = self.run.clone();
             // A request that has been sent is awaited even if the caller has gone, so that its
             // connection can be used again.
             tokio::spawn(async move {
@@ -229,7 +280,7 @@ impl Client {
                         connection = endpoint.connection.lock() => connection,
                         () = sender.closed() => return,
                     };
-                    let reply = endpoint.exchange(&mut connection, &request).await;
+                    let reply = endpoint.exchange(&mut connection, &run, &request).await;
                     let _ = sender.try_send((nth, reply));
                 };
                 let _ = timeout(limit, asking).await;
@@ -244,8 +295,8 @@ impl Endpoint {
         Error::Unavailable(format!("{}: no answer", self.address))
     }
 
-    async fn ask(&self, request: &AdminRequest) -> Result<Reply, Error> {
-        self.exchange(&mut *self.connection.lock().await, request).await
+    async fn ask(&self, run: &Addressee, request: &AdminRequest) -> Result<Reply, Error> {
+        self.exchange(&mut *self.connection.lock().await, run, request).await
     }
 
     /// Sends a request and reads its reply. The connection is kept only after a complete exchange,
@@ -253,6 +304,7 @@ impl Endpoint {
     async fn exchange(
         &self,
         kept: &mut Option<Connection>,
+        run: &Addressee,
         request: &AdminRequest,
     ) -> Result<Reply, Error> {
         let unavailable = |why: String| Error::Unavailable(format!("{}: {why}", self.address));
@@ -271,7 +323,7 @@ impl Endpoint {
                 },
             };
             let round_trip = async {
-                connection.writer.send(request).await?;
+                connection.writer.send(&(run, request)).await?;
                 connection.reader.recv().await
             };
             match round_trip.await {

@@ -4,10 +4,44 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use spareline_coordinator_core::run_state::{Catalog, SkippedBatch};
-use spareline_protocol::{Command, GroupId, PlanEvent, Refusal, RunId, Step};
+use spareline_protocol::{
+    ConfigFile, GroupId, IssuedCommand, PlanEvent, Refusal, RefusalKind, RunId, Step,
+};
 
 use crate::status::{Detail, Status};
 
+/// The run that a request is meant for, as far as its sender knows. Runs that follow each other
+/// often have the same coordinators' addresses.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Addressee {
+    /// The run's name.
+    pub name: Option<String>,
+    /// The run's ID, as the status shows it.
+    pub id: Option<String>,
+}
+
+impl Addressee {
+    /// The run that this file describes.
+    pub fn of(file: &ConfigFile) -> Self {
+        Self { name: file.run.as_ref().map(|it| it.name.clone()), id: file.run_id.clone() }
+    }
+
+    /// Refuses if the coordinator's run, which has no ID until it has begun, is another.
+    pub(crate) fn check(&self, name: &str, id: Option<RunId>) -> Result<(), Refusal> {
+        let (meant, found) = match (&self.name, &self.id, id) {
+            (Some(meant), ..) if meant != name => (meant, name.to_owned()),
+            (_, Some(meant), Some(id)) if *meant != id.to_string() => (meant, id.to_string()),
+            _ => return Ok(()),
+        };
+        Err(Refusal::new(
+            format!("this is meant for run {meant}, but the coordinators there have run {found}"),
+            "nothing was changed; pass the file of the run that you mean as --config",
+        )
+        .of_kind(RefusalKind::OtherRun))
+    }
+}
+
+/// Each is sent together with its [`Addressee`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum AdminRequest {
     Status(Detail),
@@ -15,7 +49,7 @@ pub(crate) enum AdminRequest {
     /// The step log as far as this coordinator has applied it, whether or not it leads.
     KnownLog,
     Catalog,
-    Command(Command),
+    Command(IssuedCommand),
     AcceptLoss,
     /// What this coordinator's disk holds. This and the next two make up [`Client::init`].
     Disk,
@@ -128,7 +162,7 @@ mod tests {
             let mut mutated = postcard::to_stdvec(&Reply::Status(Arc::default())).unwrap();
             *at.get_mut(&mut mutated) = byte;
             for bytes in [noise, mutated] {
-                let _ = postcard::from_bytes::<AdminRequest>(&bytes);
+                let _ = postcard::from_bytes::<(Addressee, AdminRequest)>(&bytes);
                 let _ = postcard::from_bytes::<Reply>(&bytes);
             }
         }
@@ -152,7 +186,7 @@ mod tests {
     #[test]
     fn golden_bytes_change_only_with_the_version() {
         spareline_golden::Golden::new("PROTOCOL_VERSION", spareline_protocol::PROTOCOL_VERSION)
-            .with::<AdminRequest>("operator to coordinator")
+            .with::<(Addressee, AdminRequest)>("operator to coordinator")
             .with::<Reply>("coordinator to operator")
             .check("golden/admin.txt");
     }

@@ -7,5 +7,5 @@ mod serve;
 
 pub use client::{Client, Error};
 pub use init::{Init, Initialized};
-pub use messages::{Span, write_steps};
+pub use messages::{Addressee, Span, write_steps};
 pub(crate) use serve::{ask, serve};

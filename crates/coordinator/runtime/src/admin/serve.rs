@@ -6,15 +6,15 @@ use spareline_net::{Connection, Purpose};
 use spareline_protocol::{Command, Refusal};
 use tokio::sync::oneshot;
 
-use super::messages::{AdminRequest, Reply};
+use super::messages::{Addressee, AdminRequest, Reply};
 use crate::inbox::{Inbox, Input};
 
 /// Answers the requests of one operator or launcher, one at a time.
 pub async fn serve(mut connection: Connection, inbox: Inbox) -> io::Result<()> {
     loop {
-        let request = connection.reader.recv().await?;
+        let (run, request) = connection.reader.recv().await?;
         let reply = if connection.purpose == Purpose::Admin || is_open_to_launchers(&request) {
-            ask(&inbox, request).await
+            ask(&inbox, run, request).await
         } else {
             let cause = "a host's credentials do not allow this request";
             Some(Reply::Refused(Refusal::new(cause, "use an operator's credentials")))
@@ -27,15 +27,15 @@ pub async fn serve(mut connection: Connection, inbox: Inbox) -> io::Result<()> {
 /// A launcher has only a host's credentials, with which it must not steer the run.
 fn is_open_to_launchers(request: &AdminRequest) -> bool {
     use Command::{ScriptEvaluated, ScriptFailed};
-    matches!(
-        request,
-        AdminRequest::Status(_) | AdminRequest::Command(ScriptFailed(_) | ScriptEvaluated { .. })
-    )
+    match request {
+        AdminRequest::Command(it) => matches!(it.command, ScriptFailed(_) | ScriptEvaluated { .. }),
+        _ => matches!(request, AdminRequest::Status(_)),
+    }
 }
 
 /// Passes a request to the driver. Returns `None` if the driver is too busy, or has stopped.
-pub async fn ask(inbox: &Inbox, request: AdminRequest) -> Option<Reply> {
+pub async fn ask(inbox: &Inbox, run: Addressee, request: AdminRequest) -> Option<Reply> {
     let (asker, reply) = oneshot::channel();
-    inbox.send(Input::Admin(request, asker)).await.ok()?;
+    inbox.send(Input::Admin(run, request, asker)).await.ok()?;
     reply.await.ok()
 }

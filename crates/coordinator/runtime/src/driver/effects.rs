@@ -6,7 +6,7 @@ use spareline_coordinator_core::{
 };
 use spareline_net::Frame;
 use spareline_node::{Moment, unix_seconds};
-use spareline_protocol::{Command, Down};
+use spareline_protocol::{Command, Down, IssuedCommand};
 use tokio::task::yield_now;
 
 use super::Driver;
@@ -35,7 +35,9 @@ impl Driver {
             Effect::Changed { change: Change::Committed { step, .. }, .. } => Some(*step),
             _ => None,
         });
-        let hold = Command::Hold { after: Some(after?) };
+        let command = Command::Hold { after: Some(after?) };
+        let seen = self.instance.as_ref().ok()?.coordinator.run_state()?.log_id();
+        let hold = IssuedCommand { command, seen };
         Some(Event::Command(self.admin_handler.next_command_id(), hold))
     }
 

@@ -42,6 +42,7 @@ const HAND_OVER_MAX: Duration = Duration::from_secs(2);
 
 pub struct Driver {
     spec: RunSpec,
+    run_name_in_file: Option<String>,
     dir: PathBuf,
     hooks: Hooks,
     peers: Arc<Peers>,
@@ -87,6 +88,7 @@ impl Instance {
 impl Driver {
     pub fn new(
         spec: RunSpec,
+        run_name_in_file: Option<String>,
         dir: PathBuf,
         peers: Arc<Peers>,
         history: History,
@@ -94,6 +96,7 @@ impl Driver {
     ) -> Result<Self, Refusal> {
         let mut driver = Self {
             spec,
+            run_name_in_file,
             dir,
             hooks,
             peer_links: peers.names.iter().map(|_| Err(None)).collect(),
@@ -231,7 +234,7 @@ impl Driver {
             Input::Peer(peer, CoordinatorMessage::Echo { probe, term }) => {
                 self.admin_handler.hear(peer, probe, term)
             }
-            Input::Admin(request, reply) => self.receive(request, reply).await,
+            Input::Admin(run, request, reply) => self.receive(run, request, reply).await,
             Input::Stored(runs) => {
                 self.startup.stored = runs;
                 self.feed_stored().await;

@@ -16,7 +16,7 @@ use super::{
     admin_handler::{LeadershipCheck, Query, Question},
 };
 use crate::{
-    admin::messages::{AdminRequest, Reply, Span},
+    admin::messages::{Addressee, AdminRequest, Reply, Span},
     contain::contain,
     inbox::CoordinatorMessage,
     status::{
@@ -31,9 +31,20 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 impl Driver {
     /// Takes one request. If too many are waiting, `asker` is dropped, which closes the client's
     /// connection and makes it try again.
-    pub(super) async fn receive(&mut self, request: AdminRequest, asker: oneshot::Sender<Reply>) {
+    pub(super) async fn receive(
+        &mut self,
+        mut run: Addressee,
+        request: AdminRequest,
+        asker: oneshot::Sender<Reply>,
+    ) {
         if self.admin_handler.waiting.len() + self.admin_handler.commands.len() >= WAITING_MAX {
             return;
+        }
+        let run_state = self.instance.as_ref().ok().and_then(|it| it.coordinator.run_state());
+        let spec = run_state.map_or(&self.spec, RunState::spec);
+        run.name.take_if(|name| self.run_name_in_file.as_ref() == Some(name));
+        if let Err(refusal) = run.check(&spec.name, run_state.map(RunState::run)) {
+            return drop(asker.send(Reply::Refused(refusal)));
         }
         match request {
             AdminRequest::Status(detail) => {
@@ -52,11 +63,11 @@ impl Driver {
             AdminRequest::Command(_) if self.term_led().is_none() => {
                 drop(asker.send(Reply::NotLeader))
             }
-            AdminRequest::Command(command) => {
-                tracing::info!(?command, "an operator gave a command");
+            AdminRequest::Command(issued) => {
+                tracing::info!(command = ?issued.command, "an operator gave a command");
                 let id = self.admin_handler.next_command_id();
                 self.admin_handler.commands.insert(id, asker);
-                self.feed(Event::Command(id, command)).await;
+                self.feed(Event::Command(id, issued)).await;
             }
             AdminRequest::AcceptLoss => drop(asker.send(self.accept_loss().await)),
             AdminRequest::Disk => {

@@ -28,7 +28,7 @@ use tokio::{
 use crate::{
     admin::{
         self, Client,
-        messages::{AdminRequest, Reply},
+        messages::{Addressee, AdminRequest, Reply},
     },
     inbox::{Inbox, Input},
     peers::Peers,
@@ -155,7 +155,8 @@ async fn readyz(State(backend): State<Arc<Backend>>) -> HttpResult<&'static str>
 
 impl Backend {
     async fn status(&self, detail: Detail) -> HttpResult<Arc<Status>> {
-        match timeout(DRIVER_TIMEOUT, admin::ask(&self.inbox, AdminRequest::Status(detail))).await {
+        let asking = admin::ask(&self.inbox, Addressee::default(), AdminRequest::Status(detail));
+        match timeout(DRIVER_TIMEOUT, asking).await {
             Ok(Some(Reply::Status(status))) => Ok(status),
             Ok(Some(Reply::Refused(why))) => Err((StatusCode::INTERNAL_SERVER_ERROR, why.cause)),
             _ => Err(stuck()),

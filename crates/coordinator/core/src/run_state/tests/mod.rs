@@ -1,5 +1,6 @@
 mod assigned_slots;
 mod catalog;
+mod commands;
 mod faults;
 mod machine_blocks;
 mod phases;

@@ -20,7 +20,7 @@ fn a_rewind_withdraws_a_finish_that_a_stop_has_overtaken() {
     step(&mut run_state, 0);
     save(&mut run_state);
     step(&mut run_state, 0);
-    let rewind = PlanChange::Rewind { to: Step(1), earlier_rewinds: 0 };
+    let rewind = PlanChange::Rewind { to: Step(1) };
     let stop = Entry::End(Ending::Stopped(Step(2)));
     for entry in [Entry::Finish(Step(2)), stop, Entry::Plan(rewind), Entry::Resume] {
         append(&mut run_state, entry);
@@ -108,7 +108,7 @@ fn the_stores_record_is_out_of_date_until_it_has_the_latest_rewind() {
     let mut run_state = training(false);
     step(&mut run_state, 0);
     save(&mut run_state);
-    append(&mut run_state, Entry::Plan(PlanChange::Rewind { to: Step(1), earlier_rewinds: 0 }));
+    append(&mut run_state, Entry::Plan(PlanChange::Rewind { to: Step(1) }));
     for (rewinds, expected) in [(0, RecordState::Outdated), (1, RecordState::Written)] {
         append(&mut run_state, Entry::Catalog(CatalogEntry::Recorded { revision: rewinds }));
         assert_eq!(run_state.catalog().record(), expected);
@@ -122,14 +122,11 @@ fn a_rewind_is_refused_if_another_or_the_end_of_the_script_has_come_first() {
         step(&mut run_state, 0);
         save(&mut run_state);
     }
-    let rewind = |to| PlanChange::Rewind { to: Step(to), earlier_rewinds: 0 };
+    let rewind = |to| PlanChange::Rewind { to: Step(to) };
     let mut finishing = run_state.clone();
     append(&mut finishing, Entry::Finish(Step(2)));
     assert!(finishing.check_plan_change(rewind(1)).is_err());
-
-    append(&mut run_state, Entry::Plan(rewind(1)));
-    assert_eq!(run_state.check_plan_change(rewind(1)), Ok(()), "a repeated request");
-    assert!(run_state.check_plan_change(rewind(2)).is_err());
+    assert_eq!(run_state.check_plan_change(rewind(1)), Ok(()));
 }
 
 #[test]

@@ -1,0 +1,59 @@
+//! What keeps a repeated or delayed copy of a command from undoing a later command.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Command, LogId, PlanChange};
+
+/// A command, with the place in the log at which it was given.
+///
+/// A network may deliver it twice, or long after its sender has gone. So it takes effect only if
+/// nothing that overtakes it has been logged since `seen`. If the same command has been logged
+/// since, it gets that one's answer and changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IssuedCommand {
+    /// What is asked for.
+    pub command: Command,
+    /// The end of the log, as a leader confirmed it after the command had been given.
+    pub seen: LogId,
+}
+
+/// What a command decides. Commands about different things need no order.
+#[derive(PartialEq, Eq)]
+enum Subject<'a> {
+    /// Whether the run trains, and from which state.
+    Course,
+    Checkpoint(crate::Step),
+    Size,
+    Host(&'a str),
+}
+
+impl Command {
+    /// Whether this command, were it to arrive after `later`, could undo it.
+    pub fn is_overtaken_by(&self, later: &Self) -> bool {
+        match (self, later) {
+            // Reading a rewind's target may take minutes, and a hold must not start that over.
+            (Self::Plan(PlanChange::Rewind { .. }), Self::Hold { .. } | Self::Stop) => false,
+            // A script that fails halts the run even if it is to hold or stop at a later step.
+            (Self::ScriptFailed(_), Self::Hold { .. } | Self::Stop) => false,
+            _ => self.subject().is_some() && self.subject() == later.subject(),
+        }
+    }
+
+    fn subject(&self) -> Option<Subject<'_>> {
+        match self {
+            Self::Hold { .. }
+            | Self::Stop
+            | Self::Resume
+            | Self::ScriptFailed(_)
+            | Self::Plan(PlanChange::Rewind { .. } | PlanChange::NewSettings) => {
+                Some(Subject::Course)
+            }
+            Self::Plan(PlanChange::Pin(step) | PlanChange::Unpin(step)) => {
+                Some(Subject::Checkpoint(*step))
+            }
+            Self::Plan(PlanChange::Resize(_)) => Some(Subject::Size),
+            Self::Drain { host } | Self::ForceOut { host } => Some(Subject::Host(host)),
+            Self::Save | Self::ForgetStore | Self::ScriptEvaluated { .. } => None,
+        }
+    }
+}
