@@ -64,7 +64,7 @@ class Connection:
         )
         if setting("CREDENTIALS") is not None:
             _log.warning("credentials do not protect gradients, which use torch.distributed")
-        self.store = StoreServer(options.listen_ip())
+        self.store = StoreServer(options.listen_ip(), setting("CREDENTIALS"))
         self.host = _native.Host(options, parameters, facts, steps, self.store.port)
         # A preemption notice then hands the slot over, unless the script has its own handler.
         if _on_main_thread() and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 import torch.distributed as dist
 
 from spareline import timeouts, torch_compat
-from spareline._native import Peer
+from spareline._native import Peer, Seal
 from spareline.background import exiting
 
 _RETRY_S = 0.05
@@ -21,7 +21,8 @@ _lock = threading.Lock()
 
 
 class StoreServer:
-    def __init__(self, ip: str) -> None:
+    def __init__(self, ip: str, credentials: str | None = None) -> None:
+        self.seal = Seal(credentials)
         # Left to itself, a TCPStore would listen on every interface.
         family = socket.AF_INET6 if ":" in ip else socket.AF_INET
         listener = socket.create_server((ip, 0), family=family, backlog=socket.SOMAXCONN)
@@ -36,6 +37,29 @@ class StoreServer:
                 wait_for_workers=False,
                 master_listen_fd=listener.detach(),
             )
+
+
+class SealedStore:
+    """The values in the store of `owner` that only the run's hosts can write and read.
+
+    Whoever reaches a store can write to it. So a value is sealed for its key in the store of this
+    one process, and one that was changed or brought from elsewhere counts as absent. A stranger can
+    still put back an earlier value of the same key.
+    """
+
+    def __init__(self, store: dist.Store, owner: Peer, seal: Seal) -> None:
+        self._store, self._owner, self._seal = store, owner, seal
+
+    def set(self, key: str, value: bytes) -> None:
+        self._store.set(key, self._seal.close(self._place(key), value))  # type: ignore[arg-type]
+
+    def get(self, key: str) -> bytes | None:
+        if not self._store.check([key]):
+            return None
+        return self._seal.open(self._place(key), self._store.get(key))
+
+    def _place(self, key: str) -> str:
+        return f"{self._owner.incarnation}/{key}"
 
 
 class _Resolver(ctypes.Structure):

@@ -6,7 +6,7 @@
 use std::{
     fmt, fs,
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    os::unix::fs::OpenOptionsExt,
     path::Path,
     sync::Arc,
 };
@@ -21,7 +21,7 @@ use rustls::{
 };
 use spareline_protocol::Refusal;
 
-use crate::{Role, tls};
+use crate::{Role, Seal, tls};
 
 const AUTHORITY_FILE: &str = "ca.pem";
 
@@ -29,6 +29,7 @@ const AUTHORITY_FILE: &str = "ca.pem";
 #[derive(Clone, Debug)]
 pub struct Credentials {
     pub(crate) tls: tls::Configs,
+    pub(crate) seal: Seal,
 }
 
 impl Credentials {
@@ -47,6 +48,7 @@ impl Credentials {
             let cause = format!("{} exists already", dir.join(name).display());
             return Err(Refusal::new(cause, "choose an empty folder, or go on using this set"));
         }
+        spareline_node::own_folder(dir)?;
         write_private(dir, &files).map_err(|error| {
             let cause = format!("cannot write credentials to {}: {error}", dir.display());
             Refusal::new(cause, "choose a folder that you may write to")
@@ -65,14 +67,16 @@ impl Credentials {
             )
         };
         let (ca_path, path) = (dir.join(AUTHORITY_FILE), dir.join(role.file_name()));
+        spareline_node::check_path(&ca_path).and_then(|()| spareline_node::check_path(&path))?;
         let ca = CertificateDer::from_pem_file(&ca_path).map_err(|e| unusable(&ca_path, &e))?;
         let certificate = CertificateDer::from_pem_file(&path).map_err(|e| unusable(&path, &e))?;
         let key = PrivateKeyDer::from_pem_file(&path).map_err(|e| unusable(&path, &e))?;
         if tls::role_of(&certificate) != Some(role) {
             return Err(unusable(&path, &format!("it is not for the role of {role}")));
         }
+        let seal = Seal::derive(key.secret_der());
         let tls = tls::configure(ca, certificate, key).map_err(|error| unusable(&path, &error))?;
-        Ok(Self { tls })
+        Ok(Self { tls, seal })
     }
 
     /// The TLS configuration of a coordinator's status page. It requires a client certificate of an
@@ -110,7 +114,6 @@ fn generate_files(page_names: &[String]) -> Result<Vec<(String, String)>, rcgen:
 }
 
 fn write_private(dir: &Path, files: &[(String, String)]) -> io::Result<()> {
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
     for (name, text) in files {
         let mut file =
             fs::File::options().write(true).create_new(true).mode(0o600).open(dir.join(name))?;

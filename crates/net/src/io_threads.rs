@@ -17,11 +17,15 @@ pub struct IoThreads(Option<Runtime>);
 impl IoThreads {
     /// Starts this many threads. If they cannot start, it logs a warning and the pool is empty.
     pub fn start(threads: usize) -> Self {
+        Self::named("spareline-move", threads)
+    }
+
+    pub(crate) fn named(name: &str, threads: usize) -> Self {
         if threads == 0 {
             return Self::default();
         }
         let mut builder = Builder::new_multi_thread();
-        builder.enable_all().worker_threads(threads).thread_name("spareline-move");
+        builder.enable_all().worker_threads(threads).thread_name(name);
         let warn = |error: &_| tracing::warn!(%error, "one thread will serve all connections");
         Self(builder.build().inspect_err(warn).ok())
     }

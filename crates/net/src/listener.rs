@@ -1,19 +1,25 @@
 //! The listening side of a connection. Until a caller has sent a valid greeting, its memory and
 //! time are limited and the node does not see it.
+//!
+//! A node with credentials accepts its callers on a thread of its own. A connection moves to the
+//! node's thread, which has Raft or the heartbeats, only once its certificate has passed.
 
 use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use spareline_protocol::Refusal;
 use tokio::{
     net::{TcpListener, TcpStream},
+    runtime::Handle,
+    sync::mpsc,
     task::{AbortHandle, JoinSet},
     time::{Instant, sleep_until, timeout},
 };
 use tokio_rustls::TlsAcceptor;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Connection, Denial, FrameReader, FrameWriter, Greeting, Network, Role, greeting::Answer,
-    network::HANDSHAKE_TIMEOUT, tcp, tls,
+    Connection, Denial, FrameReader, FrameWriter, Greeting, IoThreads, Network, Role,
+    greeting::Answer, network::HANDSHAKE_TIMEOUT, tcp, tls,
 };
 
 /// Room for a whole cluster that starts at once. The kernel may lower it.
@@ -32,8 +38,18 @@ type GreetingCheck = Box<dyn Fn(&Greeting) -> Result<(), Denial> + Send + Sync>;
 
 /// A listening socket that runs handshakes concurrently, and yields the connections that pass.
 pub struct Listener {
-    socket: TcpListener,
     address: SocketAddr,
+    source: Source,
+}
+
+enum Source {
+    Here(Gate),
+    Apart { passed: mpsc::Receiver<Connection>, _thread: IoThreads },
+}
+
+/// The socket, and the callers that have not greeted yet.
+struct Gate {
+    socket: TcpListener,
     acceptor: Arc<Acceptor>,
     handshakes: JoinSet<(u64, io::Result<Connection>)>,
     /// The handshakes in progress, in order of arrival.
@@ -47,6 +63,8 @@ struct Acceptor {
     network: Network,
     role: Role,
     check_greeting: GreetingCheck,
+    /// The runtime of the node itself.
+    home: Handle,
 }
 
 impl Network {
@@ -94,15 +112,18 @@ impl Listener {
             };
             Refusal::new(format!("cannot listen on {address}: {error}"), hint)
         })?;
-        Ok(Self {
-            socket,
-            address,
-            acceptor: Arc::new(Acceptor { network, role, check_greeting }),
-            handshakes: JoinSet::new(),
-            pending: BTreeMap::new(),
-            arrivals: 0,
-            retry_at: None,
-        })
+        let has_credentials = network.security().credentials().is_some();
+        let acceptor = Acceptor { network, role, check_greeting, home: Handle::current() };
+        if !has_credentials {
+            return Ok(Self { address, source: Source::Here(Gate::new(socket, acceptor)) });
+        }
+        let (thread, (sender, passed)) = (IoThreads::named("spareline-gate", 1), mpsc::channel(1));
+        thread.spawn(async move {
+            let mut gate = Gate::new(TcpListener::from_std(socket.into_std()?)?, acceptor);
+            while sender.send(gate.accept().await).await.is_ok() {}
+            io::Result::Ok(())
+        });
+        Ok(Self { address, source: Source::Apart { passed, _thread: thread } })
     }
 
     /// The address that is bound, with the port that was chosen.
@@ -113,6 +134,28 @@ impl Listener {
     /// Waits for the next connection whose greeting was accepted. It is cancel-safe and never
     /// fails.
     pub async fn accept(&mut self) -> Connection {
+        match &mut self.source {
+            Source::Here(gate) => gate.accept().await,
+            Source::Apart { passed, .. } => {
+                passed.recv().await.expect("the gate runs for as long as its listener lives")
+            }
+        }
+    }
+}
+
+impl Gate {
+    fn new(socket: TcpListener, acceptor: Acceptor) -> Self {
+        Self {
+            socket,
+            acceptor: Arc::new(acceptor),
+            handshakes: JoinSet::new(),
+            pending: BTreeMap::new(),
+            arrivals: 0,
+            retry_at: None,
+        }
+    }
+
+    async fn accept(&mut self) -> Connection {
         loop {
             tokio::select! {
                 biased;
@@ -166,9 +209,39 @@ impl Listener {
 }
 
 impl Acceptor {
-    async fn admit(&self, socket: TcpStream) -> io::Result<Connection> {
+    /// Runs the TLS handshake if this node has credentials, and then takes the greeting.
+    async fn admit(self: Arc<Self>, socket: TcpStream) -> io::Result<Connection> {
         tcp::tune(&socket)?;
-        let (mut reader, writer, role) = self.secure(socket).await?;
+        let mut first = [0];
+        socket.peek(&mut first).await?;
+        match (self.network.security().credentials(), first == [tls::HANDSHAKE_RECORD]) {
+            (Some(credentials), true) => {
+                let acceptor = TlsAcceptor::from(credentials.tls.server.clone());
+                let mut stream = Box::new(Box::pin(acceptor.accept(socket)).await?);
+                let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+                let (role, home) = (certificate.and_then(tls::role_of), self.home.clone());
+                let greeting = async move {
+                    tcp::adopt(stream.get_mut().0)?;
+                    self.greet(self.network.tls_halves(stream), role).await
+                };
+                AbortOnDropHandle::new(home.spawn(greeting)).await?
+            }
+            (None, true) => {
+                let (mut reader, writer) = self.network.plain_halves(socket);
+                // Closing a socket with unread bytes would reset it, and lose the answer.
+                let _ = reader.recv::<()>().await;
+                let refusal = Refusal::new("the node has no credentials", "pass none either");
+                Err(reject(writer, Answer::Incompatible(refusal)).await)
+            }
+            (_, false) => self.greet(self.network.plain_halves(socket), None).await,
+        }
+    }
+
+    async fn greet(
+        &self,
+        (mut reader, writer): (FrameReader, FrameWriter),
+        role: Option<Role>,
+    ) -> io::Result<Connection> {
         let (version, payload) = reader.recv_with_payload().await?;
         let verdict = Greeting::decode(version, &payload)
             .map_err(Answer::Incompatible)
@@ -184,36 +257,6 @@ impl Acceptor {
             .send_urgently(&Answer::Welcome { name: self.network.name().into() })
             .await?;
         Ok(connection)
-    }
-
-    /// Runs the TLS handshake if this node has credentials, and finds the caller's role.
-    async fn secure(
-        &self,
-        socket: TcpStream,
-    ) -> io::Result<(FrameReader, FrameWriter, Option<Role>)> {
-        let mut first = [0];
-        socket.peek(&mut first).await?;
-        match (self.network.security().credentials(), first == [tls::HANDSHAKE_RECORD]) {
-            (Some(credentials), true) => {
-                let acceptor = TlsAcceptor::from(credentials.tls.server.clone());
-                let stream = Box::pin(acceptor.accept(socket)).await?;
-                let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-                let role = certificate.and_then(tls::role_of);
-                let (reader, writer) = self.network.tls_halves(stream);
-                Ok((reader, writer, role))
-            }
-            (None, true) => {
-                let (mut reader, writer) = self.network.plain_halves(socket);
-                // Closing a socket with unread bytes would reset it, and lose the answer.
-                let _ = reader.recv::<()>().await;
-                let refusal = Refusal::new("the node has no credentials", "pass none either");
-                Err(reject(writer, Answer::Incompatible(refusal)).await)
-            }
-            (_, false) => {
-                let (reader, writer) = self.network.plain_halves(socket);
-                Ok((reader, writer, None))
-            }
-        }
     }
 
     fn authorize(&self, greeting: &Greeting, role: Option<Role>) -> Result<(), Answer> {

@@ -16,10 +16,11 @@ use tokio::{
     net::TcpStream,
     time::timeout,
 };
-use tokio_rustls::TlsConnector;
+use tokio_rustls::{TlsConnector, client::TlsStream};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Credentials, Frame, FrameReader, FrameWriter, Greeting, Purpose, Role,
+    Credentials, Frame, FrameReader, FrameWriter, Greeting, IoThreads, Purpose, Role, Seal,
     greeting::{Answer, HANDSHAKE_LIMITS},
     isolation::PartitionFilter,
     pacer::{Pacer, Priority},
@@ -70,6 +71,12 @@ impl Security {
         Ok(())
     }
 
+    /// The seal of this node's role. Without credentials there is no secret, and it holds only
+    /// against those who do not know the place.
+    pub fn seal(&self) -> Seal {
+        self.credentials().map_or_else(|| Seal::derive(&[]), |it| it.seal.clone())
+    }
+
     /// The node's credentials, if it uses TLS.
     pub fn credentials(&self) -> Option<&Credentials> {
         match self {
@@ -118,6 +125,8 @@ struct Shared {
     pacer: Arc<Pacer>,
     hooks: OnceLock<Hooks>,
     pages: PagesBudget,
+    /// Runs the TLS handshakes of the connections that this node dials.
+    dialling_thread: OnceLock<IoThreads>,
 }
 
 impl Network {
@@ -130,6 +139,7 @@ impl Network {
             pacer,
             hooks,
             pages: PagesBudget::new(),
+            dialling_thread: OnceLock::new(),
         }))
     }
 
@@ -214,9 +224,8 @@ impl Network {
         let (mut reader, mut writer) = match self.0.security.credentials() {
             None => self.plain_halves(socket),
             Some(credentials) => {
-                let connector = TlsConnector::from(credentials.tls.client.clone());
-                let name = tls::server_name(purpose.served_by());
-                self.tls_halves(connector.connect(name, socket).await.map_err(explain)?)
+                let secured = self.secure(socket, credentials, purpose.served_by()).await;
+                self.tls_halves(secured.map_err(explain)?)
             }
         };
         writer.send_frames(vec![Greeting { name: self.0.name.clone(), purpose }.encode()]).await?;
@@ -231,6 +240,24 @@ impl Network {
             Answer::Incompatible(refusal) => return Err(DialError::Incompatible(at(refusal))),
         };
         Ok(Connection { peer_name, purpose, reader, writer }.establish(self.hooks()).await)
+    }
+
+    /// Anybody may answer at an address, so the handshake stays off the caller's thread.
+    async fn secure(
+        &self,
+        socket: TcpStream,
+        credentials: &Credentials,
+        role: Role,
+    ) -> io::Result<TlsStream<TcpStream>> {
+        let (connector, socket) =
+            (TlsConnector::from(credentials.tls.client.clone()), socket.into_std()?);
+        let handshake = async move {
+            connector.connect(tls::server_name(role), TcpStream::from_std(socket)?).await
+        };
+        let thread = self.0.dialling_thread.get_or_init(|| IoThreads::named("spareline-dial", 1));
+        let mut stream = AbortOnDropHandle::new(thread.spawn(handshake)).await??;
+        tcp::adopt(stream.get_mut().0)?;
+        Ok(stream)
     }
 
     pub(crate) fn hooks(&self) -> Hooks {

@@ -1,7 +1,12 @@
 //! Socket options. TCP's defaults suit the internet, but a step waits for the slowest of thousands
 //! of connections.
 
-use std::{io, net::SocketAddr, os::fd::AsRawFd, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    os::fd::{AsFd, AsRawFd},
+    time::Duration,
+};
 
 use libc::c_int;
 use socket2::{SockRef, TcpKeepalive};
@@ -45,6 +50,12 @@ pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
     let probes = TcpKeepalive::new().with_time(KEEPALIVE_IDLE);
     socket.set_tcp_keepalive(&probes.with_interval(Duration::from_secs(1)))?;
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))
+}
+
+/// Makes the calling thread's runtime the one that watches this socket.
+pub(crate) fn adopt(socket: &mut TcpStream) -> io::Result<()> {
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(())
 }
 
 /// Kernels before 6.15 refuse these options, and keep their defaults.

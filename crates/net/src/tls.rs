@@ -6,7 +6,11 @@ use std::{error::Error, sync::Arc, time::Duration};
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, RootCertStore,
     ServerConfig, SignatureScheme,
-    client::{Resumption, danger::HandshakeSignatureValid, verify_server_name},
+    client::{
+        Resumption, WebPkiServerVerifier,
+        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+        verify_server_name,
+    },
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime},
     server::{
         ParsedCertificate, WebPkiClientVerifier,
@@ -69,45 +73,98 @@ pub(crate) fn configure(
         .verify_client_cert(&certificate, &[], StoppedClock::READING)
         .map_err(|_| "it belongs to another set than the ca.pem beside it")?;
 
-    let server = |verifier| {
+    let server = |admits_hosts| {
         let mut config =
             ServerConfig::builder_with_details(provider.clone(), Arc::new(StoppedClock))
                 .with_protocol_versions(&[&TLS13])?
-                .with_client_cert_verifier(verifier)
+                .with_client_cert_verifier(Arc::new(Callers {
+                    verifier: verifier.clone(),
+                    admits_hosts,
+                }))
                 .with_single_cert(vec![certificate.clone()], key.clone_key())?;
         config.send_tls13_tickets = 0;
         Ok::<_, rustls::Error>(Arc::new(config))
     };
-    let (http, server) = (server(Arc::new(NoHosts(verifier.clone())))?, server(verifier)?);
+    let (http, server) = (server(false)?, server(true)?);
+    let servers = WebPkiServerVerifier::builder_with_provider(roots, provider.clone()).build()?;
     let mut client = ClientConfig::builder_with_details(provider, Arc::new(StoppedClock))
         .with_protocol_versions(&[&TLS13])?
-        .with_root_certificates(roots)
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(Servers(servers)))
         .with_client_auth_cert(vec![certificate], key)?;
     client.resumption = Resumption::disabled();
     Ok(Configs { client: Arc::new(client), server, http })
 }
 
-/// Rejects a host's certificate in the TLS handshake, because HTTP has no greeting in which the
-/// role could be checked.
-#[derive(Debug)]
-struct NoHosts(Arc<dyn ClientCertVerifier>);
+/// Takes the place of a peer's intermediates. The run's authority signs every certificate itself,
+/// and searching a stranger's for a path to it can take seconds. They are no error, because curl
+/// sends the authority's own certificate as one.
+const NO_INTERMEDIATES: &[CertificateDer<'static>] = &[];
 
-impl ClientCertVerifier for NoHosts {
+/// Checks the certificate of the side that dials.
+#[derive(Debug)]
+struct Callers {
+    verifier: Arc<dyn ClientCertVerifier>,
+    /// HTTP has no greeting in which the role could be checked.
+    admits_hosts: bool,
+}
+
+impl ClientCertVerifier for Callers {
     fn verify_client_cert(
         &self,
         certificate: &CertificateDer<'_>,
-        intermediates: &[CertificateDer<'_>],
+        _: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, rustls::Error> {
-        let verified = self.0.verify_client_cert(certificate, intermediates, now)?;
+        let verified = self.verifier.verify_client_cert(certificate, NO_INTERMEDIATES, now)?;
         match role_of(certificate) {
             Some(Role::Coordinator | Role::Operator) => Ok(verified),
+            Some(Role::Host) if self.admits_hosts => Ok(verified),
             Some(Role::Host) | None => Err(CertificateError::ApplicationVerificationFailure.into()),
         }
     }
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
-        self.0.root_hint_subjects()
+        self.verifier.root_hint_subjects()
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.verifier.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.verifier.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.verifier.supported_verify_schemes()
+    }
+}
+
+/// Checks the certificate of the side that listens.
+#[derive(Debug)]
+struct Servers(Arc<WebPkiServerVerifier>);
+
+impl ServerCertVerifier for Servers {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        self.0.verify_server_cert(certificate, NO_INTERMEDIATES, name, ocsp_response, now)
     }
 
     fn verify_tls12_signature(

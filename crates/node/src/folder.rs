@@ -14,6 +14,8 @@ use rustix::{
 };
 use spareline_protocol::Refusal;
 
+use crate::{own_folder, ownership::PROBE_PREFIX, private_folder};
+
 const LOCK: &str = "spareline.lock";
 /// The owner is recorded in the name of an empty file, so a torn write cannot corrupt it.
 const OWNER_PREFIX: &str = "spareline-owner.";
@@ -43,9 +45,10 @@ pub struct Folder {
 }
 
 impl Folder {
-    /// Creates the folder if need be, and locks it.
+    /// Creates the folder if need be, closes it to other users, and locks it.
     ///
-    /// Refuses one that is in use, belongs to another role, or holds files that are not ours.
+    /// Refuses one that is in use, belongs to another user or role, or holds files that are not
+    /// ours.
     pub fn open(path: &Path, owner: Owner) -> Result<Self, Refusal> {
         let unusable = |error: io::Error| {
             Refusal::new(
@@ -53,14 +56,14 @@ impl Folder {
                 "pass a folder that this user may write to as --dir",
             )
         };
-        fs::create_dir_all(path).map_err(unusable)?;
-        let absolute = path.canonicalize().map_err(unusable)?;
+        let absolute = own_folder(path)?;
         if is_foreign(&absolute).map_err(unusable)? {
             return Err(Refusal::new(
                 format!("{} holds files that are not a Spareline node's", path.display()),
                 "pass a new or empty folder as --dir",
             ));
         }
+        private_folder(&absolute)?;
         let Some(folder) = Self::lock(absolute).map_err(unusable)? else {
             return Err(Refusal::new(
                 format!("the data folder {} is in use by another node", path.display()),
@@ -138,7 +141,7 @@ fn is_foreign(folder: &Path) -> io::Result<bool> {
     let names = file_names(folder)?;
     let is_ours = names.iter().any(|name| name == LOCK || name.starts_with(OWNER_PREFIX));
     // A freshly formatted volume has only `lost+found`, and counts as empty.
-    Ok(!is_ours && names.iter().any(|name| name != "lost+found"))
+    Ok(!is_ours && names.iter().any(|name| name != "lost+found" && !name.starts_with(PROBE_PREFIX)))
 }
 
 /// Replaces a file so that a crash or a power cut leaves either the old bytes or the new ones.
@@ -176,6 +179,15 @@ mod tests {
         assert!(refusal(temp.path(), Owner::Host).contains("in use"));
         drop(first);
         Folder::open(temp.path(), Owner::Host).unwrap();
+    }
+
+    #[test]
+    fn a_folder_is_closed_to_other_users() {
+        use std::os::unix::fs::PermissionsExt;
+        let temp = tempfile::tempdir().unwrap();
+        fs::set_permissions(temp.path(), fs::Permissions::from_mode(0o755)).unwrap();
+        Folder::open(temp.path(), Owner::Host).unwrap();
+        assert_eq!(temp.path().metadata().unwrap().permissions().mode() & 0o777, 0o700);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! A node's history: what it did, one JSON object a line, for the audit. No node ever reads it.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io::{self, Write},
     os::unix::fs::FileExt,
     path::Path,
@@ -14,6 +14,8 @@ use std::{
 
 use serde::{Serialize, Serializer};
 use spareline_protocol::{Digest, GroupId, GroupSet, Rank, Refusal, RestoreId, Step};
+
+use crate::{check_path, make_folder};
 
 /// A line of a history. `docs/DRILLS.md` says when each is written.
 #[derive(Clone, Debug, Serialize)]
@@ -107,6 +109,8 @@ impl History {
     /// Opens the file for appending, creating it and its folder if need be.
     pub fn open(path: Option<&Path>) -> Result<Self, Refusal> {
         let Some(path) = path else { return Ok(Self::default()) };
+        check_path(path)?;
+        path.parent().filter(|it| !it.as_os_str().is_empty()).map(make_folder).transpose()?;
         let appender = Appender::open(path).map_err(|error| {
             Refusal::new(
                 format!("cannot append to the history {}: {error}", path.display()),
@@ -162,9 +166,6 @@ impl History {
 
 impl Appender {
     fn open(path: &Path) -> io::Result<Self> {
-        if let Some(parent) = path.parent() {
-            fs::create_dir_all(parent)?;
-        }
         let file = File::options().create(true).read(true).append(true).open(path)?;
         let mut last = *b"\n";
         if let Some(offset) = file.metadata()?.len().checked_sub(1) {
@@ -189,6 +190,8 @@ fn as_list<S: Serializer>(groups: &&GroupSet, serializer: S) -> Result<S::Ok, S:
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use serde_json::{Value, json};
 
     use super::*;

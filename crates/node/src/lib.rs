@@ -12,6 +12,7 @@ mod folder;
 mod history;
 pub mod hooks;
 pub mod local;
+mod ownership;
 mod signals;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -19,6 +20,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use folder::{Folder, Owner, write_atomically};
 pub use history::{Event, History, ShardCopies, unix_seconds};
 pub use hooks::{Hooks, Moment, Switches};
+pub use ownership::{check_path, make_folder, own_folder, private_folder};
 pub use signals::StopSignals;
 
 /// How many files and sockets this process may have open, if there is a limit.

@@ -73,11 +73,13 @@ class Records:
 
     def is_superseded(self) -> bool:
         """Whether another process has gone further, as it may have while this one was paused."""
-        return bool(_from_rank_0(lambda: self._step_in_file() > self._latest))
+        return bool(
+            self._from_rank_0(lambda: b"yes" if self._step_in_file() > self._latest else b"")
+        )
 
     def read(self, *, warn: bool = True) -> None:
-        content = _from_rank_0(lambda: self._path.read_bytes() if self._path.exists() else None)
-        if content is None:
+        content = self._from_rank_0(lambda: self._path.read_bytes() if self._path.exists() else b"")
+        if not content:
             if warn:
                 _log.warning(
                     "%s is missing, so the best checkpoint and early stopping may start afresh: "
@@ -119,16 +121,22 @@ class Records:
         with safetensors.safe_open(self._path, "pt") as file:
             return int(file.metadata()["step"])
 
+    def _from_rank_0(self, read: Callable[[], bytes]) -> bytes:
+        """The ranks of a group evaluate and save together, so they must act on the same answer."""
+        if not dist.is_initialized() or dist.get_world_size() == 1:
+            return read()
+        # As tensors, because an object would be unpickled, and anybody may have sent it.
+        content = read() if dist.get_rank() == 0 else b""
+        device = "cpu" if "cpu:" in dist.get_backend_config() else "cuda"
+        size = torch.tensor([len(content)], device=device)
+        dist.broadcast(size, 0)
+        if not (length := int(size)):
+            return b""
+        data = torch.frombuffer(bytearray(content.ljust(length)), dtype=torch.uint8).to(device)
+        dist.broadcast(data, 0)
+        return data.cpu().numpy().tobytes()
+
 
 def has_records(folder: Path) -> bool:
     """Whether a Spareline run has trained with this as its trainer's folder."""
     return any(folder.glob("spareline-*.records"))
-
-
-def _from_rank_0(read: Callable[[], Any]) -> Any:
-    """The ranks of a group evaluate and save together, so they must act on the same answer."""
-    if not dist.is_initialized() or dist.get_world_size() == 1:
-        return read()
-    values = [read() if dist.get_rank() == 0 else None]
-    dist.broadcast_object_list(values)
-    return values[0]

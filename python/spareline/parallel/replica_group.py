@@ -73,8 +73,9 @@ class ReplicaGroup:
         self._own: ProxyGroup = GroupFactory(self).create(
             tuple(range(self.size)), self.rank, backends, "spareline"
         )
+        server = connection.store
         self.setup = GroupSetup(
-            connection.host, connection.store.store, self.router, self._own.subgroup
+            connection.host, server.store, server.seal, self.router, self._own.subgroup
         )
         self._setup_subgroups: list[Subgroup] = []
         #: The group of this process's last successful rendezvous.

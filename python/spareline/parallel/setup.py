@@ -24,14 +24,14 @@ from typing import Any, NoReturn, Protocol, TypeVar
 import torch.distributed as dist
 
 from spareline import timeouts, torch_compat
-from spareline._native import Assignment, Host, Peer
+from spareline._native import Assignment, Host, Peer, Seal
 from spareline.background import exiting, in_background
 from spareline.errors import ExitReason, GroupBroken, RestartRequired, RunExit
 from spareline.parallel.connections import identify
 from spareline.parallel.process_group import Call, Flow, GuardedWork, Subgroup
 from spareline.parallel.router import Router
 from spareline.parallel.setup_record import Entry, Record, Signer, record_holders
-from spareline.tcp_store import store_of
+from spareline.tcp_store import SealedStore, store_of
 
 T = TypeVar("T")
 
@@ -52,11 +52,12 @@ class GroupSetup:
         self,
         host: Host,
         store: dist.Store,
+        seal: Seal,
         router: Router,
         whole_group: Subgroup,
     ) -> None:
         self._host, self._store, self._router = host, store, router
-        self._whole_group = whole_group
+        self._seal, self._whole_group = seal, whole_group
         self._rank, self._ranks = whole_group.rank, len(whole_group.ranks)
         #: Names the processes that ran this set-up together. `None` before the first collective.
         self.session: str | None = None
@@ -117,9 +118,12 @@ class GroupSetup:
     def settle(self, peers: list[Peer]) -> None:
         """Call this when these processes have met. It gives new holders this rank's record."""
         self._settled_members.add(identify(peers))
-        if self._record is None:
+        if (record := self._record) is None:
             return
-        save = partial(self._record.save, rank=self._rank)
+
+        def save(store: dist.Store, holder: Peer) -> None:
+            record.save(SealedStore(store, holder, self._seal), self._rank)
+
         saves = [
             in_background("record", partial(self._with_store, peers[holder], holder, save))
             for holder in record_holders(self._rank, self._ranks)
@@ -165,7 +169,7 @@ class GroupSetup:
 
     def _meet_new_group(self, peers: list[Peer]) -> None:
         members = identify(peers)
-        self._ask(0, lambda store: store.set(_WANTED.format(members), ""))
+        self._ask(0, lambda store, _: store.set(_WANTED.format(members), ""))
         self._router.connect(peers, None)
         self._watch = None if self.watch is None else self.watch(peers)
         try:
@@ -182,8 +186,11 @@ class GroupSetup:
             self._settled_members.add(members)
 
     def _fetch_record(self) -> Record | None:
+        def load(store: dist.Store, holder: Peer) -> Record | None:
+            return Record.load(SealedStore(store, holder, self._seal), self._rank)
+
         for holder in record_holders(self._rank, self._ranks):
-            if record := self._ask(holder, partial(Record.load, rank=self._rank)):
+            if record := self._ask(holder, load):
                 return record
         return None
 
@@ -214,7 +221,7 @@ class GroupSetup:
     def _wait_for_ranks(self, ranks: list[int], key: str) -> bool:
         """A barrier still orders the ranks that were replaced together, as around a download."""
 
-        def progress(store: dist.Store) -> tuple[bool, bool]:
+        def progress(store: dist.Store, _: Peer) -> tuple[bool, bool]:
             return store.check([_DONE]), store.check([key])
 
         for rank in set(ranks) - self._finished_ranks:
@@ -226,7 +233,7 @@ class GroupSetup:
 
     def _reject_record(self, difference: str) -> NoReturn:
         for holder in record_holders(self._rank, self._ranks):
-            self._ask(holder, partial(Record.delete, rank=self._rank))
+            self._ask(holder, lambda store, _: Record.delete(store, self._rank))
         raise RestartRequired(
             f"this process cannot repeat its predecessor's set-up alone, because {difference}"
         )
@@ -242,7 +249,7 @@ class GroupSetup:
             raise RestartRequired(f"this host no longer has rank {self._rank}")
         return assignment
 
-    def _ask(self, rank: int, request: Callable[[dist.Store], T]) -> T:
+    def _ask(self, rank: int, request: Callable[[dist.Store, Peer], T]) -> T:
         """Runs `request` on the store of whichever process holds `rank`, until one has answered."""
         while True:
             if peers := self._assignment().peers:
@@ -256,9 +263,9 @@ class GroupSetup:
                         return answer.result()
             time.sleep(_POLL_S)
 
-    def _with_store(self, peer: Peer, rank: int, request: Callable[[dist.Store], T]) -> T:
+    def _with_store(self, peer: Peer, rank: int, request: Callable[[dist.Store, Peer], T]) -> T:
         with store_of(peer, partial(self._holds, peer, rank)) as store:
-            return request(store)
+            return request(store, peer)
 
     def _holds(self, peer: Peer, rank: int) -> bool:
         assignment = self._host.assignment()

@@ -4,6 +4,9 @@ A replacement runs the script from the top, while the other ranks are long past 
 collectives. If it makes the calls that its predecessor made, and sends the same bytes, then the
 other ranks would have answered as they did then. So it is given those answers. At the first
 difference that no longer holds, and the whole group has to run set-up again.
+
+The script may unpickle those answers, so a record is sealed. A process runs set-up only once, and
+so there is only one record that a holder can ever have been given for a rank.
 """
 
 import io
@@ -21,6 +24,7 @@ import torch.distributed as dist
 from torch import Tensor, nn
 
 from spareline.parallel.process_group import Call, tensors_in
+from spareline.tcp_store import SealedStore
 from spareline.tensors import Memory, memory, overwrite
 
 #: A rank that receives more than this during set-up keeps no record. Three processes hold each.
@@ -60,23 +64,26 @@ class Record:
     def is_complete(self) -> bool:
         return all(entry.outputs is not None for entry in self.entries)
 
-    def save(self, store: dist.Store, rank: int) -> None:
-        if store.check([_key(rank)]):
+    def save(self, store: SealedStore, rank: int) -> None:
+        if store.get(_key(rank)) is not None:
             return
         outputs = [entry.outputs or b"" for entry in self.entries]
         data = b"".join(outputs)
         for start in range(0, len(data), _CHUNK_BYTES):
-            store.set(f"{_key(rank)}/{start}", data[start : start + _CHUNK_BYTES])  # type: ignore[arg-type]
+            store.set(_chunk_key(rank, self.session, start), data[start : start + _CHUNK_BYTES])
         sizes = [(e.signature, len(kept)) for e, kept in zip(self.entries, outputs, strict=True)]
-        store.set(_key(rank), json.dumps([self.session, sizes, self.findings]))
+        store.set(_key(rank), json.dumps([self.session, sizes, self.findings]).encode())
 
     @classmethod
-    def load(cls, store: dist.Store, rank: int) -> "Record | None":
-        if not store.check([_key(rank)]):
+    def load(cls, store: SealedStore, rank: int) -> "Record | None":
+        if (header := store.get(_key(rank))) is None:
             return None
-        session, sizes, findings = json.loads(store.get(_key(rank)))
+        session, sizes, findings = json.loads(header)
         starts = range(0, sum(size for _, size in sizes), _CHUNK_BYTES)
-        data, at = b"".join(store.get(f"{_key(rank)}/{start}") for start in starts), 0
+        chunks = [store.get(_chunk_key(rank, session, start)) for start in starts]
+        if None in chunks:
+            return None
+        data, at = b"".join(filter(None, chunks)), 0
         record = cls(session, findings=findings)
         for signature, size in sizes:
             record.entries.append(Entry(signature, data[at : at + size]))
@@ -143,3 +150,7 @@ def _describe(argument: object) -> object:
 
 def _key(rank: int) -> str:
     return f"setup-record/{rank}"
+
+
+def _chunk_key(rank: int, session: str, start: int) -> str:
+    return f"{_key(rank)}/{session}/{start}"

@@ -12,7 +12,7 @@ _CHUNK_BYTES = 1 << 28
 class InitialState:
     def __init__(self, state: State, folder: Path) -> None:
         self._state = state
-        folder.mkdir(parents=True, exist_ok=True)
+        _native.own_folder(folder)
         # The file has no name, so it disappears when the process ends, even after a crash.
         self._file = tempfile.TemporaryFile(dir=folder)  # noqa: SIM115
         chunks = 1 + state.size_bytes() // _CHUNK_BYTES

@@ -3,13 +3,12 @@
 use std::{
     env,
     ffi::OsString,
-    fs,
     net::SocketAddr,
     path::{self, PathBuf},
     time::Duration,
 };
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use spareline_coordinator::{
     admin::{Addressee, Client, Error},
     status::{Detail, Status},
@@ -156,8 +155,7 @@ impl Args {
         let record = path::absolute(self.record.as_ref().unwrap_or(&dir))?;
         let (logs, histories) = (record.join("logs"), record.join("history"));
         for folder in [&dir, &logs, &histories] {
-            fs::create_dir_all(folder)
-                .with_context(|| format!("cannot make the folder {}", folder.display()))?;
+            spareline_node::own_folder(folder)?;
         }
         // Unlike those of `spareline run`, these hosts belong to the run that the shell names.
         let mut more: Vec<_> = env::vars_os().collect();

@@ -3,7 +3,7 @@
 use std::{
     env,
     ffi::OsString,
-    fs, io,
+    fs,
     net::SocketAddr,
     path::{Path, PathBuf},
     process::Command,
@@ -48,7 +48,7 @@ pub fn machine_name() -> String {
 }
 
 impl Script {
-    pub(super) fn command(&self, host: &HostPlace) -> io::Result<Command> {
+    pub(super) fn command(&self, host: &HostPlace) -> anyhow::Result<Command> {
         let mut command = node_command(&self.command[0]);
         command.args(&self.command[1..]).envs(self.more.iter().cloned());
         command.env("SPARELINE_DIR", &self.dir).envs([
@@ -89,10 +89,10 @@ pub(super) fn set_rank(command: &mut Command, rank: u32) {
 }
 
 /// Writes the module to `folder`, and returns a `PYTHONPATH` that begins with that.
-fn with_sitecustomize(folder: &Path) -> io::Result<OsString> {
+fn with_sitecustomize(folder: &Path) -> anyhow::Result<OsString> {
+    let folder = spareline_node::private_folder(folder)?;
     let file = folder.join("sitecustomize.py");
     if !fs::read_to_string(&file).is_ok_and(|text| text == SITECUSTOMIZE) {
-        fs::create_dir_all(folder)?;
         fs::write(file, SITECUSTOMIZE)?;
     }
     let mut path = OsString::from(folder);

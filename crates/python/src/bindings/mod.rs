@@ -3,6 +3,7 @@ mod exit;
 mod host;
 mod memory;
 mod peer;
+mod privacy;
 mod roster;
 mod snapshot;
 mod task;
@@ -30,6 +31,7 @@ mod _native {
         main,
         memory::Bytes,
         peer::Peer,
+        privacy::{Seal, own_folder},
         roster::Roster,
         snapshot::{Snapshot, View},
         task::{Assignment, BuiltModel, Done, GroupMembers, Origin, Task},

@@ -26,6 +26,7 @@ impl Store {
     /// the parent folder is not empty. An unmounted volume looks like an empty or missing folder,
     /// and may hold this run's checkpoints.
     pub fn open_for_new_run(location: &str) -> Result<Self, Refusal> {
+        folder_of(location).map(spareline_node::check_path).transpose()?;
         let missing = folder_of(location).filter(|folder| folder.symlink_metadata().is_err());
         if let Some(folder) = missing {
             let folder = std::path::absolute(folder).map_err(|error| refuse(location, &error))?;
@@ -38,7 +39,7 @@ impl Store {
                     "mount the store's volume; if the store is new, make its folder",
                 ));
             }
-            std::fs::create_dir_all(folder).map_err(|error| refuse(location, &error))?;
+            spareline_node::make_folder(&folder)?;
         }
         Self::open(location)
     }

@@ -17,6 +17,7 @@ from lightning.pytorch.utilities import rank_zero_only
 from lightning.pytorch.utilities.model_helpers import is_overridden
 from torch import Tensor
 
+from spareline._native import own_folder
 from spareline.connection import host_folder
 from spareline.errors import refusal
 from spareline.integrations.batches import TrainingData
@@ -183,9 +184,8 @@ class SparelineStrategy(_Strategy, SingleDeviceStrategy):
         owners = self.lightning_module, self._trainer.datamodule
         if any(is_overridden("prepare_data", each) for each in owners if each is not None):
             # Any process may be the first on its machine, so all call `prepare_data`, in turn.
-            folder = host_folder().parent
-            folder.mkdir(parents=True, exist_ok=True)
-            lock = self._preparing_data.enter_context((folder / "prepare_data.lock").open("w"))
+            folder = own_folder(host_folder().parent)
+            lock = self._preparing_data.enter_context((folder / "prepare_data.lock").open("a"))
             fcntl.flock(lock, fcntl.LOCK_EX)
 
     def barrier(self, *_: Any, **__: Any) -> None:

@@ -41,6 +41,7 @@ pub struct RunFolder {
 impl RunFolder {
     pub async fn open(args: &Args) -> anyhow::Result<Self> {
         let path = path::absolute(&args.dir)?;
+        spareline_node::check_path(&path)?;
         let mut before = saved_config(&path)?;
         if path.join(UNINITIALIZED).exists() {
             // Nothing has trained, so the flags of the attempt that failed do not bind this one.
@@ -202,16 +203,11 @@ fn not_made_here(path: &Path) -> Refusal {
     )
 }
 
-fn make_if_missing(path: &Path) -> io::Result<()> {
-    if !path.exists() {
-        fs::create_dir_all(path)?;
-        File::create(path.join(UNINITIALIZED))?;
-    }
-    Ok(())
-}
-
 fn lock(path: &Path) -> Result<File, Refusal> {
-    let file = make_if_missing(path).and_then(|()| File::create(path.join(LOCK)));
+    let is_new = !path.exists();
+    spareline_node::private_folder(path)?;
+    let mark = if is_new { File::create(path.join(UNINITIALIZED)).map(drop) } else { Ok(()) };
+    let file = mark.and_then(|()| File::create(path.join(LOCK)));
     let file = file.map_err(|error| {
         let cause = format!("cannot use {} for the run: {error}", path.display());
         Refusal::new(cause, "pass a folder that this user may write to as --dir")

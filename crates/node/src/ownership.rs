@@ -1,0 +1,261 @@
+//! Keeps a machine's other users out of the folders that Spareline makes or trusts.
+//!
+//! A name in a folder such as `/var/tmp` belongs to whoever takes it first. So below a folder that
+//! everyone may write to, each folder, link and file on a path must be this user's or root's.
+//! Elsewhere, as in a project's folder on a shared file system, an administrator has chosen the
+//! owners of the parents, and they are trusted.
+
+use std::{
+    fs::{self, DirBuilder, File, Metadata, Permissions},
+    io,
+    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
+    path::{self, Component, Path, PathBuf},
+};
+
+use rustix::{io::Errno, process::geteuid};
+use spareline_protocol::Refusal;
+
+const PRIVATE: u32 = 0o700;
+const GROUP_WRITES: u32 = 0o020;
+const ALL_WRITE: u32 = 0o002;
+const STICKY: u32 = 0o1000;
+const LINKS_MAX: u32 = 40;
+pub(crate) const PROBE_PREFIX: &str = ".spareline-probe-";
+
+enum Failure {
+    Io(io::Error),
+    Unsafe(Refusal),
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Io(error)
+    }
+}
+
+impl Failure {
+    fn at(self, path: &Path) -> Refusal {
+        match self {
+            Self::Unsafe(refusal) => refusal,
+            Self::Io(error) => Refusal::new(
+                format!("cannot use {} as a data folder: {error}", path.display()),
+                "pass a folder that this user may write to",
+            ),
+        }
+    }
+}
+
+/// Refuses a path that another user may have prepared. One that cannot be followed passes, and
+/// fails where it is used.
+pub fn check_path(path: &Path) -> Result<(), Refusal> {
+    match resolve(path, false, 0) {
+        Err(Failure::Unsafe(refusal)) => Err(refusal),
+        Ok(_) | Err(Failure::Io(_)) => Ok(()),
+    }
+}
+
+/// Like [`check_path`], but it makes the folders that are missing, for this user alone. Returns the
+/// path without links.
+pub fn make_folder(path: &Path) -> Result<PathBuf, Refusal> {
+    resolve(path, true, 0).map_err(|failure| failure.at(path))
+}
+
+/// Like [`make_folder`], but wherever the folder is, it must not belong to another user.
+pub fn own_folder(path: &Path) -> Result<PathBuf, Refusal> {
+    let folder = make_folder(path)?;
+    let check = || check_owner(&folder, &folder.metadata()?);
+    check().map_err(|failure| failure.at(path))?;
+    Ok(folder)
+}
+
+/// Like [`own_folder`], and it closes a folder that was open to others. Call it only for one that
+/// holds nothing but Spareline's files.
+pub fn private_folder(path: &Path) -> Result<PathBuf, Refusal> {
+    let folder = own_folder(path)?;
+    close(&folder).map_err(|failure| failure.at(path))?;
+    Ok(folder)
+}
+
+fn close(folder: &Path) -> Result<(), Failure> {
+    let before = folder.metadata()?;
+    if before.mode() & 0o077 == 0 {
+        return Ok(());
+    }
+    let set_mode = |mode| fs::set_permissions(folder, Permissions::from_mode(mode & 0o7777));
+    // Some file systems have no modes, and their mount options decide.
+    if set_mode(before.mode() & !0o077).is_err()
+        && before.mode() & 0o007 != 0
+        && !is_ours(folder, &before)
+    {
+        return Err(Failure::Unsafe(Refusal::new(
+            format!("{} is open to all users, and only root can change that", folder.display()),
+            "pass a new folder inside it, and move the node's files there if it has any",
+        )));
+    }
+    if before.mode() & (GROUP_WRITES | ALL_WRITE) != 0 {
+        // It is opened again, or the next attempt would take it for safe.
+        check_contents(folder).inspect_err(|_| drop(set_mode(before.mode())))?;
+    }
+    Ok(())
+}
+
+fn check_contents(folder: &Path) -> Result<(), Failure> {
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        let Ok(metadata) = path.symlink_metadata() else { continue };
+        check_owner(&path, &metadata)?;
+        if metadata.is_dir() && is_ours(&path, &metadata) {
+            check_contents(&path)?;
+        }
+    }
+    Ok(())
+}
+
+/// Follows a path as the kernel would, and checks each step before it takes the next.
+fn resolve(path: &Path, makes_folders: bool, links: u32) -> Result<PathBuf, Failure> {
+    let mut reached = PathBuf::new();
+    for component in path::absolute(path)?.components() {
+        let next = reached.join(component);
+        match component {
+            Component::Normal(_) => {}
+            Component::ParentDir => {
+                reached.pop();
+                continue;
+            }
+            _ => {
+                reached = next;
+                continue;
+            }
+        }
+        check_parent(&reached)?;
+        if makes_folders && next.symlink_metadata().is_err() {
+            match DirBuilder::new().mode(PRIVATE).create(&next) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                made => made?,
+            }
+        }
+        let metadata = next.symlink_metadata()?;
+        let is_public =
+            |folder: &Path| folder.metadata().is_ok_and(|it| it.mode() & ALL_WRITE != 0);
+        if reached.ancestors().any(is_public) {
+            check_owner(&next, &metadata)?;
+        }
+        reached = match metadata.is_symlink() {
+            true if links == LINKS_MAX => return Err(io::Error::from(Errno::LOOP).into()),
+            // A link that leads nowhere may be one to a volume that is not mounted.
+            true => resolve(&reached.join(next.read_link()?), false, links + 1)?,
+            false => next,
+        };
+    }
+    if makes_folders && !reached.is_dir() {
+        return Err(io::Error::from(Errno::NOTDIR).into());
+    }
+    Ok(reached)
+}
+
+/// Without the sticky bit, whoever may write to a folder can swap what is in it. Root's pass,
+/// because that is how containers get their volumes.
+fn check_parent(folder: &Path) -> Result<(), Failure> {
+    let metadata = folder.metadata()?;
+    let is_hidden = |folder: &Path| folder.metadata().is_ok_and(|it| it.mode() & 0o011 == 0);
+    if metadata.mode() & (ALL_WRITE | STICKY) != ALL_WRITE
+        || is_roots(&metadata)
+        || folder.ancestors().any(is_hidden)
+    {
+        return Ok(());
+    }
+    Err(Failure::Unsafe(Refusal::new(
+        format!("every user can replace what is in {}", folder.display()),
+        "run `chmod o-w` or `chmod +t` on that folder, or choose another",
+    )))
+}
+
+fn check_owner(path: &Path, metadata: &Metadata) -> Result<(), Failure> {
+    if is_roots(metadata) || is_ours(path, metadata) {
+        return Ok(());
+    }
+    Err(Failure::Unsafe(Refusal::new(
+        format!("{} belongs to another user (uid {})", path.display(), metadata.uid()),
+        "that user could read the model or run code as you: choose a folder of your own",
+    )))
+}
+
+/// In a user namespace, root's files show another number. And whoever owns this program has as much
+/// power over it as root.
+fn is_roots(metadata: &Metadata) -> bool {
+    let has_same_owner = |path| fs::metadata(path).is_ok_and(|it| it.uid() == metadata.uid());
+    metadata.uid() == 0 || has_same_owner("/") || has_same_owner("/proc/self/exe")
+}
+
+fn is_ours(path: &Path, metadata: &Metadata) -> bool {
+    // NFS and FUSE may give this user's files another owner, which a new file shows.
+    let owner_of_new_file = || {
+        let folder = if metadata.is_dir() { path } else { path.parent()? };
+        let probe = folder.join(format!("{PROBE_PREFIX}{:x}", rand::random::<u64>()));
+        let owner = File::create_new(&probe).ok()?.metadata().map(|it| it.uid());
+        fs::remove_file(probe).and(owner).ok()
+    };
+    metadata.uid() == geteuid().as_raw() || owner_of_new_file() == Some(metadata.uid())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{lchown, symlink};
+
+    use super::*;
+
+    fn mode(path: &Path) -> u32 {
+        path.metadata().unwrap().mode() & 0o7777
+    }
+
+    fn folder(path: PathBuf, mode: u32) -> PathBuf {
+        fs::create_dir_all(&path).unwrap();
+        fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+        path
+    }
+
+    /// Returns false unless this is root, who alone can do that.
+    fn give_away(path: &Path) -> bool {
+        lchown(path, Some(4242), None).is_ok()
+    }
+
+    #[test]
+    fn new_folders_are_private_and_only_sparelines_own_are_closed() {
+        let temp = tempfile::tempdir().unwrap();
+        let open = folder(temp.path().join("open"), 0o755);
+        own_folder(&open.join("a/../a/b")).unwrap();
+        assert_eq!(
+            [mode(&open), mode(&open.join("a")), mode(&open.join("a/b"))],
+            [0o755, 0o700, 0o700]
+        );
+        symlink("open", temp.path().join("link")).unwrap();
+        let closed = private_folder(&temp.path().join("link")).unwrap();
+        assert_eq!((closed, mode(&open)), (open.canonicalize().unwrap(), 0o700));
+
+        symlink("circle", temp.path().join("circle")).unwrap();
+        assert!(make_folder(&temp.path().join("circle")).is_err());
+    }
+
+    #[test]
+    fn what_another_user_has_prepared_is_refused() {
+        let temp = tempfile::tempdir().unwrap();
+        let public = folder(temp.path().join("public"), 0o1777);
+        let (theirs, ours) = (folder(public.join("theirs"), 0o777), public.join("ours"));
+        let was_open = folder(public.join("was-open"), 0o777);
+        let planted = folder(was_open.join("deep/planted"), 0o755);
+        private_folder(&ours).unwrap();
+        symlink(&ours, public.join("their-link")).unwrap();
+        symlink(&theirs, public.join("our-link")).unwrap();
+        if ![&theirs, &planted, &public.join("their-link")].into_iter().all(|it| give_away(it)) {
+            return;
+        }
+        for path in ["theirs", "theirs/new", "their-link", "their-link/new", "our-link/new"] {
+            assert!(check_path(&public.join(path)).unwrap_err().cause.contains("uid 4242"));
+            assert!(make_folder(&public.join(path)).unwrap_err().cause.contains("uid 4242"));
+        }
+        assert_eq!(fs::read_dir(&theirs).unwrap().count(), 0);
+        for _ in 0..2 {
+            assert!(private_folder(&was_open).unwrap_err().cause.contains("planted"));
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! What keeps strangers out of a host's store and its folder.
+
+use std::path::PathBuf;
+
+use pyo3::prelude::*;
+use spareline_net::{Role, Security};
+
+use super::failure;
+
+/// See [`spareline_net::Seal`].
+#[pyclass(frozen, module = "spareline._native")]
+pub struct Seal(spareline_net::Seal);
+
+#[pymethods]
+impl Seal {
+    #[new]
+    fn new(credentials: Option<PathBuf>) -> PyResult<Self> {
+        let security = Security::from_flags(credentials.as_deref(), Role::Host, false);
+        Ok(Self(security.map_err(failure)?.seal()))
+    }
+
+    fn close(&self, py: Python<'_>, place: &str, content: &[u8]) -> Vec<u8> {
+        py.detach(|| self.0.close(place, content))
+    }
+
+    fn open(&self, py: Python<'_>, place: &str, sealed: &[u8]) -> Option<Vec<u8>> {
+        py.detach(|| self.0.open(place, sealed))
+    }
+}
+
+/// See [`spareline_node::own_folder`].
+#[pyfunction]
+pub fn own_folder(path: PathBuf) -> PyResult<PathBuf> {
+    spareline_node::own_folder(&path).map_err(failure)
+}

@@ -1,0 +1,13 @@
+# A stranger's handshake freezes a node
+
+Ids: security-2.
+
+**How it showed.** One certificate with 250 intermediates held a node for 8 s, and a few stopped all commits (`stranger-handshake`). A flood of plain hellos caused elections and evictions (`stranger-flood`).
+
+**Cause.** The verifier searched whatever intermediates came, and handshakes ran on the thread that has Raft or the heartbeats.
+
+**Fix.** The verifiers of the listener, the status page and the dialling side ignore intermediates. Rejecting them would lock out curl, which sends the authority's certificate as one. A node with credentials accepts on one more thread and dials on another. A socket moves to the node's runtime once its certificate has passed, so open connections do not depend on those threads.
+
+**Tests.** `a_callers_intermediates_are_never_searched`, `a_listeners_intermediates_are_never_searched`, `strangers_are_turned_away_while_the_nodes_thread_is_blocked`.
+
+**Cost.** Two threads in each node that has credentials.

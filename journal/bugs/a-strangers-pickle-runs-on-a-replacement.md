@@ -1,0 +1,13 @@
+# A stranger's pickle runs on a replacement host
+
+Ids: security-1.
+
+**How it showed.** A caller without credentials overwrote a set-up record in a host's `TCPStore`. The next host to restart was given those bytes as the result of `broadcast_object_list`, and unpickled them (`stranger-pickle`).
+
+**Cause.** The store has no authentication, and nothing covered a record's outputs. A stream's resume point took the same way, and the trainers' records went between ranks as a pickled object.
+
+**Fix.** `SealedStore` encrypts and authenticates a value with ChaCha20-Poly1305, under a key that is derived from the hosts' private key, the incarnation of the store's process and the value's name. A value that does not open is absent. A holder belongs to one set-up for life, so the only record that can be replayed to it is the true one, and a resume point carries its generation inside the seal. The trainers' records go as a tensor of bytes.
+
+**Tests.** `test_a_record_that_a_stranger_has_touched_is_absent`, `test_the_package_unpickles_nothing`, `a_seal_opens_only_with_the_same_credentials_at_the_same_place`.
+
+**Cost.** One pass of the cipher over a record for each holder and reader. A stranger can still delete a record, and the group then runs set-up together. A script's live object collectives are as open as the rest of torch.distributed.

@@ -1,0 +1,13 @@
+# Another user prepares or reads a host's folder
+
+Ids: security-3.
+
+**How it showed.** Under the Slurm script, a module that another user had left in `/var/tmp` ran as the job's owner (`slurm-planted-code`), and every user could read the shards (`slurm-readable-weights`).
+
+**Cause.** Folders were made with the umask's mode, and nothing looked at their owners.
+
+**Fix.** Nodes, launchers, credentials, histories and new stores get their folders from `node/src/ownership.rs`. It follows a path one name at a time, makes what is missing with mode 0700, and refuses a folder or link of another user below a folder that everyone may write to. Data folders, the folder on `PYTHONPATH` and that of `spareline run` are closed if they were open. A launcher's `--dir` is not, because it may be a home folder.
+
+**Tests.** The tests of `ownership.rs`, `a_folder_is_closed_to_other_users`, `test_a_launcher_refuses_a_folder_of_another_user`.
+
+**Cost.** Colleagues cannot read a run's folder, or a store that Spareline has made. A user who takes the name of the Slurm script's local folder keeps hosts off that node until `SPARELINE_LOCAL_DIR` names another. Parents that an administrator has given to other users are trusted, or no project folder could hold a run.
