@@ -148,6 +148,28 @@ def test_bad_input_gets_a_hint(tmp_path, options, cause):
     assert "hint:" in done.stderr
 
 
+def test_a_copy_of_the_folder_leaves_the_originals_store_alone(cluster: Cluster):
+    cluster.start("--groups 2 --coordinators 1")
+    cluster.train(groups=2)
+    cluster.stop()
+    store = cluster.dir / "store"
+    before = sorted(store.rglob("*"))
+
+    cluster.dir = Path(shutil.copytree(cluster.dir, cluster.out / "copy"))
+    cluster.start(f"--store {store}")
+    cluster.finish(2)
+    assert "is a copy of" in cluster.output()
+    cluster.start(f"--store {cluster.dir / 'store'}")
+    cluster.train(groups=2)
+    cluster.stop()
+    cluster.dir = cluster.dir.rename(cluster.out / "moved")
+    cluster.start("")
+    cluster.train(groups=2)
+    cluster.stop()
+    assert sorted(store.rglob("*")) == before
+    assert list(cluster.dir.glob(f"store/*/step-{len(cluster.log()):012}/manifest.json"))
+
+
 def test_a_run_begins_only_in_a_new_folder_and_only_once(cluster: Cluster):
     cluster.dir.mkdir()
     cluster.start("--groups 2")

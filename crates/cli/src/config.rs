@@ -1,20 +1,43 @@
 //! Reads the file that describes a run: `run.toml`.
 
-use std::{fs, path::Path};
+use std::{env, fs, path::Path};
 
 use spareline_protocol::{ConfigFile, Refusal, RunSpec};
+use spareline_store::absolute_store;
 
+/// A relative `store` is relative to the file, so it means one place wherever a command is run.
 pub fn read(path: &Path) -> Result<ConfigFile, Refusal> {
     let text = fs::read_to_string(path).map_err(|error| {
         let cause = format!("cannot read {}: {error}", path.display());
         Refusal::new(cause, "check the path given to --config")
     })?;
-    let file: ConfigFile = toml::from_str(&text).map_err(|error| {
+    let mut file: ConfigFile = toml::from_str(&text).map_err(|error| {
         let cause = format!("in {}: {}", path.display(), error.to_string().trim_end());
         Refusal::new(cause, "docs/CONFIGURATION.md lists every key")
     })?;
     file.coordinators.values().try_for_each(|address| check_address(address))?;
+    if let Some(store) = file.run.as_mut().and_then(|spec| spec.store.as_mut()) {
+        // The file may be a pipe, whose folder says nothing.
+        let folder = path.parent().filter(|_| path.is_file()).unwrap_or(Path::new(""));
+        *store = resolve_store(store, folder)?;
+    }
     Ok(file)
+}
+
+/// The spec with a relative `store` from a flag resolved against the working directory.
+pub fn with_absolute_store(spec: RunSpec) -> Result<RunSpec, Refusal> {
+    let store = spec.store.as_ref().map(|it| resolve_store(it, Path::new(""))).transpose()?;
+    Ok(RunSpec { store, ..spec })
+}
+
+fn resolve_store(store: &str, folder: &Path) -> Result<String, Refusal> {
+    if absolute_store(store, Path::new("/")) == store {
+        return Ok(store.into());
+    }
+    let base = env::current_dir().and_then(|it| it.join(folder).canonicalize());
+    base.map(|base| absolute_store(store, &base)).map_err(|error| {
+        Refusal::new(format!("cannot tell where {store} is: {error}"), "give an absolute path")
+    })
 }
 
 /// Refuses what is not `host:port`. The name is looked up at each dial, as it may appear later.

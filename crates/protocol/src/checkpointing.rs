@@ -102,6 +102,8 @@ pub enum StorageTask {
         /// and no newer one, it counts as absent: a job then neither writes to it nor reports a
         /// missing shard as damage.
         in_store: Vec<Step>,
+        /// The store's location. It may have changed since the host joined.
+        store: Option<String>,
     },
     /// Remove these shards from the disk. Nothing else removes a shard's file.
     Remove(Vec<Shard>),

@@ -25,7 +25,7 @@ mod transfer;
 #[cfg(fuzzing)]
 pub use crate::durable::manifest;
 pub use crate::{
-    durable::{RateLimit, RunIndex, Store, StoreError, StoredRun},
+    durable::{RateLimit, RunIndex, Store, StoreError, StoredRun, absolute_store, is_same_store},
     export::{Contents, Export},
     origin::read_origin,
     piece::{PIECES_KEY, Piece, pieces},

@@ -6,7 +6,11 @@ use spareline_node::StopSignals;
 use spareline_protocol::{Refusal, RunSpec};
 
 use super::checkpoint::FromStore;
-use crate::{config::set, exit::Exit, options, runtime};
+use crate::{
+    config::{set, with_absolute_store},
+    exit::Exit,
+    options, runtime,
+};
 
 /// Run one of a run's coordinators
 ///
@@ -98,7 +102,7 @@ impl SpecFlags {
         spec.hosts_per_group = self.hosts_per_group.unwrap_or(spec.hosts_per_group);
         spec.min_groups = self.min_groups.unwrap_or(spec.min_groups);
         spec.store = self.store.or(spec.store);
-        Ok(spec)
+        with_absolute_store(spec)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
-    process::Child,
+    process::{Child, Command},
 };
 
 use serde_json::Value;
@@ -238,4 +238,31 @@ fn a_changed_manifest_fails_a_live_verify_and_a_start_from_the_store() {
     assert!(output(dir, "checkpoint verify --config run.toml", 1).contains("checksum is wrong"));
     let start = "coordinator --config run.toml --name c0 --dir new --from-store store";
     assert!(output(dir, start, 2).contains("checksum is wrong"));
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
+}
+
+fn newest_in_store(dir: &Path) -> u64 {
+    let list = output(dir, "checkpoint list --store store --json", 0).parse::<Value>().unwrap();
+    list.as_array().unwrap().last().unwrap()["step"].as_u64().unwrap()
+}
+
+#[test]
+fn a_copied_run_and_a_moved_one_each_use_their_own_store() {
+    let temp = tempdir().unwrap();
+    let [original, copy, moved] = ["original", "copy", "moved"].map(|name| temp.path().join(name));
+    Run::start(&original, 1, "", "--steps 3").finish();
+    copy_folder(&original, &copy);
+    let start = "coordinator --config run.toml --name c0 --dir c0 --store ../original/store";
+    assert!(output(&copy, start, 2).contains("is a copy of"));
+
+    Run::start(&copy, 1, "", "--steps 9").finish();
+    assert_eq!([&original, &copy].map(|dir| newest_in_store(dir)), [3, 9]);
+    fs::rename(&original, &moved).unwrap();
+    Run::start(&moved, 1, "", "--steps 5").finish();
+    assert_eq!([&moved, &copy].map(|dir| newest_in_store(dir)), [5, 9]);
+    // The file's relative store is beside the file, wherever a command is run.
+    output(temp.path(), "checkpoint export out --config moved/run.toml --step 5", 0);
 }

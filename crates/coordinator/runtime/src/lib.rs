@@ -23,6 +23,7 @@ mod http;
 mod inbox;
 mod links;
 mod peers;
+mod place;
 mod recorder;
 mod server;
 mod store_watch;
@@ -30,5 +31,6 @@ mod upgrade;
 
 #[cfg(fuzzing)]
 pub use disk::Disk;
+pub use place::assume_former_place;
 pub use server::{Config, Error, Server};
 pub use spareline_monitor::status;

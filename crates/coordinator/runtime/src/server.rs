@@ -23,6 +23,7 @@ use crate::{
     inbox::{INBOX_MAX, Inbox, Input},
     links,
     peers::Peers,
+    place,
     store_watch::StoreWatch,
 };
 
@@ -98,7 +99,7 @@ impl Server {
         network.set_hooks(&hooks);
         let writers = Arc::new(links::start_writers(&config.spec));
         let (spec, dir) = (config.spec, folder.path().into());
-        let driver = Driver::new(
+        let mut driver = Driver::new(
             spec.clone(),
             config.run_name_in_file,
             dir,
@@ -106,6 +107,8 @@ impl Server {
             history,
             hooks.clone(),
         )?;
+        let labelled = peers.run.get().map(|&run| (run, driver.first_store()));
+        driver.leave_stores(place::settle(folder.path(), spec.store.as_deref(), labelled).await?);
         let store = StoreWatch::start(spec, peers.clone(), hooks, inbox.clone()).await?;
 
         let http = page.as_ref().map(|page| tracing::field::display(page.address()));

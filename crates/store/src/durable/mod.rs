@@ -14,6 +14,7 @@ mod runs;
 mod store;
 
 pub use self::{
+    open::{absolute_store, is_same_store},
     rate_limit::RateLimit,
     runs::{RunIndex, StoredRun},
     store::{Store, StoreError},

@@ -1,6 +1,12 @@
 //! Opens a store from its location, as a user writes it.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{
+    fs::File,
+    os::unix::fs::MetadataExt,
+    path::{Component, Path},
+    sync::Arc,
+    time::Duration,
+};
 
 use object_store::{
     RetryConfig,
@@ -40,6 +46,9 @@ impl Store {
                 ));
             }
             spareline_node::make_folder(&folder)?;
+            // Without the sync, a power cut could lose the folder with every checkpoint in it.
+            let synced = File::open(folder.join("..")).and_then(|parent| parent.sync_all());
+            synced.map_err(|error| refuse(location, &error))?;
         }
         Self::open(location)
     }
@@ -68,6 +77,33 @@ impl Store {
         let s3 = s3_builder(bucket, settings).and_then(AmazonS3Builder::build);
         let objects = PrefixStore::new(s3.map_err(|error| refuse(location, &error))?, prefix);
         Ok(Self { objects: Arc::new(objects), folder: None, hooks: Hooks::default() })
+    }
+}
+
+/// The location, with a relative folder resolved against `base`, which must be canonical. It then
+/// means the same to every process, whatever its working directory is.
+pub fn absolute_store(location: &str, base: &Path) -> String {
+    let Some(folder) = folder_of(location).filter(|it| it.is_relative()) else {
+        return location.into();
+    };
+    let mut parts = folder.components().filter(|it| *it != Component::CurDir).peekable();
+    let mut path = base.to_owned();
+    // The base may not exist on another machine, or a week later.
+    while parts.next_if_eq(&Component::ParentDir).is_some() {
+        path.pop();
+    }
+    path.extend(parts);
+    path.display().to_string()
+}
+
+/// Whether two locations are one place, as far as this machine can tell.
+pub fn is_same_store(one: &str, other: &str) -> bool {
+    match (folder_of(one), folder_of(other)) {
+        (Some(one), Some(other)) => {
+            let id = |it: &Path| it.metadata().ok().map(|it| (it.dev(), it.ino()));
+            one == other || id(one).is_some_and(|one| Some(one) == id(other))
+        }
+        _ => one.trim_end_matches('/') == other.trim_end_matches('/'),
     }
 }
 

@@ -16,10 +16,7 @@ use spareline_node::{History, Hooks};
 use spareline_protocol::{
     Inventory, Job, JobId, LogId, Outcome, RunId, Shard, ShardId, Step, StorageTask,
 };
-use tokio::{
-    sync::{OnceCell, Semaphore},
-    task::AbortHandle,
-};
+use tokio::{sync::Semaphore, task::AbortHandle};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::name::folder_in;
@@ -32,8 +29,6 @@ const FETCHES_MAX: usize = 4;
 pub struct Config {
     /// The run whose shards are stored.
     pub run: RunId,
-    /// The durable tier: a folder or an `s3://` URL.
-    pub store: Option<String>,
     /// The host's folder. Shards go in `shards/RUN` under it.
     pub dir: PathBuf,
     /// For fetching shards from other hosts.
@@ -63,8 +58,9 @@ pub(super) struct Shared {
     pub(super) on_event: Box<dyn Fn(ShardStoreEvent) + Send + Sync>,
     pub(super) state: Mutex<State>,
     pub(super) log_index: AtomicU64,
-    /// Built on first use: most hosts of a large run never touch the store.
-    pub(super) store: OnceCell<Store>,
+    /// The store, with its location. It is opened on first use, because most hosts of a large run
+    /// never touch it.
+    pub(super) store: tokio::sync::Mutex<Option<(String, Store)>>,
     pub(super) manifests: tokio::sync::Mutex<RunIndex>,
     /// At most one thread changes files and one reads them, which bounds the number of threads.
     pub(super) writing: Arc<tokio::sync::Mutex<()>>,
@@ -96,6 +92,8 @@ pub(super) struct State {
     pub(super) jobs: BTreeMap<JobId, RunningJob>,
     /// The checkpoints that the log lists in the store.
     pub(super) in_store: Vec<Step>,
+    /// The store's location, as of the latest list of jobs.
+    pub(super) store: Option<String>,
     pub(super) store_log_ids: Vec<LogId>,
     pub(super) disk_trouble: Option<String>,
 }
@@ -135,7 +133,7 @@ impl ShardStore {
             on_event: Box::new(on_event),
             state: Mutex::default(),
             log_index: AtomicU64::new(0),
-            store: OnceCell::new(),
+            store: Default::default(),
             manifests: Default::default(),
             writing: Arc::default(),
             reading: Arc::default(),
@@ -156,7 +154,7 @@ impl ShardStore {
     /// Carries out a task from the leader. The result shows in a later inventory.
     pub fn storage_task(&self, storage_task: StorageTask) {
         match storage_task {
-            StorageTask::Jobs { jobs, in_store } => self.replace_jobs(jobs, in_store),
+            StorageTask::Jobs { jobs, in_store, store } => self.replace_jobs(jobs, in_store, store),
             StorageTask::Remove(shards) => self.unlist(shards, Self::unlink),
             StorageTask::SetAside(shards) => self.unlist(shards, Self::set_aside),
             StorageTask::FreeMemory => self.change(|state| state.in_memory.clear()),

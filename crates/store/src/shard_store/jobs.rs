@@ -30,9 +30,14 @@ fn failed(error: std::io::Error) -> Outcome {
 }
 
 impl ShardStore {
-    pub(super) fn replace_jobs(&self, jobs: Vec<(JobId, Job)>, in_store: Vec<Step>) {
+    pub(super) fn replace_jobs(
+        &self,
+        jobs: Vec<(JobId, Job)>,
+        in_store: Vec<Step>,
+        store: Option<String>,
+    ) {
         self.change(|state| {
-            state.in_store = in_store;
+            (state.in_store, state.store) = (in_store, store);
             let mut before = std::mem::take(&mut state.jobs);
             for (job_id, job) in jobs {
                 let known = before.remove(&job_id).filter(|known| known.job == job);
@@ -140,9 +145,9 @@ impl ShardStore {
     /// Returns the store after reporting the log IDs of its manifests. This comes before a manifest
     /// is written or removed, and before a shard is called damaged, because the log may have lost
     /// its last entries. If a log ID proves that, the leader stops the run.
-    async fn reported_store(&self) -> Result<&Store, Outcome> {
+    async fn reported_store(&self) -> Result<Store, Outcome> {
         let store = self.present_store().await?;
-        match self.0.manifests.lock().await.read(store, self.0.config.run).await {
+        match self.0.manifests.lock().await.read(&store, self.0.config.run).await {
             Ok(run) => self.change(|state| {
                 state.store_log_ids = run.into_iter().flat_map(|run| run.log_ids).collect();
             }),
@@ -154,20 +159,24 @@ impl ShardStore {
     }
 
     /// Returns the store after checking that it is the one that the log knows.
-    async fn present_store(&self) -> Result<&Store, Outcome> {
+    async fn present_store(&self) -> Result<Store, Outcome> {
         let (store, listed) = (self.durable().await?, self.0.state.lock().in_store.clone());
         store.check_present(self.0.config.run, &listed).await?;
         Ok(store)
     }
 
-    async fn durable(&self) -> Result<&Store, Outcome> {
-        let open = async {
-            let location = self.0.config.store.clone().ok_or("the run has no store")?;
-            // `spareline init` created the folder, so a missing one is an error and is not created
-            // here.
-            let store = blocking(move || Store::open(&location)).await;
-            Ok(store.map_err(|refusal| refusal.cause)?.with_hooks(self.0.config.hooks.clone()))
-        };
-        self.0.store.get_or_try_init(|| open).await.map_err(Outcome::StoreFailed)
+    async fn durable(&self) -> Result<Store, Outcome> {
+        let location = self.0.state.lock().store.clone();
+        let location = location.ok_or(Outcome::StoreFailed("the run has no store".into()))?;
+        let mut opened = self.0.store.lock().await;
+        if let Some((_, store)) = opened.as_ref().filter(|(at, _)| *at == location) {
+            return Ok(store.clone());
+        }
+        // `spareline init` created the folder, so a missing one is an error and is not created here.
+        let at = location.clone();
+        let store = blocking(move || Store::open(&at)).await;
+        let store = store.map_err(|refusal| Outcome::StoreFailed(refusal.cause))?;
+        let store = store.with_hooks(self.0.config.hooks.clone());
+        Ok(opened.insert((location, store)).1.clone())
     }
 }

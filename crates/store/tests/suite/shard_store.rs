@@ -29,6 +29,7 @@ pub struct Host {
     events: mpsc::UnboundedReceiver<ShardStoreEvent>,
     job_ids: u64,
     in_store: Vec<Step>,
+    store: Option<String>,
 }
 
 impl Host {
@@ -39,7 +40,6 @@ impl Host {
         let address = listener.local_address();
         let config = Config {
             run: RUN,
-            store: store.map(|store| store.display().to_string()),
             dir: dir.to_owned(),
             network,
             history: History::open(Some(&dir.join("history.jsonl"))).unwrap(),
@@ -55,7 +55,15 @@ impl Host {
             }
         });
         let peer = Peer { incarnation: Incarnation(0), address, trainer_port: 0 };
-        Self { shard_store, peer, dir: dir.to_owned(), events, job_ids: 0, in_store: Vec::new() }
+        Self {
+            shard_store,
+            peer,
+            dir: dir.to_owned(),
+            events,
+            job_ids: 0,
+            store: store.map(|store| store.display().to_string()),
+            in_store: Vec::new(),
+        }
     }
 
     async fn next(&mut self) -> ShardStoreEvent {
@@ -92,6 +100,7 @@ impl Host {
         self.shard_store.storage_task(StorageTask::Jobs {
             jobs: vec![(job_id, job)],
             in_store: self.in_store.clone(),
+            store: self.store.clone(),
         });
         let is_over = |job: &(_, Option<_>)| job.0 == job_id && job.1.is_some();
         self.until(|inventory| inventory.jobs.iter().any(is_over)).await.jobs.remove(0).1.unwrap()
@@ -320,6 +329,7 @@ async fn a_job_that_is_no_longer_listed_stops() {
     host.shard_store.storage_task(StorageTask::Jobs {
         jobs: vec![(JobId::default(), upload)],
         in_store: Vec::new(),
+        store: host.store.clone(),
     });
     assert_eq!(host.run(Job::Verify(Step(5))).await, Outcome::Done);
     tokio::time::sleep(Duration::from_secs(1)).await;

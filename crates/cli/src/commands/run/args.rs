@@ -121,6 +121,7 @@ impl Args {
             ..before
         };
         let spec = self.set.iter().try_fold(spec, |spec, pair| crate::config::set(spec, pair))?;
+        let spec = crate::config::with_absolute_store(spec)?;
         spec.validate()?;
         let hosts = spec.slot_count() as u64 + u64::from(self.spares(&spec));
         if hosts > HOSTS_MAX {

@@ -8,12 +8,16 @@ use std::{
 
 use anyhow::Context;
 use serde_json::Value;
-use spareline_coordinator::admin::{Span, write_steps};
+use spareline_coordinator::{
+    admin::{Span, write_steps},
+    assume_former_place,
+};
 use spareline_node::{
     local::{Listing, Port},
     write_atomically,
 };
 use spareline_protocol::{ConfigFile, Refusal, RunId, RunSpec};
+use spareline_store::{Store, is_same_store};
 
 use super::Args;
 use crate::config;
@@ -39,9 +43,18 @@ pub struct RunFolder {
 
 impl RunFolder {
     pub async fn open(args: &Args) -> anyhow::Result<Self> {
-        let path = path::absolute(&args.dir)?;
-        spareline_node::check_path(&path)?;
+        let given = path::absolute(&args.dir)?;
+        spareline_node::check_path(&given)?;
+        let path = given.canonicalize().unwrap_or(given.clone());
         let mut before = saved_config(&path)?;
+        let former = former_path(&path).filter(|former| *former != path);
+        // The first release wrote an absolute path even for a store inside the folder.
+        if let Some(store) = before.run.as_mut().and_then(|spec| spec.store.as_mut())
+            && inside(store, &path).is_none()
+            && let Some(inside) = former.as_ref().and_then(|former| inside(store, former))
+        {
+            *store = path.join(inside).display().to_string();
+        }
         if path.join(UNINITIALIZED).exists() {
             // Nothing has trained, so the flags of the attempt that failed do not bind this one.
             (before.run, before.run_id) = (None, None);
@@ -53,10 +66,24 @@ impl RunFolder {
         let fresh = RunSpec { groups: 2, store, new_hosts_resume: false, ..RunSpec::default() };
         let mut spec = args.spec(before.run.clone().unwrap_or(fresh))?;
         match &before.run {
-            Some(before) => check_same_run(before, &spec)?,
+            Some(before) => {
+                check_same_run(before, &spec)?;
+                check_new_store(before, &spec).await?;
+            }
             None => args.from_store.apply(&mut spec, &path).await?,
         }
         let lock = lock(&path)?;
+        // Every way to spell the folder must give the default store the same location.
+        let path = path.canonicalize()?;
+        if let Some(inside) = spec.store.as_ref().and_then(|it| inside(it, &given)) {
+            spec.store = Some(path.join(inside).display().to_string());
+        }
+        for (former, name) in
+            former.iter().flat_map(|it| before.coordinators.keys().map(move |name| (it, name)))
+        {
+            let node = Path::new("nodes").join(name);
+            assume_former_place(&path.join(&node), &former.join(&node))?;
+        }
 
         let mut coordinators = before.coordinators;
         if coordinators.is_empty() {
@@ -82,9 +109,12 @@ impl RunFolder {
             fs::create_dir_all(self.path.join(part))?;
         }
         let spec = &self.spec;
+        // A store inside the folder is copied and moved with it.
+        let relative = spec.store.as_ref().and_then(|store| inside(store, &self.path));
+        let store = relative.map(|it| it.display().to_string()).or(spec.store.clone());
         let config = ConfigFile {
             run_id: self.run_id.clone(),
-            run: Some(spec.clone()),
+            run: Some(RunSpec { store, ..spec.clone() }),
             coordinators: self.coordinators.clone(),
         };
         write_atomically(&self.config(), toml::to_string(&config)?.as_bytes())?;
@@ -157,6 +187,35 @@ fn earlier_hosts(path: &Path) -> Vec<Value> {
     nodes
 }
 
+/// Where the folder was when its nodes were last listed.
+fn former_path(path: &Path) -> Option<PathBuf> {
+    let nodes: Vec<Value> = serde_json::from_slice(&fs::read(path.join(NODES)).ok()?).ok()?;
+    Some(Path::new(nodes.first()?["dir"].as_str()?).ancestors().nth(2)?.into())
+}
+
+/// The store's path within the folder, if it is there.
+fn inside(store: &str, folder: &Path) -> Option<PathBuf> {
+    let rest = Path::new(store).strip_prefix(folder).ok()?;
+    let is_plain = rest.components().all(|it| matches!(it, path::Component::Normal(_)));
+    (is_plain && rest != Path::new("")).then(|| rest.into())
+}
+
+/// Keeps a mistyped `--store` out of the folder's file. The coordinators look for the run itself.
+async fn check_new_store(before: &RunSpec, now: &RunSpec) -> anyhow::Result<()> {
+    let Some((before, now)) = before.store.as_ref().zip(now.store.as_ref()) else { return Ok(()) };
+    if is_same_store(before, now) {
+        return Ok(());
+    }
+    match Store::open(now) {
+        Ok(store) if !store.runs().await?.is_empty() => Ok(()),
+        _ => Err(Refusal::new(
+            format!("--store is {now}, but the run in this folder has {before}"),
+            "leave it out to resume that run, copy the store there first, or pass a new folder as --dir",
+        )
+        .into()),
+    }
+}
+
 fn saved_config(path: &Path) -> Result<ConfigFile, Refusal> {
     let has = |name: &str| path.join(name).exists();
     match [CONFIG, "run.json", NODES, "steps.jsonl"].into_iter().find(|name| has(name)) {
@@ -177,7 +236,6 @@ fn check_same_run(before: &RunSpec, now: &RunSpec) -> Result<(), Refusal> {
             ("groups", spec.groups.to_string()),
             ("hosts-per-group", spec.hosts_per_group.to_string()),
             ("seed", spec.seed.to_string()),
-            ("store", spec.store.clone().unwrap_or_default()),
         ]
     };
     match settings(before).into_iter().zip(settings(now)).find(|(before, now)| before != now) {

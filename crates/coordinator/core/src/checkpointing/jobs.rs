@@ -131,10 +131,11 @@ impl Jobs {
         for host in self.unsent.extract_if(.., |&host| cluster.is_alive(host)) {
             let jobs = self.open.get(&host).into_iter().flatten();
             let list = jobs.map(|(&job_id, open)| (job_id, open.job.clone())).collect();
-            let in_store = cluster.catalog.steps_in(Tier::Store);
+            let (in_store, store) =
+                (cluster.catalog.steps_in(Tier::Store), cluster.spec.store.clone());
             actions.push(CheckpointAction::Tell(
                 host,
-                CheckpointCommand::StorageTask(StorageTask::Jobs { jobs: list, in_store }),
+                CheckpointCommand::StorageTask(StorageTask::Jobs { jobs: list, in_store, store }),
             ));
         }
     }

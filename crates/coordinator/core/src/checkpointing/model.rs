@@ -115,7 +115,7 @@ impl ModelShardStore {
     /// Takes a command from the leader. Its jobs run only when [`Self::work`] is called.
     pub fn storage_task(&mut self, storage_task: StorageTask) {
         match storage_task {
-            StorageTask::Jobs { jobs, in_store } => {
+            StorageTask::Jobs { jobs, in_store, .. } => {
                 self.in_store = in_store;
                 let mut before = std::mem::take(&mut self.jobs);
                 let keep = |(job_id, job)| (job_id, before.remove(&job_id).unwrap_or((job, None)));

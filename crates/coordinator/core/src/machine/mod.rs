@@ -8,6 +8,7 @@ mod links;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,7 @@ struct Leadership {
 /// out the [`Effect`]s that it returns.
 pub struct Coordinator {
     config: Config,
+    former_stores: BTreeSet<String>,
     replica: Replica,
     state: ReplicatedState,
     /// The end of the log when this process first caught up with it. Later entries were logged
@@ -79,6 +81,7 @@ impl Coordinator {
     pub fn new(config: Config, replica: Replica) -> Self {
         Self {
             config,
+            former_stores: BTreeSet::new(),
             replica,
             state: ReplicatedState::default(),
             started_after_index: None,
@@ -398,8 +401,19 @@ impl Coordinator {
         // Only a process that started after the spec was last set may amend it. Any other still has
         // the old configuration.
         let is_newer = self.has_started_after(self.state.specified_index);
-        (is_newer && run_state.spec().amended(&spec) != *run_state.spec())
-            .then_some(Entry::Amend(spec))
+        let logged = run_state.spec();
+        let mut wanted = if is_newer { spec.clone() } else { logged.clone() };
+        // A copy of a run must not act as the leader while its log names the original's store.
+        let has_left = logged.store.as_ref().is_some_and(|it| self.former_stores.contains(it));
+        wanted.store = spec.store.filter(|_| has_left).or(logged.store.clone());
+        (wanted.store != logged.store || logged.amended(&wanted) != *logged)
+            .then_some(Entry::Amend(wanted))
+    }
+
+    /// Has the log take the configured store, if it names one of the `former` ones when this
+    /// coordinator is elected. Call this before the first event.
+    pub fn leave_stores(&mut self, former: BTreeSet<String>) {
+        self.former_stores = former;
     }
 
     fn has_started_after(&self, index: u64) -> bool {

@@ -202,6 +202,7 @@ impl RunState {
     pub(super) fn amend(&mut self, wanted: &RunSpec, out: &mut Vec<Change>) {
         let before = self.spec.min_groups;
         self.spec = self.spec.amended(wanted);
+        self.spec.store = wanted.store.clone().or(self.spec.store.take());
         if self.spec.min_groups != before {
             self.plan.wanted_groups.take_if(|groups| *groups < self.spec.min_groups);
             let kind = PlanEventKind::MinGroups(before, self.spec.min_groups);

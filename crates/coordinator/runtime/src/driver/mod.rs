@@ -10,7 +10,7 @@ mod run_record;
 mod start;
 mod startup;
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 use spareline_consensus::{Replica, ReplicaId};
 use spareline_coordinator_core::machine::{self, Coordinator, Event};
@@ -44,6 +44,10 @@ pub struct Driver {
     spec: RunSpec,
     run_name_in_file: Option<String>,
     dir: PathBuf,
+    /// The store that the disk's label names.
+    first_store: Option<String>,
+    /// The stores that the run has left for the one in `spec`.
+    former_stores: BTreeSet<String>,
     hooks: Hooks,
     peers: Arc<Peers>,
     /// By peer, the connection to it, or its refusal if it sent one.
@@ -98,6 +102,8 @@ impl Driver {
             spec,
             run_name_in_file,
             dir,
+            first_store: None,
+            former_stores: BTreeSet::new(),
             hooks,
             peer_links: peers.names.iter().map(|_| Err(None)).collect(),
             peers,
@@ -113,6 +119,16 @@ impl Driver {
         };
         driver.start_instance()?;
         Ok(driver)
+    }
+
+    pub fn first_store(&self) -> Option<String> {
+        self.first_store.clone()
+    }
+
+    /// See [`Coordinator::leave_stores`].
+    pub fn leave_stores(&mut self, former: BTreeSet<String>) {
+        self.instance.iter_mut().for_each(|it| it.coordinator.leave_stores(former.clone()));
+        self.former_stores = former;
     }
 
     /// Runs until told to stop. This must be a spawned task, because only then does yielding let
@@ -295,6 +311,7 @@ impl Driver {
         if let Some(label) = label {
             label.check(&self.spec, &self.peers.names, &self.dir)?;
             let _ = self.peers.run.set(label.run);
+            self.first_store = label.spec.store;
         }
         tracing::info!(entries = image.last().index, "opened the log");
         self.recorder.begin(image.state.commit);
@@ -310,7 +327,8 @@ impl Driver {
         let (me, count) = (ReplicaId(self.peers.me as u32), self.peers.names.len() as u32);
         let mut replica = spareline_consensus::Config::new(me, count, rand::random());
         replica.bad_disks_max = self.spec.bad_coordinator_disks.unwrap_or(replica.bad_disks_max);
-        let coordinator = Coordinator::new(config, Replica::new(replica, image));
+        let mut coordinator = Coordinator::new(config, Replica::new(replica, image));
+        coordinator.leave_stores(self.former_stores.clone());
         self.instance = Ok(Instance { coordinator, disk, began: Instant::now() });
         Ok(())
     }

@@ -205,7 +205,7 @@ impl Driver {
             self.context.network.set_link_mbit(spec.link_mbit);
             self.peers.set_groups(spec.groups as usize);
             self.log_id_file.join(run);
-            self.start_shard_store(run, spec);
+            self.start_shard_store(run);
             self.start_sum_store(run);
         }
     }
@@ -224,10 +224,9 @@ impl Driver {
         }
     }
 
-    fn start_shard_store(&self, run: RunId, spec: &RunSpec) {
+    fn start_shard_store(&self, run: RunId) {
         let config = shard_store::Config {
             run,
-            store: spec.store.clone(),
             dir: self.folder.path().to_owned(),
             network: self.context.network.clone(),
             history: self.history.clone(),

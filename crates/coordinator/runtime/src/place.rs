@@ -1,0 +1,231 @@
+//! Ties a coordinator's folder to its place and to its store.
+//!
+//! A copy of a folder has the same run id and the same log as the original. If it trained on with
+//! the same store, its retention would delete the original's checkpoints, and its manifests would
+//! veto the original's log. So each folder records where it is. One that finds itself elsewhere
+//! serves only if it was merely renamed, or is given a copy of the store too.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs, io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+use spareline_node::write_atomically;
+use spareline_protocol::{Refusal, RunId};
+use spareline_store::{Store, is_same_store};
+use tokio::time::timeout;
+
+const FILE: &str = "place.json";
+const LOOK_MAX: Duration = Duration::from_secs(60);
+
+/// The contents of the file.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct Place {
+    /// The folder's canonical path.
+    folder: PathBuf,
+    /// A rename keeps the folder's inode, and a copy gets another. It is 0 if it is not known.
+    inode: u64,
+    /// The store that the folder uses.
+    store: Option<String>,
+    /// The stores that it has left, which its log may still name.
+    former_stores: BTreeSet<String>,
+    /// The folders that this one was copied from, each with its store.
+    originals: BTreeMap<PathBuf, String>,
+}
+
+/// Refuses a folder that would use another's store, and a new location that lacks the run. Returns
+/// the stores that the run has left for the `configured` one.
+///
+/// `labelled` is the run of the folder's log, if it has one, with the store that it began with.
+pub(crate) async fn settle(
+    folder: &Path,
+    configured: Option<&str>,
+    labelled: Option<(RunId, Option<String>)>,
+) -> Result<BTreeSet<String>, Refusal> {
+    let saved = read(folder)?;
+    let mut place = saved.clone().unwrap_or_else(|| Place::new(folder));
+    let (run, first_store) = labelled.unzip();
+    let first_store = first_store.flatten();
+    let before = place.store.clone().or(first_store.clone());
+    let inode = fs::metadata(folder).map_or(0, |it| it.ino());
+    let is_untouched = saved.is_some() && place.folder == folder && place.inode == inode;
+    let is_renamed = place.inode == inode && !place.folder.join(FILE).exists();
+    if let Some(store) = before.clone().filter(|_| place.folder != folder && !is_renamed) {
+        place.originals.insert(place.folder.clone(), store);
+    }
+    place.originals.remove(folder);
+    (place.folder, place.inode) = (folder.into(), inode);
+
+    let mut store = configured.map(str::to_owned).or(before.clone());
+    if let Some(store) = &store
+        && let Some((original, _)) = place.originals.iter().find(|it| is_same_store(it.1, store))
+    {
+        return Err(shares_a_store(folder, original, store));
+    }
+    if let (Some(before), Some(wanted)) = (before, configured)
+        && before != wanted
+    {
+        match find(run, wanted).await {
+            Ok(true) => place.former_stores.extend(first_store.into_iter().chain([before])),
+            // Only the hosts need to see the store, and they take its location from the log.
+            Err(_) if is_untouched => store = Some(before),
+            Ok(false) => return Err(lacks_the_run(&before, wanted, "it does not have this run")),
+            Err(why) => return Err(lacks_the_run(&before, wanted, &why)),
+        }
+    }
+    place.former_stores.retain(|it| Some(it) != store.as_ref());
+    place.store = store;
+    // A coordinator must start on a full disk. Its next start comes to the same result.
+    if saved.as_ref() != Some(&place)
+        && let Err(error) = place.write(folder)
+    {
+        tracing::warn!("cannot write {}: {error}", folder.join(FILE).display());
+    }
+    Ok(if place.store.as_deref() == configured { place.former_stores } else { BTreeSet::new() })
+}
+
+/// Records that a coordinator's folder was last used at `former`, unless it has a record of its
+/// own. Those of the first release have none.
+pub fn assume_former_place(folder: &Path, former: &Path) -> io::Result<()> {
+    if folder.is_dir() && !folder.join(FILE).exists() {
+        Place::new(&former.canonicalize().unwrap_or(former.into())).write(folder)?;
+    }
+    Ok(())
+}
+
+impl Place {
+    fn new(folder: &Path) -> Self {
+        Self { folder: folder.into(), ..Self::default() }
+    }
+
+    fn write(&self, folder: &Path) -> io::Result<()> {
+        write_atomically(&folder.join(FILE), &serde_json::to_vec_pretty(self)?)
+    }
+}
+
+/// A damaged file counts as missing, because a coordinator with a damaged disk must start.
+fn read(folder: &Path) -> Result<Option<Place>, Refusal> {
+    let path = folder.join(FILE);
+    match fs::read(&path) {
+        Ok(json) => Ok(serde_json::from_slice(&json).ok()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(Refusal::unavailable(
+            format!("cannot read {}: {error}", path.display()),
+            "repair the disk, or give this coordinator an empty folder",
+        )),
+    }
+}
+
+/// Whether the store has the run. A folder without a log has nothing to look for.
+async fn find(run: Option<RunId>, location: &str) -> Result<bool, String> {
+    let Some(run) = run else { return Ok(true) };
+    let store = Store::open(location).map_err(|why| why.cause)?;
+    let runs = timeout(LOOK_MAX, store.runs()).await.map_err(|_| "it does not answer")?;
+    Ok(runs.map_err(|error| error.to_string())?.contains(&run))
+}
+
+fn shares_a_store(folder: &Path, original: &Path, store: &str) -> Refusal {
+    let (folder, original) = (folder.display(), original.display());
+    Refusal::new(
+        format!(
+            "{folder} is a copy of {original}, and would delete that run's checkpoints in {store}"
+        ),
+        format!(
+            "copy the store too, and give the copy's location as the store; or, if the original \
+             will never run again, remove {FILE} from each coordinator's folder"
+        ),
+    )
+}
+
+fn lacks_the_run(before: &str, wanted: &str, why: &str) -> Refusal {
+    Refusal::new(
+        format!("the run's store was {before}, and cannot move to {wanted}: {why}"),
+        format!("copy the contents of {before} there first, or give the store's present location"),
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::TempDir;
+
+    use super::*;
+
+    const RUN: RunId = RunId(7);
+
+    /// A folder `a` whose run began with the store `s`. The stores `s` and `t` have that run.
+    struct Rig(TempDir);
+
+    impl Rig {
+        async fn new() -> Self {
+            let rig = Self(TempDir::new().unwrap());
+            for folder in ["a".into(), "empty".into(), format!("s/{RUN}"), format!("t/{RUN}")] {
+                fs::create_dir_all(rig.path(&folder)).unwrap();
+            }
+            assert_eq!(rig.start("a", "s").await, Ok(0));
+            rig
+        }
+
+        fn path(&self, name: &str) -> PathBuf {
+            self.0.path().canonicalize().unwrap().join(name)
+        }
+
+        fn copy(&self, from: &str, to: &str) {
+            fs::create_dir(self.path(to)).unwrap();
+            fs::copy(self.path(from).join(FILE), self.path(to).join(FILE)).unwrap();
+        }
+
+        /// The number of stores that the run has left.
+        async fn start(&self, folder: &str, store: &str) -> Result<usize, String> {
+            let location = |name| self.path(name).display().to_string();
+            let store = (!store.is_empty()).then(|| location(store));
+            let labelled = Some((RUN, Some(location("s"))));
+            let settled = settle(&self.path(folder), store.as_deref(), labelled).await;
+            settled.map(|former| former.len()).map_err(|why| why.cause)
+        }
+    }
+
+    #[tokio::test]
+    async fn no_copy_gets_the_store_of_a_folder_that_it_descends_from() {
+        let rig = Rig::new().await;
+        std::os::unix::fs::symlink(rig.path("s"), rig.path("link")).unwrap();
+        rig.copy("a", "b");
+        for store in ["s", "s/", "link", "t/../s", ""] {
+            assert!(rig.start("b", store).await.unwrap_err().contains("is a copy of"), "{store}");
+        }
+        for store in ["empty", "missing"] {
+            assert!(rig.start("b", store).await.unwrap_err().contains("cannot move"), "{store}");
+        }
+        assert_eq!(rig.start("b", "t").await, Ok(1));
+        assert_eq!(rig.start("b", "t").await, Ok(1));
+        rig.copy("b", "c");
+        for (folder, store) in [("b", "s"), ("c", "s"), ("c", "t")] {
+            assert!(rig.start(folder, store).await.unwrap_err().contains("is a copy of"));
+        }
+        assert_eq!(rig.start("a", "s").await, Ok(0));
+    }
+
+    #[tokio::test]
+    async fn a_renamed_folder_keeps_its_store_and_any_other_takes_an_operators_word() {
+        let rig = Rig::new().await;
+        rig.copy("a", "copy");
+        fs::rename(rig.path("a"), rig.path("renamed")).unwrap();
+        assert_eq!(rig.start("renamed", "s").await, Ok(0));
+        assert!(rig.start("copy", "s").await.is_err());
+        fs::remove_file(rig.path("copy").join(FILE)).unwrap();
+        assert_eq!(rig.start("copy", "s").await, Ok(0));
+    }
+
+    #[tokio::test]
+    async fn a_backup_serves_in_the_place_that_it_was_taken_from() {
+        let rig = Rig::new().await;
+        rig.copy("a", "backup");
+        fs::remove_dir_all(rig.path("a")).unwrap();
+        rig.copy("backup", "a");
+        assert_eq!(rig.start("a", "s").await, Ok(0));
+    }
+}

@@ -1,0 +1,20 @@
+# A copy of a run's folder deleted the original's checkpoints
+
+Ids: storage-1, DATA-5, storage-22.
+
+**How it showed.** After `cp -r runs/a runs/b`, training on in `runs/b` swept the checkpoints in `runs/a/store`, and the original never started
+again. After `mv`, the run never reached its store. A script that changed its directory saved nothing to a relative `--store`.
+
+**Cause.** The log kept the store's location for ever, as it was first written, and nothing tied a log to its folder.
+
+**Fix.** A relative store is resolved once: against the file that names it, or the working directory for a flag. `spareline run` writes a store
+inside its folder as a relative one. Each coordinator records its folder's path and inode, and refuses the store of any folder that it was
+copied from. A new location that has the run is logged before the coordinator acts as the leader, and hosts get the location with each list of jobs.
+
+**Tests.** Those of `crates/coordinator/runtime/src/place.rs`, `a_copied_run_and_a_moved_one_each_use_their_own_store` and
+`test_a_copy_of_the_folder_leaves_the_originals_store_alone`.
+
+**Cost.** A list of jobs has one more field. A move to another file system needs an operator's word if the store is outside the folder. A relative
+`store` in a file used to be relative to the working directory; a stopped run that relied on that is refused until its file names the place.
+A copy at the same path on another machine is not noticed. Nor is a copy of coordinators' folders that were started by hand, and only ever by 51cc3b88,
+unless it names another store.
