@@ -150,6 +150,8 @@ impl Timeouts {
     pub const HOST_AVOIDED_FOR: Duration = Duration::from_secs(5);
     /// The shards of a host that has been away for this long are copied again.
     pub const HOLDER_ABSENCE: Duration = Duration::from_secs(2);
+    /// Checkpoints wait this long for the only other domain or machine, and then do without it.
+    pub const HOST_GONE: Duration = Duration::from_secs(60);
     /// A change of assignment waits at most this long for copies, because a group is out meanwhile.
     pub const MOVE_WAIT_MAX: Duration = Duration::from_secs(5);
 

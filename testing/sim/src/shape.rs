@@ -43,6 +43,8 @@ pub struct Shape {
     pub spares_per_domain: u32,
     /// The hosts of a domain, spares last, are on machines of this many. Its last may have fewer.
     pub machine_size: u32,
+    /// Whether all hosts name the same failure domain, as in a job that fits under one switch.
+    pub names_one_domain: bool,
     /// Whether each host is started with the slot that it is to have.
     pub has_placement_hints: bool,
     /// Otherwise only the hosts can tell the coordinators what the store holds.
@@ -101,6 +103,7 @@ impl Shape {
             coordinators: 3,
             spares_per_domain: 1,
             machine_size: 1,
+            names_one_domain: false,
             has_placement_hints: true,
             coordinators_see_store: true,
             last_step: None,
@@ -144,6 +147,7 @@ impl Shape {
             link_bytes_per_s: None,
             spares_per_domain: rng.pick(&[0, 1, 1, if spec.slot_count() > 8 { 0 } else { 2 }]),
             machine_size: 1,
+            names_one_domain: false,
             has_placement_hints: rng.chance(0.5),
             coordinators_see_store: rng.chance(0.7),
             last_step: rng.chance(0.06).then(|| Step(rng.within(1..=40).into())),
@@ -227,6 +231,7 @@ impl Shape {
             2..=5 if is_uniform => None,
             _ => Some(block),
         };
+        self.names_one_domain = rng.chance(0.2);
     }
 
     /// How many consecutive ranks must share a machine.

@@ -109,7 +109,10 @@ fn a_run_that_lost_every_disk_goes_on_only_from_its_store() {
     cluster.start(&HOSTS);
     let paused = cluster.until("they wait", |status| status.has_no_log);
     assert_eq!(paused.state, State::Paused);
-    let remedy = format!("--from-store store --from-run {lost}");
+    let remedy = format!(
+        "--from-store {} --from-run {lost}",
+        cluster.path("store").canonicalize().unwrap().display()
+    );
     assert!(paused.hint.unwrap().contains(&remedy));
     assert!(cluster.refusal("init --skip-store-check").contains("the store already has the run"));
 

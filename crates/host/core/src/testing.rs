@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Assignment, Chunk, Digest, DomainId, Generation, GroupId, GroupSet, Incarnation, Lane, Now,
-    Peer, PeerMessage, Rank, RestoreId, Round, RunId, RunSpec, Shard, ShardId, Slot, Source,
-    StateId, Step, StepRecord, SumFile, Vote,
+    Assignment, Chunk, Digest, DomainId, Generation, GroupId, GroupSet, Incarnation, Lane,
+    MachineId, Now, Peer, PeerMessage, Rank, RestoreId, Round, RunId, RunSpec, Shard, ShardId,
+    Slot, Source, StateId, Step, StepRecord, SumFile, Vote,
 };
 
 use super::{io::Effect, task::Layout, view::ClusterView};
@@ -37,7 +37,13 @@ pub fn groups(groups: &[u32]) -> GroupSet {
 
 pub fn lane(peers: &[u64]) -> Lane {
     let domains = peers.iter().map(|&nth| Some(DomainId(nth as u32))).collect();
-    Lane { peers: peers.iter().map(|&nth| Some(peer(nth))).collect(), domains, ..Lane::default() }
+    let machines = peers.iter().map(|&nth| Some(MachineId(nth as u32))).collect();
+    Lane {
+        peers: peers.iter().map(|&nth| Some(peer(nth))).collect(),
+        domains,
+        machines,
+        ..Lane::default()
+    }
 }
 
 /// The only stripe of the sum of a [`round`].

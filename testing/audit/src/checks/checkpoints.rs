@@ -48,6 +48,9 @@ pub fn stored_twice(&Evidence { run, record, .. }: &Evidence) -> Check {
     check
 }
 
+/// A checkpoint does not wait longer than this for a host without a slot.
+const GONE_AFTER_S: f64 = 29.0;
+
 pub fn in_two_domains(&Evidence { record, .. }: &Evidence) -> Check {
     let mut check = Check::new("a shard's copies are in different failure domains");
     let Some(nodes) = &record.nodes else { return check.skip("the record has no nodes.json") };
@@ -57,9 +60,17 @@ pub fn in_two_domains(&Evidence { record, .. }: &Evidence) -> Check {
     if domains.values().collect::<HashSet<_>>().len() < 2 {
         return check.skip("the cluster has one domain");
     }
-    for (step, _, shard) in shards(record) {
+    for (step, at, shard) in shards(record) {
         let used: HashSet<_> = shard.nodes.iter().filter_map(|node| domains.get(node)).collect();
-        check.require(used.len() >= 2, || {
+        // The entry may have been proposed a moment before the host came back.
+        let has_left = |node: &str| {
+            let faults = record.faults.iter().flatten();
+            let mut own =
+                faults.filter(|it| it.hides() && it.struck(node) && it.overlaps(at.t - 5.0, at.t));
+            own.any(|fault| fault.action == "drain" || fault.t + GONE_AFTER_S <= at.t)
+        };
+        let is_alone = || domains.iter().all(|(node, it)| used.contains(it) || has_left(node));
+        check.require(used.len() >= 2 || is_alone(), || {
             format!("{} is on {:?}, in one domain", describe(step, shard), shard.nodes)
         });
     }

@@ -1,6 +1,6 @@
 //! Checks that checkpoints are right and have two copies.
 
-use spareline_coordinator_core::run_state::{Checkpoint, PlacedShard, RunState, Tier};
+use spareline_coordinator_core::run_state::{Checkpoint, PlacedShard, Role, RunState, Tier};
 use spareline_protocol::{HostId, LogId, Shard, Step};
 
 use super::restores::CALM_MIN;
@@ -31,10 +31,7 @@ impl World {
         let is_from_backup = log.tips.len() > 1 && !is_recent || log.tips.iter().any(is_overtaken);
         for shard in &shards {
             let on_any_host = (*shard, Node(0))..=(*shard, Node(usize::MAX));
-            let copies = self.checker.copies.range(on_any_host.clone()).count();
-            // A drain may take one of two copies, and its entry may overtake this one.
-            let drained = self.checker.drained_copies.range(on_any_host).count().min(1);
-            if copies + drained < 2 && !is_from_backup {
+            if self.checker.copies.range(on_any_host).count() < 2 && !is_from_backup {
                 self.breach(Rule::Checkpoint, format!("checkpoint {step} lacks a second copy"));
             }
         }
@@ -87,12 +84,12 @@ impl World {
             _ => false,
         };
         if let Some(PlacedShard { shard, .. }) = shards.iter().find(is_together) {
-            let what = format!("both copies of {:?} are in one rank or domain", shard.id);
+            let what = format!("both copies of {:?} are in one rank, machine or domain", shard.id);
             self.breach(Rule::Checkpoint, what);
         }
     }
 
-    /// A shard of the newest whole checkpoint whose copies are all in one rank or domain.
+    /// A shard of the newest whole checkpoint whose copies are all in one rank, machine or domain.
     pub fn crowded_shard(&self) -> Option<Shard> {
         let run_state = self.run_state()?;
         let holders = |shard: &Shard| -> Vec<_> {
@@ -124,7 +121,8 @@ impl World {
         match (crowded, self.checker.crowded) {
             (Some(shard), Some((earlier, since))) if shard == earlier => {
                 if self.now > since + CALM_MIN + self.shape.checkpoint_transfer_time() {
-                    let what = format!("the copies of {:?} stay in one rank or domain", shard.id);
+                    let what =
+                        format!("the copies of {:?} stay in one rank, machine or domain", shard.id);
                     self.breach(Rule::Checkpoint, what);
                 }
             }
@@ -133,12 +131,19 @@ impl World {
     }
 }
 
-/// Whether two hosts are in different domains and ranks, as far as the cluster has several.
+/// Whether two hosts are in different domains, machines and ranks, as far as the cluster has several.
 pub fn are_apart(run_state: &RunState, hosts: [HostId; 2]) -> bool {
     let [a, b] = hosts.map(|host| run_state.assignments().host(host));
-    let has_domains = run_state.assignments().hosts().any(|(_, other)| other.domain != a.domain);
+    let others = || {
+        let all = run_state.assignments().hosts().map(|(_, record)| record);
+        let gone = run_state.catalog().gone();
+        all.filter(|it| it.role != Role::Dismissed && !gone.contains(&it.peer.incarnation))
+    };
+    let has_domains = others().any(|other| other.domain != a.domain);
+    let has_machines = others().any(|other| other.machine != a.machine);
     let is_one_rank = a.slot().zip(b.slot()).is_some_and(|(a, b)| a.rank == b.rank);
     hosts[0] != hosts[1]
         && (a.domain != b.domain || !has_domains)
+        && (a.machine != b.machine || !has_machines)
         && (!is_one_rank || run_state.spec().hosts_per_group == 1)
 }

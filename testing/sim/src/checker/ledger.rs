@@ -150,8 +150,7 @@ impl World {
             self.breach_promise(format!("{name} is drained with the last copy of {what}"));
         }
         self.hosts[node.0].is_handed_back = true;
-        let taken = self.checker.copies.extract_if(.., |(_, holder), _| *holder == node);
-        self.checker.drained_copies.extend(taken.map(|(copy, _)| copy));
+        self.checker.copies.retain(|(_, holder), _| *holder != node);
         self.checker.sum_copies.retain(|(_, holder)| *holder != node);
     }
 

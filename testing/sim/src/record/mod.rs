@@ -95,8 +95,6 @@ pub struct Checker {
     pub copies: BTreeMap<(Shard, Node), Time>,
     /// The same for the files of stored sums.
     pub sum_copies: BTreeSet<(SumFile, Node)>,
-    /// The shards that have left with drained machines.
-    pub drained_copies: BTreeSet<(Shard, Node)>,
     /// A shard whose copies are all in one rank or domain, and since when.
     pub crowded: Option<(Shard, Time)>,
     /// The processes that have got SIGTERM.

@@ -44,7 +44,7 @@ impl World {
         }
         let identity = Identity {
             name: host.name.clone(),
-            domain: format!("d{}", host.domain),
+            domain: format!("d{}", if self.shape.names_one_domain { 0 } else { host.domain }),
             machine: format!("d{}m{}", host.domain, host.chassis),
             machine_hosts: self.shape.machine_size,
             run_name: None,

@@ -3,11 +3,11 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{
-    CheckpointCommand, Digest, DomainId, GroupSet, HostId, LogId, Peer, Rank, RestoreId, Rewinds,
-    RunId, RunSpec, Slot, Step, Timeouts,
+    CheckpointCommand, Digest, DomainId, GroupSet, HostId, LogId, MachineId, Peer, Rank, RestoreId,
+    Rewinds, RunId, RunSpec, Slot, Step, Timeouts,
 };
 
-use crate::run_state::{Catalog, CatalogEntry};
+use crate::run_state::{Catalog, CatalogEntry, Site};
 
 /// The run as the leader sees it at one moment.
 #[derive(Clone, Copy)]
@@ -58,6 +58,10 @@ pub struct HostView {
     pub peer: Peer,
     /// Its failure domain.
     pub domain: DomainId,
+    /// Its machine.
+    pub machine: MachineId,
+    /// Whether the log has dismissed it.
+    pub dismissed: bool,
     /// The slot that it holds.
     pub slot: Option<Slot>,
     /// The slot that it is preparing to take over. During a restore, such a host loads the
@@ -82,6 +86,17 @@ pub struct HostView {
 impl HostView {
     pub(super) fn target_slot(&self) -> Option<Slot> {
         self.slot.or(self.replaces)
+    }
+
+    /// The host as the log sees it.
+    pub(super) fn logged_site(&self, catalog: &Catalog) -> Site {
+        Site {
+            domain: self.domain,
+            machine: self.machine,
+            rank: self.target_slot().map(|slot| slot.rank),
+            is_dismissed: self.dismissed,
+            is_gone: catalog.gone().contains(&self.peer.incarnation),
+        }
     }
 
     /// The rank that the host has, or is likely to be given.

@@ -41,8 +41,9 @@ impl CheckpointManager {
         shard: Shard,
         holders: &[HostId],
     ) -> bool {
+        let next = self.copy_targets.next(now, cluster, &self.inventories, separation, holders);
         let Some(host) =
-            self.copy_targets.next(now, cluster, &self.inventories, separation, holders)
+            next.or_else(|| separation.first_of_another_pair(cluster, &self.inventories, holders))
         else {
             return false;
         };

@@ -4,6 +4,7 @@
 //! `docs/CHECKPOINTS.md` describes the design. The manager's own state is not replicated. A new
 //! leader starts from the catalog and the hosts' inventories, and at worst repeats a save.
 
+mod absences;
 mod cluster_view;
 mod departures;
 mod inventories;
@@ -323,6 +324,7 @@ impl CheckpointManager {
             self.on_ended(now, ended);
         }
         self.catch_up_sessions(now, cluster, actions);
+        self.note_gone_hosts(cluster);
         self.move_shards_off_leavers(now, cluster);
         self.advance_saves(now, cluster);
         self.prefetch(cluster, actions);

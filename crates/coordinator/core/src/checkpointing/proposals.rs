@@ -28,8 +28,7 @@ impl Proposals {
         let catalog = cluster.catalog;
         self.pending.retain(|(entry, _)| match *entry {
             CatalogEntry::Complete { step, ref shards, .. } => {
-                let hosts =
-                    cluster.hosts.iter().map(|it| (it.domain, it.target_slot().map(|at| at.rank)));
+                let hosts = cluster.hosts.iter().map(|it| it.logged_site(catalog));
                 catalog.may_list(step, shards)
                     && are_apart(shards, cluster.spec.hosts_per_group, &Vec::from_iter(hosts))
             }
@@ -38,6 +37,7 @@ impl Proposals {
             CatalogEntry::Recorded { revision } => {
                 catalog.record() != RecordState::Written && revision == catalog.record_revision()
             }
+            CatalogEntry::Gone(ref processes) => catalog.gone() != processes,
             CatalogEntry::Expire { step, tier } => catalog.may_expire(step, tier),
             CatalogEntry::Moved { step, ref holders } => catalog.get(step).is_some_and(|c| {
                 holders.iter().any(|(id, now)| c.shard(*id).is_some_and(|was| was.holders != *now))
@@ -83,6 +83,10 @@ impl Proposals {
         self.entries().any(|entry| matches!(entry, CatalogEntry::Recorded { .. }))
     }
 
+    pub fn is_noting_gone(&self) -> bool {
+        self.entries().any(|entry| matches!(entry, CatalogEntry::Gone(_)))
+    }
+
     pub fn is_moving(&self) -> bool {
         self.entries().any(|entry| matches!(entry, CatalogEntry::Moved { .. }))
     }
@@ -93,6 +97,7 @@ impl Proposals {
 
     /// Whether a pending entry could change which checkpoints a restore may use.
     pub fn is_unsettled(&self) -> bool {
-        self.entries().any(|entry| !matches!(entry, CatalogEntry::Moved { .. }))
+        self.entries()
+            .any(|entry| !matches!(entry, CatalogEntry::Moved { .. } | CatalogEntry::Gone(_)))
     }
 }

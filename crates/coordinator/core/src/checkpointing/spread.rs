@@ -4,32 +4,30 @@ use std::collections::VecDeque;
 
 use spareline_protocol::{HostId, Now};
 
-use super::{ClusterView, inventories::Inventories};
+use super::{ClusterView, HostView, inventories::Inventories};
+use crate::run_state::{Site, Spread};
 
-/// Whether this cluster can keep two copies in different domains and ranks. Every host that ever
-/// joined counts, so an outage delays a checkpoint and does not weaken it.
+/// The log's [`Spread`], made stricter by what only the leader knows: that a host is back, and
+/// which rank a spare is likely to get.
 #[derive(Clone, Copy)]
-pub struct Separation {
-    domains: bool,
-    ranks: bool,
+pub struct Separation(Spread);
+
+fn site_of(cluster: &ClusterView, view: &HostView) -> Site {
+    let logged = view.logged_site(cluster.catalog);
+    Site { rank: view.rank(), is_gone: logged.is_gone && !view.alive, ..logged }
 }
 
 impl Separation {
     pub fn of(cluster: &ClusterView) -> Self {
-        Self {
-            domains: cluster.hosts.windows(2).any(|pair| pair[0].domain != pair[1].domain),
-            ranks: cluster.spec.hosts_per_group > 1,
-        }
+        let sites = cluster.hosts.iter().map(|view| site_of(cluster, view));
+        Self(Spread::of(cluster.spec.hosts_per_group, sites))
     }
 
-    /// Whether two hosts are far enough apart. The hosts of a domain fail together, and a restore
-    /// is needed exactly when all hosts of a rank have failed.
     fn is_between(self, cluster: &ClusterView, one: HostId, other: HostId) -> bool {
         let (Some(a), Some(b)) = (cluster.host(one), cluster.host(other)) else {
             return false;
         };
-        let same_rank = a.rank().is_some() && a.rank() == b.rank();
-        one != other && !(self.domains && a.domain == b.domain) && !(self.ranks && same_rank)
+        one != other && self.0.is_between(site_of(cluster, a), site_of(cluster, b))
     }
 
     /// Two of `holders` that are far enough apart, if there are any.
@@ -40,6 +38,30 @@ impl Separation {
         }
         let mut pairs = holders.iter().flat_map(|&a| holders.iter().map(move |&b| [a, b]));
         pairs.find(|&[a, b]| self.is_between(cluster, a, b)).map(Vec::from)
+    }
+
+    /// For a shard of which no host can take a second copy: a host that can, together with a third.
+    /// That is so if every host of the other machines has the rank of the first copy.
+    pub fn first_of_another_pair(
+        self,
+        cluster: &ClusterView,
+        inventories: &Inventories,
+        holders: &[HostId],
+    ) -> Option<HostId> {
+        let is_able = |host: &HostId| {
+            inventories.has_reported(*host)
+                && inventories.can_write(*host)
+                && !holders.contains(host)
+        };
+        let able = || cluster.living().map(|(host, _)| host).filter(is_able);
+        let holder = site_of(cluster, cluster.host(*holders.first()?)?);
+        let is_elsewhere = |&host: &HostId| {
+            let site = site_of(cluster, &cluster.hosts[host.index()]);
+            cluster.hosts[host.index()].slot.is_some()
+                && self.0.is_between(holder, Site { rank: None, ..site })
+        };
+        let first = able().find(is_elsewhere)?;
+        able().any(|other| self.is_between(cluster, first, other)).then_some(first)
     }
 }
 

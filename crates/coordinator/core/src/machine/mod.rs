@@ -8,8 +8,7 @@ mod links;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use spareline_consensus::{CommitEvidence, Output, Replica, ReplicaId};

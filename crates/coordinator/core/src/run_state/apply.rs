@@ -7,7 +7,7 @@ use spareline_protocol::{
 
 use super::{
     Baseline, CatalogChange, CatalogEntry, Change, Entry, Fault, FaultRecord, Hold, Membership,
-    PlacedShard, Review, Role, RunState, SkipReason, SkippedBatch, VoteResult, WrittenSum,
+    PlacedShard, Review, Role, RunState, Site, SkipReason, SkippedBatch, VoteResult, WrittenSum,
 };
 use crate::placement::Move;
 
@@ -63,8 +63,8 @@ impl RunState {
                 self.set_participants(self.participants.clone(), true, out);
             }
             // The checkpoint is refused if two copies of a shard are no longer apart. A host may
-            // have changed its slot, or a second domain may have joined, since the entry was
-            // proposed.
+            // have changed its slot or been dismissed, or a second machine may have joined, since
+            // the entry was proposed.
             Entry::Catalog(CatalogEntry::Complete { shards, .. }) if !self.are_apart(&shards) => {}
             Entry::ForgetStore => self.catalog.forget_store(),
             Entry::Catalog(entry) => {
@@ -186,10 +186,13 @@ impl RunState {
     }
 
     fn are_apart(&self, shards: &[PlacedShard]) -> bool {
-        let hosts = self
-            .assignments
-            .hosts()
-            .map(|(_, it)| (it.domain, it.role.target_slot().map(|at| at.rank)));
+        let hosts = self.assignments.hosts().map(|(_, it)| Site {
+            domain: it.domain,
+            machine: it.machine,
+            rank: it.role.target_slot().map(|at| at.rank),
+            is_dismissed: it.role == Role::Dismissed,
+            is_gone: self.catalog.gone().contains(&it.peer.incarnation),
+        });
         super::are_apart(shards, self.spec.hosts_per_group, &Vec::from_iter(hosts))
     }
 

@@ -262,8 +262,9 @@ impl Assignments {
         let peers =
             self.assigned_slots.iter().map(|members| self.peer(members[rank.index()])).collect();
         let holders = self.assigned_slots.iter().map(|members| members[rank.index()]);
-        let domains = holders.map(|host| Some(self.host(host?).domain)).collect();
-        Lane { rank, version: self.lane_version(rank), peers, domains }
+        let domains = holders.clone().map(|host| Some(self.host(host?).domain)).collect();
+        let machines = holders.map(|host| Some(self.host(host?).machine)).collect();
+        Lane { rank, version: self.lane_version(rank), peers, domains, machines }
     }
 
     fn peer(&self, host: Option<HostId>) -> Option<Peer> {

@@ -4,7 +4,7 @@
 //! traffic. Each stripe goes to a pair of hosts, and no host is in more than one pair. All hosts of
 //! the lane compute the same pairs from the round and the lane.
 
-use spareline_protocol::{Chunk, DomainId};
+use spareline_protocol::{Chunk, DomainId, MachineId};
 
 /// A sync costs about as much as writing this many bytes, so smaller stripes only add syncs.
 const STRIPE_BYTES_MIN: usize = 1 << 20;
@@ -18,15 +18,25 @@ pub fn stripes_wanted(sum_bytes: usize, hosts: usize, link_mbit: u64) -> usize {
     (sum_bytes / STRIPE_BYTES_MIN).max(for_links).max(1)
 }
 
-/// The stripe that the participant `me` stores, if any. `domains` has the failure domain of each
-/// participant, and hosts are chosen in turn from the participant `first` on.
-pub fn stripe_of(me: usize, domains: &[DomainId], first: usize, wanted: usize) -> Option<Chunk> {
+/// The stripe that the participant `me` stores, if any. `places` has the domain and the machine of
+/// each participant, and hosts are chosen in turn from the participant `first` on.
+pub fn stripe_of(
+    me: usize,
+    places: &[(DomainId, MachineId)],
+    first: usize,
+    wanted: usize,
+) -> Option<Chunk> {
     let (mut pairs, mut unpaired) = (Vec::new(), Vec::<usize>::new());
-    let in_turn = || (0..domains.len()).map(|nth| (first + nth) % domains.len());
-    let has_one_domain = domains.iter().all(|domain| *domain == domains[0]);
+    let in_turn = || (0..places.len()).map(|nth| (first + nth) % places.len());
+    let has_domains = places.iter().any(|place| place.0 != places[0].0);
+    let has_machines = places.iter().any(|place| place.1 != places[0].1);
+    let are_apart = |a: usize, b: usize| match has_domains {
+        true => places[a].0 != places[b].0,
+        false => places[a].1 != places[b].1 || !has_machines,
+    };
     for host in in_turn() {
-        // All unpaired hosts are in one domain, or two of them would have been paired.
-        match unpaired.pop_if(|other| has_one_domain || domains[*other] != domains[host]) {
+        // All unpaired hosts are in one place, or two of them would have been paired.
+        match unpaired.pop_if(|other| are_apart(*other, host)) {
             Some(other) => pairs.push([other, host]),
             None => unpaired.push(host),
         }
@@ -54,25 +64,29 @@ mod tests {
     }
 
     #[test]
-    fn hosts_of_one_domain_share_the_stripes() {
-        let stripe = |me| stripe_of(me, &[DomainId(0); 4], 0, 2).map(|it| (it.index, it.of));
+    fn hosts_of_one_machine_share_the_stripes() {
+        let stripe =
+            |me| stripe_of(me, &[(DomainId(0), MachineId(0)); 4], 0, 2).map(|it| (it.index, it.of));
         assert_eq!([0, 1, 2, 3].map(stripe), [(0, 2), (0, 2), (1, 2), (1, 2)].map(Some));
     }
 
     proptest! {
         #[test]
-        fn every_stripe_has_two_hosts_in_different_domains(
-            domains in vec((0..4u32).prop_map(DomainId), 1..12), first in 0..12usize, wanted in 1..8usize,
+        fn every_stripe_has_two_hosts_in_different_domains_and_on_different_machines(
+            machines in vec(0..8u32, 1..12), machines_per_domain in 1..=8u32,
+            first in 0..12usize, wanted in 1..8usize,
         ) {
+            let place = |&machine| (DomainId(machine / machines_per_domain), MachineId(machine));
+            let places: Vec<_> = machines.iter().map(place).collect();
             let stripes: Vec<_> =
-                (0..domains.len()).map(|me| stripe_of(me, &domains, first, wanted)).collect();
+                (0..places.len()).map(|me| stripe_of(me, &places, first, wanted)).collect();
             let of = stripes.iter().flatten().next().unwrap().of;
             for index in 0..of {
-                let hosts = stripes.iter().zip(&domains);
-                let pair: Vec<_> = hosts.filter(|it| *it.0 == Some(Chunk { index, of })).collect();
-                prop_assert_eq!(pair.len(), domains.len().min(2));
-                let has_one_domain = domains.iter().all(|domain| *domain == domains[0]);
-                prop_assert!(has_one_domain || pair[0].1 != pair[1].1);
+                let hosts = stripes.iter().zip(&places).filter(|it| *it.0 == Some(Chunk { index, of }));
+                let pair: Vec<_> = hosts.map(|it| it.1).collect();
+                prop_assert_eq!(pair.len(), places.len().min(2));
+                prop_assert!(places.iter().all(|it| it.0 == places[0].0) || pair[0].0 != pair[1].0);
+                prop_assert!(places.iter().all(|it| it.1 == places[0].1) || pair[0].1 != pair[1].1);
             }
         }
     }

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{
-    CheckpointCommand, Digest, DomainId, HostId, Incarnation, Job, JobId, Now, Peer, RestoreId,
-    RunId, RunSpec, Shard, ShardId, Source, Step,
+    CheckpointCommand, Digest, DomainId, HostId, Incarnation, Job, JobId, MachineId, Now, Peer,
+    RestoreId, RunId, RunSpec, Shard, ShardId, Source, Step,
 };
 
 use crate::{
@@ -69,6 +69,8 @@ impl Rig {
                 trainer_port: 0,
             },
             domain: DomainId(slot.group.0),
+            machine: MachineId(slot.group.0),
+            dismissed: false,
             slot: Some(slot),
             alive: true,
             leaving: false,
@@ -257,8 +259,14 @@ impl Rig {
         assert_eq!(holders.len(), self.hosts.len().min(2));
         assert!(holders.iter().all(|host| self.shard_stores[host.index()].shards.contains(shard)));
         if let [a, b] = holders[..] {
-            let [a, b] = [a, b].map(|host| self.hosts[host.index()].slot.unwrap());
-            assert!(a.group != b.group || self.spec.groups == 1, "{a} and {b} share a domain");
+            let [a, b] = [a, b].map(|host| self.hosts[host.index()]);
+            let is_gone =
+                |it: &HostView| it.dismissed || !it.alive && it.absent_for.as_secs() >= 60;
+            for other in self.hosts.iter().filter(|it| !is_gone(it)) {
+                assert!(a.domain != b.domain || other.domain == a.domain, "one domain");
+                assert!(a.machine != b.machine || other.machine == a.machine, "one machine");
+            }
+            let [a, b] = [a, b].map(|view| view.slot.unwrap());
             assert!(a.rank != b.rank || self.spec.hosts_per_group == 1, "{a} and {b} share a rank");
         }
     }

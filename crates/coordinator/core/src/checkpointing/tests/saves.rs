@@ -1,4 +1,4 @@
-use spareline_protocol::{HostId, Rank, Slot, Step};
+use spareline_protocol::{DomainId, HostId, MachineId, Rank, Slot, Step};
 
 use super::rig::Rig;
 use crate::run_state::Tier;
@@ -326,4 +326,55 @@ fn damaged_checkpoints_stay_until_sound_ones_replace_them_and_then_leave_the_dis
     rig.run_to(59);
     assert_eq!(rig.catalog.steps_in(Tier::Disks), [Step(40), Step(50)]);
     assert_eq!(rig.steps_on_disks(), [40, 50]);
+}
+
+/// Hosts of one domain, on these machines.
+fn on_machines(groups: u32, ranks: u32, machines: &[u32]) -> Rig {
+    let mut rig = Rig::new(groups, ranks);
+    for (view, &machine) in rig.hosts.iter_mut().zip(machines) {
+        (view.domain, view.machine) = (DomainId(0), MachineId(machine));
+    }
+    rig
+}
+
+/// In the last layout, the other machine has only the rank of one of the writers.
+#[test]
+fn in_one_domain_the_copies_are_on_two_machines() {
+    for (groups, ranks, machines) in
+        [(4, 1, [0, 0, 1, 1]), (2, 2, [0, 0, 1, 1]), (2, 2, [0, 0, 0, 1])]
+    {
+        let mut rig = on_machines(groups, ranks, &machines);
+        rig.run_to(35);
+        assert_eq!(rig.complete, [10, 20, 30], "{machines:?}");
+    }
+}
+
+#[test]
+fn checkpoints_wait_for_the_other_machine_only_until_it_is_gone() {
+    for mut rig in [Rig::new(2, 2), on_machines(2, 2, &[0, 0, 1, 1])] {
+        rig.run_to(15);
+        rig.kill([2, 3]);
+        rig.run_to(25);
+        rig.wait(50);
+        assert_eq!(rig.complete, [10]);
+        rig.wait(15);
+        assert_eq!(rig.complete, [10, 20]);
+        // A new leader does not wait all over again.
+        rig.fail_over();
+        rig.run_to(35);
+        assert_eq!(rig.durable, [10, 20, 30]);
+
+        rig.restart([2, 3], true);
+        rig.wait(5);
+        rig.catalog.get(Step(30)).unwrap().shards.iter().for_each(|it| rig.check_copies(it));
+    }
+}
+
+#[test]
+fn no_checkpoint_waits_for_a_machine_that_was_dismissed() {
+    let mut rig = Rig::new(2, 2);
+    rig.kill([2, 3]);
+    rig.hosts[2..].iter_mut().for_each(|view| view.dismissed = true);
+    rig.run_to(15);
+    assert_eq!(rig.complete, [10]);
 }

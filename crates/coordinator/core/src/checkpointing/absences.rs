@@ -1,0 +1,30 @@
+//! Decides when checkpoints stop waiting for a domain or a machine that is away.
+
+use spareline_protocol::Timeouts;
+
+use super::{CheckpointManager, ClusterView, HostView};
+use crate::run_state::{CatalogEntry, Site, Spread};
+
+impl CheckpointManager {
+    /// Logs which hosts are gone, whenever that changes how far apart copies can be.
+    pub(super) fn note_gone_hosts(&mut self, cluster: &ClusterView) {
+        // A stop gives up after `final_save`, and must have had time to save without them.
+        let limit = Timeouts::HOST_GONE.min(cluster.timeouts().final_save / 2);
+        let logged = |view: &HostView| view.logged_site(cluster.catalog);
+        let is_gone = |view: &HostView| {
+            // The run has replaced a host that has no slot, or never needed it.
+            let limit = if view.slot.is_some() { limit } else { limit / 2 };
+            !view.alive && !view.dismissed && (view.absent_for >= limit || logged(view).is_gone)
+        };
+        let (ranks, hosts) = (cluster.spec.hosts_per_group, || cluster.hosts.iter());
+        let found = hosts().map(|view| Site { is_gone: is_gone(view), ..logged(view) });
+        let is_back = |view: &HostView| view.alive && logged(view).is_gone;
+        if (Spread::of(ranks, found) != Spread::of(ranks, hosts().map(logged))
+            || hosts().any(is_back))
+            && !self.proposals.is_noting_gone()
+        {
+            let gone = hosts().filter(|view| is_gone(view)).map(|view| view.peer.incarnation);
+            self.proposals.add(CatalogEntry::Gone(gone.collect()));
+        }
+    }
+}

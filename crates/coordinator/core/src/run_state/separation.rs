@@ -1,0 +1,64 @@
+//! How far apart the two copies of a shard must be.
+
+use spareline_protocol::{DomainId, HostId, MachineId, Rank};
+
+use super::catalog::PlacedShard;
+
+/// What a host has in common with others that may fail with it.
+#[derive(Clone, Copy, Debug)]
+pub struct Site {
+    /// Its failure domain.
+    pub domain: DomainId,
+    /// Its machine, whose hosts may share one disk.
+    pub machine: MachineId,
+    /// The rank that it has, or is about to have.
+    pub rank: Option<Rank>,
+    /// Whether it was told to exit. Its machine may have been taken away since.
+    pub is_dismissed: bool,
+    /// Whether it has been away for so long that checkpoints no longer wait for it.
+    pub is_gone: bool,
+}
+
+/// Whether a cluster has two domains, two machines and two ranks to keep copies in. Hosts that are
+/// down count until they are gone, so a short outage delays a checkpoint and does not weaken it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Spread {
+    domains: bool,
+    machines: bool,
+    ranks: bool,
+}
+
+impl Spread {
+    /// What these hosts allow, in a run with this many ranks.
+    pub fn of(ranks: u32, sites: impl Iterator<Item = Site>) -> Self {
+        let mut spread = Self { domains: false, machines: false, ranks: ranks > 1 };
+        let mut sites = sites.filter(|it| !it.is_dismissed && !it.is_gone);
+        let Some(first) = sites.next() else { return spread };
+        for site in sites {
+            spread.machines |= site.machine != first.machine;
+            if site.domain != first.domain {
+                return Self { domains: true, ..spread };
+            }
+        }
+        spread
+    }
+
+    /// Whether two hosts are far enough apart. The hosts of a domain or a machine fail together, and
+    /// a restore is needed exactly when all hosts of a rank have failed.
+    pub fn is_between(self, a: Site, b: Site) -> bool {
+        !(self.domains && a.domain == b.domain
+            || self.machines && a.machine == b.machine
+            || self.ranks && a.rank.is_some() && a.rank == b.rank)
+    }
+}
+
+/// Whether each shard has two holders that are still in the run, and as far apart as the cluster
+/// allows. `sites` has every host, by id.
+pub fn are_apart(shards: &[PlacedShard], ranks: u32, sites: &[Site]) -> bool {
+    let spread = Spread::of(ranks, sites.iter().copied());
+    shards.iter().all(|placed| {
+        let [a, b] = placed.holders[..] else { return true };
+        let [a, b] = [a, b].map(|host: HostId| sites[host.index()]);
+        !a.is_dismissed && !b.is_dismissed && spread.is_between(a, b)
+    })
+}
