@@ -173,6 +173,8 @@ pub enum Job {
     },
     /// Find out whether the checkpoint that this run began from still exists.
     FindOrigin(Origin),
+    /// Find out whether the store still has this manifest, and an object for each of its shards.
+    Confirm(Box<Manifest>),
 }
 
 /// How a [`Job`] ended.

@@ -130,6 +130,7 @@ impl Export {
         file.as_file().set_permissions(Permissions::from_mode(0o644))?;
         file.as_file().sync_all()?;
         file.persist_noclobber(&self.path)?;
+        File::open(folder_of(&self.path))?.sync_all()?;
         Ok(tensors.len())
     }
 }

@@ -266,3 +266,52 @@ fn a_copied_run_and_a_moved_one_each_use_their_own_store() {
     // The file's relative store is beside the file, wherever a command is run.
     output(temp.path(), "checkpoint export out --config moved/run.toml --step 5", 0);
 }
+
+/// A held run whose step is in the store, and that step's folder there.
+fn held_and_saved(dir: &Path) -> (Run, PathBuf) {
+    let run = Run::start(dir, 1, "--set timeouts.final_save_s=20", "");
+    eventually("a step commits", || run.steps_of("committed").pop());
+    output(dir, "hold --config run.toml --wait", 0);
+    let step = output(dir, "checkpoint save --config run.toml --durable", 0);
+    let of_run = fs::read_dir(dir.join("store")).unwrap().next().unwrap().unwrap().path();
+    (run, of_run.join(format!("step-{:0>12}", step.trim())))
+}
+
+#[test]
+fn a_held_run_notices_what_its_store_has_lost() {
+    let temp = tempdir().unwrap();
+    let dir = temp.path();
+    let (_run, saved) = held_and_saved(dir);
+    fs::remove_dir_all(dir.join("store")).unwrap();
+    fs::create_dir(dir.join("store")).unwrap();
+    output(dir, "checkpoint forget-store --config run.toml --yes", 0);
+    output(dir, "checkpoint save --config run.toml --durable", 0);
+    output(dir, "checkpoint verify --store store", 0);
+
+    fs::write(saved.join("manifest.json"), "{").unwrap();
+    output(dir, "checkpoint save --config run.toml --durable", 0);
+    output(dir, "checkpoint verify --store store", 0);
+
+    let shard = fs::read_dir(&saved).unwrap().map(|it| it.unwrap().path()).max().unwrap();
+    fs::remove_file(shard).unwrap();
+    output(dir, "stop --config run.toml --wait", 0);
+    output(dir, "checkpoint verify --store store", 0);
+}
+
+#[test]
+fn a_stop_sweeps_a_manifest_whose_write_was_delayed() {
+    let temp = tempdir().unwrap();
+    let dir = temp.path();
+    let (_run, saved) = held_and_saved(dir);
+    let manifest = fs::read(saved.join("manifest.json")).unwrap();
+    eventually("the checkpoint is swept", || {
+        for command in ["resume", "hold --wait", "checkpoint save --durable"] {
+            output(dir, &format!("{command} --config run.toml"), 0);
+        }
+        (!saved.exists()).then_some(())
+    });
+    fs::create_dir(&saved).unwrap();
+    fs::write(saved.join("manifest.json"), manifest).unwrap();
+    output(dir, "stop --config run.toml --wait", 0);
+    assert!(!saved.exists());
+}

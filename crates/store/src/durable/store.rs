@@ -289,7 +289,23 @@ impl Store {
         self.check_shards(manifest).await?;
         let (path, document) = (folder(run, step).join(MANIFEST), manifest::encode(manifest));
         self.client()?.put(&path, document.into()).await.map_err(unavailable)?;
-        Ok(())
+        // If the write was delayed, a sweep may have removed the shards in the meantime.
+        let checked = self.check_shards(manifest).await;
+        if matches!(checked, Err(StoreError::Missing(_)))
+            && self.manifest(run, step).await?.id() == manifest.id()
+        {
+            self.client()?.delete(&path).await.map_err(unavailable)?;
+        }
+        checked
+    }
+
+    /// Checks that the store has this checkpoint's manifest, and all of its shards.
+    pub async fn confirm(&self, manifest: &Manifest) -> Result<(), StoreError> {
+        let Manifest { run, step, .. } = *manifest;
+        if self.manifest(run, step).await?.id() != manifest.id() {
+            return Err(StoreError::Missing(StoreError::Occupied(step).to_string()));
+        }
+        self.check_shards(manifest).await
     }
 
     /// Checks that the store has an object of the right size for every shard of a manifest.

@@ -85,7 +85,12 @@ impl ShardStore {
             let persist = || {
                 let partial = partial?;
                 shard_store.0.config.hooks.check_disk()?;
-                partial.persist(&shard_store.path_of(&shard))
+                // A file that is renamed but not synced is in no inventory, so nothing else removes it.
+                partial.persist(&shard_store.path_of(&shard)).inspect_err(|_| {
+                    if !shard_store.0.state.lock().damaged.contains(&shard) {
+                        shard_store.unlink(&shard);
+                    }
+                })
             };
             persist().inspect_err(|error| shard_store.report_trouble(shard.id, error))?;
             shard_store.record_stored(&shard);

@@ -85,6 +85,13 @@ impl ShardStore {
                 let store = store.map_err(|refusal| Outcome::StoreFailed(refusal.cause))?;
                 Ok(store.check_shards(&store.manifest(run, step).await?).await?)
             }
+            Job::Confirm(manifest) => {
+                let confirmed = self.present_store().await?.confirm(&manifest).await;
+                if confirmed.is_err() {
+                    self.reported_store().await?;
+                }
+                Ok(confirmed?)
+            }
             Job::Sweep { keep, retired } => {
                 Ok(self.reported_store().await?.sweep(run, &keep, &retired).await?)
             }

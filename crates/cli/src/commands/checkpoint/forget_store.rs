@@ -1,7 +1,14 @@
+use std::time::Duration;
+
 use anyhow::bail;
+use spareline_coordinator::status::Detail;
 use spareline_protocol::{Command, Refusal};
+use tokio::time::{Instant, sleep};
 
 use crate::{exit::Exit, options};
+
+const LOOK_MAX: Duration = Duration::from_secs(120);
+const POLL_GAP: Duration = Duration::from_millis(100);
 
 /// Tell a live run that its store has lost its checkpoints for good
 ///
@@ -33,6 +40,14 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         let cause =
             format!("this takes the store for a new one, and gives up {lost} in it for good");
         bail!(Refusal::new(cause, "if the store will not come back, pass --yes"));
+    }
+    // The leader gives up only a store that it has seen fail, and a save makes it look.
+    client.command(Command::Save).await?;
+    let deadline = Instant::now() + LOOK_MAX;
+    while client.status(Detail::Summary).await?.checkpoints.is_confirming_store
+        && Instant::now() < deadline
+    {
+        sleep(POLL_GAP).await;
     }
     client.command(Command::ForgetStore).await?;
     eprintln!("the run takes the store for a new one, and no longer counts on {lost} in it");

@@ -66,7 +66,10 @@ async fn wait(
             client.status(Detail::Summary).await?;
         let saved = |tier| saved_step(tier, wanted, current);
         let on_disks = saved(checkpoints.disks);
-        let in_store = checkpoints.store.and_then(saved);
+        // The log's word is not enough, because the store may have been emptied since.
+        let is_confirmed =
+            current && asked_in_term == Some(term) && !checkpoints.is_confirming_store;
+        let in_store = checkpoints.store.and_then(saved).filter(|_| is_confirmed);
         if let Some(step) = if args.durable { in_store } else { on_disks.max(in_store) } {
             return Ok(step);
         }

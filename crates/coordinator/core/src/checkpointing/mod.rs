@@ -6,6 +6,7 @@
 
 mod absences;
 mod cluster_view;
+mod confirmation;
 mod departures;
 mod inventories;
 mod jobs;
@@ -93,6 +94,8 @@ pub struct CheckpointManager {
     upload: Option<Upload>,
     store: StoreHealth,
     swept: Vec<Step>,
+    /// The durable checkpoints that a host has yet to look for in the store.
+    unconfirmed: BTreeSet<Step>,
     progress: SaveProgress,
     /// Steps for which the store has a checkpoint that the log does not know.
     occupied: BTreeSet<Step>,
@@ -149,6 +152,7 @@ impl CheckpointManager {
             upload: None,
             store: StoreHealth::default(),
             swept: Vec::new(),
+            unconfirmed: BTreeSet::new(),
             progress: SaveProgress::default(),
             occupied: BTreeSet::new(),
             search: None,
@@ -321,7 +325,7 @@ impl CheckpointManager {
         self.quorate_since = is_quorate.then(|| self.quorate_since.unwrap_or(now));
         self.incidents.retain(|(at, _)| now < *at + INCIDENT_SHOWN_FOR);
         for ended in self.jobs.take_ended(now, cluster) {
-            self.on_ended(now, ended);
+            self.on_ended(now, cluster, ended);
         }
         self.catch_up_sessions(now, cluster, actions);
         self.note_gone_hosts(cluster);
@@ -331,6 +335,7 @@ impl CheckpointManager {
         self.advance_load(now, cluster, actions);
         self.tidy_after_search(cluster, actions);
         self.scan_disks(now, cluster, actions);
+        self.advance_confirmation(now, cluster);
         self.advance_upload(now, cluster);
         self.jobs.send(cluster, actions);
         self.proposals.send(now, actions);
@@ -360,7 +365,7 @@ impl CheckpointManager {
         }
     }
 
-    fn on_ended(&mut self, now: Now, Ended { host, job, outcome }: Ended) {
+    fn on_ended(&mut self, now: Now, cluster: &ClusterView, Ended { host, job, outcome }: Ended) {
         let Some(outcome) = outcome else {
             return self.forget_verified(|(step, by)| by == host && job == Job::Verify(step));
         };
@@ -377,6 +382,7 @@ impl CheckpointManager {
             (Job::Record { record, .. }, Outcome::Done) => {
                 self.proposals.add(CatalogEntry::Recorded { revision: record.revision() });
             }
+            (Job::Confirm(manifest), _) => self.on_confirmed(cluster, manifest.step, &outcome),
             (Job::FindOrigin(_), _) => self.on_origin_sought(now, &outcome),
             (Job::Download { shard, .. }, _) => self.on_downloaded(now, shard.id, &outcome),
             _ => {}

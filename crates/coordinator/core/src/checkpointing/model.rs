@@ -194,7 +194,14 @@ impl ModelShardStore {
                 store.log_ids.insert(manifest.step, manifest.log_id);
                 Outcome::Done
             }
-            Job::Download { .. } | Job::Publish { .. } => {
+            Job::Confirm(manifest)
+                if store.manifests.contains(&manifest.step)
+                    && !store.has_other_than(manifest.step, &[manifest.id()])
+                    && manifest.shards.iter().all(|s| store.shards.contains(s)) =>
+            {
+                Outcome::Done
+            }
+            Job::Download { .. } | Job::Publish { .. } | Job::Confirm(_) => {
                 Outcome::Missing("a shard is missing".into())
             }
             Job::Record { .. } => Outcome::Done,
@@ -213,7 +220,7 @@ impl ModelShardStore {
         // A host reads the manifests before it changes any, and before it calls a shard lost.
         let has_read_manifests = match job {
             Job::Publish { .. } | Job::Sweep { .. } => true,
-            Job::Download { .. } => outcome != Outcome::Done,
+            Job::Download { .. } | Job::Confirm(_) => outcome != Outcome::Done,
             _ => false,
         };
         if has_read_manifests && !matches!(outcome, Outcome::StoreFailed(_)) {

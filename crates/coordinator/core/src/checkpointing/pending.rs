@@ -108,21 +108,31 @@ pub struct ShardWait {
     pub time_left: Option<Duration>,
 }
 
-/// When a checkpoint last got further towards a tier than any before it. Writing the same shards
+/// When a checkpoint last got further towards a tier than it had been. Writing the same shards
 /// again does not count, so a stop cannot wait for ever on a disk or a store that loses them.
 #[derive(Default)]
 pub struct SaveProgress {
-    /// The newest step that has shards in each tier, and how many.
-    furthest: BTreeMap<Tier, (Step, usize)>,
+    /// For each tier, the most shards that each recent checkpoint has had there.
+    furthest: BTreeMap<Tier, BTreeMap<Step, usize>>,
     pub at: Now,
 }
 
 impl SaveProgress {
+    const STEPS_MAX: usize = 64;
+
     pub fn note(&mut self, now: Now, tier: Tier, step: Step, shards: usize) {
         let furthest = self.furthest.entry(tier).or_default();
-        if (step, shards) > *furthest {
-            (*furthest, self.at) = ((step, shards), now);
+        if furthest.get(&step).is_none_or(|&before| shards > before) {
+            if furthest.len() == Self::STEPS_MAX {
+                furthest.pop_first();
+            }
+            furthest.insert(step, shards);
+            self.at = now;
         }
+    }
+
+    pub fn forget(&mut self, tier: Tier, step: Step) {
+        self.furthest.entry(tier).or_default().remove(&step);
     }
 }
 

@@ -79,6 +79,10 @@ impl Proposals {
         self.entries().any(|entry| matches!(entry, CatalogEntry::Durable { .. }))
     }
 
+    pub fn is_doubting(&self) -> bool {
+        self.entries().any(|entry| matches!(entry, CatalogEntry::Incomplete { .. }))
+    }
+
     pub fn is_recording(&self) -> bool {
         self.entries().any(|entry| matches!(entry, CatalogEntry::Recorded { .. }))
     }

@@ -38,8 +38,9 @@ impl CheckpointManager {
         if unsent.is_empty() {
             if !self.jobs.iter().any(|(_, job)| matches!(job, Job::Publish { .. })) {
                 let manifest = Box::new(manifest(cluster, checkpoint));
-                let retired =
-                    cluster.catalog.retired().filter(|id| id.step == manifest.step).collect();
+                let retired = cluster.catalog.retired().filter(|id| id.step == manifest.step);
+                // The checkpoint's own manifest may be there, and damaged.
+                let retired = retired.chain(checkpoint.in_store.then(|| checkpoint.id())).collect();
                 let loss = cluster.catalog.latest_loss();
                 self.assign_store_job(now, cluster, Job::Publish { manifest, retired, loss });
             }
@@ -140,7 +141,7 @@ impl CheckpointManager {
         self.store.trouble.as_ref().map(drop).ok_or_else(|| {
             Refusal::new(
                 "the leader has not seen the store fail, so its checkpoints are kept",
-                "`spareline checkpoint save --durable` tries the store",
+                "if the store has only been moved, set `store` to its new location",
             )
         })
     }
@@ -179,10 +180,7 @@ impl CheckpointManager {
         for step in retention::expired(&tier, cluster.spec.keep_last_checkpoints as usize) {
             self.proposals.add(CatalogEntry::Expire { step, tier: Tier::Store });
         }
-        // A checkpoint that is only on the disks may yet be pinned or rewound to, and then uploaded.
-        let newest = tier.last().map(|it| it.step);
-        let keep: Vec<_> =
-            cluster.catalog.iter().map(|it| it.step).filter(|&it| Some(it) <= newest).collect();
+        let keep = Self::kept_by_sweep(cluster);
         let sweeping = self.jobs.iter().any(|(_, job)| matches!(job, Job::Sweep { .. }));
         // The sweep does not wait for pending entries: with frequent saves, there always are some.
         if keep != self.swept && !sweeping {
@@ -192,6 +190,12 @@ impl CheckpointManager {
                 Job::Sweep { keep, retired: cluster.catalog.retired().collect() },
             );
         }
+    }
+
+    /// A checkpoint that is only on the disks may yet be pinned or rewound to, and then uploaded.
+    pub(super) fn kept_by_sweep(cluster: &ClusterView) -> Vec<Step> {
+        let newest = cluster.catalog.in_tier(Tier::Store).next_back().map(|it| it.step);
+        cluster.catalog.iter().map(|it| it.step).filter(|&it| Some(it) <= newest).collect()
     }
 
     /// Gives a job that needs only the store to some live host.
@@ -204,7 +208,7 @@ impl CheckpointManager {
     }
 }
 
-fn manifest(cluster: &ClusterView, checkpoint: &Checkpoint) -> Manifest {
+pub(super) fn manifest(cluster: &ClusterView, checkpoint: &Checkpoint) -> Manifest {
     Manifest {
         run: cluster.run,
         run_name: cluster.spec.name.clone(),

@@ -272,13 +272,21 @@ impl Leader {
             return None;
         }
         self.checkpoint_manager.request_save();
+        let is_new = self.stopping_since.is_none();
+        let is_store_settled = self.with_cluster(now, run_state, |it, cluster| {
+            if is_new {
+                it.begin_stop(cluster);
+            }
+            it.has_settled_store(cluster)
+        });
+        let view = self.sessions.view(now, run_state);
         let began =
             self.checkpoint_manager.progressed_at().max(*self.stopping_since.get_or_insert(now));
         // A vote that can still be had is waited for like the save, because nothing is saved without it.
         let may_save = is_settled || last_vote::has_voters(view);
         let timeout =
             if may_save { view.timeouts().final_save } else { view.heartbeat_timeout * 2 };
-        let is_over = is_saved && is_settled && is_retired
+        let is_over = is_saved && is_settled && is_retired && is_store_settled
             || now > began + timeout + view.timing().step.get() * 2;
         is_over.then(|| Entry::Stop { main_group: last_vote::main_group(view) })
     }

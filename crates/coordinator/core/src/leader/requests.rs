@@ -7,7 +7,10 @@ use spareline_protocol::{
 };
 
 use super::{Action, CommandId, Leader, LinkId, PendingRewind, settings::check_new_settings};
-use crate::run_state::{Entry, FailedUpdate, Role, RunState, Tier};
+use crate::{
+    checkpointing::CheckpointManager,
+    run_state::{Entry, FailedUpdate, Role, RunState, Tier},
+};
 
 const COMMANDS_WAITING_MAX: usize = 4096;
 
@@ -168,6 +171,7 @@ impl Leader {
         let entry = match issued.command.clone() {
             Command::Save => {
                 self.checkpoint_manager.request_save();
+                self.with_cluster(self.now(), run_state, CheckpointManager::confirm_store);
                 return self.actions.push(Action::Answer(id, Ok(())));
             }
             // If the log lists nothing in the store, this only declares the store new.

@@ -90,6 +90,8 @@ impl StatusBuilder<'_> {
             let leader = coordinator.and_then(Coordinator::leader);
             status.checkpoints.is_store_outdated |=
                 spec.store.is_some() && leader.is_some_and(|it| it.has_unlogged_loss(run_state));
+            status.checkpoints.is_confirming_store =
+                leader.is_some_and(|it| it.checkpoint_manager().is_confirming());
             status.script_error = leader.and_then(|it| it.recurring_script_error(run_state));
             status.warnings = self.warnings(&status, run_state);
         }
@@ -329,6 +331,11 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
         steps_without_stored_sum: run_state.steps_without_stored_sum(),
         is_store_outdated: run_state.spec().store.is_some()
             && run_state.catalog().record() == RecordState::Outdated,
+        is_confirming_store: false,
+        pinned_only_on_disks: (run_state.catalog().in_tier(run_state::Tier::Disks))
+            .filter(|it| it.is_pinned && !it.is_durable() && run_state.spec().store.is_some())
+            .map(|it| it.step)
+            .collect(),
         disks: tier(run_state::Tier::Disks),
         store: run_state.spec().store.is_some().then(|| tier(run_state::Tier::Store)),
     };

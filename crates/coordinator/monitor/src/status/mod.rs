@@ -368,6 +368,12 @@ pub struct Checkpoints {
     /// The store has not been told of the latest rewind, divergence or loss, so its newest
     /// checkpoint may have weights that the run has left behind, and nothing there marks it.
     pub is_store_outdated: bool,
+    /// Whether a host is looking for the store's newest checkpoint, so that `store` may be too hopeful.
+    #[serde(default)]
+    pub is_confirming_store: bool,
+    /// The pinned checkpoints that the hosts' disks have, and the run's store lacks.
+    #[serde(default)]
+    pub pinned_only_on_disks: Vec<Step>,
 }
 
 impl Checkpoints {
@@ -375,8 +381,16 @@ impl Checkpoints {
     pub const STORE_OUTDATED: &str = "the store does not know of the latest rewind, divergence or loss, \
         so `export` and `--from-store` would take weights from it that the run has left behind";
 
-    /// Says which tier lacks `step`, if one does. A checkpoint reaches the store from the disks.
+    /// Says which tier lacks `step` or a pinned checkpoint, if one does. A checkpoint reaches the store from the disks.
     pub fn shortfall(&self, step: Step) -> Option<String> {
+        self.shortfall_of_step(step).or_else(|| {
+            let steps: Vec<_> = self.pinned_only_on_disks.iter().map(Step::to_string).collect();
+            let steps = (!steps.is_empty()).then(|| steps.join(", "))?;
+            Some(format!("these pinned checkpoints did not reach the store: {steps}"))
+        })
+    }
+
+    fn shortfall_of_step(&self, step: Step) -> Option<String> {
         if self.is_store_outdated {
             return Some(Self::STORE_OUTDATED.into());
         }

@@ -378,3 +378,41 @@ fn no_checkpoint_waits_for_a_machine_that_was_dismissed() {
     rig.run_to(15);
     assert_eq!(rig.complete, [10]);
 }
+
+#[test]
+fn a_stop_waits_for_a_pinned_checkpoint_and_counts_its_upload_as_progress() {
+    let mut rig = Rig::new(2, 2);
+    rig.store.is_down = true;
+    rig.run_to(20);
+    rig.paused = true;
+    rig.wait(2);
+    rig.store.is_down = false;
+    rig.wait(3);
+    assert_eq!(rig.durable.last(), Some(&20));
+    rig.ask(|manager, _, cluster| manager.begin_stop(cluster));
+    rig.wait(1);
+    assert!(rig.ask(|manager, _, cluster| manager.has_settled_store(cluster)));
+
+    rig.catalog.set_pinned(Step(10), true);
+    assert!(!rig.ask(|manager, _, cluster| manager.has_settled_store(cluster)));
+    let pinned_at = rig.now;
+    rig.wait(3);
+    assert_eq!(rig.durable.last(), Some(&10));
+    assert!(rig.ask(|manager, _, cluster| manager.has_settled_store(cluster)));
+    assert!(rig.checkpoint_manager.progressed_at() > pinned_at);
+}
+
+#[test]
+fn a_store_that_is_absent_at_a_stop_does_not_have_the_last_step() {
+    let mut rig = Rig::new(2, 2);
+    rig.run_to(10);
+    rig.paused = true;
+    rig.wait(3);
+    rig.store.is_absent = true;
+    rig.ask(|manager, _, cluster| manager.begin_stop(cluster));
+    rig.wait(3);
+    assert_eq!(rig.catalog.newest_in(Tier::Store), None);
+    rig.store.is_absent = false;
+    rig.wait(3);
+    assert!(rig.ask(|manager, _, cluster| manager.is_saved(cluster)));
+}

@@ -1,0 +1,81 @@
+//! Looks at the store before an operator is told that a checkpoint is there.
+//!
+//! The catalog only knows that the store had it once. A held run gives the store no work, so
+//! nothing else would notice that it has been emptied since.
+
+use spareline_protocol::{Job, Now, Outcome, Step};
+
+use super::{CheckpointManager, ClusterView, upload::manifest};
+use crate::run_state::{CatalogEntry, Checkpoint, Tier};
+
+impl CheckpointManager {
+    /// Has hosts look for the store's newest checkpoint, and for the pinned ones that could be
+    /// uploaded again. One that they do not find no longer counts as durable.
+    pub fn confirm_store(&mut self, cluster: &ClusterView) {
+        let newest = cluster.catalog.newest_in(Tier::Store);
+        let pinned = cluster.catalog.in_tier(Tier::Disks).filter(|it| it.is_pinned);
+        self.unconfirmed
+            .extend(pinned.filter(|it| it.is_durable()).map(|it| it.step).chain(newest));
+        // An answer that is on its way may be older than the question.
+        self.jobs.cancel(|_, job| matches!(job, Job::Confirm(_)));
+    }
+
+    /// Whether the catalog may still list a checkpoint as durable that hosts do not find.
+    pub fn is_confirming(&self) -> bool {
+        !self.unconfirmed.is_empty() || self.proposals.is_doubting()
+    }
+
+    pub(super) fn advance_confirmation(&mut self, now: Now, cluster: &ClusterView) {
+        let durable = |step: &Step| cluster.catalog.get(*step).filter(|it| it.is_durable());
+        // A stop must not wait for hosts that are gone.
+        let has_hosts = || cluster.living().next().is_some();
+        self.unconfirmed.retain(|step| durable(step).is_some() && has_hosts());
+        if let Some(checkpoint) = self.unconfirmed.last().and_then(durable)
+            && self.store.may_try(now)
+            && !self.jobs.iter().any(|(_, job)| matches!(job, Job::Confirm(_)))
+        {
+            let job = Job::Confirm(Box::new(manifest(cluster, checkpoint)));
+            self.assign_store_job(now, cluster, job);
+        }
+    }
+
+    pub(super) fn on_confirmed(&mut self, cluster: &ClusterView, step: Step, outcome: &Outcome) {
+        self.unconfirmed.remove(&step);
+        // A store that does not answer has lost nothing. But no stop may count on it, so the label
+        // is given if an upload can take it away again.
+        let can_be_uploaded =
+            |it: &Checkpoint| it.on_disks || cluster.rewinds.resumes_at(step) == cluster.position;
+        let is_doubtful = match outcome {
+            Outcome::Done => false,
+            Outcome::Missing(_) | Outcome::Damaged(_) => true,
+            _ => cluster.catalog.get(step).is_some_and(can_be_uploaded),
+        };
+        if is_doubtful {
+            self.progress.forget(Tier::Store, step);
+            self.proposals.add(CatalogEntry::Incomplete { step });
+        }
+    }
+
+    /// Call this once when a stop begins to save. A write that was delayed may have put a retired
+    /// checkpoint's manifest back, and a run that has stopped sweeps no more.
+    pub fn begin_stop(&mut self, cluster: &ClusterView) {
+        self.confirm_store(cluster);
+        self.swept.clear();
+    }
+
+    /// Whether a stop has nothing more to wait for in the store, besides its last step.
+    pub fn has_settled_store(&self, cluster: &ClusterView) -> bool {
+        if cluster.spec.store.is_none() || cluster.living().next().is_none() {
+            return true;
+        }
+        let is_owed = |it: &Checkpoint| {
+            it.is_pinned_in(Tier::Disks)
+                && !self.occupied.contains(&it.step)
+                && self.is_on_live_disks(cluster, it)
+        };
+        let is_swept = self.swept == Self::kept_by_sweep(cluster)
+            || self.store.trouble.is_some()
+            || self.is_reading_back(cluster);
+        !self.is_confirming() && is_swept && !cluster.catalog.in_tier(Tier::Disks).any(is_owed)
+    }
+}

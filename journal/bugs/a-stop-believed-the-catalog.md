@@ -1,0 +1,18 @@
+# A stop said that the store had what it lacked
+
+Ids: storage-3, storage-21, storage-13, and the missing syncs.
+
+**How it showed.** With a held run and an emptied store, `save --durable` and `stop --wait` exited 0, and `forget-store` was refused. A stop cut off the upload
+of a pinned checkpoint. A delayed write put the manifest of a swept checkpoint back, and a stopped run left it there.
+
+**Cause.** All three commands read only the catalog, and a stop looked only at the last step.
+
+**Fix.** They have a host look for the store's newest checkpoint, and for the pinned ones that the disks still have. One that it does not find is labelled incomplete, and so
+uploaded again. A stop also waits for pinned checkpoints, names those that are only on the disks, and sweeps once more. `Store::publish` checks the shards again after its write,
+and removes a manifest that has lost them. An export syncs its folder, a new store its parent, and a shard whose folder could not be synced is removed.
+
+**Tests.** `a_held_run_notices_what_its_store_has_lost`, `a_stop_sweeps_a_manifest_whose_write_was_delayed`, `a_store_that_is_absent_at_a_stop_does_not_have_the_last_step` and
+`a_stop_waits_for_a_pinned_checkpoint_and_counts_its_upload_as_progress`. The syncs have no test.
+
+**Cost.** A new job, two new fields in the status, and one more listing for each upload. A stop takes a few more requests to the store, and the uploads of its pins. If the store is down,
+it now waits for `final_save_s` and fails even if the last step was stored earlier. Without a live host nothing is looked for, and a write that lands after the run has stopped stays until it resumes.
