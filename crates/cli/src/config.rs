@@ -30,7 +30,8 @@ pub fn with_absolute_store(spec: RunSpec) -> Result<RunSpec, Refusal> {
     Ok(RunSpec { store, ..spec })
 }
 
-fn resolve_store(store: &str, folder: &Path) -> Result<String, Refusal> {
+/// The location, with a relative one resolved against `folder`, which may itself be relative.
+pub fn resolve_store(store: &str, folder: &Path) -> Result<String, Refusal> {
     if absolute_store(store, Path::new("/")) == store {
         return Ok(store.into());
     }

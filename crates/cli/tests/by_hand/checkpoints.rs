@@ -10,7 +10,10 @@ use serde_json::Value;
 use spareline_node::local::Port;
 use tempfile::tempdir;
 
-use crate::command::{eventually, output, spareline};
+use crate::{
+    cluster::Cluster,
+    command::{eventually, output, spareline},
+};
 
 const PARAMETERS: usize = 100_003;
 
@@ -314,4 +317,47 @@ fn a_stop_sweeps_a_manifest_whose_write_was_delayed() {
     fs::write(saved.join("manifest.json"), manifest).unwrap();
     output(dir, "stop --config run.toml --wait", 0);
     assert!(!saved.exists());
+}
+
+#[test]
+fn no_command_passes_over_what_it_cannot_read() {
+    let temp = tempdir().unwrap();
+    let dir = temp.path();
+    let (run, older) = held_and_saved(dir);
+    let step = newest_in_store(dir);
+    output(dir, &format!("checkpoint pin {step} --config run.toml"), 0);
+    let listed = output(dir, "checkpoint list --store store --json", 0).parse::<Value>().unwrap();
+    assert_eq!(listed[0]["pinned"], Value::Null);
+
+    fs::rename(dir.join("store"), dir.join("unmounted")).unwrap();
+    assert!(output(dir, "checkpoint verify --config run.toml", 1).contains("cannot use"));
+    fs::rename(dir.join("unmounted"), dir.join("store")).unwrap();
+
+    output(dir, "resume --config run.toml", 0);
+    eventually("a later step", || run.steps_of("committed").pop().filter(|&it| it > step));
+    output(dir, "stop --config run.toml --wait", 0);
+    let newest = older.with_file_name(format!("step-{:012}", newest_in_store(dir)));
+    fs::write(newest.join("manifest.json"), "{").unwrap();
+    assert!(output(dir, "checkpoint export out --store store", 2).contains("cannot be read"));
+    output(dir, "checkpoint list --store store", 1);
+    output(dir, &format!("checkpoint export out --store store --step {step}"), 0);
+}
+
+#[test]
+fn flags_that_ask_for_another_origin_are_refused() {
+    let temp = tempdir().unwrap();
+    let [parent, child] = ["parent", "child"].map(|name| temp.path().join(name));
+    Run::start(&parent, 1, "", "--steps 2").finish();
+    Run::start(&parent, 1, "", "--steps 4").finish();
+    Run::start(&child, 1, "--from-store ../parent/store", "--steps 1").finish();
+    let start = "coordinator --config run.toml --name c0 --dir c0 --from-store";
+    for flags in ["../parent/store --from-step 2", "../parent/store --from-run other", "store"] {
+        assert!(output(&child, &format!("{start} {flags}"), 2).contains("starts from step 4"));
+    }
+    assert!(output(&parent, &format!("{start} ../child/store"), 2).contains("did not start from"));
+
+    let mut cluster = Cluster::new();
+    cluster.start_with("c0", &format!("--from-store {}", parent.join("store").display()));
+    cluster.start(&["c1", "c2"]);
+    assert!(cluster.refusal("init").contains("c1 has no --from-store"));
 }

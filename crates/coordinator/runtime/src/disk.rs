@@ -158,6 +158,12 @@ impl RunLabel {
                 "pass a new folder as --dir to begin a new run, or that run's configuration to resume it",
             ));
         }
+        if self.spec.origin.is_none() && spec.origin.is_some() {
+            return Err(Refusal::new(
+                format!("{} holds a run that did not start from a checkpoint", dir.display()),
+                "pass a new folder as --dir to start from one, or leave out --from-store to resume that run",
+            ));
+        }
         Ok(())
     }
 }

@@ -83,9 +83,20 @@ pub fn encode(manifest: &Manifest) -> Vec<u8> {
         shards: manifest.shards.iter().map(entry).collect(),
         step_log: spans.collect(),
     };
-    let object = serde_json::to_vec(&document).expect("a manifest has only strings as keys");
+    with_checksum(&serde_json::to_vec(&document).expect("a manifest has only strings as keys"))
+}
+
+/// The JSON object, with the checksum of all its fields as the first one.
+pub(super) fn with_checksum(object: &[u8]) -> Vec<u8> {
     let fields = &object[1..];
     [head(fields).as_bytes(), fields].concat()
+}
+
+pub(super) fn check_checksum(bytes: &[u8]) -> Result<(), String> {
+    match bytes.split_at_checked(HEAD_BYTES) {
+        Some((found, fields)) if found == head(fields).as_bytes() => Ok(()),
+        _ => Err("its checksum is wrong".into()),
+    }
 }
 
 fn head(fields: &[u8]) -> String {
@@ -101,10 +112,7 @@ pub fn decode(bytes: &[u8]) -> Result<Manifest, String> {
     if format != FORMAT {
         return Err(format!("it has format {format}, and this release reads format {FORMAT}"));
     }
-    let parts = bytes.split_at_checked(HEAD_BYTES);
-    if parts.is_none_or(|(found, fields)| found != head(fields).as_bytes()) {
-        return Err("its checksum is wrong".into());
-    }
+    check_checksum(bytes)?;
     let document: Document = serde_json::from_slice(bytes).map_err(|error| error.to_string())?;
     let Document { step, groups, ranks, .. } = document;
     let shards = document.shards.iter().map(|entry| decode_shard(step, entry));

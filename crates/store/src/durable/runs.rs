@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use object_store::{ObjectStoreExt, path::Path};
 use spareline_protocol::{LogId, RunId, RunRecord, Step};
 
-use super::store::{Store, StoreError, unavailable};
+use super::{
+    manifest::{check_checksum, with_checksum},
+    store::{Store, StoreError, unavailable},
+};
 use crate::blocking::blocking;
 
 const RECORD: &str = "run.json";
@@ -83,12 +86,13 @@ impl Store {
     /// The run's record, if the store has one.
     pub async fn record(&self, run: RunId) -> Result<Option<RunRecord>, StoreError> {
         let Some(path) = self.latest_record(run).await? else { return Ok(None) };
-        let bytes = match self.client()?.get(&path).await {
-            Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            found => found?.bytes().await?,
-        };
-        serde_json::from_slice(&bytes)
-            .map_err(|error| StoreError::Damaged(format!("cannot read {path}: {error}")))
+        // Nothing removes a record, so one that is listed and not found may be there after all.
+        let bytes = self.client()?.get(&path).await.map_err(unavailable)?.bytes().await?;
+        let record = decode(&bytes).and_then(|record| match record_path(&record) {
+            written if written == path => Ok(Some(record)),
+            written => Err(format!("it has the contents of {written}")),
+        });
+        record.map_err(|why| StoreError::Damaged(format!("cannot read {path}: {why}")))
     }
 
     /// The object that has the run's record as of the latest log entry.
@@ -109,9 +113,20 @@ impl Store {
             return Err(unavailable("its folder does not exist; is it mounted?"));
         }
         let json = serde_json::to_vec(record).expect("a record has only strings as keys");
-        self.client()?.put(&record_path(record), json.into()).await.map_err(unavailable)?;
+        self.client()?
+            .put(&record_path(record), with_checksum(&json).into())
+            .await
+            .map_err(unavailable)?;
         Ok(())
     }
+}
+
+fn decode(bytes: &[u8]) -> Result<RunRecord, String> {
+    // The first release wrote no checksum.
+    if !bytes.starts_with(br#"{"run":"#) {
+        check_checksum(bytes)?;
+    }
+    serde_json::from_slice(bytes).map_err(|error| error.to_string())
 }
 
 /// Each version of a record has a name of its own. A host may be paused in the middle of a write,

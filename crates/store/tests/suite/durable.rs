@@ -230,3 +230,20 @@ async fn a_write_that_lands_after_that_of_a_later_record_changes_nothing() {
     }
     assert_eq!(store.record(RUN).await.unwrap(), Some(record_at(20)));
 }
+
+#[tokio::test]
+async fn every_change_of_one_bit_in_a_record_is_caught_and_an_old_record_is_read() {
+    let dir = tempdir().unwrap();
+    let store = Store::open(dir.path().to_str().unwrap()).unwrap();
+    store.write_record(&crate::record()).await.unwrap();
+    let path = dir.path().join(format!("{RUN}/run.json"));
+    let sound = fs::read(&path).unwrap();
+    for bit in 0..sound.len() * 8 {
+        let mut bytes = sound.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        fs::write(&path, bytes).unwrap();
+        assert!(matches!(store.record(RUN).await, Err(StoreError::Damaged(_))), "{bit}");
+    }
+    fs::write(&path, serde_json::to_vec(&crate::record()).unwrap()).unwrap();
+    assert_eq!(store.record(RUN).await.unwrap(), Some(crate::record()));
+}

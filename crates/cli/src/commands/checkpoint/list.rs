@@ -22,14 +22,18 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let locator = args.location.search().await?;
-    locator.unreadable.iter().for_each(|why| eprintln!("warning: {why}"));
+    locator.unreadable.iter().for_each(|it| eprintln!("error: {}", it.why));
+    let exit = Exit::from_verdict(locator.unreadable.is_empty());
     let mut out = io::stdout().lock();
     if args.json {
-        writeln!(out, "{:#}", locator.checkpoints.iter().map(to_json).collect::<Value>())?;
-        return Ok(Exit::Success);
+        let all = locator.checkpoints.iter().map(|it| to_json(it, locator.knows_labels_of(it.run)));
+        writeln!(out, "{:#}", all.collect::<Value>())?;
+        return Ok(exit);
     }
     if locator.checkpoints.is_empty() {
         eprintln!("there is no complete checkpoint yet");
+    } else if locator.network.is_none() {
+        eprintln!("only a live run knows which checkpoints are pinned");
     }
     for of_run in locator.checkpoints.chunk_by(|a, b| a.run == b.run) {
         let Found { run, run_name, origin, .. } = &of_run[0];
@@ -39,25 +43,26 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         for found in of_run {
             let (step, size) = (found.step.0, HumanBytes(found.size_bytes()).to_string());
             let (shards, tiers) = (found.shards.len(), tiers(found).join(", "));
-            let pinned = if found.is_pinned { " (pinned)" } else { "" };
+            let pinned = if found.is_pinned == Some(true) { " (pinned)" } else { "" };
             let label = match found {
                 Found { is_lost: true, .. } => " (given up when a loss was accepted)",
                 Found { is_diverged: true, .. } => " (from before a replay diverged)",
                 Found { is_abandoned: true, .. } => " (abandoned by a rewind)",
-                Found { has_failed_read: true, .. } => " (a read from the store has failed)",
+                Found { has_failed_read: Some(true), .. } => " (a read from the store has failed)",
                 _ => "",
             };
             writeln!(out, "{step:>10}  {size:>12}  {shards:>6}  {tiers}{pinned}{label}")?;
         }
     }
-    Ok(Exit::Success)
+    Ok(exit)
 }
 
 fn tiers(found: &Found) -> Vec<&'static str> {
     found.on_disks.then_some("disks").into_iter().chain(found.in_store.then_some("store")).collect()
 }
 
-fn to_json(found: &Found) -> Value {
+/// What is not known is `null`.
+fn to_json(found: &Found, has_labels: bool) -> Value {
     let origin = found.origin.as_ref();
     json!({
         "run": found.run.to_string(),
@@ -69,8 +74,8 @@ fn to_json(found: &Found) -> Value {
         "shards": found.shards.len(),
         "tiers": tiers(found),
         "pinned": found.is_pinned,
-        "abandoned": found.is_abandoned,
-        "diverged": found.is_diverged,
+        "abandoned": has_labels.then_some(found.is_abandoned),
+        "diverged": has_labels.then_some(found.is_diverged),
         "failed_read": found.has_failed_read,
     })
 }

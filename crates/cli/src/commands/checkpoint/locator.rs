@@ -29,13 +29,22 @@ pub struct Location {
 pub struct Locator {
     /// By run, oldest first.
     pub checkpoints: Vec<Found>,
-    /// Manifests that are there, but cannot be read.
-    pub unreadable: Vec<String>,
-    /// The runs whose records cannot be read, so that it is not known which weights they have left.
-    without_record: Vec<RunId>,
+    /// The manifests and records that are there, but cannot be read.
+    pub unreadable: Vec<Unreadable>,
     pub store: Option<Store>,
+    /// Why a live run's store could not be opened.
+    pub store_trouble: Option<String>,
     /// Set for a live run.
     pub network: Option<Network>,
+}
+
+pub struct Unreadable {
+    run: RunId,
+    /// The run's name, if anything of the run can be read.
+    run_name: Option<String>,
+    /// The step of a manifest, or `None` for the record that shows which weights the run has left.
+    pub step: Option<Step>,
+    pub why: String,
 }
 
 pub struct Found {
@@ -46,8 +55,8 @@ pub struct Found {
     pub ranks: u32,
     pub on_disks: bool,
     pub in_store: bool,
-    /// Whether it is pinned. Only a live run knows, so it is false when only a store is read.
-    pub is_pinned: bool,
+    /// Whether it is pinned. Only a live run knows.
+    pub is_pinned: Option<bool>,
     /// Whether a rewind has abandoned this step.
     pub is_abandoned: bool,
     /// Whether the run has gone on from other weights, after a replay or `accept-loss`.
@@ -55,7 +64,7 @@ pub struct Found {
     /// Whether `accept-loss` is the reason. Its step number then belongs to another step.
     pub is_lost: bool,
     /// Whether a host has failed to read a shard from the store. Only a live run knows.
-    pub has_failed_read: bool,
+    pub has_failed_read: Option<bool>,
     pub shards: Vec<(Shard, Vec<Holder>)>,
 }
 
@@ -94,9 +103,12 @@ impl Location {
         let spareline_protocol::ConfigFile { run: spec, run_id, .. } = self.cluster.resolve()?;
         let location = spec.as_ref().and_then(|spec| spec.store.as_deref());
         match (Locator::of_run(&self.cluster).await, location) {
-            (Ok(locator), location) => {
+            (Ok((locator, logged)), location) => {
                 // The store may not be mounted on this machine, and the hosts' disks may be enough.
-                Ok(Locator { store: location.and_then(|at| Store::open(at).ok()), ..locator })
+                Ok(match location.or(logged.as_deref()).map(Store::open).transpose() {
+                    Ok(store) => Locator { store, ..locator },
+                    Err(why) => Locator { store_trouble: Some(why.cause), ..locator },
+                })
             }
             (Err(error), Some(location)) if error.downcast_ref::<Refusal>().is_none() => {
                 eprintln!("the run does not answer: reading only its store, {location}");
@@ -115,9 +127,9 @@ impl Locator {
         let (store, mut locator) = (Store::open(location)?, Self::default());
         let context = || format!("cannot read the store {location}");
         for run in store.runs().await.with_context(context)? {
+            let mut errors = Vec::new();
             let record = store.record(run).await.unwrap_or_else(|error| {
-                locator.unreadable.push(error.to_string());
-                locator.without_record.push(run);
+                errors.push((None, error));
                 None
             });
             for step in store.steps(run).await.with_context(context)? {
@@ -135,22 +147,31 @@ impl Locator {
                         ranks: manifest.ranks,
                         on_disks: false,
                         in_store: true,
-                        is_pinned: false,
-                        has_failed_read: false,
+                        is_pinned: None,
+                        has_failed_read: None,
                         shards: manifest.shards.into_iter().map(|shard| (shard, vec![])).collect(),
                     }),
                     Err(error) if store.is_published(run, step).await.with_context(context)? => {
-                        locator.unreadable.push(error.to_string());
+                        errors.push((Some(step), error));
                     }
                     // An upload that is under way, or was torn.
                     Err(_) => {}
                 }
             }
+            let sibling = locator.checkpoints.last().filter(|found| found.run == run);
+            let run_name = record.map(|it| it.run_name).or(sibling.map(|it| it.run_name.clone()));
+            locator.unreadable.extend(errors.into_iter().map(|(step, error)| Unreadable {
+                run,
+                run_name: run_name.clone(),
+                step,
+                why: error.to_string(),
+            }));
         }
         Ok(Self { store: Some(store), ..locator })
     }
 
-    async fn of_run(cluster: &options::Cluster) -> anyhow::Result<Self> {
+    /// What a live run has, and the location of its store.
+    async fn of_run(cluster: &options::Cluster) -> anyhow::Result<(Self, Option<String>)> {
         let client = cluster.client()?;
         let (catalog, status) = (client.catalog().await?, client.status(Detail::Hosts).await?);
         let run = status.run_id.as_deref().and_then(|id| u64::from_str_radix(id, 16).ok());
@@ -171,11 +192,11 @@ impl Locator {
             ranks: status.hosts_per_group,
             on_disks: checkpoint.on_disks,
             in_store: checkpoint.in_store,
-            is_pinned: checkpoint.is_pinned,
+            is_pinned: Some(checkpoint.is_pinned),
             is_abandoned: checkpoint.is_abandoned,
             is_diverged: checkpoint.is_diverged,
             is_lost: false,
-            has_failed_read: checkpoint.in_store && checkpoint.is_incomplete_in_store,
+            has_failed_read: Some(checkpoint.in_store && checkpoint.is_incomplete_in_store),
             shards: (checkpoint.shards.iter())
                 .map(|placed| {
                     let holders = placed.holders.iter().filter(|_| checkpoint.on_disks);
@@ -184,19 +205,30 @@ impl Locator {
                 .collect(),
         });
         let network = Some(cluster.network()?);
-        Ok(Self { checkpoints: checkpoints.collect(), network, ..Self::default() })
+        let locator = Self { checkpoints: checkpoints.collect(), network, ..Self::default() };
+        Ok((locator, status.checkpoints.store_location))
     }
 
     pub fn keep_run(&mut self, run: Option<&str>) {
         if let Some(run) = run {
             self.checkpoints.retain(|found| found.run_name == run || found.run.to_string() == run);
+            let is_id = self.checkpoints.iter().any(|found| found.run.to_string() == run);
+            self.unreadable.retain(|it| {
+                it.run.to_string() == run
+                    || !is_id && it.run_name.as_ref().is_none_or(|it| it == run)
+            });
         }
+    }
+
+    /// Whether it is known which of this run's checkpoints are abandoned or diverged.
+    pub fn knows_labels_of(&self, run: RunId) -> bool {
+        !self.unreadable.iter().any(|it| it.run == run && it.step.is_none())
     }
 
     /// The checkpoint of this step, or the newest that is neither abandoned nor diverged. It fails if
     /// there are several runs to choose from.
     pub fn pick(&self, step: Option<u64>, run_flag: &str) -> Result<&Found, Refusal> {
-        for why in &self.unreadable {
+        for Unreadable { why, .. } in &self.unreadable {
             eprintln!("warning: {why}");
         }
         let runs = self.checkpoints.chunk_by(|a, b| a.run == b.run);
@@ -205,8 +237,7 @@ impl Locator {
             let cause = format!("the store has checkpoints of several runs: {}", runs.join(", "));
             return Err(Refusal::new(cause, format!("choose one with {run_flag} ID")));
         }
-        if step.is_none() && self.checkpoints.iter().any(|it| self.without_record.contains(&it.run))
-        {
+        if step.is_none() && self.checkpoints.iter().any(|it| !self.knows_labels_of(it.run)) {
             return Err(Refusal::new(
                 "without its run.json, the store does not show which checkpoints the run has left behind",
                 "name the checkpoint's step, or start the coordinators, which write that file again",
@@ -214,15 +245,26 @@ impl Locator {
         }
         let is_current = |found: &Found| !found.is_abandoned && !found.is_diverged;
         let mut newest_first = self.checkpoints.iter().rev();
-        let found = newest_first
-            .find(|found| step.map_or(is_current(found), |step| found.step.0 == step))
-            .ok_or_else(|| {
-                let of_step = step.map(|step| format!(" of step {step}")).unwrap_or_default();
-                Refusal::new(
-                    format!("there is no complete checkpoint{of_step}"),
-                    "`spareline checkpoint list` shows what there is; `checkpoint save` makes one",
-                )
-            })?;
+        let found =
+            newest_first.find(|found| step.map_or(is_current(found), |step| found.step.0 == step));
+        let may_be_meant = |it: &&Unreadable| match (step, found) {
+            (Some(step), _) => found.is_none() && it.step == Some(Step(step)),
+            (None, Some(found)) => it.step.is_some_and(|at| it.run != found.run || at > found.step),
+            (None, None) => it.step.is_some(),
+        };
+        if let Some(Unreadable { why, .. }) = self.unreadable.iter().rfind(may_be_meant) {
+            return Err(Refusal::new(
+                format!("the checkpoint that is meant may be one that cannot be read: {why}"),
+                "repair the store, or name the step of a checkpoint that `spareline checkpoint list` shows",
+            ));
+        }
+        let found = found.ok_or_else(|| {
+            let of_step = step.map(|step| format!(" of step {step}")).unwrap_or_default();
+            Refusal::new(
+                format!("there is no complete checkpoint{of_step}"),
+                "`spareline checkpoint list` shows what there is; `checkpoint save` makes one",
+            )
+        })?;
         let Found { run, step, .. } = found;
         if found.is_lost {
             return Err(Refusal::new(

@@ -4,8 +4,10 @@ use std::{fs, io, path::Path};
 
 use anyhow::Context;
 use spareline_protocol::{Origin, Refusal, RunSpec};
+use spareline_store::{Store, is_same_store};
 
 use super::locator::Locator;
+use crate::config::resolve_store;
 
 /// The file in a coordinator's folder that records the origin. The store may gain newer
 /// checkpoints, but a restart must use the same one.
@@ -32,10 +34,47 @@ impl FromStore {
         let Some(location) = &self.from_store else { return Ok(()) };
         let remembered = fs::read(dir.join(REMEMBERED)).ok();
         spec.origin = Some(match remembered.and_then(|json| serde_json::from_slice(&json).ok()) {
-            Some(origin) => origin,
+            Some(origin) => {
+                self.check(Some(&origin)).await?;
+                origin
+            }
             None => self.find(location).await.context("cannot use --from-store")?,
         });
         Ok(())
+    }
+
+    /// Refuses flags that ask for another origin than the folder has `recorded`. The same flags pass
+    /// even after that checkpoint has been cleared away.
+    pub async fn check(&self, recorded: Option<&Origin>) -> Result<(), Refusal> {
+        let Some(location) = &self.from_store else { return Ok(()) };
+        let location = resolve_store(location, Path::new(""))?;
+        let has = match recorded {
+            Some(origin) if self.may_mean(&location, origin).await => return Ok(()),
+            Some(Origin { store, run, step }) => format!("step {step} of run {run} in {store}"),
+            None => "the script's own initial state".into(),
+        };
+        Err(Refusal::new(
+            format!(
+                "--from-store asks for another start, but the run in this folder starts from {has}"
+            ),
+            "pass a new folder as --dir to start from that checkpoint, or leave out the --from flags \
+             to resume this run",
+        ))
+    }
+
+    async fn may_mean(&self, location: &str, origin: &Origin) -> bool {
+        let record = match Store::open(location) {
+            Ok(store) => store.record(origin.run).await.ok().flatten(),
+            Err(_) => None,
+        };
+        let is_id = |run: &str| run.len() == 16 && u64::from_str_radix(run, 16).is_ok();
+        let is_run = |run: &String| {
+            *run == origin.run.to_string()
+                || record.as_ref().map_or(!is_id(run), |record| record.run_name == *run)
+        };
+        (record.is_some() || is_same_store(location, &origin.store))
+            && self.from_run.as_ref().is_none_or(is_run)
+            && self.from_step.is_none_or(|step| step == origin.step.0)
     }
 
     /// Records the origin in `dir`. Call it after the coordinator has locked that folder.
@@ -50,18 +89,9 @@ impl FromStore {
     }
 
     async fn find(&self, location: &str) -> anyhow::Result<Origin> {
-        // Hosts need not share this process's working directory.
-        let store = if location.contains("://") {
-            location.to_owned()
-        } else {
-            std::path::absolute(location)?.display().to_string()
-        };
+        let store = resolve_store(location, Path::new(""))?;
         let mut locator = Locator::of_store(&store).await?;
         locator.keep_run(self.from_run.as_deref());
-        // The manifest that cannot be read may be the newest.
-        if let Some(why) = locator.unreadable.first().filter(|_| self.from_step.is_none()) {
-            anyhow::bail!(Refusal::new(why.clone(), "name a sound checkpoint with --from-step"));
-        }
         let found = locator.pick(self.from_step, "--from-run")?;
         let origin = Origin { store, run: found.run, step: found.step };
         tracing::info!(run = %origin.run, step = %origin.step, "starting from a checkpoint");

@@ -8,13 +8,19 @@ use spareline_protocol::{Refusal, Shard};
 use spareline_store::{RateLimit, check_local, check_remote};
 
 use super::{
-    locator::{Found, Holder, Location, Locator, describe},
+    locator::{Found, Holder, Location, Locator, Unreadable, describe},
     progress_bar::bytes_bar,
 };
 use crate::{exit::Exit, options::Cluster};
 
 /// The number of shards that are checked at once. Each check may hold a whole shard in memory.
 const SHARDS_AT_ONCE: usize = 4;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Tier {
+    Disks,
+    Store,
+}
 
 /// Read every copy of every shard and check it; exit 1 unless all are sound
 ///
@@ -35,7 +41,7 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let locator = args.location.search().await?;
     let mut all_sound = locator.unreadable.is_empty();
-    for why in &locator.unreadable {
+    for Unreadable { why, .. } in &locator.unreadable {
         writeln!(io::stdout(), "{why}")?;
     }
     let chosen = if args.step.is_some() || (locator.checkpoints.is_empty() && all_sound) {
@@ -44,19 +50,35 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         &locator.checkpoints
     };
     for found in chosen {
-        let problems = verify(&locator, found).await;
-        // A live run clears old checkpoints, perhaps while one is being read.
-        let is_it = |other: &Found| {
-            (other.run, other.step) == (found.run, found.step)
-                && (other.on_disks, other.in_store) >= (found.on_disks, found.in_store)
-        };
-        let verdict = if problems.is_empty() {
-            format!("{} shards are sound{}", found.shards.len(), scope(&locator, found))
-        } else if !args.location.search().await?.checkpoints.iter().any(is_it) {
-            "replaced by a newer one meanwhile".into()
-        } else {
-            all_sound = false;
-            format!("bad copies: {}\n  {}", problems.len(), problems.join("\n  "))
+        let mut problems = verify(&locator, found).await;
+        let mut tiers = (found.on_disks, found.in_store);
+        if !problems.is_empty() {
+            // A live run clears old checkpoints, perhaps while one is being read.
+            let later = args.location.search().await?;
+            if later.network.is_some() == locator.network.is_some()
+                && later.unreadable.iter().all(|it| it.step != Some(found.step))
+            {
+                let is_it = |it: &&Found| (it.run, it.step) == (found.run, found.step);
+                let it = later.checkpoints.iter().find(is_it);
+                tiers.0 &= it.is_some_and(|it| it.on_disks);
+                tiers.1 &= it.is_some_and(|it| it.in_store);
+            }
+            problems.retain(|(tier, _)| if *tier == Tier::Disks { tiers.0 } else { tiers.1 });
+        }
+        let problems: Vec<_> = problems.into_iter().map(|(_, problem)| problem).collect();
+        let sound = |scope| format!("{} shards are sound {scope}", found.shards.len());
+        let verdict = match tiers {
+            _ if !problems.is_empty() => {
+                all_sound = false;
+                format!("bad copies: {}\n  {}", problems.len(), problems.join("\n  "))
+            }
+            (true, true) => sound("on the disks and in the store"),
+            (true, false) => sound("on the disks"),
+            (false, true) => sound("in the store"),
+            (false, false) => {
+                all_sound &= args.step.is_none();
+                "replaced by a newer one meanwhile".into()
+            }
         };
         writeln!(io::stdout(), "run {} step {}: {verdict}", found.run, found.step)?;
     }
@@ -103,24 +125,15 @@ pub async fn verify_without_hosts(
     Err(Refusal::new(cause, hint).into())
 }
 
-fn scope(locator: &Locator, found: &Found) -> &'static str {
-    match (found.on_disks, found.in_store, locator.store.is_some()) {
-        (true, true, true) => " on the disks and in the store",
-        (true, true, false) => " on the disks; pass --store to check the store",
-        (true, false, _) => " on the disks",
-        (false, _, true) => " in the store",
-        (false, _, false) => " as far as the log knows; pass --store to read them",
-    }
-}
-
-async fn verify(locator: &Locator, found: &Found) -> Vec<String> {
+/// Each problem, with the tier that has it.
+async fn verify(locator: &Locator, found: &Found) -> Vec<(Tier, String)> {
     let bar = &bytes_bar(format!("verifying step {}", found.step), found.size_bytes());
     let checks = stream::iter(&found.shards).map(|(shard, holders)| async move {
         let problems = problems_of(locator, found, shard, holders).await;
         bar.inc(shard.size_bytes);
         problems
             .into_iter()
-            .map(|problem| format!("{}: {problem}", describe(shard)))
+            .map(|(tier, problem)| (tier, format!("{}: {problem}", describe(shard))))
             .collect::<Vec<_>>()
     });
     let mut problems = checks.buffered(SHARDS_AT_ONCE).concat().await;
@@ -129,7 +142,10 @@ async fn verify(locator: &Locator, found: &Found) -> Vec<String> {
     if let Some(store) = locator.store.as_ref().filter(|_| found.in_store)
         && let Err(error) = store.manifest(found.run, found.step).await
     {
-        problems.push(error.to_string());
+        problems.push((Tier::Store, error.to_string()));
+    }
+    if let Some(why) = locator.store_trouble.as_ref().filter(|_| found.in_store) {
+        problems.push((Tier::Store, why.clone()));
     }
     problems
 }
@@ -139,23 +155,23 @@ async fn problems_of(
     found: &Found,
     shard: &Shard,
     holders: &[Holder],
-) -> Vec<String> {
+) -> Vec<(Tier, String)> {
     let mut problems = Vec::new();
     for Holder { name, address } in holders {
         let Some((network, address)) = locator.network.as_ref().zip(*address) else {
-            problems.push(format!("{name} is down"));
+            problems.push((Tier::Disks, format!("{name} is down")));
             continue;
         };
         match check_remote(network, shard, address).await {
             Ok(true) => {}
-            Ok(false) => problems.push(format!("{name} has no sound copy")),
-            Err(error) => problems.push(format!("{name} does not answer: {error}")),
+            Ok(false) => problems.push((Tier::Disks, format!("{name} has no sound copy"))),
+            Err(error) => problems.push((Tier::Disks, format!("{name} does not answer: {error}"))),
         }
     }
     if let Some(store) = locator.store.as_ref().filter(|_| found.in_store)
         && let Err(error) = store.download(found.run, shard, &RateLimit::unlimited()).await
     {
-        problems.push(error.to_string());
+        problems.push((Tier::Store, error.to_string()));
     }
     problems
 }

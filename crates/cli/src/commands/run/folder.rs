@@ -68,6 +68,7 @@ impl RunFolder {
         match &before.run {
             Some(before) => {
                 check_same_run(before, &spec)?;
+                args.from_store.check(before.origin.as_ref()).await?;
                 check_new_store(before, &spec).await?;
             }
             None => args.from_store.apply(&mut spec, &path).await?,

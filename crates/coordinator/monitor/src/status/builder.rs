@@ -332,6 +332,7 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
         is_store_outdated: run_state.spec().store.is_some()
             && run_state.catalog().record() == RecordState::Outdated,
         is_confirming_store: false,
+        store_location: run_state.spec().store.clone(),
         pinned_only_on_disks: (run_state.catalog().in_tier(run_state::Tier::Disks))
             .filter(|it| it.is_pinned && !it.is_durable() && run_state.spec().store.is_some())
             .map(|it| it.step)

@@ -374,6 +374,9 @@ pub struct Checkpoints {
     /// The pinned checkpoints that the hosts' disks have, and the run's store lacks.
     #[serde(default)]
     pub pinned_only_on_disks: Vec<Step>,
+    /// Where the hosts find the store.
+    #[serde(default)]
+    pub store_location: Option<String>,
 }
 
 impl Checkpoints {

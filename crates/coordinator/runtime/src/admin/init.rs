@@ -101,6 +101,7 @@ impl Client {
             return Err(Error::Unavailable(absent.join("; ")));
         }
         check_all_are_listed(&disks)?;
+        check_same_origin(&disks)?;
         // The store's folder is created only if no host knows of an earlier run. Otherwise a
         // missing folder may be a store that is not mounted.
         let host = disks.iter().find_map(|disk| disk.host_of_a_run.as_ref());
@@ -183,6 +184,21 @@ fn check_all_are_listed(disks: &[DiskContents]) -> Result<(), Error> {
         ))),
         None => Ok(()),
     }
+}
+
+/// The first leader's origin becomes the run's, and any coordinator may be that leader.
+fn check_same_origin(disks: &[DiskContents]) -> Result<(), Error> {
+    let Some(pair) = disks.windows(2).find(|pair| pair[0].origin != pair[1].origin) else {
+        return Ok(());
+    };
+    let describe = |DiskContents { coordinator, origin, .. }: &DiskContents| match origin {
+        Some((run, step)) => format!("{coordinator} would start from step {step} of run {run}"),
+        None => format!("{coordinator} has no --from-store"),
+    };
+    Err(Error::Refused(Refusal::new(
+        format!("{}, but {}", describe(&pair[0]), describe(&pair[1])),
+        "start every coordinator on a new folder, with the same --from-store and --from-step",
+    )))
 }
 
 fn wait_if_unavailable(error: Error) -> Error {

@@ -90,6 +90,8 @@ pub(crate) struct DiskContents {
     pub has_entries: bool,
     /// A host that has told this coordinator of a run that it took part in.
     pub host_of_a_run: Option<(String, RunId)>,
+    /// The run and the step of the checkpoint that it would begin the run from.
+    pub origin: Option<(RunId, Step)>,
 }
 
 /// Consecutive steps of the log that list the same groups.

@@ -80,7 +80,9 @@ impl AdminHandler {
             Err(refusal) if refusal.kind == RefusalKind::NotLeader => Reply::NotLeader,
             Err(refusal) => Reply::Refused(refusal),
         };
-        self.commands.remove(&id).map(|asker| asker.send(reply));
+        if let Some(asker) = self.commands.remove(&id) {
+            let _ = asker.send(reply);
+        }
     }
 
     pub fn forget_commands(&mut self) {
