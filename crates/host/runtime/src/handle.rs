@@ -21,7 +21,8 @@ use crate::{
     task_queue::{Cancel, Next, Rosters, RunResult, TaskQueue},
 };
 
-/// Together with the threads of the trainer, the network and the snapshots, a host has at most six.
+/// Together with the threads of the trainer, the network and the snapshots, a host has at most six,
+/// besides those that work with the store.
 const DISK_THREADS_MAX: usize = 3;
 
 /// A running host. Dropping it closes its connections, which its peers take for its death.

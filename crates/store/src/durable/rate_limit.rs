@@ -3,14 +3,19 @@
 use std::time::Duration;
 
 use spareline_net::Network;
-use tokio::time::{Instant, sleep_until};
+use tokio::{
+    runtime::Handle,
+    time::{Instant, sleep_until},
+};
+
+use crate::blocking::run_on;
 
 /// The rate limit of one transfer. Time counts from when this value was created.
 pub struct RateLimit {
     began: Instant,
     /// 0: no limit.
     bytes_per_s: u64,
-    link: Option<Network>,
+    link: Option<(Network, Handle)>,
 }
 
 impl RateLimit {
@@ -24,10 +29,11 @@ impl RateLimit {
         Self { began: Instant::now(), bytes_per_s, link: None }
     }
 
-    /// Also counts the bytes against this host's link, where they yield to gradients.
+    /// Also counts the bytes against this host's link, where they yield to gradients. The wait for the
+    /// link runs on the host's `runtime`, so that a store which hangs cannot keep the link's turn.
     #[must_use]
-    pub fn over(self, network: Network) -> Self {
-        Self { link: Some(network), ..self }
+    pub fn over(self, network: Network, runtime: Handle) -> Self {
+        Self { link: Some((network, runtime)), ..self }
     }
 
     /// Waits until this range may be sent, which is when the limit has allowed all bytes before it.
@@ -36,8 +42,9 @@ impl RateLimit {
     /// hit it with all of them at once. The checkpoint manager starts so few that their first parts
     /// are only a small burst.
     pub(super) async fn admit(&self, range: &std::ops::Range<u64>) {
-        if let Some(link) = &self.link {
-            link.admit_bulk((range.end - range.start) as usize).await;
+        if let Some((link, runtime)) = self.link.clone() {
+            let bytes = (range.end - range.start) as usize;
+            run_on(&runtime, async move { link.admit_bulk(bytes).await }).await;
         }
         self.wait_for_bytes(range.start).await;
     }

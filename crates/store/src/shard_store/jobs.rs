@@ -2,17 +2,22 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures_util::TryFutureExt;
 use spareline_protocol::{Job, JobId, Origin, Outcome, Shard, Source, Step};
-use tokio::time::Instant;
+use tokio::{runtime::Handle, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     ShardStore,
     disk::{Arrival, CheckMode},
     handle::RunningJob,
+    store_thread,
 };
-use crate::{RateLimit, Store, StoreError, blocking::blocking};
+use crate::{
+    RateLimit, Store, StoreError,
+    blocking::{blocking, run_on},
+};
 
 impl From<StoreError> for Outcome {
     fn from(error: StoreError) -> Self {
@@ -49,7 +54,7 @@ impl ShardStore {
     fn begin(&self, job_id: JobId, job: Job) -> RunningJob {
         let (shard_store, work) = (self.clone(), job.clone());
         let task = tokio::spawn(async move {
-            let outcome = shard_store.run(work).await.err().unwrap_or(Outcome::Done);
+            let outcome = shard_store.dispatch(work).await.err().unwrap_or(Outcome::Done);
             if outcome != Outcome::Done {
                 tracing::debug!(?outcome, "a checkpoint job failed");
             }
@@ -60,13 +65,25 @@ impl ShardStore {
         RunningJob { job, _task: AbortOnDropHandle::new(task), outcome: None }
     }
 
-    async fn run(&self, job: Job) -> Result<(), Outcome> {
+    async fn dispatch(&self, job: Job) -> Result<(), Outcome> {
+        let is_local = matches!(job, Job::Copy(_) | Job::Verify(_));
+        let (shard_store, host) = (self.clone(), Handle::current());
+        let work = async move { shard_store.run(job, &host).await };
+        if is_local {
+            work.await
+        } else {
+            run_on(&store_thread::handle().map_err(failed)?, work).await
+        }
+    }
+
+    /// A job that needs the store uses the local disk only on the `host`'s runtime.
+    async fn run(&self, job: Job, host: &Handle) -> Result<(), Outcome> {
         let run = self.0.config.run;
         match job {
             Job::Copy(source) => self.copy(source).await,
             Job::Verify(step) => self.verify(step).await,
-            Job::Upload { shard, bytes_per_s } => self.upload(shard, bytes_per_s).await,
-            Job::Download { shard, bytes_per_s } => self.download(shard, bytes_per_s).await,
+            Job::Upload { shard, bytes_per_s } => self.upload(shard, bytes_per_s, host).await,
+            Job::Download { shard, bytes_per_s } => self.download(shard, bytes_per_s, host).await,
             Job::Publish { manifest, retired, loss } => {
                 self.reported_store().await?.publish(&manifest, &retired, loss).await?;
                 // The store may have been unmounted in the meantime.
@@ -117,27 +134,37 @@ impl ShardStore {
         Ok(())
     }
 
-    async fn upload(&self, shard: Shard, bytes_per_s: u64) -> Result<(), Outcome> {
+    async fn upload(&self, shard: Shard, bytes_per_s: u64, host: &Handle) -> Result<(), Outcome> {
         let (run, store) = (self.0.config.run, self.present_store().await?);
         // Skip a shard that was uploaded under an earlier leader. Do not skip it if there is a
         // manifest, because that checkpoint may be uploaded again for damage to this object.
         if store.has(run, &shard).await? && !store.is_published(run, shard.id.step).await? {
             return Ok(());
         }
-        let rate_limit = RateLimit::at(bytes_per_s).over(self.0.config.network.clone());
+        let rate_limit =
+            RateLimit::at(bytes_per_s).over(self.0.config.network.clone(), host.clone());
         let hasher = Arc::default();
-        let read = |range| self.read_out(shard, range, Arc::clone(&hasher)).map_err(failed);
+        let read = |range| {
+            let (shard_store, hasher) = (self.clone(), Arc::clone(&hasher));
+            run_on(host, async move { shard_store.read_out(shard, range, hasher).await })
+                .map_err(failed)
+        };
         store.upload(run, &shard, read, &rate_limit).await
     }
 
-    async fn download(&self, shard: Shard, bytes_per_s: u64) -> Result<(), Outcome> {
+    async fn download(&self, shard: Shard, bytes_per_s: u64, host: &Handle) -> Result<(), Outcome> {
         let (run, rate_limit) = (self.0.config.run, RateLimit::at(bytes_per_s));
         // A failure says something about the shard only if the store was there before and after.
         let downloaded = self.present_store().await?.download(run, &shard, &rate_limit).await;
         if downloaded.is_err() {
             self.reported_store().await?;
         }
-        let bytes = downloaded?;
+        let (shard_store, bytes) = (self.clone(), downloaded?);
+        run_on(host, async move { shard_store.keep_download(shard, bytes).await }).await;
+        Ok(())
+    }
+
+    async fn keep_download(&self, shard: Shard, bytes: Bytes) {
         let (shard_store, blocks) = (self.clone(), [bytes.clone()]);
         let write = move || shard_store.create_partial()?.append(&blocks);
         if self.persist_shard(shard, blocking(write).await, Arrival::Copied).await.is_err() {
@@ -146,7 +173,6 @@ impl ShardStore {
                 state.in_memory.insert(shard, bytes);
             });
         }
-        Ok(())
     }
 
     /// Returns the store after reporting the log IDs of its manifests. This comes before a manifest

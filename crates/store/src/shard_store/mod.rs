@@ -5,7 +5,8 @@
 //! are synced and the history records it. It is listed as damaged as soon as any read fails, but
 //! only the leader's order removes its file.
 //!
-//! It runs as tasks on the host's runtime. Files and hashing go to the blocking pool.
+//! It runs as tasks on the host's runtime. Files and hashing go to the blocking pool. Jobs that
+//! need the durable tier have a thread of their own.
 
 mod direct;
 mod disk;
@@ -16,6 +17,7 @@ mod name;
 mod partial;
 mod serve;
 mod shard_writer;
+mod store_thread;
 mod stream;
 
 pub use self::{

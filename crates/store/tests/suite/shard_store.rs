@@ -430,3 +430,34 @@ async fn a_host_finds_an_origin_only_while_it_is_whole() {
     fs::remove_file(object).unwrap();
     assert!(matches!(host.run(Job::FindOrigin(origin)).await, Outcome::Missing(_)));
 }
+
+/// A named pipe, whose readers hang until this is dropped.
+struct HungFile(PathBuf);
+
+impl Drop for HungFile {
+    fn drop(&mut self) {
+        let _writer = fs::File::options().read(true).write(true).open(&self.0);
+        let _ = fs::remove_file(&self.0);
+    }
+}
+
+#[test]
+fn a_store_that_hangs_takes_no_thread_of_the_local_disk() {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+        let [dir, store] = [(); 2].map(|()| tempdir().unwrap());
+        let hung = HungFile(store.path().join(format!("{RUN}/step-000000000005/manifest.json")));
+        fs::create_dir_all(hung.0.parent().unwrap()).unwrap();
+        assert!(std::process::Command::new("mkfifo").arg(&hung.0).status().unwrap().success());
+        let mut host = Host::start(dir.path(), None);
+        let origin = Origin { store: store.path().display().to_string(), run: RUN, step: Step(5) };
+        let jobs = vec![(JobId::default(), Job::FindOrigin(origin))];
+        host.shard_store.storage_task(StorageTask::Jobs { jobs, in_store: vec![], store: None });
+        let saves = async {
+            for step in 1..=5 {
+                host.save(step, 1000).await;
+            }
+        };
+        timeout(Duration::from_secs(60), saves).await.expect("the saves wait for the store");
+    });
+}
