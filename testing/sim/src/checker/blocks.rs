@@ -35,7 +35,10 @@ impl World {
             })
         };
         let split = run_state.spec().group_ids().find(|&group| {
-            let is_bound = !spec.borrow_spares && run_state.participants().contains(group);
+            // Hosts that all name one domain have told the run of no other.
+            let is_bound = !spec.borrow_spares
+                && !self.shape.names_one_domain
+                && run_state.participants().contains(group);
             self.shape.machine_block() > 1 && is_split(group, self.shape.machine_block(), true)
                 || is_bound && is_split(group, spec.hosts_per_domain, false)
         });
