@@ -145,19 +145,29 @@ class CallHandler(Protocol):
 
 
 class GuardedWork(torch_compat.Work):
-    """A backend's `Work`, which is waited for by another function."""
+    """A backend's `Work`, which is waited for by another function.
 
-    def __init__(self, work: dist.Work, wait: Callable[[timedelta], bool]) -> None:
+    On NCCL an aborted operation counts as completed. So if `must_confirm`, every other way to learn
+    of its end goes through that function too, which raises for it.
+    """
+
+    def __init__(
+        self,
+        work: dist.Work,
+        wait: Callable[[timedelta], bool],
+        must_confirm: Callable[[], bool] = lambda: False,
+    ) -> None:
         super().__init__(work)
-        self._wait = wait
+        self._wait, self._must_confirm = wait, must_confirm
 
     def wait(self, timeout: timedelta = timedelta(0)) -> bool:
         return self._wait(timeout)
 
     def is_completed(self) -> bool:
-        return self.inner.is_completed()
+        return self.inner.is_completed() and self._confirm()
 
     def get_future(self) -> Any:
+        self._confirm()
         return self.inner.get_future()
 
     def result(self) -> list[Tensor]:
@@ -165,9 +175,14 @@ class GuardedWork(torch_compat.Work):
 
     def synchronize(self) -> None:
         self.inner.synchronize()
+        self._confirm()
 
     def block_current_stream(self) -> None:
         self.inner.block_current_stream()
+        self._confirm()
+
+    def _confirm(self) -> bool:
+        return not self._must_confirm() or self.wait()
 
 
 class ProxyGroup(torch_compat.ProcessGroup):

@@ -1,0 +1,97 @@
+"""Rank 0 makes each kind of call, which rank 1 never joins, and aborts it after its launch."""
+
+import os
+import threading
+import time
+from itertools import count
+from unittest.mock import Mock
+
+import torch
+import torch.distributed as dist
+from torch.distributed import _functional_collectives as functional
+from torch.distributed.device_mesh import DeviceMesh
+from torch.distributed.tensor import DTensor, Shard
+
+from spareline._native import Peer, UnavailableError
+from spareline.errors import GroupBroken
+from spareline.parallel.communicator import Communicator
+from spareline.parallel.process_group import GroupFactory
+from spareline.parallel.router import Router
+from spareline.tcp_store import StoreServer
+
+server, versions = StoreServer("127.0.0.1"), count()
+router = Router(Mock())
+router.stop_watching()
+router.bind(torch.device("cuda", 0))
+GroupFactory(router)
+dist.init_process_group("nccl", store=dist.HashStore(), rank=0, world_size=2)
+mesh = DeviceMesh.from_group(dist.group.WORLD, "cuda")
+[subgroup] = router.subgroups()
+
+
+def polled(work: dist.Work) -> None:
+    while not work.is_completed():
+        time.sleep(0.01)
+
+
+def batched(tensor: torch.Tensor) -> None:
+    for work in dist.batch_isend_irecv([dist.P2POp(dist.irecv, tensor, 1)]):
+        work.wait()
+
+
+class Reducing(torch.nn.Module):
+    def forward(self, tensor: torch.Tensor) -> None:
+        dist.all_reduce(tensor)
+
+
+CALLS = {
+    "synchronous": dist.all_reduce,
+    "wait": lambda it: dist.all_reduce(it, async_op=True).wait(),
+    "is_completed": lambda it: polled(dist.all_reduce(it, async_op=True)),
+    "future": lambda it: dist.all_reduce(it, async_op=True).get_future().wait(),
+    "functional": lambda it: functional.all_reduce(it, "sum", dist.group.WORLD) + 1,
+    "DTensor": lambda it: DTensor.from_local(it, mesh, [Shard(0)]).full_tensor() + 1,
+    "recv": lambda it: dist.recv(it, 1),
+    "irecv": lambda it: dist.irecv(it, 1).wait(),
+    "batch": batched,
+    "module": Reducing(),
+}
+
+
+def has_raised(call) -> bool:
+    peer = Peer("127.0.0.1", server.port)
+    router.connect([peer, peer], next(versions))
+    [ours] = router.connections.communicators(subgroup)
+    theirs = Communicator(ours.name, peer, 1, 2, subgroup.backends, torch.device("cuda", 1))
+
+    def connect_peer() -> None:
+        with torch.cuda.device(1), theirs.use() as group:
+            theirs.wait(group.allreduce([torch.ones(4, device="cuda")]))
+            theirs.wait(group.send([torch.ones(4, device="cuda")], 0, 0))
+
+    # NCCL connects in the first call of each kind, and an abort during that always raises.
+    (thread := threading.Thread(target=connect_peer)).start()
+    dist.all_reduce(tensor := torch.ones(4, device="cuda"))
+    dist.recv(tensor, 1)
+    thread.join()
+    (timer := threading.Timer(0.5, router.abort, ["a rank is lost"])).start()
+    try:
+        call(tensor)
+    except (GroupBroken, UnavailableError):
+        return True
+    finally:
+        timer.join()
+        theirs.abort("the call is over")
+    return False
+
+
+silent = [name for name, call in CALLS.items() if not has_raised(call)]
+router.overlap.begin_pass(CALLS["module"])
+# Only the model's own pass must not wait.
+silent += [f"{it} in a pass" for it in ("synchronous", "module") if not has_raised(CALLS[it])]
+CALLS["module"].eval()
+silent += [] if has_raised(CALLS["module"]) else ["module in eval mode"]
+router.close()
+silent += [] if has_raised(dist.all_reduce) else ["after the loop"]
+print("these raised nothing:", silent, flush=True)
+os._exit(silent != ["module in a pass"])
