@@ -102,6 +102,61 @@ def test_a_new_host_goes_on_with_the_same_batches(kind: str, groups: int, tmp_pa
                 assert new.load(1, batch).tolist() == expected[batch][1].tolist()
 
 
+@pytest.mark.parametrize("split_by", ["spareline", "a loader", "a generator"])
+@pytest.mark.parametrize("kind", ["concatenate", "interleave", "map"])
+def test_a_check_leaves_a_hosts_own_hugging_face_stream_alone(kind: str, split_by: str):
+    import datasets
+    from datasets.distributed import split_dataset_by_node
+
+    def part(start: int, stop: int, files: int):
+        return datasets.Dataset.from_dict({"id": range(start, stop)}).to_iterable_dataset(files)
+
+    def source():
+        parts = [part(0, 80, 3), part(80, 900, 3)]
+        dataset = {
+            "concatenate": lambda: datasets.concatenate_datasets([part(0, 80, 2), parts[1]]),
+            "interleave": lambda: datasets.interleave_datasets(
+                parts, stopping_strategy="all_exhausted"
+            ),
+            "map": lambda: parts[1].map(lambda row: row),
+        }[kind]()
+
+        def loader(shard: StreamShard) -> DataLoader:
+            own = split_dataset_by_node(dataset, shard.index, shard.count)
+            return DataLoader(own, 2, collate_fn=streams.ids)
+
+        def generator(shard: StreamShard):
+            yield from loader(shard)
+
+        if split_by == "spareline":
+            return DataLoader(dataset, 2, collate_fn=streams.ids)
+        return Stream(loader if split_by == "a loader" else generator)
+
+    def own_batches(*, is_checking: bool) -> tuple[list, bytes | None]:
+        with closing(Host(source(), groups=2)) as host:
+            batches = []
+            for batch in range(70):
+                if is_checking and batch == 5:
+                    host.load(1, 50)
+                batches.append(host.load(0, batch).tolist())
+            return batches, host.source._shards[0].outgoing
+
+    assert own_batches(is_checking=True) == own_batches(is_checking=False)
+
+
+def test_shards_that_share_a_position_are_refused():
+    position = [0]
+
+    def build(shard: StreamShard):
+        position[0] = shard.index
+        while True:
+            position[0] += shard.count
+            yield torch.tensor(position)
+
+    with pytest.raises(BadInputError, match="changed the batches of another"):
+        Host(Stream(build), groups=2)
+
+
 def test_microbatches_outlast_a_buffer_that_the_loader_refills():
     def build(shard: StreamShard):
         buffer = torch.empty(2)

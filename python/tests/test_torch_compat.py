@@ -19,6 +19,7 @@ COMPAT = Path(torch_compat.__file__)
 _PRIVATE = re.compile(r"_[A-Za-z]\w*")
 # Those of Python, libstdc++ and Hugging Face's datasets, and parts of the names of our tensors.
 _NOT_PYTORCHS = {"_getframe", "_replace", "_ZSt13set_terminatePFvvE", "_distributed"}
+_NOT_PYTORCHS |= {"_ex_iterable", "_BaseExamplesIterable", "_prepare_ex_iterable_for_iteration"}
 _NOT_PYTORCHS |= {"_model_part_", "_extra_state"}
 
 

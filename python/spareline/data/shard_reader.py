@@ -9,6 +9,7 @@ from typing import Any
 from spareline._native import BadInputError
 from spareline.data.batch import derive_seed, seed_everything
 from spareline.data.fingerprint import checksum
+from spareline.data.hugging_face import unshared_positions
 from spareline.data.resume_points import ResumePoint, load_state, save_state
 from spareline.data.source import EndOfStream
 from spareline.data.stream import OpenLoader, Stream, StreamShard
@@ -102,7 +103,7 @@ class ShardReader:
 
     def _read_any(self) -> Any:
         self._seed(self._offset)
-        with workers_die_with_parent():
+        with workers_die_with_parent(), unshared_positions():
             batch = next(self._iterator, _END)
         self._offset += batch is not _END
         return batch
@@ -122,7 +123,7 @@ class ShardReader:
 
     def _open(self, start: ResumePoint | None) -> None:
         self._seed("open")
-        with workers_die_with_parent():
+        with workers_die_with_parent(), unshared_positions():
             self._loader, self._offset = self._stream.open(self.shard), 0
             if start is not None and start.state and self._loader.stateful is not None:
                 self._loader.stateful.load_state_dict(load_state(start.state))

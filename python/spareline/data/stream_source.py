@@ -80,8 +80,16 @@ class StreamSource(Source):
                     "takes over could not find its place in it",
                     _MAKE_IT_REPEAT,
                 )
-        with closing(ShardReader(self._stream, replace(first, index=batch_id.rank or 1))) as reader:
-            other, other_checksum = _first_batch(reader)
+        with closing(ShardReader(self._stream, first)) as reader:
+            _first_batch(reader)
+            with closing(ShardReader(self._stream, replace(first, index=batch_id.rank or 1))) as it:
+                other, other_checksum = _first_batch(it)
+            if not reader.matches(point):
+                raise refusal(
+                    "reading one shard of the stream changed the batches of another. A host reads "
+                    "two when it checks or replays another group's batch, and would lose samples",
+                    "build a new dataset for each shard, and keep no position outside it",
+                )
         is_copy = other_checksum == self._first_checksum and fingerprint(batch)
         if is_copy and not self._stream.is_split_by_spareline:
             raise refusal(
