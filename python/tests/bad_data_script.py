@@ -82,7 +82,10 @@ def train_step(batch: list[torch.Tensor]) -> None:
         if is_ordered(fault):
             model.first[0].weight.grad.mul_(factor)
     time.sleep(0.02)
-    run.step(loss + 1000 * (flaw == "spike"))
+    commit = run.step(loss + 1000 * (flaw == "spike"))
+    if commit and run.is_main:
+        with open(args.out / "logged", "a") as file:
+            print(commit.step, file=file)
 
 
 workers = 0 if args.fsdp else 1

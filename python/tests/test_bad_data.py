@@ -48,6 +48,18 @@ def test_bad_batches_are_skipped_and_stay_skipped_in_a_replay(cluster: Cluster, 
     check(cluster, groups=3)
 
 
+def test_the_main_process_sees_a_step_in_which_its_check_has_raised(cluster: Cluster):
+    cluster.launch(
+        "--groups 2 --min-groups 1", SCRIPT, cluster.out, "unreadable:1:8", "raises:1:16"
+    )
+    cluster.until("both were skipped", lambda: len(cluster.skipped()) == 2)
+    cluster.train(groups=2)
+    cluster.stop()
+    logged = sorted(map(int, (cluster.out / "logged").read_text().split()))
+    assert logged == list(range(1, len(cluster.log()) + 1))
+    check(cluster, groups=2)
+
+
 def test_other_groups_do_not_wait_long_for_a_data_loader(cluster: Cluster):
     limits = "--set timeouts.late_max_s=2 --set timeouts.load_batch_s=6"
     options = f"--groups 3 --min-groups 2 --spares 1 {limits}"

@@ -1,8 +1,8 @@
 """Keeps the readers of one streaming Hugging Face dataset apart.
 
-Such a dataset is a chain of iterables, each of which holds its own position. `split_dataset_by_node`,
-`map` and the like copy only the last link. So two datasets that derive from one move each other's
-position, and a host reads two whenever it computes another group's batch.
+Such a dataset is a chain of iterables that hold its position. `split_dataset_by_node`, `map` and
+the like copy only the last link. So two datasets that derive from one move each other's position,
+and a host reads two whenever it computes another group's batch.
 """
 
 import copy
