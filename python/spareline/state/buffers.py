@@ -1,7 +1,8 @@
 """Buffers, such as a batch norm's statistics, which a forward pass changes before any commit."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from typing import NamedTuple
 
 import torch
 from torch import Tensor, nn
@@ -9,7 +10,17 @@ from torch import Tensor, nn
 from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.state.model import Place, buffer_places
-from spareline.tensors import as_bytes, local
+from spareline.tensors import as_bytes, have_same_bytes, is_sharded, local, with_strides
+
+
+class _Own(NamedTuple):
+    """A tensor that may be written to, with the memory that it had when that was known."""
+
+    tensor: Tensor
+    memory: Tensor
+
+    def is_(self, other: Tensor) -> bool:
+        return other is self.tensor and local(other).data_ptr() == self.memory.data_ptr()
 
 
 class Buffers:
@@ -17,22 +28,39 @@ class Buffers:
 
     What a forward pass leaves in the live buffers travels with the gradient. When the step commits,
     every host takes the lowest group's values, and then keeps what the update does to them.
+
+    The script may assign any tensor to a buffer, such as a row of a table that it will read again.
+    So only two kinds of tensors are written to: those that this class has made, and the one that a
+    buffer began with, until the script is known to assign to that buffer.
     """
 
     def __init__(self, model: nn.Module) -> None:
         self.places: dict[str, Place] = {}
         self.committed: dict[str, Tensor] = {}
+        #: The buffers that the script has assigned to, with the strides of the latest tensor.
+        self.assigned: dict[str, Sequence[int]] = {}
+        self._own: dict[str, _Own] = {}
         for name, place in buffer_places(model).items():
-            self.add(name, place, getattr(*place))
+            self.add(name, place, getattr(*place), getattr(*place))
 
     @property
     def size_bytes(self) -> int:
         return sum(self._sizes())
 
-    def add(self, name: str, place: Place, value: Tensor) -> None:
-        """Makes the tensor at `place` part of the state, with `value` as its committed value."""
+    def add(self, name: str, place: Place, value: Tensor, first: Tensor) -> None:
+        """Makes the tensor at `place` part of the state, with `value` as its committed value.
+
+        `first` is the tensor that the script had put there when it built the model.
+        """
         self.places[name] = place
         self.committed[name] = value.detach().clone(memory_format=torch.contiguous_format)
+        self._own[name] = _Own(first, local(first))
+
+    def learn_assigned(self, assigned: Mapping[str, Sequence[int]]) -> None:
+        """Takes on what another host has seen. `reset` must follow."""
+        for name in assigned.keys() & self.places.keys():
+            self.assigned[name] = assigned[name]
+            self._bind_copy(name, local(self.committed[name]))
 
     def pack(self, carried: Tensor) -> None:
         """Writes the live values into these bytes."""
@@ -52,11 +80,11 @@ class Buffers:
         """Keeps what an optimizer's hook or `on_step` wrote to the live buffers."""
         if self.committed:
             torch_compat.foreach_copy_(self._committed(), self._live())
+            self._note_assignments()
 
     def reset(self) -> None:
         """Sets the live values to the committed ones."""
-        if self.committed:
-            torch_compat.foreach_copy_(self._live(), self._committed())
+        self._write(self._committed())
 
     def changed(self) -> list[str]:
         """The names of the buffers whose live value is not the committed one."""
@@ -72,11 +100,51 @@ class Buffers:
     def preserved(self) -> Iterator[None]:
         """Undoes what the block does to the live buffers."""
         before = [now.clone() for now in self._live()]
+        bound = [_Own(each := getattr(*place), local(each)) for place in self.places.values()]
         try:
             yield
         finally:
-            for now, value in zip(self._live(), before, strict=True):
-                now.copy_(value)
+            for place, (tensor, memory) in zip(self.places.values(), bound, strict=True):
+                if getattr(*place) is not tensor:
+                    setattr(*place, tensor)
+                if local(tensor).data_ptr() != memory.data_ptr():
+                    torch_compat.local_tensor(tensor).data = memory
+            self._write(before)
+
+    def _write(self, values: Sequence[Tensor]) -> None:
+        live = self._live()
+        self._note_assignments()
+        written: dict[int, tuple[Tensor, Tensor]] = {}
+        for (name, place), now, value in zip(self.places.items(), live, values, strict=True):
+            tensor = getattr(*place)
+            if name not in self._own or 0 in now.stride():
+                # One that needs no write stays, since the script may go on to change it in place.
+                if tensor.requires_grad or not have_same_bytes(now, value):
+                    self._bind_copy(name, value)
+            elif id(tensor) not in written:
+                written[id(tensor)] = now, value
+            elif not have_same_bytes(written[id(tensor)][1], value):
+                # Two buffers began as one tensor, and another host has assigned to one of them.
+                self.assigned[name] = now.stride()
+                self._bind_copy(name, value)
+        if written:
+            targets, sources = zip(*written.values(), strict=True)
+            torch_compat.foreach_copy_(targets, sources)
+
+    def _note_assignments(self) -> None:
+        for name, place in self.places.items():
+            now = getattr(*place)
+            if name not in self._own or not self._own[name].is_(now):
+                self._own.pop(name, None)
+                self.assigned[name] = local(now).stride()
+
+    def _bind_copy(self, name: str, value: Tensor) -> None:
+        like = self.committed[name]
+        with torch.inference_mode(False):
+            memory = with_strides(value, self.assigned.get(name)).copy_(value)
+            tensor = torch_compat.sharded_like(like, memory) if is_sharded(like) else memory
+        setattr(*self.places[name], tensor)
+        self._own[name] = _Own(tensor, local(tensor))
 
     def _sizes(self) -> list[int]:
         return [value.nbytes for value in self._committed()]

@@ -45,8 +45,8 @@ class Constants:
         #: Copies of the initial values, kept only until the warm-up pass has ended.
         self._initial = {name: t.to("cpu", copy=True) for name, t in self._known.items()}
 
-    def take_changed(self, also: Collection[str] = ()) -> dict[str, tuple[Place, Tensor]]:
-        """Ends the warm-up pass. Gives the tensors that it wrote to, with their initial values.
+    def take_changed(self, also: Collection[str] = ()) -> dict[str, tuple[Place, Tensor, Tensor]]:
+        """Ends the warm-up pass. Gives the arguments of `Buffers.add` for each that it wrote to.
 
         A process that has skipped the pass names them in `also`.
         """
@@ -59,7 +59,7 @@ class Constants:
         ]
         initial, self._initial = self._initial, {}
         return {
-            name: (self._places.pop(name), initial[name].to(tensor.device))
+            name: (self._places.pop(name), initial[name].to(tensor.device), self._known[name])
             for name, tensor in live.items()
             if name in changed
         }

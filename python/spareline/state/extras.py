@@ -1,13 +1,9 @@
 """The state beside the model's tensors: hyperparameters, schedulers and the user's own objects."""
 
 import json
-from collections import Counter
 from collections.abc import Callable, Collection, Mapping, MutableMapping, Sequence
-from functools import partial
-from itertools import chain, repeat
 from typing import Any, NamedTuple
 
-import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
@@ -15,9 +11,10 @@ from torch.optim import Optimizer
 from spareline import tree
 from spareline.errors import refusal
 from spareline.state.attributes import Attributes
+from spareline.state.containers import Containers
 from spareline.state.model import modules
 from spareline.state.shard import Content, Shard
-from spareline.tensors import is_sharded, local
+from spareline.tensors import is_sharded
 
 # Every host sends its settings to the leader, and the log keeps each version of them.
 _SETTINGS_CHARACTERS_MAX = 64_000
@@ -26,6 +23,8 @@ _SETTINGS_CHARACTERS_MAX = 64_000
 class _Holder(NamedTuple):
     save: Callable[[], object]
     load: Callable[[Any], object]
+    #: `None` for an object that loads itself.
+    containers: Containers | None = None
 
 
 class Extras:
@@ -40,9 +39,7 @@ class Extras:
         self._holders["model.attributes"] = _holder("model.attributes", attributes, model)
         self.param_groups = [f"optimizer[{index}].param_groups" for index in range(len(optimizers))]
         for name, optimizer in zip(self.param_groups, optimizers, strict=True):
-            self._holders[name] = _Holder(
-                partial(_save_groups, optimizer), partial(_load_groups, optimizer)
-            )
+            self._holders[name] = _groups_holder(optimizer, model)
         for prefix, module in modules(model):
             if type(module).get_extra_state is not nn.Module.get_extra_state:
                 holder = _Holder(module.get_extra_state, module.set_extra_state)
@@ -59,6 +56,9 @@ class Extras:
                     f"`{name}` holds sharded tensors, which cannot be saved",
                     "keep per-parameter state in the optimizer's own `state`",
                 )
+            if holder.containers is not None:
+                holder.containers.note_assignments()
+                content.notes[path] = holder.containers.assigned
             contents[name] = content
         return contents
 
@@ -120,6 +120,8 @@ class Extras:
 
         for name, holder in self._holders.items():
             if _path(name) in values:
+                if holder.containers is not None:
+                    holder.containers.note_assignments(set(shard.notes.get(_path(name), ())))
                 holder.load(tree.decode(values[_path(name)], restore))
 
 
@@ -158,62 +160,22 @@ def _holder(name: str, value: Any, model: nn.Module) -> _Holder:
     if hasattr(value, "state_dict") and hasattr(value, "load_state_dict"):
         return _Holder(value.state_dict, value.load_state_dict)
     if isinstance(value, MutableMapping):
-        return _Holder(lambda: value, partial(_load_dict, value, model))
+        containers = Containers(lambda: [value], model)
+        return _Holder(lambda: value, lambda saved: containers.load([value], [saved]), containers)
     raise refusal(
         f"state[{name!r}] is a {type(value).__qualname__}, which cannot be saved and restored",
         "give it state_dict() and load_state_dict(), or keep the values in a dict",
     )
 
 
-def _load_dict(mapping: MutableMapping[Any, Any], model: nn.Module, saved: dict[Any, Any]) -> None:
-    taken = {local(each).data_ptr() for each in chain(model.parameters(), model.buffers())}
-    _refill(mapping, {k: _overwrite(mapping.get(k), v, taken) for k, v in saved.items()})
+def _groups_holder(optimizer: Optimizer, model: nn.Module) -> _Holder:
+    def save() -> list[dict[str, object]]:
+        return [{k: v for k, v in each.items() if k != "params"} for each in optimizer.param_groups]
 
+    def load(saved: list[dict[str, object]]) -> None:
+        pairs = zip(optimizer.param_groups, saved, strict=True)
+        groups = [{"params": group["params"], **settings} for group, settings in pairs]
+        containers.load(optimizer.param_groups, groups)
 
-def _overwrite(old: Any, new: Any, taken: set[int]) -> Any:
-    """`old` with the content of `new` if that fits, as the script may know `old` by another name.
-
-    `taken` has the addresses of the objects that must keep the content they have by now.
-    """
-    is_tensor = isinstance(old, Tensor)
-    address = old.data_ptr() if is_tensor else id(old)
-    if isinstance(old, tuple) and isinstance(new, tuple):
-        return tuple(_overwrite_items(old, new, taken))
-    if address in taken:
-        return new
-    if is_tensor and isinstance(new, Tensor):
-        fits = (old.shape, old.dtype, old.device) == (new.shape, new.dtype, new.device)
-        if not fits or old.is_inference() or 0 in old.stride():
-            return new
-        old.detach().copy_(new)
-    elif isinstance(old, np.ndarray) and isinstance(new, np.ndarray):
-        if (old.shape, old.dtype) != (new.shape, new.dtype) or not old.flags.writeable:
-            return new
-        old[...] = new
-    elif isinstance(old, list) and isinstance(new, list):
-        old[:] = _overwrite_items(old, new, taken)
-    elif isinstance(old, dict) and type(new) is (Counter if isinstance(old, Counter) else dict):
-        _refill(old, {k: _overwrite(old.get(k), v, taken) for k, v in new.items()})
-    else:
-        return new
-    taken.add(address)
-    return old
-
-
-def _overwrite_items(old: Sequence[Any], new: Sequence[Any], taken: set[int]) -> list[Any]:
-    return [_overwrite(*pair, taken) for pair in zip(chain(old, repeat(None)), new, strict=False)]
-
-
-def _refill(mapping: MutableMapping[Any, Any], saved: Mapping[Any, Any]) -> None:
-    mapping.clear()
-    for key, value in saved.items():
-        mapping[key] = value
-
-
-def _save_groups(optimizer: Optimizer) -> list[dict[str, object]]:
-    return [{k: v for k, v in group.items() if k != "params"} for group in optimizer.param_groups]
-
-
-def _load_groups(optimizer: Optimizer, saved: list[dict[str, object]]) -> None:
-    for group, settings in zip(optimizer.param_groups, saved, strict=True):
-        _refill(group, {"params": group["params"], **settings})
+    containers = Containers(save, model)
+    return _Holder(save, load, containers)

@@ -89,7 +89,7 @@ def buffer_places(model: nn.Module) -> dict[str, Place]:
     """Where the persistent buffers are. A forward pass may replace the tensors themselves."""
     places = {}
     for prefix, module in modules(model):
-        for attribute, buffer in module.named_buffers(recurse=False):
+        for attribute, buffer in module.named_buffers(recurse=False, remove_duplicate=False):
             if attribute not in torch_compat.non_persistent_buffers(module):
                 check_savable(buffer, prefix + attribute)
                 places[prefix + attribute] = (module, attribute)

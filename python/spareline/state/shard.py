@@ -29,6 +29,8 @@ from spareline.tensors import (
 _PIECES = "spareline.pieces"
 # Whatever is not a tensor, as `tree.encode` writes it.
 _VALUES = "spareline.values"
+# How the state lay in the writer's memory. No digest covers this, and a reader may lack it.
+_NOTES = "spareline.notes"
 # In an outline, the value that describes the tensors whose bytes travel apart from the file.
 _AWAITED = "spareline.awaited"
 
@@ -39,10 +41,12 @@ class Content:
 
     tensors: dict[str, Tensor] = field(default_factory=dict)
     values: dict[str, Any] = field(default_factory=dict)
+    notes: dict[str, Any] = field(default_factory=dict)
 
     def update(self, other: "Content") -> None:
         self.tensors.update(other.tensors)
         self.values.update(other.values)
+        self.notes.update(other.notes)
 
     def digest(self) -> int:
         return (digest.of_tensors(self.tensors) + digest.of_values(self.values)) % digest.MODULUS
@@ -70,6 +74,7 @@ def view(
     ]
     cached = [((name, "U8", [len(data)], data), None) for name, data in caches.items()]
     metadata = {_PIECES: json.dumps(pieces), _VALUES: json.dumps(content.values)}
+    metadata[_NOTES] = json.dumps(content.notes)
     return _native.View(
         [*tensors, *cached], metadata, digest.of_values(content.values), start, stop
     )
@@ -82,7 +87,7 @@ def outline(content: Content, awaited: Collection[str]) -> Content:
         for name, tensor in ((name, content.tensors[name]) for name in awaited)
     ]
     rest = {name: tensor for name, tensor in content.tensors.items() if name not in awaited}
-    return Content(rest, content.values | {_AWAITED: described})
+    return Content(rest, content.values | {_AWAITED: described}, content.notes)
 
 
 def _shape(tensor: Tensor, name: str) -> list[int]:
@@ -141,6 +146,7 @@ class Shard:
         tensors, metadata = _native.read_shard(file)
         places = json.loads(metadata.get(_PIECES, "{}"))
         self.values: dict[str, Any] = json.loads(metadata.get(_VALUES, "{}"))
+        self.notes: dict[str, Any] = json.loads(metadata.get(_NOTES, "{}"))
         self.pieces: dict[str, Piece] = {}
         for name, dtype, shape, data in tensors:
             place = places.get(name, {"shape": shape, "ranges": whole(tuple(shape))})

@@ -1,0 +1,102 @@
+"""Loads saved values into the script's own dicts, lists, arrays and tensors."""
+
+from collections import Counter
+from collections.abc import Callable, Collection, Iterator, Mapping, MutableMapping, Sequence
+from itertools import chain, repeat
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+from spareline.tensors import have_same_bytes, local
+
+
+class Containers:
+    """A dict in `state`, or the settings in an optimizer's `param_groups`.
+
+    The script may know an object inside it by another name, so that object gets its saved content
+    in place. But once the script has assigned another to its place, either may be one that the
+    script will read again, such as a row of a table. Those are replaced, and never written to.
+    """
+
+    def __init__(self, read: Callable[[], Sequence[Mapping[Any, Any]]], model: nn.Module) -> None:
+        self._read, self._model = read, model
+        self._first = {path: (each, _address(each)) for path, each in self._objects().items()}
+        #: The paths at which the script has assigned another object, on any host.
+        self.assigned: list[str] = []
+
+    def note_assignments(self, elsewhere: Collection[str] = ()) -> None:
+        now = self._objects() if self._first else {}
+        for path, (first, address) in list(self._first.items()):
+            if path in elsewhere or now.get(path) is not first or _address(first) != address:
+                del self._first[path]
+                self.assigned = [*self.assigned, path]
+
+    def load(self, mappings: Sequence[MutableMapping[Any, Any]], saved: Sequence[Any]) -> None:
+        self.note_assignments()
+        tensors = chain(self._model.parameters(), self._model.buffers())
+        loader = _Loader({id(each) for each, _ in self._first.values()}, set(map(_address, tensors)))
+        for mapping, content in zip(mappings, saved, strict=True):
+            loader.refill(mapping, content)
+
+    def _objects(self) -> dict[str, Any]:
+        return dict(chain(*(_objects(each, str(i)) for i, each in enumerate(self._read()))))
+
+
+class _Loader:
+    def __init__(self, writable: set[int], taken: set[int]) -> None:
+        self._writable = writable
+        #: The addresses of the objects that must keep the content that they have by now.
+        self._taken = taken
+
+    def refill(self, mapping: MutableMapping[Any, Any], saved: Mapping[Any, Any]) -> None:
+        items = [(key, self._overwrite(mapping.get(key), value)) for key, value in saved.items()]
+        mapping.clear()
+        for key, value in items:
+            mapping[key] = value
+
+    def _overwrite(self, old: Any, new: Any) -> Any:
+        """`old` with the content of `new` if that is possible, and otherwise `new`."""
+        if isinstance(old, tuple) and isinstance(new, tuple):
+            return tuple(self._overwrite_items(old, new))
+        if old is new or id(old) not in self._writable:
+            return new
+        is_taken = _address(old) in self._taken
+        if isinstance(old, Tensor) and isinstance(new, Tensor):
+            if (old.shape, old.dtype, old.device) != (new.shape, new.dtype, new.device):
+                return new
+            if is_taken or old.is_inference() or 0 in old.stride():
+                return old if have_same_bytes(old, new) else new
+            old.detach().copy_(new)
+        elif is_taken:
+            return new
+        elif isinstance(old, np.ndarray) and isinstance(new, np.ndarray):
+            if (old.shape, old.dtype) != (new.shape, new.dtype) or not old.flags.writeable:
+                return new
+            old[...] = new
+        elif isinstance(old, list) and isinstance(new, list):
+            old[:] = self._overwrite_items(old, new)
+        elif isinstance(old, dict) and type(new) is (Counter if isinstance(old, Counter) else dict):
+            self.refill(old, new)
+        else:
+            return new
+        self._taken.add(_address(old))
+        return old
+
+    def _overwrite_items(self, old: Sequence[Any], new: Sequence[Any]) -> list[Any]:
+        return list(map(self._overwrite, chain(old, repeat(None)), new))
+
+
+def _objects(holder: Any, path: str) -> Iterator[tuple[str, Any]]:
+    """All that can be changed in place inside `holder`."""
+    for key, value in holder.items() if isinstance(holder, Mapping) else enumerate(holder):
+        if isinstance(value, Tensor | np.ndarray | list | dict):
+            yield f"{path}[{key!r}]", value
+        if isinstance(value, list | tuple | dict):
+            yield from _objects(value, f"{path}[{key!r}]")
+
+
+def _address(value: Any) -> int:
+    is_dense = isinstance(value, Tensor) and value.layout == torch.strided
+    return local(value).data_ptr() if is_dense else id(value)
