@@ -67,6 +67,18 @@ def decode(node: Any, restore: Restore) -> Any:
             return node
 
 
+def tensor_names(node: Any) -> list[str]:
+    """Those that `decode` would ask for."""
+    names = []
+
+    def note(name: str, _: bool) -> Tensor:
+        names.append(name)
+        return torch.empty(0, device="cpu")
+
+    decode(node, note)
+    return names
+
+
 def _encode_mapping(value: Mapping[Any, Any], path: str, tensors: dict[str, Tensor]) -> Any:
     items = {key: encode(item, f"{path}.{key}", tensors) for key, item in value.items()}
     if not isinstance(value, Counter) and all(isinstance(key, str) for key in items):

@@ -208,6 +208,36 @@ def test_the_last_checkpoint_is_ignored_only_if_the_run_wrote_it(stub, monkeypat
         train(huggingface, "plain")
 
 
+def test_a_run_from_the_store_has_a_whole_schedule_and_its_own_totals(stub, monkeypatch, tmp_path):
+    def train(name: str) -> dict:
+        trainer = script.build(huggingface, tmp_path / name, max_steps=6)
+        trainer.train()
+        return curves(trainer.state.log_history)
+
+    first = train("first")
+    trainer_faults.start_from_store(monkeypatch, stub)
+    for (step, key), value in train("second").items():
+        if key != "grad_norm":
+            assert value == pytest.approx(first[step, key], 0.1 if "loss" in key else 0)
+
+
+@pytest.mark.parametrize("kind", ["linear", "cosine"])
+def test_a_replay_has_the_schedule_that_its_steps_had(stub, monkeypatch, tmp_path, kind: str):
+    def build(library, name: str, **changes):
+        return script.build(library, tmp_path / name, logging_steps=1, **changes)
+
+    old, new = {"max_steps": 8}, {"max_steps": 10, "lr_scheduler_type": kind}
+    with trainer_faults.stopping_after(monkeypatch, stub, 4):
+        (first := build(huggingface, "ours", **old)).train()
+    trainer_faults.change_settings(monkeypatch, first.run, after=6)
+    trainers = [build(transformers, "old", **old), build(transformers, "new", **new)]
+    rates = []
+    for trainer in [*trainers, build(huggingface, "ours", **new)]:
+        trainer.train()
+        rates.append(list(curves(trainer.state.log_history, ["learning_rate"]).values()))
+    assert rates[2] == rates[0][:6] + rates[1][6:]
+
+
 class Ours(huggingface.Trainer, transformers.Seq2SeqTrainer):
     pass
 

@@ -242,6 +242,18 @@ class Manual(script.Classifier):
     automatic_optimization = False
 
 
+def test_a_run_from_the_store_goes_on_averaging(stub, monkeypatch, tmp_path):
+    def fit(name: str) -> int:
+        average = callbacks.EMAWeightAveraging(decay=0.8)
+        trainer = script.build(SparelineStrategy(), tmp_path / name, [average], max_steps=4)
+        script.fit(trainer, script.Classifier())
+        return int(average._average_model.n_averaged)
+
+    first = fit("first")
+    trainer_faults.start_from_store(monkeypatch, stub)
+    assert fit("second") == 2 * first
+
+
 class Shadow(pl.Callback):
     def on_train_start(self, trainer, module):
         self.average = torch.optim.swa_utils.AveragedModel(module.layers)

@@ -5,6 +5,7 @@ groups. titan_script.py explains the words of each case.
 """
 
 import json
+import math
 import os
 import subprocess
 import sys
@@ -25,6 +26,7 @@ from spareline import BadInputError
 from spareline.integrations.torchtitan import config as settings
 from spareline.integrations.torchtitan import with_spareline
 from spareline.integrations.torchtitan.experts import _hooks_of
+from test_plan import lose_every_checkpoint
 
 # isort: split
 from torchtitan.components.optim import EMA, OptimizersContainer
@@ -180,6 +182,20 @@ def test_through_a_kill_and_a_blackout_it_trains_as_plain_torchtitan_on_the_logg
     assert [GROUPS - 1] in ours["replica_groups"].values(), "another group must log for the first"
     group_tokens = 64 * 2 ** len({"fsdp", "pp"} & set(case.split()[1].split("+")))
     assert ours["n_tokens_seen"][len(log)] == [group_tokens * sum(map(len, log))]
+
+
+def test_a_replay_has_the_schedule_that_its_steps_had(cluster: Cluster):
+    script = SCRIPT, cluster.out, "llama", "none"
+    cluster.launch("--groups 2 --spares 0 --coordinators 1", *script)
+    cluster.finish()
+    lose_every_checkpoint(cluster)
+    cluster.launch("--new-settings", *script, "other-schedule")
+    cluster.finish()
+    assert cluster.events("restore", "c*")[-1]["step"] == 0
+    rates = logged(cluster.out / "spareline")["lr/AdamW"]
+    # The decay has nine steps, of which seven are over.
+    expected = rates[5][0] / 2 * (1 + math.cos(math.pi * 7 / 9)) / 2
+    assert rates[13] == [pytest.approx(expected)]
 
 
 @pytest.mark.skipif(not IS_FULL, reason="`make test-torchtitan-full` runs this")

@@ -72,6 +72,10 @@ def recipe(out: Path, model: str, layout: str, features: list[str]) -> Trainer.C
     config.dump_folder = str(out)
     config.training.steps = 100_000 if "faults" in features else STEPS
     config.optim.lr_scheduler.total_steps = config.training.steps
+    if "other-schedule" in features:
+        config.optim.optimizer.optimizers[0].lr /= 2
+        config.optim.lr_scheduler.decay_type = "cosine"
+        config.training.steps = config.optim.lr_scheduler.total_steps = STEPS + 2
     config.metrics = replace(config.metrics, log_freq=1, enable_tensorboard=True)
     config.checkpointer = CheckpointManager.Config(interval=100_000)
     if "mtp" in features:

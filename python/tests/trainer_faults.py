@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from signal import SIGKILL, raise_signal
+from types import SimpleNamespace
 
 import torch
 from torch import Tensor
@@ -13,6 +14,7 @@ import spareline
 from cluster import Cluster, lines
 from reference import parts_of
 from spareline.connection import host_name
+from spareline.state.settings import SettingsHistory
 from stub_host import StubRun
 
 
@@ -117,3 +119,18 @@ def stopping_after(monkeypatch, stub: StubRun, step: int) -> Iterator[None]:
         except spareline.RunExit as end:
             assert end.reason is spareline.ExitReason.STOPPED_EARLY
     assert stub.step == step
+
+
+def start_from_store(monkeypatch, stub: StubRun) -> None:
+    """Makes the stub's run a new one, whose origin is the checkpoint that it has now."""
+    shards = stub.shards
+    origin = SimpleNamespace(read=lambda each: list(map(each, shards)))
+    monkeypatch.setattr("spareline.training.trainer.Trainer._origin", lambda _: origin)
+    stub.step, stub.shards, stub.digest = 0, [], None
+
+
+def change_settings(monkeypatch, run: spareline.Run, after: int) -> None:
+    """The next host finds the settings of `run` in the log, for the steps up to `after`."""
+    earlier = [(after, run._trainer.own_settings.encode())]
+    history = "spareline.training.trainer.SettingsHistory"
+    monkeypatch.setattr(history, lambda own, _=(): SettingsHistory(own, earlier))

@@ -130,6 +130,8 @@ class Topology:
     first_index: int
     #: Ranks with the same batch draw the same random numbers if and only if this is the same.
     rng_stream: int
+    #: The parameters that only other ranks have, as in a pipeline.
+    elsewhere: Sequence[str] = ()
 
     @staticmethod
     def describe(parameters: Mapping[str, nn.Parameter], data: DataRank, seed: int) -> Any:
@@ -154,6 +156,7 @@ class Topology:
             [name for name in ours["parameters"] if _first_holder(name, rank, ranks) < rank],
             list(accumulate(sizes, initial=0))[rank],
             list(dict.fromkeys(seeds)).index(ours["seed"]),
+            sorted({name for it in ranks for name in it["parameters"]} - ours["parameters"].keys()),
         )
 
 

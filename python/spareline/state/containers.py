@@ -36,7 +36,9 @@ class Containers:
     def load(self, mappings: Sequence[MutableMapping[Any, Any]], saved: Sequence[Any]) -> None:
         self.note_assignments()
         tensors = chain(self._model.parameters(), self._model.buffers())
-        loader = _Loader({id(each) for each, _ in self._first.values()}, set(map(_address, tensors)))
+        loader = _Loader(
+            {id(each) for each, _ in self._first.values()}, set(map(_address, tensors))
+        )
         for mapping, content in zip(mappings, saved, strict=True):
             loader.refill(mapping, content)
 

@@ -1,6 +1,7 @@
 """The state beside the model's tensors: hyperparameters, schedulers and the user's own objects."""
 
 import json
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Mapping, MutableMapping, Sequence
 from typing import Any, NamedTuple
 
@@ -18,6 +19,25 @@ from spareline.tensors import is_sharded
 
 # Every host sends its settings to the leader, and the log keeps each version of them.
 _SETTINGS_CHARACTERS_MAX = 64_000
+ATTRIBUTES = "model.attributes"
+
+
+class CountsSteps(ABC):
+    """An entry that refers to the numbers of steps, which a run from the store counts anew."""
+
+    @abstractmethod
+    def begin_new_run(self) -> None: ...
+
+
+class Counters(dict[str, Any], CountsSteps):
+    """Totals over this run's steps."""
+
+    def __init__(self, **initial: Any) -> None:
+        super().__init__(initial)
+        self._initial = initial
+
+    def begin_new_run(self) -> None:
+        self.update(self._initial)
 
 
 class _Holder(NamedTuple):
@@ -36,7 +56,8 @@ class Extras:
         attributes: Attributes,
     ) -> None:
         self._holders = {name: _holder(name, value, model) for name, value in state.items()}
-        self._holders["model.attributes"] = _holder("model.attributes", attributes, model)
+        self._holders[ATTRIBUTES] = _holder(ATTRIBUTES, attributes, model)
+        self._counting = [each for each in state.values() if isinstance(each, CountsSteps)]
         self.param_groups = [f"optimizer[{index}].param_groups" for index in range(len(optimizers))]
         for name, optimizer in zip(self.param_groups, optimizers, strict=True):
             self._holders[name] = _groups_holder(optimizer, model)
@@ -49,7 +70,7 @@ class Extras:
         """The present content of each entry, by the name that the user knows it by."""
         contents = {}
         for name, holder in self._holders.items():
-            content, path = Content(), _path(name)
+            content, path = Content(), entry_path(name)
             content.values[path] = tree.encode(holder.save(), path, content.tensors)
             if any(map(is_sharded, content.tensors.values())):
                 raise refusal(
@@ -68,40 +89,34 @@ class Extras:
         return is_small or name in self.param_groups
 
     def install(self, shard: Shard, device: torch.device) -> None:
-        self._load(shard, device, shard.values)
+        def restore(name: str, on_cpu: bool) -> Tensor:
+            return shard.pieces[name].to_tensor("cpu" if on_cpu else device)
 
-    def inherit(
-        self,
-        shard: Shard,
-        device: torch.device,
-        initial: tuple[Mapping[str, Any], Mapping[str, Any]],
-        skip: Collection[str],
-    ) -> None:
-        """Installs another run's entries, except for the settings that this script has changed.
+        for name in self._holders:
+            if entry_path(name) in shard.values:
+                self._load(name, shard, restore)
 
-        `initial` has the values that the other run's script began with, and those of this one.
-        """
-        theirs, ours = initial
-        values = {
-            path: _merge(shard.values[path], theirs.get(path, ours[path]), ours[path])
-            if path in ours
-            else shard.values[path]
-            for name in self._holders
-            if (path := _path(name)) in shard.values and name not in skip
-        }
-        self._load(shard, device, values)
+    def load(self, name: str, content: Content, device: torch.device) -> None:
+        def restore(path: str, on_cpu: bool) -> Tensor:
+            return content.tensors[path].to("cpu" if on_cpu else device, copy=True)
+
+        self._load(name, content, restore)
+
+    def begin_new_run(self) -> None:
+        for each in self._counting:
+            each.begin_new_run()
 
     def change(self, before: Mapping[str, Any], after: Mapping[str, Any]) -> None:
         """Takes on each initial value that differs between two versions of the settings."""
         for name, content in self.read().items():
-            path = _path(name)
+            path = entry_path(name)
             if repr(before.get(path)) != repr(after.get(path)):
-                self._set(name, _merge(content.values[path], before[path], after[path]), content)
+                self._set(name, merge(content.values[path], before[path], after[path]), content)
 
     def reset(self, initial: Mapping[str, Any], names: Collection[str] | None = None) -> None:
         """Gives entries these initial values. Their tensors stay as they are."""
         for name, content in self.read().items():
-            path = _path(name)
+            path = entry_path(name)
             is_meant = path in initial and (names is None or name in names)
             if is_meant and repr(content.values[path]) != repr(initial[path]):
                 self._set(name, initial[path], content)
@@ -109,35 +124,33 @@ class Extras:
     def differ(
         self, before: Mapping[str, Any], after: Mapping[str, Any], names: Collection[str]
     ) -> bool:
-        return any(repr(before.get(path)) != repr(after.get(path)) for path in map(_path, names))
+        return any(
+            repr(before.get(path)) != repr(after.get(path)) for path in map(entry_path, names)
+        )
 
     def _set(self, name: str, value: Any, present: Content) -> None:
         self._holders[name].load(tree.decode(value, lambda path, _: present.tensors[path].clone()))
 
-    def _load(self, shard: Shard, device: torch.device, values: Mapping[str, Any]) -> None:
-        def restore(name: str, on_cpu: bool) -> Tensor:
-            return shard.pieces[name].to_tensor("cpu" if on_cpu else device)
-
-        for name, holder in self._holders.items():
-            if _path(name) in values:
-                if holder.containers is not None:
-                    holder.containers.note_assignments(set(shard.notes.get(_path(name), ())))
-                holder.load(tree.decode(values[_path(name)], restore))
+    def _load(self, name: str, source: Shard | Content, restore: tree.Restore) -> None:
+        holder, path = self._holders[name], entry_path(name)
+        if holder.containers is not None:
+            holder.containers.note_assignments(set(source.notes.get(path, ())))
+        holder.load(tree.decode(source.values[path], restore))
 
 
-def _merge(saved: Any, theirs: Any, ours: Any) -> Any:
+def merge(saved: Any, theirs: Any, ours: Any) -> Any:
     """`saved`, with our value for each number or string that began differently in the two runs."""
     if all(isinstance(each, dict) and "dict" in each for each in (saved, theirs, ours)):
         items, theirs, ours = dict(saved["dict"]), theirs["dict"], ours["dict"]
         for key in ours:
             if key in items and key in theirs:
-                items[key] = _merge(items[key], theirs[key], ours[key])
+                items[key] = merge(items[key], theirs[key], ours[key])
             elif key not in items and key not in theirs and _has_no_tensor(ours[key]):
                 items[key] = ours[key]
         return {"dict": items}
     nodes = saved, theirs, ours
     if all(isinstance(each, list) and len(each) == len(saved) for each in nodes):
-        return [_merge(*items) for items in zip(*nodes, strict=True)]
+        return [merge(*items) for items in zip(*nodes, strict=True)]
     return ours if repr(ours) != repr(theirs) and _has_no_tensor(ours) else saved
 
 
@@ -147,7 +160,7 @@ def _has_no_tensor(node: Any) -> bool:
     return not isinstance(node, list) or all(map(_has_no_tensor, node))
 
 
-def _path(name: str) -> str:
+def entry_path(name: str) -> str:
     return f"spareline.{name}"
 
 

@@ -58,6 +58,17 @@ def describe_state(optimizers: Sequence[Optimizer]) -> list[tuple[str, list[str]
     return described
 
 
+def state_keys(optimizers: Sequence[Optimizer]) -> list[list[list[str]]]:
+    """For each parameter group, the sets of keys that its parameters have in the state."""
+    found = []
+    for optimizer in optimizers:
+        for group in optimizer.param_groups:
+            held = (optimizer.state.get(parameter, {}) for parameter in group["params"])
+            keys = {tuple(sorted(map(str, each))) for each in held if each}
+            found.append(list(map(list, sorted(keys))))
+    return found
+
+
 def _describe_tensor(value: object, parameter: Tensor) -> str:
     if not isinstance(value, Tensor):
         return ""

@@ -48,6 +48,11 @@ class Content:
         self.values.update(other.values)
         self.notes.update(other.notes)
 
+    def copy(self) -> "Content":
+        """With tensors of its own, on the CPU."""
+        tensors = {k: t.detach().to("cpu", copy=True) for k, t in self.tensors.items()}
+        return Content(tensors, dict(self.values), dict(self.notes))
+
     def digest(self) -> int:
         return (digest.of_tensors(self.tensors) + digest.of_values(self.values)) % digest.MODULUS
 

@@ -31,6 +31,7 @@ from spareline.integrations.hooks import (
 from spareline.integrations.huggingface.arguments import check_prepared
 from spareline.integrations.records import Records
 from spareline.run import Run
+from spareline.state.extras import Counters
 from spareline.training.update import Commit
 
 _MAY_RUN_AT_COMMIT = ("on_step_end", "on_epoch_end", "on_epoch_begin")
@@ -71,7 +72,7 @@ class Loop:
         self._committers = [each for each in callbacks if _has_commit_hook(each)]
         self._observers = [each for each in callbacks if not _has_commit_hook(each)]
         #: Totals over the whole run. They are part of its state, so a spare has them too.
-        self._totals: dict[str, Any] = {"step": 0, "loss": 0.0, "flos": 0.0, "tokens": 0}
+        self._totals = Counters(step=0, loss=0.0, flos=0.0, tokens=0)
         self._learning_rate = 0.0
         self._start_time: float = options["start_time"]
         self._steps_observed = 0

@@ -9,9 +9,10 @@ from torch import nn
 
 from spareline import torch_compat
 from spareline.integrations.hooks import at_commit
+from spareline.state.extras import CountsSteps
 
 
-class Average:
+class Average(CountsSteps):
     """The callback's own `state_dict` leaves out the averaged weights."""
 
     def __init__(self, callback: WeightAveraging, device: torch.device) -> None:
@@ -24,6 +25,7 @@ class Average:
         vars(callback)["_swap_models"] = self._swap
         #: Whether the model has the averaged weights, as it has during a validation.
         self.is_swapped = False
+        self._first = callback._latest_update_step, callback._latest_update_epoch
 
     def state_dict(self) -> dict[str, Any]:
         callback = self._callback
@@ -40,6 +42,10 @@ class Average:
             tensor.copy_(saved["model"][name])
         callback.load_state_dict(saved["own"])
         callback._latest_update_step, callback._latest_update_epoch = saved["step"], saved["epoch"]
+
+    def begin_new_run(self) -> None:
+        """The callback updates the average only in a step that is later than its latest."""
+        self._callback._latest_update_step, self._callback._latest_update_epoch = self._first
 
     def _tensors(self) -> list[tuple[str, Any]]:
         model = self._callback._average_model

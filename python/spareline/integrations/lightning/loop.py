@@ -36,6 +36,7 @@ from spareline.integrations.lightning.position import Position
 from spareline.integrations.lightning.support import check_prepared
 from spareline.integrations.records import Records
 from spareline.run import Run
+from spareline.state.extras import Counters
 from spareline.state.model import exclude_from_state
 from spareline.training.update import Commit
 
@@ -92,7 +93,7 @@ class Loop:
         steps = trainer.estimated_stepping_batches
         self._last_step: int | None = steps if 0 < steps < math.inf else None
         #: Part of the run's state, because the optimizer's hook is not told the step.
-        self._progress = {"step": 0}
+        self._progress = Counters(step=0)
         self._losses: list[Tensor] = []
         #: Holds the contexts that last from a commit to the end of its step.
         self._after_commit = ExitStack()

@@ -28,7 +28,9 @@ from spareline.integrations.torchtitan import config as settings
 from spareline.integrations.torchtitan.data import GroupLoaders, StepData, validate_for_all_groups
 from spareline.integrations.torchtitan.experts import LoadBalancing, aux_loss_metrics
 from spareline.integrations.torchtitan.reporting import Reporter, without_writers
+from spareline.integrations.torchtitan.schedule import Schedule
 from spareline.run import Run
+from spareline.state.extras import Counters
 from spareline.training.joining import init_process_group
 from spareline.training.trainer import Transport
 from spareline.training.update import Commit
@@ -101,7 +103,7 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         self._step_tokens = self._group_tokens * shape.groups
         meshes = [context.get_optional_mesh(name) for name in ("loss", "tp")]
         self._is_first_of_stage = all(each is None or each.get_local_rank() == 0 for each in meshes)
-        self._progress = {"step": 0, "tokens_seen": 0}
+        self._progress = Counters(step=0, tokens_seen=0)
 
     def train(self) -> None:
         """Returns on the hosts that have the final weights, and raises `RunExit` on the others."""
@@ -110,10 +112,11 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
             self._balancing = LoadBalancing(engine)
             self._load_initial_weights()
             _create_muon_state(engine.optim.optimizers)
+            self._schedule = Schedule(engine.optim.lr_schedulers)
             self.run = Run(
                 engine.model_parts,
                 list(engine.optim.optimizers),
-                state={"lr_scheduler": engine.optim.lr_schedulers, "progress": self._progress},
+                state={"lr_scheduler": self._schedule, "progress": self._progress},
                 clip_norm=float(self.config.optim.max_norm),
                 on_step=self.on_step,
                 exchange=self.config.exchange,
@@ -137,7 +140,6 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         engine.num_completed_steps = run.current_step - 1
         structured_logger.set_step(run.current_step)
         self._reporter.begin_step(self._rank_tokens, self.dataloader.take_loading_times())
-        learning_rates = engine.optim.lr_schedulers.get_metrics()
 
         loss, tokens, stats = self._forward_backward(data)
         commit = run.step(loss, divide_by=tokens / self._step_tokens, stats=stats)
@@ -145,7 +147,7 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
             return
         if self._reporter.should_log(commit.step):
             divisor = int(commit.stats["loss_tokens"]) / self._step_tokens or 1
-            extra = learning_rates | aux_loss_metrics(commit.stats, divisor)
+            extra = self._schedule.metrics | aux_loss_metrics(commit.stats, divisor)
             extra["n_tokens_seen"] = self._progress["tokens_seen"]
             extra["replica_groups"] = commit.groups
             self._reporter.log(commit, float(commit.stats["max_loss"].max()), extra)

@@ -1,0 +1,289 @@
+"""Takes over the checkpoint of another run, which may have had other ranks and another script."""
+
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import torch
+from torch.optim import Optimizer
+
+from spareline import _native
+from spareline.errors import refusal
+from spareline.heuristics import Check
+from spareline.state.boxes import Ranges, ranges_of
+from spareline.state.extras import ATTRIBUTES, entry_path, merge
+from spareline.state.schedules import digests_in
+from spareline.state.shard import Content, Shard
+from spareline.state.state import SETUP, State, optimizer_path
+from spareline.tree import decode, tensor_names
+
+_PRIVATE = "spareline."
+_NAMES_MAX = 5
+
+
+@dataclass
+class _Rank:
+    """What one rank of the earlier run had."""
+
+    #: Its script's facts, and its `named` and `initial` settings.
+    setup: Mapping[str, Any]
+    #: By their paths. Ranks whose entries are equal share one copy.
+    entries: dict[str, Content] = field(default_factory=dict)
+    parts: dict[str, Ranges] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Heir:
+    """What a host knows about its script, beside the state."""
+
+    rank: int
+    ranks: int
+    optimizers: Sequence[Optimizer]
+    #: For each parameter group, the sets of keys that the warm-up left in the optimizer's state.
+    optimizer_keys: Sequence[Sequence[Sequence[str]]]
+    #: The entries of the state that are schedulers.
+    schedulers: Collection[str]
+    #: The parameters that only other ranks have, as in a pipeline.
+    elsewhere: Collection[str]
+    last_step: int | None
+
+
+class Inheritance:
+    """Goes over the initial state. It is given every shard of every rank, in order, then `finish`.
+
+    If this script asks for other hyperparameters or another schedule than that run began with,
+    its own hold, and its schedule starts from the beginning.
+    """
+
+    def __init__(self, state: State, heir: Heir) -> None:
+        self._state, self._heir = state, heir
+        self._ranks: list[_Rank] = []
+        self._copies: dict[int, Content] = {}
+        self._model_tensors: dict[str, bool] = {}
+        self._is_same_optimizer = True
+        groups = [group for each in heir.optimizers for group in each.param_groups]
+        keys = zip(groups, heir.optimizer_keys, strict=False)
+        self._needed_keys = {id(p): needed for group, needed in keys for p in group["params"]}
+
+    def add(self, file: _native.Bytes) -> None:
+        source = Shard(file)
+        if SETUP in source.values:
+            self._add_rank(source)
+        elif not self._ranks:
+            raise refusal(
+                "the checkpoint of --from-store was not saved by a PyTorch script",
+                "choose another run with --from-run",
+            )
+        rank, of_optimizers = self._ranks[-1], set()
+        for path, node in source.values.items():
+            if not path.startswith(_PRIVATE):
+                of_optimizers |= set(tensor_names(node))
+        for name, piece in source.pieces.items():
+            if name not in of_optimizers and not name.startswith(_PRIVATE):
+                self._model_tensors[name] = optimizer_path(name) in source.values
+                rank.parts[name] = piece.ranges
+        for name in self._state.parameters:
+            node = source.values.get(optimizer_path(name))
+            if node is not None and not self._fits_optimizer(name, node):
+                del source.values[optimizer_path(name)]
+        self._state.install_tensors(source)
+
+    def finish(self) -> None:
+        state, extras = self._state, self._state.extras
+        self._check_model()
+        initial = {name: content.copy() for name, content in extras.read().items()}
+        schedule = [*extras.param_groups, *self._heir.schedulers]
+        self._check_entries(initial)
+        for name, ours in initial.items():
+            if name not in schedule and (theirs := self._entry(name, ours, self._ranks)):
+                extras.load(name, theirs, state.device)
+        if reason := self._take_schedule(initial):
+            for name in schedule:
+                extras.load(name, initial[name], state.device)
+            Check.FROM_STORE.warn(
+                f"{reason}, so the schedule starts from its beginning",
+                "to go on with the earlier schedule, keep its settings and its length, and ask for "
+                "no more steps than it has left",
+            )
+        extras.begin_new_run()
+
+    def _add_rank(self, source: Shard) -> None:
+        self._ranks.append(rank := _Rank(source.values[SETUP]))
+        for path, node in source.values.items():
+            if path.startswith(_PRIVATE) and path != SETUP:
+                tensors = {name: source.pieces[name].elements() for name in tensor_names(node)}
+                content = Content(tensors, {path: node}, source.notes)
+                rank.entries[path] = self._copies.setdefault(content.digest(), content)
+        ours = {type(each).__name__ for each in self._heir.optimizers}
+        theirs = set(rank.setup["facts"]["optimizer"].split(", "))
+        # A stage of a pipeline may lack one of several kinds.
+        self._is_same_optimizer &= bool(ours & theirs if self._heir.elsewhere else ours <= theirs)
+
+    def _fits_optimizer(self, name: str, node: Any) -> bool:
+        keys = set(map(str, decode(node, lambda *_: torch.empty(0))))
+        needed = self._needed_keys.get(id(self._state.parameters[name]))
+        has_keys = not needed or any(keys.issuperset(each) for each in needed)
+        if keys and not (self._is_same_optimizer and has_keys):
+            Check.FROM_STORE.warn(
+                "the earlier run's optimizer kept other state than this one, which starts anew",
+                "to keep the optimizer's moments, use its class and its flags as they were",
+            )
+            return False
+        return True
+
+    def _check_model(self) -> None:
+        state, theirs, elsewhere = self._state, self._model_tensors, set(self._heir.elsewhere)
+        places = state.buffers.places
+        ours = [*state.parameters, *(name for name in places if not name.startswith(_PRIVATE))]
+        missing = [name for name in ours if name not in theirs]
+        unused = theirs.keys() - ours - elsewhere
+        # Another stage's buffers are not known here.
+        left = sorted(name for name in unused if theirs[name] or not elsewhere)
+        _refuse_mismatch("tensors", missing, left)
+
+    def _check_entries(self, initial: Mapping[str, Content]) -> None:
+        theirs = {path: it for rank in self._ranks for path, it in rank.entries.items()}
+        ours = {entry_path(name): content for name, content in initial.items()}
+        missing = [name for path, it in ours.items() if path not in theirs for name in it.tensors]
+        left = [name for path, it in theirs.items() if path not in ours for name in it.tensors]
+        missing, left = ([it for it in names if _is_users(it)] for names in (missing, left))
+        _refuse_mismatch("tensors in `state`", missing, [] if self._heir.elsewhere else left)
+
+    def _entry(self, name: str, ours: Content, ranks: Sequence[_Rank]) -> Content | None:
+        """That of the earlier run, except for the values that this script has changed."""
+        path = entry_path(name)
+        ranks = [rank for rank in ranks if path in rank.entries]
+        if not ranks:
+            return None
+        rank = ranks[0]
+        if (own := self._own_rank()) is not None and any(own is each for each in ranks):
+            rank = own
+        elif name == ATTRIBUTES:
+            return self._attributes(ranks)
+        elif any(each.entries[path] is not rank.entries[path] for each in ranks):
+            _refuse_ranks(f"state[{name!r}]")
+            return None
+        if name == ATTRIBUTES:
+            return self._attributes([rank])
+        theirs = rank.entries[path]
+        if missing := [each for each in ours.tensors if each not in theirs.tensors]:
+            # The earlier run may have removed them itself.
+            began_with = tensor_names(rank.setup["initial"].get(path, ours.values[path]))
+            if missing := [each for each in missing if each not in began_with]:
+                _refuse_mismatch("tensors in `state`", missing, [])
+                return None
+        node = theirs.values[path]
+        if (now := self._state.settings.initial.get(path)) is not None:
+            node = merge(node, rank.setup["initial"].get(path, now), now)
+        return Content(theirs.tensors, {path: node}, theirs.notes)
+
+    def _attributes(self, ranks: Sequence[_Rank]) -> Content:
+        """A module may have moved to another rank, or be gone."""
+        path, items, tensors = entry_path(ATTRIBUTES), dict[str, Any](), Content().tensors
+        for rank in ranks:
+            tensors |= rank.entries[path].tensors
+            for name, node in rank.entries[path].values[path]["dict"].items():
+                owner = self._state.attributes.owner(name)
+                if owner is None or (isinstance(owner, Optimizer) and not self._is_same_optimizer):
+                    continue
+                if repr(items.setdefault(name, node)) != repr(node):
+                    _refuse_ranks(f"the attribute `{name}`")
+        return Content(tensors, {path: {"dict": items}})
+
+    def _own_rank(self) -> _Rank | None:
+        """The earlier run's rank that had the same part of the model as this one."""
+        if len(self._ranks) != self._heir.ranks:
+            return None
+        rank, parameters = self._ranks[self._heir.rank], self._state.parameters.items()
+        shared = ((name, p) for name, p in parameters if name in self._model_tensors)
+        return rank if all(rank.parts.get(k) == ranges_of(p, k) for k, p in shared) else None
+
+    def _take_schedule(self, initial: Mapping[str, Content]) -> str | None:
+        """Goes on with the earlier run's schedule, or says why it cannot."""
+        state, named = self._state, self._state.settings.named
+        if not self._is_same_optimizer:
+            return "the optimizer differs from the earlier run's"
+        theirs = set().union(*(digests_in(rank.setup["named"]) for rank in self._ranks))
+        if theirs and not digests_in(named) <= theirs:
+            return "the schedule's function differs from the earlier run's"
+        for name in self._heir.schedulers:
+            alike = [it for it in self._ranks if it.setup["named"].get(name) == named.get(name)]
+            if (content := self._entry(name, initial[name], alike)) is None:
+                return f"`{name}` differs from the earlier run's"
+            state.extras.load(name, content, state.device)
+        for name in state.extras.param_groups:
+            path, nodes, tensors = entry_path(name), [], Content().tensors
+            for number, node in enumerate(initial[name].values[path]):
+                if (found := self._group(f"{name}[{number}]")) is None:
+                    return f"`{name}[{number}]` differs from the earlier run's"
+                ours = {k: v for k, v in node["dict"].items() if _is_about_parameters(k)}
+                kept = {k: v for k, v in found[0]["dict"].items() if not _is_about_parameters(k)}
+                nodes.append({"dict": kept | ours})
+                tensors |= found[1].tensors
+            state.extras.load(name, Content(tensors, {path: nodes}), state.device)
+        rates = [group.get("lr", 1) for it in self._heir.optimizers for group in it.param_groups]
+        has_ended = self._heir.schedulers and all(it is not None and it <= 0 for it in rates)
+        if has_ended or state.schedules.run_out(self._heir.last_step or 1):
+            return "the earlier run's schedule would end before this run does"
+        return None
+
+    def _group(self, name: str) -> tuple[Any, Content] | None:
+        """The earlier run's parameter group that began like this one, and the entry that has it.
+
+        A pipeline has an optimizer for each stage, so a group's index may have changed.
+        """
+        ours, own = _began_with(self._state.settings.named, name), self._own_rank()
+        found: dict[bool, dict[str, tuple[Any, Content]]] = {}
+        for rank in self._ranks:
+            for path, content in rank.entries.items():
+                for number, node in enumerate(content.values[path] if _is_groups(path) else []):
+                    theirs = f"{path.removeprefix(_PRIVATE)}[{number}]"
+                    if ours.items() <= _began_with(rank.setup["named"], theirs).items():
+                        if theirs == name and rank is own:
+                            return node, content
+                        items = node["dict"].items()
+                        now = repr([it for it in items if not _is_about_parameters(it[0])])
+                        found.setdefault(theirs == name, {})[now] = node, content
+        versions = found.get(True) or found.get(False, {})
+        return next(iter(versions.values())) if len(versions) == 1 else None
+
+
+def _began_with(named: Mapping[str, str], group: str) -> dict[str, str]:
+    return {k.removeprefix(group): v for k, v in named.items() if k.startswith(f"{group}.")}
+
+
+def _is_about_parameters(key: str) -> bool:
+    return "param" in key
+
+
+def _is_groups(path: str) -> bool:
+    return path.startswith(f"{_PRIVATE}optimizer[") and path.endswith(".param_groups")
+
+
+def _is_users(tensor: str) -> bool:
+    return not tensor.startswith(f"{_PRIVATE}optimizer[")
+
+
+def _refuse_mismatch(kind: str, missing: Sequence[str], left: Sequence[str]) -> None:
+    causes = [f"it lacks {_list(missing)}"] * bool(missing)
+    causes += [f"this script lacks {_list(left)}"] * bool(left)
+    if causes:
+        Check.FROM_STORE.refuse(
+            f"the checkpoint of --from-store has other {kind}: {', and '.join(causes)}",
+            "use the names of the earlier run; without this check, a tensor that the checkpoint "
+            "lacks keeps its initial value",
+        )
+
+
+def _refuse_ranks(what: str) -> None:
+    Check.FROM_STORE.refuse(
+        f"{what} differed between the ranks of the earlier run, and this run divides the model in "
+        "another way",
+        "use the earlier run's layout; without this check, an entry of `state` keeps its initial "
+        "value",
+    )
+
+
+def _list(names: Sequence[str]) -> str:
+    shown = ", ".join(f"`{name.removeprefix(_PRIVATE)}`" for name in names[:_NAMES_MAX])
+    return shown + (f" and {len(names) - _NAMES_MAX} more" if len(names) > _NAMES_MAX else "")

@@ -1,0 +1,92 @@
+"""The function of a `LambdaLR` is compared, replayed and inherited like any other setting."""
+
+from functools import partial
+from itertools import count
+from types import SimpleNamespace
+
+import pytest
+import torch
+from torch.optim.lr_scheduler import LambdaLR
+
+import spareline
+from trainer_faults import change_settings, start_from_store, use_stub
+
+ARGS = SimpleNamespace(length=0)
+
+
+@pytest.fixture
+def stub(monkeypatch, tmp_path):
+    return use_stub(monkeypatch, tmp_path)
+
+
+def linear(step: int, length: int) -> float:
+    return max(0, 1 - step / length)
+
+
+def closure(length: int):
+    return lambda step: linear(step, length)
+
+
+def keyword(length: int):
+    return partial(linear, length=length)
+
+
+def attribute_of_a_global(length: int):
+    ARGS.length = length
+    return lambda step: linear(step, ARGS.length)
+
+
+def method(length: int):
+    class Module:
+        def factor(self, step: int) -> float:
+            return linear(step, self.options["length"])
+
+    module = Module()
+    module.options = {"length": length}
+    return module.factor
+
+
+def train(function, steps: int, *, by_hand: bool = False) -> SimpleNamespace:
+    """Gives the run, and the rates of the updates that this host has made."""
+    model, rates = torch.nn.Linear(1, 1, bias=False), []
+    torch.nn.init.zeros_(model.weight)
+    optimizer = torch.optim.SGD(model.parameters(), 1.0)
+    scheduler = LambdaLR(optimizer, function)
+    options = {"schedulers": [], "on_step": lambda _: scheduler.step()} if by_hand else {}
+    run = spareline.Run(model, optimizer, state={"scheduler": scheduler}, **options)
+    for _ in run.batches(lambda _: torch.randn(1), steps=steps):
+        before = model.weight.item()
+        model.weight.sum().backward()
+        if run.step():
+            rates.append(before - model.weight.item())
+    return SimpleNamespace(run=run, rates=rates)
+
+
+def test_a_resume_with_another_function_is_refused(stub):
+    train(closure(8), 2)
+    with pytest.raises(spareline.BadInputError, match="the schedule of scheduler"):
+        train(closure(16), 4)
+
+
+@pytest.mark.parametrize("by_hand", [False, True])
+@pytest.mark.parametrize("make", [closure, keyword, attribute_of_a_global, method])
+def test_a_replay_has_the_function_that_its_steps_had(stub, monkeypatch, make, by_hand: bool):
+    change_settings(monkeypatch, train(make(8), 2, by_hand=by_hand).run, after=4)
+    assert train(make(16), 6, by_hand=by_hand).rates == [6 / 8, 5 / 8, 12 / 16, 11 / 16]
+
+
+@pytest.mark.parametrize(
+    ("first_steps", "length", "steps", "first_rate"),
+    [(2, 8, 6, 6 / 8), (2, 16, 6, 1), (2, 8, 8, 1), (8, 8, 8, 1)],
+    ids=["it goes on", "another function", "it would end", "it has ended"],
+)
+def test_a_run_from_the_store(stub, monkeypatch, first_steps, length, steps, first_rate):
+    train(closure(8), first_steps)
+    start_from_store(monkeypatch, stub)
+    assert train(closure(length), steps).rates == [first_rate - n / length for n in range(steps)]
+
+
+def test_a_function_that_counts_its_calls_is_refused(stub):
+    calls = count(1)
+    with pytest.raises(spareline.BadInputError, match="asked again"):
+        train(lambda _: 1 / next(calls), 2)
