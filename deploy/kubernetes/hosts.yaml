@@ -65,6 +65,8 @@ spec:
                 spareline-coordinator-4.spareline-coordinator:7400"
             - {name: SPARELINE_LISTEN, value: "$(POD_IP):7401"}
             - {name: SPARELINE_CREDENTIALS, value: /etc/spareline/credentials}
+            # Credentials do not protect torch.distributed. The NetworkPolicy below does.
+            - {name: SPARELINE_TRUSTED_NETWORK, value: "true"}
             - {name: SPARELINE_DIR, value: /var/lib/spareline/data}
           ports:
             - {name: peers, containerPort: 7401}
@@ -102,3 +104,23 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: {storage: 10Gi}
+---
+# Only hosts reach each other's torch.distributed ports. The cluster's network plugin must enforce this.
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: spareline-host
+  labels: &labels
+    app.kubernetes.io/name: spareline
+    app.kubernetes.io/component: host
+spec:
+  podSelector:
+    matchLabels: *labels
+  policyTypes: [Ingress]
+  ingress:
+    - from:
+        - podSelector:
+            matchLabels: *labels
+    # These ports demand credentials, and operators read checkpoints through them.
+    - ports:
+        - {protocol: TCP, port: 7401, endPort: 7464}

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Runs Spareline as one Slurm job: `spareline launch` on each node, and coordinators on the first.
 #
-#   sbatch --nodes 20 spareline.sbatch RUN_DIR --hosts 8 train.py --steps 1000
+#   sbatch --nodes 20 spareline.sbatch RUN_DIR --trusted-network --hosts 8 train.py --steps 1000
 #
 # What follows RUN_DIR goes to `spareline launch`. Without it, the job trains examples/gpt.py of the
 # folder that it was submitted from, on one host for each node.

@@ -1,18 +1,16 @@
 """This process as a host of the run, set up from its environment."""
 
 import atexit
-import logging
 import os
 import signal
 import socket
 import threading
+from ipaddress import ip_address
 from pathlib import Path
 
 from spareline import _native, launcher
 from spareline.errors import refusal
 from spareline.tcp_store import StoreServer
-
-_log = logging.getLogger(__name__)
 
 
 def setting(name: str) -> str | None:
@@ -60,11 +58,11 @@ class Connection:
             advertise=setting("ADVERTISE"),
             history=setting("HISTORY"),
             credentials=setting("CREDENTIALS"),
-            insecure_network=setting("INSECURE_NETWORK") in ("1", "true"),
+            insecure_network=_is_on("INSECURE_NETWORK"),
         )
-        if setting("CREDENTIALS") is not None:
-            _log.warning("credentials do not protect gradients, which use torch.distributed")
-        self.store = StoreServer(options.listen_ip(), setting("CREDENTIALS"))
+        ip = options.listen_ip()
+        _confine_torch_distributed(ip)
+        self.store = StoreServer(ip, setting("CREDENTIALS"))
         self.host = _native.Host(options, parameters, facts, steps, self.store.port)
         # A preemption notice then hands the slot over, unless the script has its own handler.
         if _on_main_thread() and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
@@ -86,6 +84,29 @@ class Connection:
     def _release_sigterm(self) -> None:
         if _on_main_thread() and signal.getsignal(signal.SIGTERM) == self._leave:
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
+
+
+def _confine_torch_distributed(ip: str) -> None:
+    """Its ports have no authentication. They stay on loopback, or on a network that is trusted."""
+    if ip_address(ip).is_loopback:
+        os.environ.setdefault("NCCL_SOCKET_IFNAME", "lo")
+        return
+    names_interface = any(map(os.environ.get, ("GLOO_SOCKET_IFNAME", "NCCL_SOCKET_IFNAME")))
+    if _is_on("INSECURE_NETWORK") or setting("CREDENTIALS") is None:
+        return  # Without either, the host itself refuses to listen there.
+    if not (names_interface or _is_on("TRUSTED_NETWORK")):
+        raise refusal(
+            f"torch.distributed would listen on {ip}, where credentials do not protect it: whoever "
+            "reaches its ports can read or forge gradients, and run code in a sharded script",
+            "if you trust everyone on that network, pass --trusted-network to `spareline launch`, "
+            "set SPARELINE_TRUSTED_NETWORK=1, or name its interface in GLOO_SOCKET_IFNAME or "
+            "NCCL_SOCKET_IFNAME",
+        )
+
+
+def _is_on(name: str) -> bool:
+    """Takes the words that the command's flags take."""
+    return (setting(name) or "").lower() in ("1", "true", "t", "yes", "y", "on")
 
 
 def _on_main_thread() -> bool:

@@ -141,7 +141,10 @@ fn is_foreign(folder: &Path) -> io::Result<bool> {
     let names = file_names(folder)?;
     let is_ours = names.iter().any(|name| name == LOCK || name.starts_with(OWNER_PREFIX));
     // A freshly formatted volume has only `lost+found`, and counts as empty.
-    Ok(!is_ours && names.iter().any(|name| name != "lost+found" && !name.starts_with(PROBE_PREFIX)))
+    // NFS and FUSE show a file that is open and has no name, as a trainer's initial state is.
+    let is_passing =
+        |name: &str| [".nfs", ".fuse_hidden", PROBE_PREFIX].iter().any(|it| name.starts_with(it));
+    Ok(!is_ours && names.iter().any(|name| name != "lost+found" && !is_passing(name)))
 }
 
 /// Replaces a file so that a crash or a power cut leaves either the old bytes or the new ones.
@@ -205,6 +208,15 @@ mod tests {
         fs::write(temp.path().join("thesis.tex"), "").unwrap();
         assert!(refusal(temp.path(), Owner::Host).contains("not a Spareline node's"));
         assert_eq!(file_names(temp.path()).unwrap(), ["thesis.tex"]);
+    }
+
+    #[test]
+    fn what_a_network_file_system_shows_of_a_deleted_file_is_not_foreign() {
+        let temp = tempfile::tempdir().unwrap();
+        for name in [".nfs000000000189f3a200000001", ".fuse_hidden0000000200000001"] {
+            fs::write(temp.path().join(name), "").unwrap();
+        }
+        Folder::open(temp.path(), Owner::Host).unwrap();
     }
 
     #[test]

@@ -162,6 +162,7 @@ impl RunSpec {
     /// Refuses a run that could never start.
     pub fn validate(&self) -> Result<(), Refusal> {
         let Self { groups, hosts_per_group, hosts_per_domain, min_groups, .. } = *self;
+        self.store.as_deref().map(Self::check_store_url).transpose()?;
         let slots = u64::from(groups) * u64::from(hosts_per_group);
         let (cause, hint) = if !is_valid_name(&self.name) {
             (
@@ -217,6 +218,19 @@ impl RunSpec {
             return self.timeouts.validate(self.heartbeat()).and(self.checks.validate());
         };
         Err(Refusal::new(cause, hint))
+    }
+
+    /// Refuses a store's URL that holds a password, which the status and the logs would show.
+    pub fn check_store_url(url: &str) -> Result<(), Refusal> {
+        // A secret key may hold slashes, but no bucket's name holds a colon.
+        let rest = url.split_once("://").map_or("", |(_, rest)| rest);
+        if rest.contains('@') && rest.split('/').next().is_some_and(|it| it.contains([':', '@'])) {
+            return Err(Refusal::new(
+                "the store's URL holds a user's name or a password",
+                "write s3://BUCKET/PREFIX, and set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
+            ));
+        }
+        Ok(())
     }
 
     /// Whether a group can be cut into blocks of this size without cutting across its domains.

@@ -15,7 +15,7 @@ use safetensors::{
     Dtype,
     tensor::{Metadata, TensorInfo},
 };
-use tempfile::NamedTempFile;
+use tempfile::Builder;
 
 use crate::{Piece, pieces};
 
@@ -120,14 +120,16 @@ impl Export {
         // Widest elements first, so that a reader which maps the file finds each tensor aligned.
         tensors.sort_by_key(|(_, tensor)| Reverse(tensor.dtype.bitsize()));
         let header = header(&tensors, metadata)?;
-        let mut file = NamedTempFile::new_in(folder_of(&self.path))?;
+        // The umask decides who may read it, as for any file that a user asks for.
+        let mut file = Builder::new()
+            .permissions(Permissions::from_mode(0o666))
+            .tempfile_in(folder_of(&self.path))?;
         file.write_all(&(header.len() as u64).to_le_bytes())?;
         file.write_all(&header)?;
         for (_, tensor) in &tensors {
             (&self.scratch).seek(SeekFrom::Start(tensor.scratch_offset))?;
             io::copy(&mut (&self.scratch).take(tensor.size_bytes as u64), file.as_file_mut())?;
         }
-        file.as_file().set_permissions(Permissions::from_mode(0o644))?;
         file.as_file().sync_all()?;
         file.persist_noclobber(&self.path)?;
         File::open(folder_of(&self.path))?.sync_all()?;

@@ -3,6 +3,7 @@
 import threading
 from collections.abc import Sequence
 from concurrent.futures import wait
+from dataclasses import replace
 from functools import partial
 from hashlib import blake2b
 
@@ -35,6 +36,7 @@ class Connections:
         #: Why they were aborted, or `None` while they work.
         self.failure: str | None = None
         self.meeting_point = peers[0]
+        self._peers = peers
         self._lock = threading.Lock()
         self._gloo: dict[str, Communicator] = {}
         self._nccl: dict[str, Communicator] = {}
@@ -81,7 +83,7 @@ class Connections:
                 self.meeting_point,
                 subgroup.rank,
                 len(subgroup.ranks),
-                subgroup.backends,
+                replace(subgroup.backends, own_ip=self._peers[subgroup.ranks[subgroup.rank]].ip),
                 gpu,
                 after=next(reversed(opened.values()), None),
                 store_user=backend,

@@ -3,12 +3,13 @@
 use std::{
     env,
     ffi::OsString,
-    net::SocketAddr,
+    net::{SocketAddr, ToSocketAddrs},
     path::{self, PathBuf},
     time::Duration,
 };
 
 use anyhow::bail;
+use clap::builder::BoolishValueParser;
 use spareline_coordinator::{
     admin::{Addressee, Client, Error},
     status::{Detail, Status},
@@ -19,7 +20,10 @@ use spareline_protocol::Refusal;
 
 use crate::{
     exit::Exit,
-    machine::{HOSTS_MAX, HostPlace, Machine, Node, Script, TICK, check_script, machine_name},
+    machine::{
+        HOSTS_MAX, HostPlace, Machine, Node, Script, TICK, check_script, loopback_interfaces,
+        machine_name,
+    },
     options::Cluster,
     runtime::block_on,
 };
@@ -34,7 +38,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 #[command(after_help = "\
 Example:
   spareline launch --coordinators c0:7400,c1:7400,c2:7400 --credentials keys \\
-      --dir /var/lib/spareline --hosts 8 train.py --steps 1000")]
+      --trusted-network --dir /var/lib/spareline --hosts 8 train.py --steps 1000")]
 pub struct Args {
     #[command(flatten)]
     cluster: Cluster,
@@ -57,6 +61,9 @@ pub struct Args {
     /// Where the first host listens. The others take the ports after it [default: free ports]
     #[arg(long, env = "SPARELINE_LISTEN", value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// Let torch.distributed, which credentials do not protect, listen beyond loopback
+    #[arg(long, env = "SPARELINE_TRUSTED_NETWORK", value_parser = BoolishValueParser::new())]
+    trusted_network: bool,
     /// Show all that the hosts write to stderr, and not only each error once
     #[arg(long)]
     show_stderr: bool,
@@ -164,6 +171,14 @@ impl Args {
         more.extend(credentials.map(|it| ("SPARELINE_CREDENTIALS".into(), it.into())));
         let is_insecure = self.cluster.insecure_network;
         more.extend(is_insecure.then(|| ("SPARELINE_INSECURE_NETWORK".into(), "1".into())));
+        more.extend(self.trusted_network.then(|| ("SPARELINE_TRUSTED_NETWORK".into(), "1".into())));
+        let is_local = |address: &String| {
+            address.to_socket_addrs().is_ok_and(|mut all| all.all(|it| it.ip().is_loopback()))
+        };
+        let has_address = self.listen.is_some() || env::var_os("SPARELINE_ADVERTISE").is_some();
+        if !has_address && coordinators.iter().all(is_local) {
+            more.extend(loopback_interfaces());
+        }
         more.push(("SPARELINE_MACHINE_HOSTS".into(), self.hosts.to_string().into()));
         let python = (!self.no_python).then(|| self.python.clone().into());
         Ok(Script {

@@ -47,6 +47,12 @@ pub fn machine_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
+/// The variables that keep Gloo and NCCL on loopback, but for those that the user has set.
+pub fn loopback_interfaces() -> impl Iterator<Item = (OsString, OsString)> {
+    let names = ["GLOO_SOCKET_IFNAME", "NCCL_SOCKET_IFNAME"].into_iter();
+    names.filter(|name| env::var_os(name).is_none()).map(|name| (name.into(), "lo".into()))
+}
+
 impl Script {
     pub(super) fn command(&self, host: &HostPlace) -> anyhow::Result<Command> {
         let mut command = node_command(&self.command[0]);

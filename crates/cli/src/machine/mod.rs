@@ -24,7 +24,7 @@ use spareline_coordinator::{
 use spareline_protocol::{Command, Refusal};
 
 pub use self::{
-    environment::{HostPlace, Script, machine_name},
+    environment::{HostPlace, Script, loopback_interfaces, machine_name},
     process::Node,
     terminal::without_numbers,
 };

@@ -15,7 +15,7 @@ use spareline_protocol::{
     RunId, StateId, Step,
 };
 
-use crate::cluster::Cluster;
+use crate::{cluster::Cluster, command::eventually};
 
 const WHOLE: Chunk = Chunk { index: 0, of: 1 };
 
@@ -188,5 +188,50 @@ async fn with_credentials_each_role_can_do_only_its_own_work() {
         assert_eq!(dialled.is_ok(), is_let_in, "{role} {purpose:?}");
     }
     cluster.flags = "--credentials keys";
+    cluster.until_whole();
+}
+
+#[test]
+fn strangers_at_the_addresses_of_dead_coordinators_cost_no_host() {
+    let mut cluster = Cluster::new();
+    cluster.run("credentials keys");
+    cluster.run("credentials other");
+    cluster.flags = "--credentials keys";
+    cluster.start(&["c0", "c1", "c2", "h0", "h1", "h2"]);
+    cluster.run("init");
+    cluster.until_whole();
+    cluster.kill(&["c0", "c1", "c2", "h0"]);
+    let stranger = |cluster: &mut Cluster, name| {
+        fs::rename(cluster.path(name), cluster.path(&format!("{name}.ours"))).unwrap();
+        cluster.flags = "--credentials other";
+        cluster.start(&[name]);
+        eventually("the stranger is up", || {
+            cluster.log_of(name).matches("is listening").nth(1).map(drop)
+        });
+        cluster.flags = "--credentials keys";
+    };
+    let keeps_trying = |cluster: &mut Cluster, name| {
+        cluster.start(&[name]);
+        let has_warned =
+            |line: &str| line.contains("keep trying") && line.contains("other credentials");
+        eventually("the host keeps trying", || {
+            cluster.log_of(name).lines().any(has_warned).then_some(())
+        });
+    };
+
+    stranger(&mut cluster, "c2");
+    keeps_trying(&mut cluster, "h3");
+    assert_ne!(cluster.try_run("status").status.code(), Some(2));
+    cluster.kill(&["h3"]);
+    // A host that has been in the run knows that its credentials are good.
+    stranger(&mut cluster, "c1");
+    keeps_trying(&mut cluster, "h0");
+
+    for name in ["c1", "c2"] {
+        cluster.kill(&[name]);
+        fs::remove_dir_all(cluster.path(name)).unwrap();
+        fs::rename(cluster.path(&format!("{name}.ours")), cluster.path(name)).unwrap();
+    }
+    cluster.start(&["c0", "c1", "c2"]);
     cluster.until_whole();
 }

@@ -1,6 +1,7 @@
 use std::{
     fs::{self, File},
     io::{BufRead, BufReader, ErrorKind, Write, stderr},
+    net::TcpStream,
     process::{Command, Output, Stdio},
 };
 
@@ -127,4 +128,26 @@ fn logs_can_be_json() {
     let log = cluster.log_of("c0");
     let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert!(lines.iter().any(|line| line["name"] == "c0" && line["level"] == "INFO"));
+}
+
+/// Asks for the page on a connection that stays open, and returns the status line.
+fn ask(connection: &mut TcpStream, host: &str) -> String {
+    write!(connection, "HEAD /style.css HTTP/1.1\r\nHost: {host}\r\n\r\n").unwrap();
+    let lines = BufReader::new(connection).lines().map(Result::unwrap);
+    lines.take_while(|line| !line.is_empty()).collect::<Vec<_>>().remove(0)
+}
+
+#[test]
+fn the_page_answers_no_other_site_and_keeps_its_readers_through_a_flood() {
+    let mut cluster = Cluster::new();
+    cluster.start(&["c0"]);
+    eventually("the page is up", || cluster.get("c0", "/healthz"));
+    let connect = || TcpStream::connect((cluster.ip, 8400)).unwrap();
+    assert!(ask(&mut connect(), "elsewhere.example:8400").contains("421"));
+
+    let mut reader = connect();
+    assert!(ask(&mut reader, "localhost:8400").contains("200"));
+    let _idle: Vec<_> = (0..300).map(|_| connect()).collect();
+    assert!(ask(&mut connect(), "[::1]:8400").contains("200"));
+    assert!(ask(&mut reader, "127.0.0.1").contains("200"));
 }

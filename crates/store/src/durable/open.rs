@@ -16,7 +16,7 @@ use object_store::{
     prefix::PrefixStore,
 };
 use spareline_node::Hooks;
-use spareline_protocol::Refusal;
+use spareline_protocol::{Refusal, RunSpec};
 
 use super::Store;
 
@@ -65,6 +65,7 @@ impl Store {
             let objects = Arc::new(LimitStore::new(files, 1));
             return Ok(Self { objects, folder: Some(folder), hooks: Hooks::default() });
         }
+        RunSpec::check_store_url(location)?;
         let rest = location.strip_prefix("s3://");
         let rest = rest.ok_or_else(|| refuse(location, &"only folders and s3:// are supported"))?;
         let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
@@ -118,8 +119,16 @@ fn s3_builder(bucket: &str, settings: &[(&str, &str)]) -> object_store::Result<A
     for (name, value) in settings {
         builder = builder.with_config(name.to_ascii_lowercase().parse()?, *value);
     }
-    // As in the AWS tools, an `http://` endpoint is enough to allow unencrypted requests.
     let endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
+    // Requests are signed, so a password in an endpoint is of no use. Errors would quote it.
+    for key in endpoints {
+        let url = builder.get_config_value(&key).unwrap_or_default();
+        if let Some((start, rest)) = url.rsplit_once('@') {
+            let scheme = start.find("://").map_or("", |at| &start[..at + 3]);
+            builder = builder.with_config(key, format!("{scheme}{rest}"));
+        }
+    }
+    // As in the AWS tools, an `http://` endpoint is enough to allow unencrypted requests.
     let mut endpoints = endpoints.iter().filter_map(|key| builder.get_config_value(key));
     let is_plain = endpoints.any(|endpoint| endpoint.starts_with("http://"));
     Ok(if is_plain { builder.with_allow_http(true) } else { builder })
@@ -132,4 +141,23 @@ fn folder_of(location: &str) -> Option<&Path> {
 
 fn refuse(location: &str, why: &dyn std::fmt::Display) -> Refusal {
     Refusal::new(format!("cannot use {location} as the store: {why}"), HINT)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_error_can_quote_a_password() {
+        let builder = s3_builder("bucket", &[("AWS_ENDPOINT_URL", "http://me:se/cr@t@s3:9000")]);
+        let endpoint = builder.unwrap().get_config_value(&AmazonS3ConfigKey::Endpoint);
+        assert_eq!(endpoint.unwrap(), "http://s3:9000");
+
+        let store = "s3://key:the/password@bucket/runs";
+        let spec = RunSpec { store: Some(store.into()), ..RunSpec::default() };
+        for refusal in [spec.validate().unwrap_err(), Store::open(store).err().unwrap()] {
+            assert!(!refusal.cause.contains("the/password"), "{refusal}");
+        }
+        RunSpec::check_store_url("s3://bucket/me@lab/12:00").unwrap();
+    }
 }

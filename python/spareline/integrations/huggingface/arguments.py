@@ -1,6 +1,8 @@
 """Which of the `TrainingArguments` work under Spareline. All that are not named here do."""
 
+import os
 from typing import Any
+from unittest.mock import patch
 
 import torch.distributed as dist
 import transformers
@@ -34,7 +36,9 @@ class TrainingArguments(transformers.TrainingArguments):
     def __post_init__(self) -> None:
         # Accelerate would join all of torchrun's processes, which belong to different groups.
         if not dist.is_initialized():
-            dist.init_process_group(store=dist.HashStore(), rank=0, world_size=1)
+            # Gloo listens even in a group of one, by default under the machine's name.
+            with patch.dict(os.environ, GLOO_SOCKET_IFNAME="lo"):
+                dist.init_process_group(store=dist.HashStore(), rank=0, world_size=1)
         super().__post_init__()  # type: ignore[no-untyped-call]
 
 

@@ -2,6 +2,7 @@
 
 use std::{ffi::OsString, path::PathBuf};
 
+use spareline_net::{Role, Security};
 use spareline_protocol::{Refusal, RunSpec, StoredSumsMode};
 
 use crate::{commands::checkpoint::FromStore, machine::HOSTS_MAX};
@@ -71,6 +72,9 @@ pub struct Args {
     /// Any other key of [run], as in --set checks.max_grad_norm=50
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
+    /// Let only the holders of these credentials talk to the run, and not every user of the machine
+    #[arg(long, env = "SPARELINE_CREDENTIALS", value_name = "DIR")]
+    pub(super) credentials: Option<PathBuf>,
     /// The interpreter for the script
     #[arg(long, env = "SPARELINE_PYTHON", default_value = "python3", value_name = "PROGRAM")]
     pub(super) python: PathBuf,
@@ -91,6 +95,9 @@ impl Args {
         if !script.is_file() {
             let cause = format!("there is no script at {}", script.display());
             return Err(Refusal::new(cause, "put the script after spareline's own options"));
+        }
+        for role in Role::ALL {
+            Security::from_flags(self.credentials.as_deref(), role, false)?;
         }
         if ![1, 3, 5].contains(&self.coordinators) {
             let cause = format!("--coordinators is {}", self.coordinators);

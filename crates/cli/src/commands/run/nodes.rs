@@ -1,26 +1,31 @@
 //! The coordinators and the hosts of a run on one machine.
 
-use std::{env, process::Stdio};
+use std::{ffi::OsString, process::Stdio};
 
 use spareline_node::local::{Listing, Port, node_command};
 use spareline_protocol::Slot;
 
 use super::{Args, folder::RunFolder};
-use crate::machine::{HostPlace, Node, Script, machine_name};
+use crate::machine::{HostPlace, Node, Script, loopback_interfaces, machine_name};
 
 /// A coordinator whose status page is at the port `page`.
-pub fn coordinator(folder: &RunFolder, name: &str, page: &Port) -> anyhow::Result<Node> {
+pub fn coordinator(
+    folder: &RunFolder,
+    args: &Args,
+    name: &str,
+    page: &Port,
+) -> anyhow::Result<Node> {
     let dir = folder.nodes().join(name);
     let mut command = node_command(crate::program()?);
     command.args(["coordinator", "--name", name, "--http", &page.address().to_string()]);
     command.arg("--config").arg(folder.config()).arg("--dir").arg(&dir);
-    command.stdout(Stdio::null());
-    let listing = Listing::coordinator(name, dir, format!("http://{}", page.address()));
+    command.stdout(Stdio::null()).envs(credentials(args));
+    let scheme = if args.credentials.is_some() { "https" } else { "http" };
+    let listing = Listing::coordinator(name, dir, format!("{scheme}://{}", page.address()));
     Ok(Node::new(command, listing, &folder.logs(), &folder.histories()))
 }
 
 pub fn script(folder: &RunFolder, args: &Args) -> Script {
-    let interface = env::var_os("GLOO_SOCKET_IFNAME").unwrap_or("lo".into());
     Script {
         command: [args.python.clone().into()].into_iter().chain(args.script.clone()).collect(),
         run_name: folder.spec.name.clone(),
@@ -31,8 +36,12 @@ pub fn script(folder: &RunFolder, args: &Args) -> Script {
         dir: folder.nodes(),
         logs: folder.logs(),
         histories: folder.histories(),
-        more: vec![("GLOO_SOCKET_IFNAME".into(), interface)],
+        more: loopback_interfaces().chain(credentials(args)).collect(),
     }
+}
+
+fn credentials(args: &Args) -> Option<(OsString, OsString)> {
+    args.credentials.as_ref().map(|dir| ("SPARELINE_CREDENTIALS".into(), dir.into()))
 }
 
 /// Each host counts as a failure domain and a machine of its own, because on one machine processes

@@ -62,13 +62,17 @@ impl<'a> Supervisor<'a> {
         let ports = ports.collect::<Result<Vec<_>, _>>()?;
         let (masters, pages) = ports.split_at(groups + spares);
         let coordinators = folder.coordinators.keys().zip(pages);
-        let coordinators = coordinators.map(|(name, page)| nodes::coordinator(&folder, name, page));
+        let coordinators =
+            coordinators.map(|(name, page)| nodes::coordinator(&folder, args, name, page));
         let script = nodes::script(&folder, args);
         let slots = folder.spec.slots().map(|slot| (Some(slot), &masters[slot.group.index()]));
         let hosts = slots.chain(masters[groups..].iter().map(|port| (None, port))).enumerate();
         let hosts = hosts.map(|(index, (slot, port))| nodes::host(&script, index, slot, port));
         let nodes = coordinators.chain(hosts).collect::<anyhow::Result<Vec<_>>>()?;
-        let network = Network::new("run", Security::from_flags(None, Role::Operator, false)?);
+        let network = Network::new(
+            "run",
+            Security::from_flags(args.credentials.as_deref(), Role::Operator, false)?,
+        );
         let client = Client::new(folder.coordinators.values().cloned().collect(), network);
         if let Some(http) = &nodes[0].listing.http {
             eprintln!("status page: {http}");
@@ -95,7 +99,11 @@ impl<'a> Supervisor<'a> {
             self.initialize().await?;
         } else if self.args.new_settings || self.args.rewind_to.is_some() {
             let change = change_plan(
-                self.folder.config(),
+                Cluster {
+                    config: Some(self.folder.config()),
+                    credentials: self.args.credentials.clone(),
+                    ..Cluster::default()
+                },
                 self.folder.nodes(),
                 self.args.rewind_to,
                 self.args.new_settings,
@@ -301,12 +309,11 @@ impl<'a> Supervisor<'a> {
 
 /// Rewinds a run whose hosts have not started yet, or lets them bring new settings, and resumes it.
 async fn change_plan(
-    config: PathBuf,
+    cluster: Cluster,
     hosts_dir: PathBuf,
     rewind_to: Option<u64>,
     new_settings: bool,
 ) -> anyhow::Result<()> {
-    let cluster = Cluster { config: Some(config), ..Cluster::default() };
     let client = cluster.client()?.with_timeout(INIT_TIMEOUT);
     if let Some(to) = rewind_to {
         // A run that was killed has not ended, and only one that has can be rewound without hosts.

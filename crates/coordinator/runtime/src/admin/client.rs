@@ -213,6 +213,17 @@ impl Client {
                 Err(error) => errors.push(error),
             }
         }
+        // A minority that refuses may be strangers at dead coordinators' addresses.
+        let refusals = errors.iter().filter(|it| matches!(it, Error::Refused(_))).count();
+        if 2 * refusals <= self.endpoints.len() {
+            errors = errors
+                .into_iter()
+                .map(|it| match it {
+                    Error::Refused(why) => Error::Unavailable(why.cause),
+                    other => other,
+                })
+                .collect();
+        }
         stale.into_iter().max_by_key(|(_, status)| status.index).ok_or_else(|| sum_up(errors))
     }
 

@@ -4,7 +4,7 @@ mod listener;
 
 use std::{
     io,
-    net::{SocketAddr, TcpListener},
+    net::{IpAddr, SocketAddr, TcpListener},
     sync::Arc,
     thread,
     time::Duration,
@@ -12,8 +12,9 @@ use std::{
 
 use axum::{
     Json, Router,
-    extract::State,
-    http::{StatusCode, header},
+    extract::{Request, State},
+    http::{StatusCode, header, uri::Authority},
+    middleware::map_request,
     response::IntoResponse,
     routing::get,
 };
@@ -87,10 +88,13 @@ impl Page {
 
     /// Serves until the result is dropped.
     pub fn spawn(self, inbox: Inbox, peers: Arc<Peers>) -> io::Result<oneshot::Sender<()>> {
-        let Self { socket, network, .. } = self;
+        let Self { socket, network, address } = self;
         let tls = network.security().credentials().map(|set| set.http_server_config().into());
         let client = Mutex::new((Vec::new(), Client::new(Vec::new(), network.clone())));
-        let router = routes(Backend { inbox, peers, network, client });
+        let mut router = routes(Backend { inbox, peers, network, client });
+        if tls.is_none() && address.ip().is_loopback() {
+            router = router.layer(map_request(refuse_other_sites));
+        }
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let socket = {
             let _inside = runtime.enter();
@@ -122,6 +126,21 @@ fn files<S: Clone + Send + Sync + 'static>() -> Router<S> {
         ];
         router.route(path, get(async move || (headers, text)))
     })
+}
+
+/// A web site can point its own name at loopback, and a browser then lets it read the page.
+async fn refuse_other_sites(request: Request) -> HttpResult<Request> {
+    let is_local = |authority: Authority| {
+        let name = authority.host().trim_matches(['[', ']']);
+        name.eq_ignore_ascii_case("localhost") || name.parse::<IpAddr>().is_ok()
+    };
+    match request.headers().get(header::HOST) {
+        Some(host) if !Authority::try_from(host.as_bytes()).is_ok_and(is_local) => Err((
+            StatusCode::MISDIRECTED_REQUEST,
+            "without credentials, ask for this page as localhost or by its IP address\n".into(),
+        )),
+        _ => Ok(request),
+    }
 }
 
 /// Only the leader hears the hosts, so a follower shows the leader's status if it can get it.

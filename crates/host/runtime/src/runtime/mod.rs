@@ -131,7 +131,12 @@ impl Runtime {
             }),
             started: Instant::now(),
             pending: VecDeque::new(),
-            routes: Routes::new(context.clone(), coordinators, arrival),
+            routes: Routes::new(
+                context.clone(),
+                coordinators,
+                arrival,
+                log_id_file.remembered().is_some(),
+            ),
             peers: Peers::new(context.clone(), options.lane_threads),
             inbound: Inbound::new(context.clone()),
             trainer: Trainer::new(task_queue.clone(), progress, snapshotter, local.clone()),

@@ -26,7 +26,11 @@ pub(super) struct Routes {
     relay: Option<Peer>,
     diallers: BTreeMap<Route, Dialler>,
     serials: u64,
-    ever_opened: bool,
+    /// Whether a coordinator has ever accepted this host. Whoever is incompatible is then a
+    /// stranger at a dead coordinator's address.
+    was_accepted: bool,
+    /// The routes at which somebody incompatible has answered.
+    incompatible: BTreeSet<Route>,
 }
 
 struct Dialler {
@@ -37,7 +41,14 @@ struct Dialler {
 }
 
 impl Routes {
-    pub fn new(context: Context, coordinators: Vec<String>, arrival: Purpose) -> Self {
+    pub fn new(
+        context: Context,
+        coordinators: Vec<String>,
+        arrival: Purpose,
+        has_joined_before: bool,
+    ) -> Self {
+        // Without credentials, an incompatible answer is most likely one of another release.
+        let was_accepted = has_joined_before && context.network.security().credentials().is_some();
         Self {
             arrival,
             context,
@@ -48,7 +59,8 @@ impl Routes {
             relay: None,
             diallers: BTreeMap::new(),
             serials: 0,
-            ever_opened: false,
+            was_accepted,
+            incompatible: BTreeSet::new(),
         }
     }
 
@@ -83,7 +95,7 @@ impl Routes {
         Some(Event::RouteClosed(route))
     }
 
-    /// Returns an error if the coordinator is incompatible, so that the host can never join.
+    /// Returns an error if most coordinators are incompatible, so that the host can never join.
     pub fn on_event(
         &mut self,
         route: Route,
@@ -104,7 +116,7 @@ impl Routes {
             RouteEvent::Opened { name, outbox } => {
                 tracing::debug!(name, ?route, "connected");
                 dialler.open = Some((name, outbox));
-                self.ever_opened = true;
+                self.was_accepted = true;
                 Some(Event::RouteOpened(route))
             }
             RouteEvent::Down(down) => dialler.open.is_some().then_some(Event::Down(route, down)),
@@ -113,7 +125,13 @@ impl Routes {
                 self.reconcile();
                 closed
             }
-            RouteEvent::Incompatible(refusal) if !self.ever_opened => return Err(refusal),
+            RouteEvent::Incompatible(refusal) if !self.was_accepted => {
+                self.incompatible.insert(route);
+                if 2 * self.incompatible.len() > self.given {
+                    return Err(refusal);
+                }
+                None
+            }
             RouteEvent::Incompatible(_) => None,
         })
     }

@@ -13,6 +13,8 @@ use crate::{
 
 /// A sample that is brought forward must still have had this share of its usual interval.
 const EARLIEST_SHARE: f64 = 0.1;
+/// Early samples put the next one off by at most this many intervals.
+const DEBT_INTERVALS_MAX: u64 = 4;
 
 /// The sample that this step should have, if any. A sampled step takes `cost` steps longer than others.
 pub fn sample(view: View, cost: f64) -> Option<Review> {
@@ -24,7 +26,7 @@ pub fn sample(view: View, cost: f64) -> Option<Review> {
         return None;
     }
     let interval = cost / share - cost;
-    let due_in = (reviews.sampled_early_by + interval.ceil() as u64).saturating_sub(since);
+    let due_in = due_in(interval, reviews.sampled_early_by, since);
     let may_be_early =
         due_in as f64 <= interval * (1.0 - EARLIEST_SHARE) || has_caught_one_newer_host(run_state);
     (due_in == 0 || may_be_early && is_script_back_beside_others(run_state)).then(|| {
@@ -32,6 +34,15 @@ pub fn sample(view: View, cost: f64) -> Option<Review> {
         let checks = groups.clone().zip(groups.cycle().skip(1)).map(|(by, of)| Check { of, by });
         Review::Sample { checks: checks.collect(), early_by: due_in }
     })
+}
+
+/// The steps until the next sample. `early_by` may stem from a much longer interval than today's.
+fn due_in(interval: f64, early_by: u64, since: u64) -> u64 {
+    let steps = interval.ceil() as u64;
+    early_by
+        .min(steps.saturating_mul(DEBT_INTERVALS_MAX))
+        .saturating_add(steps)
+        .saturating_sub(since)
 }
 
 /// Whether this step has a group that missed the last one, and a group that did not. Only a script
@@ -50,4 +61,16 @@ fn has_caught_one_newer_host(run_state: &RunState) -> bool {
         it.after.next() == sampled_at
             && matches!(it.fault.evidence, Evidence::Recomputed { newer_in_a_row: 1, .. })
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tiny_share_neither_overflows_nor_outlasts_its_correction() {
+        let early_by = due_in(1e20, 0, 10);
+        assert_eq!(due_in(1e20, early_by, 10), u64::MAX - 10);
+        assert_eq!(due_in(100.0, early_by, 500), 0);
+    }
 }

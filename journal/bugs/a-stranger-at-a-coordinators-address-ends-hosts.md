@@ -1,0 +1,13 @@
+# A stranger at a coordinator's address ends hosts
+
+Ids: security-4.
+
+**How it showed.** With a web server at one dead coordinator's address, every host that restarted gave up (`stranger-at-coordinator`).
+
+**Cause.** The first incompatible answer decided, and it needs no credentials.
+
+**Fix.** A new host gives up only when most of its given coordinators are incompatible. One with credentials whose folder has been in the run never does. Commands and launchers likewise take a refusing minority for absent.
+
+**Tests.** `strangers_at_the_addresses_of_dead_coordinators_cost_no_host`.
+
+**Cost.** A host that is started by hand on its old folder with the wrong credentials, or with credentials and the wrong release, warns and keeps trying. Without credentials, another run's leader at such an address is still believed.

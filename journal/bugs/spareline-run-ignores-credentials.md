@@ -1,0 +1,13 @@
+# `spareline run` ignores credentials
+
+Ids: security-7.
+
+**How it showed.** With `SPARELINE_CREDENTIALS` set, anybody on the machine could hold the run (`run-ignores-credentials`).
+
+**Cause.** The command had no such flag, and removed the variable from its nodes.
+
+**Fix.** It takes the flag, checks all three roles' files first, and uses them for its nodes and its own requests.
+
+**Tests.** `test_a_run_on_one_machine_is_closed_to_strangers`.
+
+**Cost.** With the variable set, the status page needs an operator's certificate.

@@ -1,0 +1,54 @@
+"""Keeps the store of a script's own process group on loopback.
+
+A launcher sets `MASTER_ADDR` to loopback, so that a script may keep a process group of one. But
+PyTorch serves that group's `TCPStore` on every interface, unless it is given a socket. This module
+imports no PyTorch, because a script may set variables for it after importing Spareline.
+"""
+
+import socket
+import sys
+from contextlib import suppress
+from importlib.abc import MetaPathFinder
+from importlib.machinery import ModuleSpec, PathFinder
+from typing import Any
+
+_MODULE = "torch.distributed.rendezvous"
+
+
+def keep_on_loopback() -> None:
+    if _MODULE in sys.modules:
+        _patch(sys.modules[_MODULE])
+    else:
+        sys.meta_path.insert(0, _PatchOnImport())
+
+
+class _PatchOnImport(MetaPathFinder):
+    def find_spec(self, name: str, path: Any, target: Any = None) -> ModuleSpec | None:
+        if name != _MODULE or (spec := PathFinder.find_spec(name, path, target)) is None:
+            return None
+        loader: Any = spec.loader
+        execute = loader.exec_module
+
+        def execute_and_patch(module: Any) -> None:
+            execute(module)
+            _patch(module)
+
+        loader.exec_module = execute_and_patch
+        return spec
+
+
+def _patch(rendezvous: Any) -> None:
+    original = rendezvous.TCPStore
+
+    def make_store(*args: Any, **kwargs: Any) -> Any:
+        names = "host_name", "port", "world_size", "is_master", "timeout", "multi_tenant"
+        given = dict(zip(names, args, strict=False)) | kwargs
+        if given.get("is_master") and given["host_name"] in ("127.0.0.1", "localhost"):
+            # If the port is taken, PyTorch shares this process's store there, or reports it.
+            with suppress(OSError):
+                listener = socket.create_server(("127.0.0.1", given["port"]))
+                given["port"] = listener.getsockname()[1]
+                given["master_listen_fd"] = listener.detach()
+        return original(**given)
+
+    rendezvous.TCPStore = make_store
