@@ -7,6 +7,7 @@ import signal
 import socket
 import threading
 from pathlib import Path
+from types import FrameType
 
 from spareline import _native, launcher
 from spareline.errors import refusal
@@ -64,6 +65,7 @@ class Connection:
         )
         if setting("CREDENTIALS") is not None:
             _log.warning("credentials do not protect gradients, which use torch.distributed")
+        launcher.attach()
         self.store = StoreServer(options.listen_ip(), setting("CREDENTIALS"))
         self.host = _native.Host(options, parameters, facts, steps, self.store.port)
         # A preemption notice then hands the slot over, unless the script has its own handler.
@@ -86,6 +88,19 @@ class Connection:
     def _release_sigterm(self) -> None:
         if _on_main_thread() and signal.getsignal(signal.SIGTERM) == self._leave:
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
+
+
+def watch_own_sigterm() -> None:
+    """A script that exits from its own handler has been pre-empted, and has not given up."""
+    handler = signal.getsignal(signal.SIGTERM)
+    is_ours = isinstance(getattr(handler, "__self__", None), Connection)
+    if launcher.is_present() and _on_main_thread() and callable(handler) and not is_ours:
+
+        def report_and_handle(number: int, frame: FrameType | None) -> None:
+            launcher.report("released")
+            handler(number, frame)
+
+        signal.signal(signal.SIGTERM, report_and_handle)
 
 
 def _on_main_thread() -> bool:
