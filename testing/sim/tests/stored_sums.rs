@@ -82,6 +82,24 @@ fn one_holder_is_enough() {
     assert_eq!((restores(&mut world), world.counts().loaded_steps), (1, 10));
 }
 
+/// An open bug: both copies of a stripe are in its own lane.
+#[test]
+#[should_panic(expected = "the lane's sums are lost")]
+fn the_loss_of_one_lanes_disks_leaves_a_copy_of_each_sum() {
+    let mut world = trained(shape(), 10);
+    let slots = ["g0r0", "g1r0", "g2r0", "g3r0"];
+    let lane = slots.map(|slot| world.holder(slot.parse().unwrap()).unwrap());
+    black_out(&mut world, |node| {
+        (if lane.contains(&node) { Disk::Empty } else { Disk::Kept }, SECOND)
+    });
+    let has_resumed = world.run_until(LIMIT, |world| world.committed() >= Step(12));
+    assert_eq!(
+        (has_resumed, world.counts().loaded_steps),
+        (Ok(true), 10),
+        "the lane's sums are lost"
+    );
+}
+
 #[test]
 fn holders_that_return_late_are_waited_for_once_a_recomputed_step_has_differed() {
     let mut world = trained(shape(), 10);

@@ -66,10 +66,10 @@ impl RunFolder {
         let fresh = RunSpec { groups: 2, store, new_hosts_resume: false, ..RunSpec::default() };
         let mut spec = args.spec(before.run.clone().unwrap_or(fresh))?;
         match &before.run {
-            Some(before) => {
-                check_same_run(before, &spec)?;
-                args.from_store.check(before.origin.as_ref()).await?;
-                check_new_store(before, &spec).await?;
+            Some(earlier) => {
+                check_same_run(earlier, &spec)?;
+                args.from_store.check(earlier.origin.as_ref()).await?;
+                check_new_store(earlier, &spec, before.run_id.as_deref()).await?;
             }
             None => args.from_store.apply(&mut spec, &path).await?,
         }
@@ -201,14 +201,16 @@ fn inside(store: &str, folder: &Path) -> Option<PathBuf> {
     (is_plain && rest != Path::new("")).then(|| rest.into())
 }
 
-/// Keeps a mistyped `--store` out of the folder's file. The coordinators look for the run itself.
-async fn check_new_store(before: &RunSpec, now: &RunSpec) -> anyhow::Result<()> {
+/// Keeps a mistyped `--store` out of the folder's file.
+async fn check_new_store(before: &RunSpec, now: &RunSpec, id: Option<&str>) -> anyhow::Result<()> {
     let Some((before, now)) = before.store.as_ref().zip(now.store.as_ref()) else { return Ok(()) };
     if is_same_store(before, now) {
         return Ok(());
     }
+    // The first release did not note the id. The coordinators then look for the run.
+    let is_it = |run: &RunId| id.is_none_or(|id| id == run.to_string());
     match Store::open(now) {
-        Ok(store) if !store.runs().await?.is_empty() => Ok(()),
+        Ok(store) if store.runs().await?.iter().any(is_it) => Ok(()),
         _ => Err(Refusal::new(
             format!("--store is {now}, but the run in this folder has {before}"),
             "leave it out to resume that run, copy the store there first, or pass a new folder as --dir",
