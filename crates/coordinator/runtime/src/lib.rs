@@ -31,6 +31,6 @@ mod upgrade;
 
 #[cfg(fuzzing)]
 pub use disk::Disk;
-pub use place::assume_former_place;
+pub use place::{assume_former_place, check_place};
 pub use server::{Config, Error, Server};
 pub use spareline_monitor::status;

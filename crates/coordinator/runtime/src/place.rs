@@ -52,21 +52,9 @@ pub(crate) async fn settle(
     let (run, first_store) = labelled.unzip();
     let first_store = first_store.flatten();
     let before = place.store.clone().or(first_store.clone());
-    let inode = fs::metadata(folder).map_or(0, |it| it.ino());
-    let is_untouched = saved.is_some() && place.folder == folder && place.inode == inode;
-    let is_renamed = place.inode == inode && !place.folder.join(FILE).exists();
-    if let Some(store) = before.clone().filter(|_| place.folder != folder && !is_renamed) {
-        place.originals.insert(place.folder.clone(), store);
-    }
-    place.originals.remove(folder);
-    (place.folder, place.inode) = (folder.into(), inode);
-
+    let is_untouched = saved.is_some() && place.folder == folder && place.inode == inode_of(folder);
     let mut store = configured.map(str::to_owned).or(before.clone());
-    if let Some(store) = &store
-        && let Some((original, _)) = place.originals.iter().find(|it| is_same_store(it.1, store))
-    {
-        return Err(shares_a_store(folder, original, store));
-    }
+    place.arrive(folder, before.as_deref(), store.as_deref())?;
     if let (Some(before), Some(wanted)) = (before, configured)
         && before != wanted
     {
@@ -89,6 +77,20 @@ pub(crate) async fn settle(
     Ok(if place.store.as_deref() == configured { place.former_stores } else { BTreeSet::new() })
 }
 
+/// Refuses what a coordinator in this folder would refuse as the use of another folder's store, as
+/// far as its file shows that. It changes nothing.
+pub fn check_place(folder: &Path, store: Option<&str>) -> Result<(), Refusal> {
+    let (Ok(folder), Some(mut place)) = (folder.canonicalize(), read(folder)?) else {
+        return Ok(());
+    };
+    let before = place.store.clone();
+    place.arrive(&folder, before.as_deref(), store)
+}
+
+fn inode_of(folder: &Path) -> u64 {
+    fs::metadata(folder).map_or(0, |it| it.ino())
+}
+
 /// Records that a coordinator's folder was last used at `former`, unless it has a record of its
 /// own. Those of the first release have none.
 pub fn assume_former_place(folder: &Path, former: &Path) -> io::Result<()> {
@@ -101,6 +103,25 @@ pub fn assume_former_place(folder: &Path, former: &Path) -> io::Result<()> {
 impl Place {
     fn new(folder: &Path) -> Self {
         Self { folder: folder.into(), ..Self::default() }
+    }
+
+    /// Notes that the folder, which had the store `before`, is now here. Refuses an original's `store`.
+    fn arrive(
+        &mut self,
+        folder: &Path,
+        before: Option<&str>,
+        store: Option<&str>,
+    ) -> Result<(), Refusal> {
+        let inode = inode_of(folder);
+        let is_renamed = self.inode == inode && !self.folder.join(FILE).exists();
+        if let Some(before) = before.filter(|_| self.folder != folder && !is_renamed) {
+            self.originals.insert(self.folder.clone(), before.into());
+        }
+        self.originals.remove(folder);
+        (self.folder, self.inode) = (folder.into(), inode);
+        let Some(store) = store else { return Ok(()) };
+        let shared = self.originals.iter().find(|(_, its)| is_same_store(its, store));
+        shared.map_or(Ok(()), |(original, _)| Err(shares_a_store(folder, original, store)))
     }
 
     fn write(&self, folder: &Path) -> io::Result<()> {

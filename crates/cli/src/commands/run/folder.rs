@@ -10,7 +10,7 @@ use anyhow::Context;
 use serde_json::Value;
 use spareline_coordinator::{
     admin::{Span, write_steps},
-    assume_former_place,
+    assume_former_place, check_place,
 };
 use spareline_node::{
     local::{Listing, Port},
@@ -84,6 +84,9 @@ impl RunFolder {
         {
             let node = Path::new("nodes").join(name);
             assume_former_place(&path.join(&node), &former.join(&node))?;
+        }
+        for name in before.coordinators.keys().filter(|_| before.run.is_some()) {
+            check_place(&path.join("nodes").join(name), spec.store.as_deref())?;
         }
 
         let mut coordinators = before.coordinators;
