@@ -10,7 +10,7 @@ use anyhow::Context;
 use serde_json::Value;
 use spareline_coordinator::{
     admin::{Span, write_steps},
-    assume_former_place,
+    assume_former_place, check_place,
 };
 use spareline_node::{
     local::{Listing, Port},
@@ -66,10 +66,10 @@ impl RunFolder {
         let fresh = RunSpec { groups: 2, store, new_hosts_resume: false, ..RunSpec::default() };
         let mut spec = args.spec(before.run.clone().unwrap_or(fresh))?;
         match &before.run {
-            Some(before) => {
-                check_same_run(before, &spec)?;
-                args.from_store.check(before.origin.as_ref()).await?;
-                check_new_store(before, &spec).await?;
+            Some(earlier) => {
+                check_same_run(earlier, &spec)?;
+                args.from_store.check(earlier.origin.as_ref()).await?;
+                check_new_store(earlier, &spec, before.run_id.as_deref()).await?;
             }
             None => args.from_store.apply(&mut spec, &path).await?,
         }
@@ -84,6 +84,9 @@ impl RunFolder {
         {
             let node = Path::new("nodes").join(name);
             assume_former_place(&path.join(&node), &former.join(&node))?;
+        }
+        for name in before.coordinators.keys().filter(|_| before.run.is_some()) {
+            check_place(&path.join("nodes").join(name), spec.store.as_deref())?;
         }
 
         let mut coordinators = before.coordinators;
@@ -201,14 +204,16 @@ fn inside(store: &str, folder: &Path) -> Option<PathBuf> {
     (is_plain && rest != Path::new("")).then(|| rest.into())
 }
 
-/// Keeps a mistyped `--store` out of the folder's file. The coordinators look for the run itself.
-async fn check_new_store(before: &RunSpec, now: &RunSpec) -> anyhow::Result<()> {
+/// Keeps a mistyped `--store` out of the folder's file.
+async fn check_new_store(before: &RunSpec, now: &RunSpec, id: Option<&str>) -> anyhow::Result<()> {
     let Some((before, now)) = before.store.as_ref().zip(now.store.as_ref()) else { return Ok(()) };
     if is_same_store(before, now) {
         return Ok(());
     }
+    // The first release did not note the id. The coordinators then look for the run.
+    let is_it = |run: &RunId| id.is_none_or(|id| id == run.to_string());
     match Store::open(now) {
-        Ok(store) if !store.runs().await?.is_empty() => Ok(()),
+        Ok(store) if store.runs().await?.iter().any(is_it) => Ok(()),
         _ => Err(Refusal::new(
             format!("--store is {now}, but the run in this folder has {before}"),
             "leave it out to resume that run, copy the store there first, or pass a new folder as --dir",
