@@ -553,3 +553,162 @@ fn a_long_step_puts_a_doubtful_batch_off_only_once() {
     let ending = world.run_state().unwrap().ending();
     assert!(matches!(ending, Some(Ending::Failed(it)) if it.kind == RefusalKind::BadData));
 }
+
+/// The hosts that were caught computing wrongly, whether or not they had a slot by then.
+fn caught(world: &World) -> Vec<Node> {
+    let run_state = world.run_state().unwrap();
+    let faults = run_state.faults().iter().filter(|it| it.fault.cause.is_wrong_result());
+    let names = Vec::from_iter(faults.map(|it| &*run_state.assignments().host(it.fault.host).name));
+    world.host_nodes().filter(|&node| names.contains(&world.name(node))).collect()
+}
+
+/// Groups that are all needed, with two spares for each rank.
+fn all_needed(groups: u32) -> Shape {
+    let mut shape = Shape { spares_per_domain: 2, ..with_short_retries() };
+    (shape.spec.groups, shape.spec.min_groups) = (groups, groups);
+    shape
+}
+
+#[track_caller]
+fn assert_halts_at_once(world: &mut World) {
+    let step = world.committed();
+    let has_halted = |world: &World| world.run_state().is_some_and(|it| it.ending().is_some());
+    assert_eq!(world.run_until(LIMIT, has_halted), Ok(true));
+    let Some(Ending::Failed(why)) = world.run_state().unwrap().ending() else { panic!() };
+    assert!(why.cause.contains("got different gradients"), "{why}");
+    assert_eq!((world.committed(), caught(world)), (step, vec![]));
+}
+
+/// Here and below, the checker fails the run if a wrong gradient commits.
+#[test]
+fn a_machine_that_is_wrong_from_the_first_step_is_caught_and_no_other() {
+    let cases: [(_, &[_]); _] = [
+        (2, &["g0r0"]),
+        (2, &["g1r1"]),
+        (3, &["g0r0"]),
+        (4, &["g0r0", "g1r0"]),
+        (4, &["g0r0", "g2r0"]),
+    ];
+    for (groups, slots) in cases {
+        for power in [-14, 14] {
+            let mut world = World::new(all_needed(groups), 0, Detail::Summary);
+            let has_begun = |it: &World| it.run_state().is_some_and(|it| it.phase().is_working());
+            let mut twin = World::new(all_needed(groups), 0, Detail::Nothing);
+            assert_eq!(twin.run_until(LIMIT, has_begun), Ok(true));
+            let mut faulty = Vec::from_iter(slots.iter().map(|slot| holder(&twin, slot)));
+            // The norm is that of the whole group, so a small one needs all of its ranks.
+            if power < 0 {
+                let mates =
+                    slots.iter().flat_map(|it| [0, 1].map(|rank| format!("{}{rank}", &it[..3])));
+                faulty = mates.map(|slot| holder(&twin, &slot)).collect();
+            }
+            faulty.iter().for_each(|&node| world.inflict(Fault::Scale(node, power), FOR_GOOD));
+            assert_eq!(skips(&commit(&mut world, 5)), []);
+            faulty.sort();
+            assert_eq!(caught(&world), faulty, "{groups} groups, {slots:?}, {power}");
+        }
+    }
+}
+
+#[test]
+fn a_gross_error_soon_after_a_real_outlier_is_caught() {
+    let mut world = start(shape());
+    world.inflict(Fault::BadBatch(GroupId(0), Flaw::Outlier), Duration::ZERO);
+    commit(&mut world, 5);
+    let node = holder(&world, "g1r0");
+    world.inflict(Fault::Scale(node, 10), FOR_GOOD);
+    commit(&mut world, 4);
+    assert_eq!(caught(&world), [node]);
+}
+
+#[test]
+fn a_spare_shows_which_of_two_groups_is_wrong_whenever_the_leader_changes() {
+    for (slot, min_groups) in [("g0r0", 1), ("g1r1", 1), ("g0r1", 2), ("g1r0", 2)] {
+        for delay_s in 0..14 {
+            let mut shape = all_needed(2);
+            (shape.spec.min_groups, shape.spec.checks.sample_share) = (min_groups, 1.0);
+            let mut world = start(shape);
+            let node = holder(&world, slot);
+            world.inflict(Fault::Scale(node, 1), FOR_GOOD);
+            assert_eq!(world.run_for(Duration::from_secs(delay_s)), Ok(()));
+            let crash =
+                Fault::Crash { node: world.leader().unwrap(), disk: Disk::Kept, loses_power: true };
+            world.inflict(crash, Duration::from_secs(2));
+            assert_eq!(skips(&commit(&mut world, 5)), []);
+            assert_eq!(caught(&world), [node], "{slot}, {delay_s} s");
+        }
+    }
+}
+
+#[test]
+fn two_groups_that_disagree_halt_without_a_spare_unless_it_is_noise() {
+    let mut shape = Shape { spares_per_domain: 0, ..all_needed(2) };
+    (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 1.0);
+    let mut world = start(shape.clone());
+    world.inflict(Fault::Scale(holder(&world, "g1r0"), 1), FOR_GOOD);
+    assert_halts_at_once(&mut world);
+
+    for spares_per_domain in [0, 2] {
+        let mut world = start(Shape { spares_per_domain, ..shape.clone() });
+        world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
+        (0..10).for_each(|_| assert_eq!(skips(&commit(&mut world, 10)), []));
+        let counts = world.run_state().unwrap().reviews().counts;
+        assert!(counts.caught == 0 && counts.retries < 5 && counts.inconclusive > 50, "{counts:?}");
+    }
+}
+
+#[test]
+fn a_contradicted_gradient_does_not_commit_when_the_group_that_contradicts_it_has_gone() {
+    let mut shape = Shape { spares_per_domain: 0, ..all_needed(2) };
+    (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 1.0);
+    let mut world = start(shape);
+    world.inflict(Fault::Scale(holder(&world, "g0r0"), 1), FOR_GOOD);
+    let is_disputed = |it: &World| it.run_state().is_some_and(|it| it.reviews().back_offs > 0);
+    assert_eq!(world.run_until(LIMIT, is_disputed), Ok(true));
+    let node = holder(&world, "g1r0");
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+    assert_halts_at_once(&mut world);
+}
+
+#[test]
+fn a_caught_machine_does_not_end_its_probation_by_disagreeing_with_the_only_other_group() {
+    let mut shape = Shape { spares_per_domain: 0, ..all_needed(3) };
+    shape.spec.min_groups = 1;
+    let mut world = start(shape);
+    let (faulty, node) = (holder(&world, "g0r0"), holder(&world, "g2r0"));
+    world.inflict(Fault::Miscompute(faulty), Duration::from_secs(2));
+    world.inflict(Fault::Scale(faulty, 1), FOR_GOOD);
+    commit(&mut world, 10);
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+    (0..3).for_each(|_| drop(commit(&mut world, 30)));
+    assert_eq!(caught(&world), [faulty]);
+}
+
+#[test]
+fn one_machine_that_trips_a_limit_on_spikes_gets_no_batch_skipped() {
+    for groups in [2, 4] {
+        let mut shape = all_needed(groups);
+        shape.spec.checks.grad_norm_spike_factor = Some(2.0);
+        let mut world = start(shape);
+        let node = holder(&world, "g1r0");
+        world.inflict(Fault::Scale(node, 2), FOR_GOOD);
+        assert_eq!((skips(&commit(&mut world, 6)), caught(&world)), (vec![], vec![node]));
+    }
+}
+
+/// Each new host lacks a value that the script keeps outside the run's state.
+#[test]
+fn two_new_hosts_do_not_outvote_the_only_old_one() {
+    let mut shape = all_needed(2);
+    shape.spec.checks.sample_share = 1.0;
+    let mut world = start(shape);
+    let old = ["g0r0", "g0r1", "g1r0", "g1r1"].map(|slot| holder(&world, slot));
+    for node in world.host_nodes().filter(|node| !old.contains(node)) {
+        world.inflict(Fault::Scale(node, 1), FOR_GOOD);
+    }
+    world.inflict(Fault::Crash { node: old[2], disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+    assert_eq!(world.run_for(Duration::from_millis(100)), Ok(()));
+    assert_halts_at_once(&mut world);
+    let ending = world.run_state().unwrap().ending();
+    assert!(matches!(ending, Some(Ending::Failed(why)) if why.hint.contains("the script")));
+}

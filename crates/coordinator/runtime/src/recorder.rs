@@ -181,6 +181,9 @@ fn log(run_state: &RunState, change: &Change) {
         Change::Reviewed { step, review: Review::Retry } => {
             warn!(step = step.0, "no group has a sound result, so the step is retried")
         }
+        Change::Reviewed { step, review: Review::Dispute(_) } => {
+            warn!(step = step.0, "groups disagree about a gradient, so the step is retried")
+        }
         Change::Reviewed { step, review } => debug!(step = step.0, ?review),
         Change::Skipped(skipped) => warn!("skipped {skipped}"),
         Change::TransferBegun(to) => info!(?to, "returning groups connect for a state transfer"),

@@ -59,7 +59,7 @@ impl World {
                 self.checker.store_troubled_at = Some(self.now)
             }
             Fault::Flip(_) | Fault::Flaky(_) => self.checker.steps_since_loss = 0,
-            Fault::Nan(_) | Fault::Miscompute(_) | Fault::MiscomputeAlike(_) => {
+            Fault::Nan(_) | Fault::Miscompute(_) | Fault::MiscomputeAlike(_) | Fault::Scale(..) => {
                 self.checker.arithmetic_faults += 1
             }
             _ => {}

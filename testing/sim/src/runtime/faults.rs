@@ -254,6 +254,14 @@ impl World {
         Some(1e7 * 1.03f32.powi((number % 1024) as i32))
     }
 
+    pub(crate) fn scale(&self, node: Node) -> f32 {
+        let power = self.faults.iter().find_map(|(_, fault)| match *fault {
+            Fault::Scale(of, power) if of == node => Some(power),
+            _ => None,
+        });
+        2f32.powi(power.unwrap_or(0))
+    }
+
     pub(crate) fn is_disk_full(&self, node: Node) -> bool {
         self.has(|fault| *fault == Fault::DiskFull(node))
     }

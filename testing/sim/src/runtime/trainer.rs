@@ -434,6 +434,7 @@ impl World {
                 let stop_asked_in = trainer.stop.on_pass(step);
                 let error = self.rounding_error(step);
                 let is_wrong = self.miscomputes(node).is_some()
+                    || self.scale(node) != 1.0
                     || self.has(|it| *it == Fault::WrongSign(node));
                 // A sound check of another's batch does not undo the host's own pass.
                 let last = &mut self.hosts[node.0].trainer.miscomputed_in;
@@ -485,11 +486,12 @@ impl World {
         let is_finite = flaw != Some(Flaw::NotFinite) && !self.gives_nans(node);
         let (factor, has_wrong_sign) =
             (self.miscomputes(node), self.has(|it| *it == Fault::WrongSign(node)));
+        let host_scale = self.scale(node);
         let spoil = |float: f32| match factor {
             _ if !is_finite => f32::NAN,
             Some(factor) => (float.abs() + 1.0) * factor,
             None if has_wrong_sign => -float,
-            None => float,
+            None => float * host_scale,
         };
         let mut words = slice.gradient(part, error);
         let floats = &mut words[..slice.float_count()];
@@ -499,6 +501,9 @@ impl World {
             Some(Flaw::VanishesUnchecked) => 0.0,
             _ => 1.0,
         };
+        let draw = crate::model::mix(self.now.as_nanos() as u64 ^ node.0 as u64) % 1000;
+        let is_noisy = self.has(|it| *it == Fault::Noisy(node));
+        let scale = if is_noisy { scale * (0.95 + draw as f64 / 1e4) } else { scale };
         let floats = floats.iter().map(|&word| f64::from(f32::from_bits(word)) * scale);
         let mut summary: Summary = floats.map(|sum| Summary { norm_squared: sum * sum, sum }).sum();
         if !is_finite {

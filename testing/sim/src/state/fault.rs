@@ -93,6 +93,10 @@ pub enum Fault {
     MiscomputeAlike(Node),
     /// The host's gradients have the wrong sign. Only a sampled check can catch that.
     WrongSign(Node),
+    /// The host's gradients are multiplied by 2 to this power.
+    Scale(Node, i32),
+    /// What the host reports of each pass is off by up to 5%, as with kernels that are very noisy.
+    Noisy(Node),
     /// The group's next batch has this flaw for good.
     BadBatch(GroupId, Flaw),
     /// A shard on the node's disk goes bad.
@@ -158,6 +162,8 @@ impl Fault {
             | Self::Nan(node)
             | Self::Miscompute(node)
             | Self::MiscomputeAlike(node)
+            | Self::Scale(node, _)
+            | Self::Noisy(node)
             | Self::WrongSign(node)
             | Self::Rot(node)
             | Self::DiskFull(node)

@@ -80,7 +80,10 @@ impl Leader {
             .or_else(|| self.review_sums(now, run_state))
             .or_else(|| self.finish_hold(now, run_state))
             .or_else(|| self.restore(now, run_state))
-            .or_else(|| self.schedule(now, run_state, &suspicions))
+            .or_else(|| {
+                suspicions.extend(review::wants_spares(self.sessions.view(now, run_state)));
+                self.schedule(now, run_state, &suspicions)
+            })
             .or_else(|| self.unpause(now, run_state))
     }
 

@@ -237,7 +237,10 @@ impl RunState {
                 out.extend((step == self.committed()).then_some(change));
             }
         }
-        self.reviews.baseline.update(Baseline::of_step(batch_norms, loss));
+        let (figures, is_alone) =
+            (Baseline::of_step(batch_norms, loss), self.participants.len() < 2);
+        self.reviews.baseline.update(figures, self.spec.checks.outlier_factor, is_alone);
+        self.reviews.opinions.clear();
         (self.reviews.retry, self.reviews.back_offs) = (0, 0);
         let oldest_checkpoint = self.catalog.oldest_step().unwrap_or_default();
         self.steps.forget_digests_before(oldest_checkpoint.min(self.stored_sums.retired()));
@@ -292,17 +295,29 @@ impl RunState {
             Review::Sample { early_by, .. } => {
                 (self.reviews.sampled_at, self.reviews.sampled_early_by) = (step, *early_by);
             }
-            Review::Close { confirmed, inconclusive } => {
+            Review::Close { confirmed, inconclusive, noisy, noise } => {
                 self.reviews.unexplained_at = (!inconclusive.is_empty()).then_some(step);
                 self.reviews.counts.inconclusive += inconclusive.len() as u64;
                 confirmed.iter().for_each(|group| self.assignments.pass_check(group, Some(step)));
-                inconclusive.iter().for_each(|group| self.assignments.pass_check(group, None));
+                for group in inconclusive.iter() {
+                    if noisy.contains(group) || !self.assignments.is_convicted(group) {
+                        self.assignments.pass_check(group, None);
+                    }
+                }
+                let has_faded = noisy.is_empty() && !confirmed.is_empty();
+                self.reviews.noise = if has_faded { noise / 2.0 } else { *noise };
                 if membership.faults.is_empty() {
                     let left_out = participants.without(&membership.participants);
                     left_out.iter().for_each(|group| self.assignments.owe_check(group));
                 }
             }
-            Review::Retry => {
+            Review::Retry | Review::Dispute(_) => {
+                if let Review::Dispute(opinions) = &review {
+                    for opinion in opinions {
+                        self.assignments.owe_check(opinion.by);
+                        self.reviews.note_opinion(opinion.clone());
+                    }
+                }
                 self.reviews.retry += 1;
                 if self.reviews.back_offs == 0 {
                     self.reviews.failing_since = self.generation;
@@ -313,6 +328,7 @@ impl RunState {
             }
             Review::Skip(skips) => {
                 (self.reviews.retry, self.reviews.back_offs) = (self.reviews.retry + 1, 0);
+                self.reviews.opinions.retain(|it| skips.iter().all(|skip| skip.0 != it.part.group));
                 skips.iter().for_each(|&(group, reason)| self.skip_next_batch(group, reason, out));
             }
             Review::Defer(skips) => self.reviews.deferred.extend(skips),
@@ -353,6 +369,7 @@ impl RunState {
             self.assignments.named(&identity.name).map(|it| self.assignments.host(it).clone());
         let host = self.assignments.join(identity, self.log_id.index);
         out.push(Change::Joined(host));
+        self.assignments.set_untried(host, !self.loading && !self.starting_up);
         // Hosts that cannot read the run's origin exit, perhaps before they have verified any shard.
         // So when one comes back, the leader chooses again what to restore.
         let loads_origin = self.spec.origin.is_some() && self.restored_from == Step(0);
@@ -382,7 +399,10 @@ impl RunState {
             self.assignments.blame(fault, self.position);
             self.assignments.note_if_slow(fault.host, self.committed());
             self.record_fault(fault);
-            self.reviews.counts.caught += u64::from(fault.cause.is_wrong_result());
+            if fault.cause.is_wrong_result() {
+                self.reviews.counts.caught += 1;
+                self.reviews.opinions.retain(|it| !it.hosts.contains(&fault.host));
+            }
             if let Some(group) = group {
                 self.assignments.bump_group_version(group, index);
             }
@@ -439,6 +459,7 @@ impl RunState {
             self.log_id.index,
         );
         self.assignments.note_unchecked(host, self.committed().next());
+        self.assignments.set_untried(host, !self.loading && !self.starting_up);
         // This host's next step cannot show that the host before it was sound when it checked a batch.
         self.reviews.deferred.retain(|it| it.check.by != slot.group);
         out.push(Change::Assigned { host, slot: Some(slot) });
@@ -514,6 +535,8 @@ impl RunState {
     pub(super) fn restore_from(&mut self, step: Step, out: &mut Vec<Change>) {
         self.move_to(step);
         self.loading = true;
+        let hosts = 0..self.assignments.hosts().len() as u32;
+        hosts.for_each(|host| self.assignments.set_untried(HostId(host), false));
         out.push(Change::Restore { id: self.restore, step });
         self.set_participants(GroupSet::default(), true, out);
     }
@@ -527,6 +550,7 @@ impl RunState {
         self.absences = self.steps.absences(self.position, self.absences.len());
         self.recent.clear();
         self.reviews.back_offs = 0;
+        self.reviews.opinions.clear();
         self.stored_sums.on_restore();
         self.participants_before_pause = GroupSet::default();
         for group in self.spec.group_ids() {

@@ -57,6 +57,13 @@ pub struct Trust {
     pub caught: u32,
     /// The first step that it may have worked on since its last check.
     pub unchecked_since: Option<Step>,
+    /// Whether `caught` counts a catch, and not only a check that is owed.
+    #[serde(default)]
+    pub is_convicted: bool,
+    /// Whether its process has got the state from others that had trained already, and no check has
+    /// confirmed it since.
+    #[serde(default)]
+    pub is_untried: bool,
 }
 
 /// What a host is used for.
@@ -370,6 +377,7 @@ impl Assignments {
         let quarantine = (1 << record.trust.caught.min(32)) / 2;
         let is_news = quarantine == 0 || step.0 >= record.last_failed_step.0 + quarantine;
         record.trust.caught += u32::from(cause.is_wrong_result() && is_news);
+        record.trust.is_convicted |= cause.is_wrong_result();
         record.last_failed_step = step;
         (record.blamed, record.evidence) = (Some(cause), evidence);
     }
@@ -399,8 +407,19 @@ impl Assignments {
         for host in self.assigned_slots[group.index()].iter().flatten() {
             let trust = &mut self.hosts[host.index()].trust;
             trust.caught = trust.caught.saturating_sub(1);
+            trust.is_convicted &= trust.caught > 0;
+            trust.is_untried &= confirmed.is_none();
             trust.unchecked_since = trust.unchecked_since.max(confirmed.map(Step::next));
         }
+    }
+
+    pub(super) fn set_untried(&mut self, host: HostId, is_untried: bool) {
+        self.hosts[host.index()].trust.is_untried = is_untried;
+    }
+
+    /// Whether a host of the group was caught computing wrongly, and is still on probation.
+    pub fn is_convicted(&self, group: GroupId) -> bool {
+        self.members(group).iter().flatten().any(|&host| self.host(host).trust.is_convicted)
     }
 
     /// A step has gone on before the doubt about this group's gradient was settled.

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{Check, Generation, GroupId, GroupSet, Step};
+use spareline_protocol::{Check, Generation, GroupId, GroupSet, HostId, Part, PassOutcome, Step};
 
 /// The skip budget is a share of the batches of this many steps.
 pub const SKIP_WINDOW_STEPS: u64 = 1_000;
@@ -11,9 +11,14 @@ pub const SKIP_WINDOW_STEPS: u64 = 1_000;
 const NORM_RANGE_STEPS: f64 = 100.0;
 /// The means of the loss and of the gradient norm cover about this many steps.
 const MEAN_STEPS: f64 = 16.0;
+/// An end of that range moves by at most this factor in a step whose gradients are all far from it.
+const SHIFT_MAX: f64 = 2.0;
+/// An outlier among ordinary gradients widens it by this factor, so only outliers that recur count.
+const WIDENING: f64 = 1.05;
+const OPINIONS_KEPT_MAX: usize = 64;
 
 /// What the leader has decided about the gradients of the step in flight.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Review {
     /// The next round computes these batches again, and commits nothing.
     Check(Vec<Check>),
@@ -29,8 +34,12 @@ pub enum Review {
     Close {
         /// The groups whose gradients another group has confirmed.
         confirmed: GroupSet,
-        /// The groups whose batches gave another gradient wherever they were computed.
+        /// The groups whose gradients no other group has confirmed.
         inconclusive: GroupSet,
+        /// Those of them whose gradients differed from the others' only by noise.
+        noisy: GroupSet,
+        /// See [`Reviews::noise`].
+        noise: f64,
     },
     /// Every participant computes the step again, after a back-off.
     Retry,
@@ -40,6 +49,24 @@ pub enum Review {
     Defer(Vec<DeferredSkip>),
     /// These groups failed a pass before the run paused. They start the step afresh.
     Restart(GroupSet),
+    /// Groups have got different gradients from one batch, and no majority says which is right.
+    /// The step is retried, and these results are kept to compare the next ones with.
+    Dispute(Vec<Opinion>),
+}
+
+/// What some hosts made of a disputed batch in one try at the step.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Opinion {
+    /// The batch.
+    pub part: Part,
+    /// The group that computed it.
+    pub by: GroupId,
+    /// That group's hosts at the time, by rank.
+    pub hosts: Vec<HostId>,
+    /// What each of them got.
+    pub ranks: Vec<PassOutcome>,
+    /// Whether one of them [is untried](super::Trust::is_untried).
+    pub is_new: bool,
 }
 
 /// A batch that is skipped once the group that confirmed its failure has shown that it is sound.
@@ -121,26 +148,57 @@ impl Baseline {
         Self { batch_norms, loss: loss.map(f64::from), grad_norm: batch_norms.map(|it| it.1) }
     }
 
-    /// Takes in the same figures for a step that has committed.
-    pub(super) fn update(&mut self, step: Self) {
-        let towards = |old: f64, new: f64, steps| old + (new - old) / steps;
-        if let Some((low, high)) = step.batch_norms {
-            let (lowest, highest) = self.batch_norms.unwrap_or((low, high));
-            // The upper end falls by the 128th root of its excess. It would otherwise take a thousand
-            // steps to forget one large outlier, and gross errors would pass meanwhile. Unlike a
-            // logarithm, a square root has the same bits on every coordinator.
-            let fallen = match highest > high && high > 0.0 {
-                true => highest * (0..7).fold(high / highest, |ratio, _| ratio.sqrt()),
-                false => highest,
-            };
-            self.batch_norms =
-                Some((towards(lowest, low, NORM_RANGE_STEPS).min(low), fallen.max(high)));
+    /// Takes in the same figures for a step that has committed. `factor` is `outlier_factor`.
+    pub(super) fn update(&mut self, step: Self, factor: f64, is_alone: bool) {
+        let factor = if factor == 0.0 { f64::INFINITY } else { factor };
+        match step.batch_norms {
+            // A machine that trains alone may be faulty, so it must not decide what is ordinary. It
+            // can only show that the range no longer says so.
+            Some((low, high)) if is_alone => {
+                self.batch_norms.take_if(|it| low * factor < it.0 || high > it.1 * factor);
+            }
+            Some(norms) => {
+                let range = self.batch_norms.unwrap_or(norms);
+                self.batch_norms =
+                    Some((lower_end(range.0, norms, factor), upper_end(range.1, norms, factor)));
+            }
+            None => {}
         }
         for (mean, new) in [(&mut self.loss, step.loss), (&mut self.grad_norm, step.grad_norm)] {
             if let Some(new) = new.filter(|it| it.is_finite()) {
                 *mean = Some(towards(mean.unwrap_or(new), new, MEAN_STEPS));
             }
         }
+    }
+}
+
+fn towards(old: f64, new: f64, steps: f64) -> f64 {
+    old + (new - old) / steps
+}
+
+/// An outlier is not taken into the range at its size, or gross errors would pass after it.
+fn upper_end(highest: f64, (low, high): (f64, f64), factor: f64) -> f64 {
+    if highest > 0.0 && high > highest * factor {
+        highest * if low > highest * factor { SHIFT_MAX } else { WIDENING }
+    } else if high > 0.0 && high * factor < highest {
+        highest / SHIFT_MAX
+    } else if high > 0.0 && high < highest {
+        // It falls by the 128th root of its excess. Unlike a logarithm, a square root has the same
+        // bits on every coordinator.
+        highest * (0..7).fold(high / highest, |ratio, _| ratio.sqrt())
+    } else {
+        highest.max(high)
+    }
+}
+
+fn lower_end(lowest: f64, (low, high): (f64, f64), factor: f64) -> f64 {
+    let risen = towards(lowest, low, NORM_RANGE_STEPS).min(low);
+    if high > 0.0 && low * factor < lowest {
+        lowest / if high * factor < lowest { SHIFT_MAX } else { WIDENING }
+    } else if low > lowest * factor {
+        risen.max(lowest * SHIFT_MAX)
+    } else {
+        risen
     }
 }
 
@@ -183,6 +241,28 @@ pub struct Reviews {
     pub baseline: Baseline,
     /// The totals over the whole run.
     pub counts: CheckCounts,
+    /// The results so far for the disputed batches of the step in flight, oldest first.
+    #[serde(default)]
+    pub opinions: Vec<Opinion>,
+    /// By how much two machines have each differed from themselves on one batch, as a share of its
+    /// gradient. It is measured only in a dispute, and fades while checks agree.
+    #[serde(default)]
+    pub noise: f64,
+}
+
+impl Reviews {
+    /// Keeps the first and the latest two results of the same hosts for the same batch.
+    pub(super) fn note_opinion(&mut self, new: Opinion) {
+        let is_same = |it: &Opinion| it.part == new.part && it.hosts == new.hosts;
+        let same =
+            Vec::from_iter((0..self.opinions.len()).filter(|&it| is_same(&self.opinions[it])));
+        if let [_, second, _] = same[..] {
+            self.opinions.remove(second);
+        } else if self.opinions.len() == OPINIONS_KEPT_MAX {
+            self.opinions.remove(0);
+        }
+        self.opinions.push(new);
+    }
 }
 
 #[cfg(test)]
@@ -193,8 +273,30 @@ mod tests {
     fn a_huge_outlier_is_forgotten_within_a_few_hundred_steps() {
         let mut baseline = Baseline::default();
         for norm in [1e6, 0.0].into_iter().chain([1.0; 300]) {
-            baseline.update(Baseline::of_step(Some((norm, norm)), None));
+            baseline.update(Baseline::of_step(Some((norm, norm)), None), 10.0, false);
         }
         assert!(baseline.batch_norms.is_some_and(|(_, highest)| (1.0..5.0).contains(&highest)));
+    }
+
+    fn range_after(steps: impl IntoIterator<Item = (f64, f64)>) -> (f64, f64) {
+        let mut baseline = Baseline::default();
+        for norms in [(1.0, 1.0)].into_iter().chain(steps) {
+            baseline.update(Baseline::of_step(Some(norms), None), 10.0, false);
+        }
+        baseline.batch_norms.unwrap()
+    }
+
+    #[test]
+    fn outliers_widen_the_range_only_as_far_as_they_last() {
+        for once in [(1.0, 1e5), (1e5, 1e5), (1e-5, 1.0), (1e-5, 1e-5), (0.0, 1.0)] {
+            let (low, high) = range_after([once]);
+            assert!(low >= 0.5 && high <= 2.0, "{once:?}");
+        }
+        let every_20th = (0..2000).map(|step| if step % 20 == 0 { (1.0, 1e5) } else { (1.0, 1.0) });
+        assert!(range_after(every_20th).1 < 2.0);
+        assert_eq!(range_after([(1e5, 1e5); 20]).1, 1e5);
+        assert_eq!(range_after([(1e-5, 1e-5); 20]).0, 1e-5);
+        assert_eq!(range_after([(1.0, 100.0); 60]).1, 100.0);
+        assert!(range_after([(1e5, 1e5); 20].into_iter().chain([(1.0, 1.0); 20])).1 <= 10.0);
     }
 }

@@ -285,7 +285,9 @@ fn data_warnings(status: &Status, run_state: &RunState) -> impl Iterator<Item = 
     let Skipped { budget_used, budget, .. } = status.skipped;
     let (step, retries) = (run_state.position().next(), run_state.reviews().back_offs);
     let retrying = (retries > 0 && run_state.ending().is_none()).then(|| {
-        format!("no group has a sound gradient for step {step}, which is in retry {retries}")
+        let is_disputed = !run_state.reviews().opinions.is_empty();
+        let what = if is_disputed { "groups disagree about a" } else { "no group has a sound" };
+        format!("{what} gradient for step {step}, which is in retry {retries}")
     });
     let skipping = (budget_used * 2 > budget).then(|| {
         format!("{budget_used} batches were skipped lately, and the run halts beyond {budget}")

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use spareline_protocol::{Check, Digest, GroupId, GroupSet, Part, PassOutcome, Passes};
+use spareline_protocol::{
+    Check, CheckPolicy, Digest, GroupId, GroupSet, Part, PassOutcome, Passes,
+};
 
 use super::compare::{GroupResult, Limits};
 use crate::leader::View;
@@ -42,15 +44,24 @@ pub struct Witnesses {
     /// The whole ring has got nothing but outliers. So the weights are the cause, and new batches would
     /// not help. Every able group is then a witness, and a majority decides.
     is_spike: bool,
+    /// No earlier step says which norms are ordinary, and those of this one are far apart without a
+    /// majority.
+    is_split: bool,
 }
 
 impl Witnesses {
     /// Whether no other group has shown that it is sound, so that nothing says which machine is right.
     /// The next group alone then checks the batch, and nobody is blamed for a difference.
     pub fn is_ring(&self, own: &GroupResult) -> bool {
-        !self.is_spike
-            && !self.limits.is_plausible(own)
-            && self.ordinary.iter().all(|it| it == own.by)
+        self.is_split && own.norm().is_some()
+            || !self.is_spike
+                && !self.limits.is_plausible(own)
+                && self.ordinary.iter().all(|it| it == own.by)
+    }
+
+    /// Whether every gradient of the step needs a check, because nothing says which are ordinary.
+    pub fn is_split(&self) -> bool {
+        self.is_split
     }
 
     fn has_only_outliers(&self, batch: &Batch) -> bool {
@@ -103,7 +114,7 @@ impl StepResults {
                 }
             }
         }
-        let limits = limits(view, &batches);
+        let (limits, is_split) = limits(view, &batches);
         let groups = |has: &dyn Fn(&GroupResult) -> bool| {
             GroupSet::from_iter(batches.iter().map(Batch::own).filter(|it| has(it)).map(|it| it.by))
         };
@@ -116,7 +127,7 @@ impl StepResults {
             controls.extend(idle.iter().map(|group| (group, false)));
             able.extend(idle.iter());
         }
-        let mut witnesses = Witnesses { ordinary, able, limits, is_spike: false };
+        let mut witnesses = Witnesses { ordinary, able, limits, is_spike: false, is_split };
         witnesses.is_spike = batches.iter().all(|it| witnesses.has_only_outliers(it));
         for batch in batches.iter_mut().filter(|it| it.results.len() > 1) {
             let (own, may_confirm) = (batch.own().by, witnesses.of(batch.own()));
@@ -147,7 +158,7 @@ fn own_pass(view: View, (part, by): (Part, GroupId)) -> Option<Batch> {
     Some(Batch { part, results: vec![result(view, by, |passes| passes.own_outcome(part.group))?] })
 }
 
-fn checked(view: View, Check { of, by }: Check) -> Option<GroupResult> {
+pub fn checked(view: View, Check { of, by }: Check) -> Option<GroupResult> {
     result(view, by, |passes| passes.check_outcome(of))
 }
 
@@ -167,17 +178,25 @@ fn result(
 }
 
 /// Outliers are measured against earlier steps, so that they show even if most groups have them.
-/// The first step has only its own median.
-fn limits(view: View, batches: &[Batch]) -> Limits {
-    let policy = view.run_state.spec().checks;
-    let usual = view.run_state.reviews().baseline.batch_norms.or_else(|| {
-        let mut norms: Vec<_> = batches.iter().filter_map(|batch| batch.own().norm()).collect();
-        norms.sort_by(f64::total_cmp);
-        Some((0.0, *norms.get(norms.len().checked_sub(1)? / 2)?))
-    });
-    let (norm_min, norm_max) = match (usual, policy.outlier_factor) {
-        (None, _) | (_, 0.0) => (0.0, f64::INFINITY),
-        (Some((low, high)), factor) => (low / factor, high * factor),
+/// The first step has only its own median, which counts if most norms are near it. Also returns
+/// whether they are not.
+fn limits(view: View, batches: &[Batch]) -> (Limits, bool) {
+    let CheckPolicy { outlier_factor: factor, tolerance, .. } = view.run_state.spec().checks;
+    let none = Limits { norm_min: 0.0, norm_max: f64::INFINITY, tolerance };
+    let around = |(low, high): (f64, f64)| Limits {
+        norm_min: low / factor,
+        norm_max: high * factor,
+        tolerance,
     };
-    Limits { norm_min, norm_max, tolerance: policy.tolerance }
+    if factor == 0.0 {
+        return (none, false);
+    } else if let Some(usual) = view.run_state.reviews().baseline.batch_norms {
+        return (around(usual), false);
+    }
+    let mut norms: Vec<_> = batches.iter().filter_map(|batch| batch.own().norm()).collect();
+    norms.sort_by(f64::total_cmp);
+    let Some(&median) = norms.get(norms.len() / 2) else { return (none, false) };
+    let limits = around((median, median));
+    let near = batches.iter().filter(|it| limits.is_plausible(it.own())).count();
+    if near * 2 > norms.len() { (limits, false) } else { (none, true) }
 }

@@ -1,0 +1,164 @@
+//! Settles a batch from which groups have got different gradients, when no majority says which is
+//! right.
+//!
+//! The step is retried, and the log keeps the results. If two machines each differ from themselves
+//! about as much as from each other, the cause is noise. Otherwise a spare takes one side's slot for
+//! the next try, and gives the third opinion. If that changes nothing, the other side is replaced.
+
+use spareline_protocol::{GroupId, HostId, Rank};
+
+use super::{
+    compare::{GroupResult, MARGIN},
+    results::{Batch, StepResults},
+};
+use crate::{
+    leader::View,
+    run_state::{Opinion, Role},
+};
+
+/// What the results of all tries say about one batch.
+pub enum Ruling {
+    /// No result contradicts the one that would go into the sum.
+    Uncontested,
+    /// The results differ by no more than the script's noise explains.
+    Noise,
+    /// The hosts of `wrong` are at fault, and those of `right` show it.
+    Wrong { wrong: Opinion, right: Opinion },
+    /// Two processes that are newer than a third agree with each other, and not with that one.
+    NewAgainstOld,
+    /// It takes another try, or another machine.
+    Open,
+}
+
+impl Opinion {
+    pub(super) fn result(&self) -> GroupResult {
+        GroupResult { by: self.by, ranks: self.ranks.clone() }
+    }
+
+    fn error(&self, right: &Self) -> f64 {
+        self.result().error(&right.result())
+    }
+
+    /// Its hosts whose ranks are about as far from `right` as the worst.
+    pub(super) fn hosts_against(&self, right: &Self) -> Vec<HostId> {
+        let (own, right, worst) = (self.result(), right.result(), self.error(right));
+        let ranks = self.hosts.iter().zip(own.errors(&right));
+        ranks.filter(|&(_, error)| error >= worst / MARGIN).map(|(&host, _)| host).collect()
+    }
+}
+
+/// The finite results of this try, the batch's own first.
+pub fn opinions(view: View, batch: &Batch) -> Vec<Opinion> {
+    let is_new = |host| view.run_state.assignments().host(host).trust.is_untried;
+    let opinion = |it: &GroupResult| Opinion {
+        part: batch.part,
+        by: it.by,
+        hosts: view.members(it.by).collect(),
+        ranks: it.ranks.clone(),
+        is_new: view.members(it.by).any(is_new),
+    };
+    batch.results.iter().filter(|it| it.norm().is_some()).map(opinion).collect()
+}
+
+/// The results of earlier tries.
+pub fn earlier<'a>(view: View<'a>, batch: &'a Batch) -> impl Iterator<Item = &'a Opinion> {
+    view.run_state.reviews().opinions.iter().filter(|it| it.part == batch.part)
+}
+
+/// See [`Reviews::noise`](crate::run_state::Reviews::noise). One machine alone that cannot repeat its
+/// result may be faulty, so this is the spread of the second worst group.
+pub fn noise(view: View, step: &StepResults) -> f64 {
+    let reviews = view.run_state.reviews();
+    let mut spreads: Vec<(f64, GroupId)> = Vec::new();
+    for batch in step.batches.iter().filter(|it| earlier(view, it).next().is_some()) {
+        for own in opinions(view, batch).iter().chain(earlier(view, batch)) {
+            let repeats = earlier(view, batch).filter(|it| it.hosts == own.hosts);
+            spreads.extend(repeats.map(|it| (own.error(it).min(it.error(own)), own.by)));
+        }
+    }
+    spreads.sort_by(|a, b| b.0.total_cmp(&a.0));
+    let second = spreads.iter().find(|it| it.1 != spreads[0].1);
+    second.map_or(0.0, |it| it.0).max(reviews.noise)
+}
+
+/// Call this only for a batch whose own result is finite.
+pub fn rule(view: View, step: &StepResults, batch: &Batch, noise: f64) -> Ruling {
+    let (assignments, now) = (view.run_state.assignments(), opinions(view, batch));
+    let is_convicted = |&host: &HostId| assignments.host(host).trust.is_convicted;
+    let own = &now[0];
+    let all = Vec::from_iter(now.iter().chain(earlier(view, batch)));
+    let agree = |a: &Opinion, b: &Opinion| step.limits.agree(&a.result(), &b.result());
+    let others = || all.iter().copied().filter(|it| it.hosts != own.hosts && !agree(own, it));
+    if others().next().is_none() {
+        return Ruling::Uncontested;
+    } else if others().all(|it| own.error(it).min(it.error(own)) <= noise * MARGIN) {
+        return Ruling::Noise;
+    }
+    let has_repeated =
+        |it: &Opinion| all.iter().filter(|other| other.hosts == it.hosts).count() > 1;
+    for (&wrong, &right) in all.iter().flat_map(|a| all.iter().map(move |b| (a, b))) {
+        let (suspects, error) = (wrong.hosts_against(right), wrong.error(right));
+        let is_clear = |it: &Opinion| !it.hosts.iter().any(|host| suspects.contains(host));
+        // Until both have repeated their passes, the difference may still be noise.
+        if agree(right, wrong)
+            || error <= noise * MARGIN
+            || !is_clear(right)
+            || !has_repeated(wrong)
+        {
+            continue;
+        }
+        let rivals = right.hosts_against(wrong);
+        let seconds = |it: &&&Opinion| {
+            is_clear(it)
+                && !it.hosts.iter().any(|host| rivals.contains(host))
+                && agree(right, it)
+                && it.error(right) * MARGIN < error
+        };
+        let seconds = Vec::from_iter(all.iter().filter(seconds));
+        if !seconds.is_empty() && seconds.iter().all(|it| is_older(view, wrong, [right, it])) {
+            return Ruling::NewAgainstOld;
+        }
+        let is_outranked = suspects.iter().any(is_convicted)
+            && !right.hosts.iter().any(is_convicted)
+            && has_repeated(right);
+        // Two machines that took turns in one group would also agree if the script's gradient
+        // depended on its group, and not only on its batch.
+        if seconds.iter().any(|it| it.by != right.by) || is_outranked {
+            return Ruling::Wrong { wrong: wrong.clone(), right: right.clone() };
+        }
+    }
+    // A machine that erred only once leaves a result that nobody repeats.
+    let is_confirmed = now[1..].iter().any(|it| agree(own, it));
+    if is_confirmed { Ruling::Uncontested } else { Ruling::Open }
+}
+
+/// Whether the hosts of `old` may hold a value outside the run's state that those of `new` lack. They
+/// would then be the ones that are right. Only a script has settings, and such values.
+fn is_older(view: View, old: &Opinion, new: [&Opinion; 2]) -> bool {
+    view.run_state.settings(Rank(0)).is_some() && !old.is_new && new.iter().all(|it| it.is_new)
+}
+
+/// The hosts whose slots spares are to take for the next try: those on one side of the dispute,
+/// preferably the newer. A host that has taken over since the retries began keeps its slot.
+pub fn hosts_to_replace(view: View) -> Vec<HostId> {
+    let (run_state, reviews) = (view.run_state, view.run_state.reviews());
+    let since = |host| match run_state.assignments().host(host).role {
+        Role::Assigned { since, .. } if view.participates(host) => Some(since),
+        _ => None,
+    };
+    let is_original = |&host: &_| since(host).is_some_and(|it| it <= reviews.failing_since);
+    let has_spoken =
+        |group| reviews.opinions.iter().any(|it| view.members(group).eq(it.hosts.clone()));
+    // The result of a spare that has just taken over may settle it.
+    if reviews.opinions.iter().any(|it| !has_spoken(it.by)) {
+        return Vec::new();
+    }
+    let sides = reviews.opinions.iter().filter_map(|own| {
+        let mut same_batch = reviews.opinions.iter().filter(|it| it.part == own.part);
+        let has_repeated = same_batch.clone().filter(|it| it.hosts == own.hosts).count() > 1;
+        let rival = same_batch.find(|it| it.by != own.by && own.error(it) > 0.0)?;
+        Some(own.hosts_against(rival)).filter(|it| has_repeated && it.iter().all(is_original))
+    });
+    let age = |hosts: &Vec<HostId>| hosts.iter().map(|&host| (since(host), host)).max();
+    sides.max_by_key(age).unwrap_or_default()
+}

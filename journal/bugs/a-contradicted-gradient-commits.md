@@ -1,0 +1,16 @@
+# A gradient that a check contradicts commits
+
+Ids: known-10, CONTROL-6.
+
+**How it showed.** With two groups, every check showed a difference of 50%, and the steps committed beside idle spares. A host that had been caught ended its probation by disagreeing with the only other group.
+
+**Cause.** Without a majority a check was "inconclusive". Any plausible norm then committed, and that counted as a pass. The reason was that noise must not convict a machine, and nothing told noise from a fault.
+
+**Fix.** The step is retried, and the log keeps each result with its hosts (`leader/review/dispute.rs`). Two groups that each fail to repeat themselves show noise; one alone does not, since a faulty machine may err at random.
+The noise is remembered, and halves with each round of checks that agree. Otherwise a caught host loses against one that was not caught, or a spare takes one side's slot and gives the third opinion. A host is convicted by its logged result once
+its successor agrees with the other side, so a script whose gradient depends on its group convicts nobody. Two new processes do not convict an older one, which may hold a value that they lack: the run halts. It also halts if no spare comes. A caught host passes only a check that agrees with it, up to noise.
+
+**Tests.** `a_spare_shows_which_of_two_groups_is_wrong_whenever_the_leader_changes` and its neighbours in the simulator's `bad_data.rs`, which cover noise, a halt, a rival that dies, probation and new hosts.
+
+**Cost.** A dispute takes two passes for each try, and at least two more tries and a resync if it needs a spare. With long steps that is over 30 s. A run of two groups without a spare now halts where it trained on. So does one whose machines
+each repeat themselves exactly, but differ by more than `checks.tolerance`. A noisy script pays for one retry. The log's format changes.

@@ -1,0 +1,16 @@
+# A faulty machine decides which gradients are ordinary
+
+Ids: CONTROL-4, known-9.
+
+**How it showed.** A machine that computed 0.0001 times its gradient from step 1 was never an outlier. With two groups, the healthy host and each of its spares were evicted instead.
+And after one real outlier, gradients a thousand times too large committed unchecked.
+
+**Cause.** The range of usual norms took in whatever committed, at full size. The first step had no lower limit, and took the smaller of two norms for the usual one.
+
+**Fix.** Without a range, the median gives both limits, but only if most norms are near it. Otherwise every batch is checked, and a difference is
+[a dispute](a-contradicted-gradient-commits.md). A group that trains alone does not set the range, and its outliers only void it. An outlier among ordinary gradients widens the range by 5%, and a step of nothing but outliers moves it
+by a factor of two. It narrows as fast when the norms come back.
+
+**Tests.** `a_machine_that_is_wrong_from_the_first_step_is_caught_and_no_other`, `a_gross_error_soon_after_a_real_outlier_is_caught` and `outliers_widen_the_range_only_as_far_as_they_last`.
+
+**Cost.** Every real outlier now costs a pass, and not only the first. A lasting change of all norms by a factor of 1,000 is checked in seven steps, and not in one. A majority of machines that are wrong alike from step 1 still outvotes the rest.
