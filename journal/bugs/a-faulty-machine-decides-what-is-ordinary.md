@@ -11,6 +11,9 @@ And after one real outlier, gradients a thousand times too large committed unche
 [a dispute](a-contradicted-gradient-commits.md). A group that trains alone does not set the range, and its outliers only void it. An outlier among ordinary gradients widens the range by 5%, and a step of nothing but outliers moves it
 by a factor of two. It narrows as fast when the norms come back.
 
-**Tests.** `a_machine_that_is_wrong_from_the_first_step_is_caught_and_no_other`, `a_gross_error_soon_after_a_real_outlier_is_caught` and `outliers_widen_the_range_only_as_far_as_they_last`.
+The outside audit's `miscompute-zero` then failed once: the gradient of a single rank that vanishes hardly changes its group's norm. So a batch is also checked if one rank's
+share of its norm is a hundred times below the step's mean for that rank.
+
+**Tests.** `a_machine_that_is_wrong_from_the_first_step_is_caught_and_no_other`, `one_rank_whose_gradient_has_vanished_is_caught_at_once`, `a_gross_error_soon_after_a_real_outlier_is_caught` and `outliers_widen_the_range_only_as_far_as_they_last`.
 
 **Cost.** Every real outlier now costs a pass, and not only the first. A lasting change of all norms by a factor of 1,000 is checked in seven steps, and not in one. A majority of machines that are wrong alike from step 1 still outvotes the rest.

@@ -712,3 +712,13 @@ fn two_new_hosts_do_not_outvote_the_only_old_one() {
     let ending = world.run_state().unwrap().ending();
     assert!(matches!(ending, Some(Ending::Failed(why)) if why.hint.contains("the script")));
 }
+
+#[test]
+fn one_rank_whose_gradient_has_vanished_is_caught_at_once() {
+    for groups in [2, 3] {
+        let mut world = start(all_needed(groups));
+        let node = holder(&world, "g1r0");
+        world.inflict(Fault::Scale(node, -14), FOR_GOOD);
+        assert_eq!((skips(&commit(&mut world, 4)), caught(&world)), (vec![], vec![node]));
+    }
+}

@@ -31,6 +31,8 @@ pub struct StepResults {
     pub controls: BTreeMap<GroupId, bool>,
     pub limits: Limits,
     pub witnesses: Witnesses,
+    /// The groups in whose own gradients the part of some rank has vanished.
+    pub lopsided: GroupSet,
 }
 
 /// The groups that can confirm an outlier. If any group could, two machines that are wrong alike
@@ -136,7 +138,8 @@ impl StepResults {
                 it.by == own || !is_outlier || may_confirm.contains(&it.by)
             });
         }
-        Self { batches, controls, limits, witnesses }
+        let lopsided = lopsided(view, &batches);
+        Self { batches, controls, limits, witnesses, lopsided }
     }
 
     /// See [`VoteResult::fingerprint`](crate::run_state::VoteResult::fingerprint).
@@ -175,6 +178,28 @@ fn result(
     let passes: Vec<_> =
         reported.map(|it| it.filter(|it| Some(it.id) == id)).collect::<Option<_>>()?;
     Some(GroupResult { by, ranks: passes.into_iter().map(outcome).collect::<Option<_>>()? })
+}
+
+/// One rank whose gradient is far too small hardly changes its group's norm. So each rank's share of
+/// that norm is compared with the same rank's in the other batches. Shares vary more than norms do,
+/// so the limit is the square of `outlier_factor`.
+fn lopsided(view: View, batches: &[Batch]) -> GroupSet {
+    let spec = view.run_state.spec();
+    if spec.hosts_per_group == 1 || spec.checks.outlier_factor == 0.0 {
+        return GroupSet::default();
+    }
+    let sound = batches.iter().filter_map(|it| Some((it, it.own().norm().filter(|&n| n > 0.0)?)));
+    let sound = Vec::from_iter(sound);
+    let share = |&(batch, norm): &(&Batch, f64), rank: usize| {
+        batch.own().ranks[rank].summary().map_or(0.0, |it| it.norm_squared.sqrt() / norm)
+    };
+    let limit = |rank| {
+        let mean = sound.iter().map(|it| share(it, rank)).sum::<f64>() / sound.len() as f64;
+        mean / spec.checks.outlier_factor.powi(2)
+    };
+    let limits = Vec::from_iter((0..spec.hosts_per_group as usize).map(limit));
+    let is_lopsided = |it: &&_| limits.iter().enumerate().any(|(rank, &min)| share(it, rank) < min);
+    sound.iter().filter(is_lopsided).map(|(batch, _)| batch.part.group).collect()
 }
 
 /// Outliers are measured against earlier steps, so that they show even if most groups have them.
