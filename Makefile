@@ -26,7 +26,7 @@ FAKEGPU_TESTS := testing/fakegpu/run env $(PYTEST) --maxprocesses=8 -k 'cuda or 
 CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 	python -c 'import sys, torch; sys.exit(not torch.version.cuda)'
 
-.PHONY: test test-rust test-python test-fakegpu test-mesh test-random test-torchtitan \
+.PHONY: test test-rust test-python test-fakegpu test-mesh test-ending test-random test-torchtitan \
 	test-torchtitan-full test-deploy test-outside test-seeds test-model fuzz build extension wheel \
 	test-outside-pytorch test-fakegpu-full test-fakegpu-soak test-older-torch \
 	test-older-torch-short docs check lint licenses advisories format golden
@@ -80,6 +80,11 @@ test-older-torch-short:
 # Every fault in every parallel layout, with three groups of four processes.
 test-mesh: extension
 	FULL_FAULTS=1 pytest python/tests/test_mesh.py
+
+# A kill, a pause and an exception at each moment between the last step and the main process's exit.
+test-ending: extension $(TORCHTITAN)/.ready
+	FULL_FAULTS=1 $(PYTEST) python/tests/test_ending.py
+	PYTHONPATH=$(TORCHTITAN) FULL_FAULTS=1 $(PYTEST) $(TORCHTITAN_TESTS) -k struck
 
 # Random changes of plan and faults on real PyTorch runs. Each seed takes a few minutes.
 SEEDS ?= 1..25

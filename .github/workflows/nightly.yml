@@ -22,6 +22,7 @@ jobs:
           - test-seeds
           - test-model
           - test-mesh
+          - test-ending
           - test-fakegpu-full
           - test-fakegpu-soak
           - test-random

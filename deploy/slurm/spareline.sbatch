@@ -70,6 +70,11 @@ machine() {
         --dir "$local_dir/$SLURMD_NODENAME" --record "$run_dir" "$@"
 }
 
+# The number of the run's latest end, from a status.
+end_of() {
+    [[ ! $1 =~ \"end\":\{\"id\":([0-9]+) ]] || echo "${BASH_REMATCH[1]}"
+}
+
 mkdir -p "$run_dir"/{history,logs}
 export SPARELINE_CONFIG=$run_dir/run.toml SPARELINE_CREDENTIALS=$run_dir/credentials
 [[ -d $SPARELINE_CREDENTIALS ]] || spareline credentials "$SPARELINE_CREDENTIALS" >/dev/null
@@ -118,6 +123,15 @@ if [[ ! -e $run_dir/initialized ]]; then
     sync "$run_dir"
 fi
 
+# Only a leader is sure how the last job ended. Coordinators that have lost their folders elect none.
+SECONDS=0 found=
+while [[ ! $found =~ \"(current|has_no_log)\":true ]] && ((SECONDS < 60)) &&
+    kill -0 "$coordinators" 2>/dev/null; do
+    [[ -z $found ]] || sleep 0.2
+    found=$(spareline status --json 2>/dev/null || echo none)
+done
+last_end=$(end_of "$found")
+
 srun "${survive[@]}" --job-name hosts --output "$run_dir/logs/%N.log" \
     bash -c 'machine "$@"' machine "$@" &
 hosts=$!
@@ -126,12 +140,15 @@ trap 'spareline stop || true' USR1
 # Wait for either step: without coordinators, as when run.toml is refused, the hosts never end.
 ended=
 while [[ -z ${ended:-} ]]; do
-    wait -n -p ended "$coordinators" "$hosts" || true
+    status=0
+    wait -n -p ended "$coordinators" "$hosts" || status=$?
 done
 
 # The run's state is the verdict. The tasks' exit codes would count every node that it survived.
+# But if the run has not ended anew, that state is the last job's, and every launcher must agree.
 verdict=$([[ $ended == "$coordinators" ]] || spareline status --json) || true
-if [[ $verdict != *'"state":"stopped"'* || $verdict != *'"script_error":null'* ]]; then
+if [[ $verdict != *'"is_success":true'* ]] ||
+    { [[ $(end_of "$verdict") == "$last_end" ]] && ((status != 0)); }; then
     echo "the run has not stopped cleanly; see $run_dir/logs" >&2
     exit 1
 fi

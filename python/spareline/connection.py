@@ -7,6 +7,7 @@ import socket
 import threading
 from ipaddress import ip_address
 from pathlib import Path
+from types import FrameType
 
 from spareline import _native, launcher
 from spareline.errors import refusal
@@ -60,6 +61,7 @@ class Connection:
             credentials=setting("CREDENTIALS"),
             insecure_network=_is_on("INSECURE_NETWORK"),
         )
+        launcher.attach()
         ip = options.listen_ip()
         _confine_torch_distributed(ip)
         self.store = StoreServer(ip, setting("CREDENTIALS"))
@@ -107,6 +109,19 @@ def _confine_torch_distributed(ip: str) -> None:
 def _is_on(name: str) -> bool:
     """Takes the words that the command's flags take."""
     return (setting(name) or "").lower() in ("1", "true", "t", "yes", "y", "on")
+
+
+def watch_own_sigterm() -> None:
+    """A script that exits from its own handler has been pre-empted, and has not given up."""
+    handler = signal.getsignal(signal.SIGTERM)
+    is_ours = isinstance(getattr(handler, "__self__", None), Connection)
+    if launcher.is_present() and _on_main_thread() and callable(handler) and not is_ours:
+
+        def report_and_handle(number: int, frame: FrameType | None) -> None:
+            launcher.report("released")
+            handler(number, frame)
+
+        signal.signal(signal.SIGTERM, report_and_handle)
 
 
 def _on_main_thread() -> bool:

@@ -11,7 +11,7 @@ from spareline._native import BadInputError
 class ExitReason(Enum):
     """Why a host leaves its loop without a finished model."""
 
-    #: The run was stopped before `steps`, by Ctrl-C or `spareline stop`. It can be resumed.
+    #: The run was stopped before it had finished, by Ctrl-C or `spareline stop`. It can be resumed.
     STOPPED_EARLY = "the run was stopped before its last step"
     #: This host was a spare or still catching up when the run ended, or its state lost a vote.
     NO_FINAL_WEIGHTS = "the run has ended, and this host does not have the final weights"

@@ -10,11 +10,14 @@ import json
 import math
 import os
 import re
+import signal
 import sys
+import threading
 import time
 import traceback
 from collections.abc import Callable
 from contextlib import suppress
+from functools import cache
 from typing import Any
 
 from spareline._native import SparelineError
@@ -32,6 +35,7 @@ _DEVICE_FAULTS = re.compile(
 _MESSAGE_CHARACTERS_MAX = 300
 # A trainer may enter a block in every step.
 _EVALUATED_EVERY_S = 10.0
+_LAUNCHER_POLL_S = 0.5
 
 
 def is_present() -> bool:
@@ -42,6 +46,35 @@ def report(event: object) -> None:
     if is_present():
         with suppress(OSError), open(os.environ["SPARELINE_REPORTS"], "a") as file:
             file.write(json.dumps(event) + "\n")
+
+
+@cache
+def attach() -> None:
+    """Does for a script behind a wrapper, such as a shell, what the kernel does for a child.
+
+    Its launcher learns where to send signals, and how the script ends. The script dies with it.
+    """
+    pid, _, namespace = os.environ.get("SPARELINE_LAUNCHER", "").partition(" ")
+    with suppress(OSError):
+        if pid and int(pid) != os.getppid() and namespace == os.readlink("/proc/self/ns/pid"):
+            report({"wrapped": os.getpid()})
+            threading.Thread(target=_die_with, args=[pid], name="launcher", daemon=True).start()
+
+
+def _die_with(launcher: str) -> None:
+    with (
+        suppress(FileNotFoundError, ProcessLookupError),
+        open(f"/proc/{launcher}/stat", "rb") as stat,
+    ):
+        # Reading fails once the process has been collected, whoever gets its ID.
+        while not os.pread(stat.fileno(), 512, 0).rpartition(b") ")[2].startswith(b"Z"):
+            time.sleep(_LAUNCHER_POLL_S)
+    os.killpg(0, signal.SIGKILL)
+
+
+def _report_exit(pid: int) -> None:
+    if os.getpid() == pid:
+        report("exiting")
 
 
 def in_pass(group: int, batch: int, *, is_caught: bool = False) -> Activity:
@@ -122,3 +155,7 @@ def _is_not_the_scripts(error: BaseException | None) -> bool:
             return True
         error = error.__cause__ or error.__context__
     return False
+
+
+# Handlers run in the reverse order, so those that the script adds later come before this one.
+atexit.register(_report_exit, os.getpid())

@@ -66,8 +66,5 @@ WITNESS_S = 1.0
 WITNESS_OF_SCRIPT_S = 10.0
 #: At the end of a run, the batches that are left in a stream are counted for this long.
 COUNT_UNREAD_S = 2.0
-#: After a trainer's last commit, the other processes give the main one this long to take the lock
-#: that says who saves the model.
-MAIN_HEAD_START_S = 2.0
 #: Threads get this long to end, which is just longer than a DNS lookup without an answer.
 THREADS_EXIT_S = 6.0

@@ -20,6 +20,8 @@ class StubRun:
         self.step = 0
         self.shards: list = []
         self.digest: int | None = None
+        #: If not, the run ends as an operator's stop would end it.
+        self.may_finish = True
 
     def connect(self, parameters, facts, steps, **_) -> SimpleNamespace:
         """Takes the place of `Connection`."""
@@ -81,4 +83,6 @@ class _Host:
             digest = applied.after
         run.step, run.digest = steps, digest
         run.shards = [self._view(index, 2).snapshot().bytes for index in range(2)]
-        yield Task.End(steps, is_finished, True, True)
+        yield Task.End(
+            steps, is_finished, True, steps if is_finished or run.may_finish else None, True
+        )

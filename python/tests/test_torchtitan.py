@@ -20,6 +20,7 @@ import torch
 from tensorboard.backend.event_processing.event_file_loader import LegacyEventFileLoader
 from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
 
+import strikes
 import titan_script
 from cluster import PATIENCE_S, Cluster
 from spareline import BadInputError
@@ -314,3 +315,12 @@ def test_a_recipe_without_a_seed_gives_all_groups_the_seed_of_the_run():
     config.debug.seed = None
     settings.for_one_group(config, GROUPS, run_seed=7)
     assert config.debug.seed == 7
+
+
+@pytest.mark.parametrize("strike", strikes.ALL if IS_FULL else [("before_save", "kill")], ids=str)
+def test_the_export_is_made_although_the_main_process_is_struck(cluster: Cluster, strike):
+    strikes.survive(cluster, lambda: launch(cluster, "llama none"), *strike)
+    (export,) = cluster.out.glob(f"spareline/checkpoint/export/step-{len(cluster.log())}")
+    dcp_to_torch_save(export, cluster.out / "export.pt")
+    saved, final = torch.load(cluster.out / "export.pt", weights_only=False), cluster.export()
+    assert saved["norm.weight"].equal(final["norm.weight"])

@@ -35,6 +35,8 @@ from torchtitan.models.deepseek_v3.mtp import MTPLoss
 from torchtitan.observability.logging import init_logger
 from torchtitan.trainer import Trainer
 
+import strikes
+
 GROUPS = 3 if "FULL_FAULTS" in os.environ else 2
 STEPS = 12
 DEGREES = {
@@ -171,6 +173,16 @@ def run_with_spareline(config: Trainer.Config, out: Path, per_group: bool) -> No
             if (out / "finish").exists():
                 self.run.stop()
             super().compute_step(data)
+            if self.run.is_main and self._progress["step"] == config.training.steps:
+                with self.run.evaluating():
+                    strikes.strike(out, "evaluation")
+
+        def _export_final_weights(self) -> None:
+            if self.run.is_main:
+                strikes.begin_save(out)
+            super()._export_final_weights()
+            if self.run.is_main:
+                strikes.strike(out, "in_save")
 
         def on_step(self, commit) -> None:
             super().on_step(commit)

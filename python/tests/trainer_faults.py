@@ -114,6 +114,7 @@ def stopping_after(monkeypatch, stub: StubRun, step: int) -> Iterator[None]:
     """The stub's host leaves after this step, and the next one resumes as a spare would."""
     with monkeypatch.context() as patch:
         patch.setattr("spareline.run.Connection", lambda a, b, _, **__: stub.connect(a, b, step))
+        patch.setattr(stub, "may_finish", False)
         try:
             yield
         except spareline.RunExit as end:

@@ -5,6 +5,15 @@
 
 #![warn(missing_docs)]
 
+/// Takes the place of the standard macro in the whole crate. That one panics if stderr is closed or
+/// full, and a launcher would take all of its hosts with it.
+macro_rules! eprintln {
+    ($($argument:tt)*) => {{
+        use std::io::Write as _;
+        let _ = writeln!(std::io::stderr(), $($argument)*);
+    }};
+}
+
 mod commands;
 mod config;
 mod error;

@@ -54,6 +54,8 @@ impl Command {
             Self::Plan(PlanChange::Resize(_)) => Some(Subject::Size),
             Self::Drain { host } | Self::ForceOut { host } => Some(Subject::Host(host)),
             Self::Save | Self::ForgetStore | Self::ScriptEvaluated { .. } => None,
+            // It names the end that it is about.
+            Self::Epilogue { .. } => None,
         }
     }
 }

@@ -115,6 +115,11 @@ impl Timeouts {
 
     /// How long a host whose connection has closed is waited for if it holds the last copy.
     pub const RECONNECT: Duration = Duration::from_millis(700);
+    /// How often a launcher asks for the status. Thousands of them must not keep the leader busy.
+    pub fn launcher_poll(slots: usize) -> Duration {
+        Duration::from_millis(2 * slots as u64).max(Duration::from_secs(1))
+    }
+
     /// When a host returns from an outage, the others get this long to follow before any is
     /// replaced.
     pub const OUTAGE_RETURN: Duration = Duration::from_secs(3);

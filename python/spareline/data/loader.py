@@ -8,6 +8,7 @@ from typing import Any, TypeVar, cast
 
 from torch.utils import data
 
+from spareline._native import take_sigterm_only_from_parent
 from spareline.data.batch import BatchId, seed_everything
 from spareline.data.fingerprint import describe_size, fingerprint
 from spareline.data.resume_points import ResumePoints
@@ -244,6 +245,7 @@ def _rounding(part: object) -> Callable[[float], int]:
 
 def _start_worker(users_init: Callable[[int], None] | None, index: int) -> None:
     die_with_parent()
+    take_sigterm_only_from_parent()
     if users_init is not None:
         info = data.get_worker_info()
         assert info is not None and isinstance(info.dataset, _Batches)

@@ -1,6 +1,7 @@
 """Ties a loader's worker processes to the life of the trainer.
 
 A worker that outlived a killed trainer could keep the trainer's sockets open, and hide its death.
+One that died of a scheduler's SIGTERM would crash the trainer before that has saved.
 """
 
 import ctypes
@@ -11,6 +12,8 @@ import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from spareline import launcher, torch_compat
+from spareline._native import take_sigterm_only_from_parent
 from spareline.data.fork_lock import release_inherited_locks
 
 _PR_SET_PDEATHSIG = 1
@@ -38,6 +41,9 @@ def _after_fork() -> None:
     if getattr(_thread, "is_loading", False):
         die_with_parent()
     release_inherited_locks()
+    # This covers the loaders of evaluations too.
+    if launcher.is_present() or getattr(_thread, "is_loading", False):
+        torch_compat.after_worker_signal_handlers(take_sigterm_only_from_parent)
 
 
 os.register_at_fork(after_in_child=_after_fork)

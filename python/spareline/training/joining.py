@@ -75,6 +75,8 @@ def init_process_group(
     if not isinstance(slot, Task.Prepare):
         connection.close()
         is_released = getattr(slot, "step", None) is None
+        if is_released:
+            launcher.report("released")
         raise RunExit(ExitReason.RELEASED if is_released else ExitReason.NO_FINAL_WEIGHTS)
     _take_rank(connection, slot, is_rank_unread)
     group = replica_group.join(connection, slot, Backends.named(backend, timeout), device)

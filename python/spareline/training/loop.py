@@ -15,6 +15,7 @@ from dis import opname
 from types import FrameType
 from typing import Any
 
+from spareline import launcher
 from spareline.errors import refusal
 from spareline.training.syntax import Loop, find_loop
 
@@ -43,6 +44,7 @@ class Batches:
         return next(self._loop)
 
     def close(self) -> None:
+        launcher.report("released")
         self._loop.close()
 
     def _find_script(self) -> None:

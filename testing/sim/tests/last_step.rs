@@ -120,6 +120,25 @@ fn another_group_becomes_the_main_one_if_the_first_dies_after_the_last_commit() 
     assert_eq!(main_hosts(&world), main);
 }
 
+#[test]
+fn a_host_that_hangs_in_the_last_update_is_left_out_of_the_vote() {
+    for is_stopped in [false, true] {
+        let mut shape =
+            Shape { last_step: Some(LAST).filter(|_| !is_stopped), ..Shape::plain(3, 2) };
+        (shape.spec.min_groups, shape.spares_per_domain) = (1, 0);
+        let mut world = World::new(shape, 0, Detail::Nothing);
+        assert_eq!(world.run_until(secs(60), |it| it.committed() == LAST.previous()), Ok(true));
+        if is_stopped {
+            world.command(Command::Stop);
+        }
+        let (node, main) = (host(&world, "g0r0"), group(&world, 1));
+        assert_eq!(world.run_until(secs(9), |world| world.committed() == LAST), Ok(true));
+        world.inflict(Fault::Hang { node, is_deaf: true }, secs(999));
+        assert_eq!(end(&mut world), Some(LAST));
+        assert_eq!(main_hosts(&world), main);
+    }
+}
+
 /// The bit flips after the host has taken the digest that it votes with.
 #[test]
 fn a_last_save_from_a_damaged_state_is_made_again_by_another_host() {

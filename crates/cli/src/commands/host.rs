@@ -107,7 +107,8 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     };
     match spareline_workload::train(options, workload)? {
         Ending::Stopped(step) | Ending::Finished(step) => {
-            tracing::info!(%step, "the run has stopped")
+            tracing::info!(%step, "the run has stopped");
+            crate::machine::report_finished();
         }
         Ending::Drained => tracing::info!("this host has left the run"),
         Ending::Failed(refusal) => return Err(refusal.into()),

@@ -5,7 +5,7 @@ use std::{
     ffi::OsString,
     net::{SocketAddr, ToSocketAddrs},
     path::{self, PathBuf},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::bail;
@@ -16,19 +16,21 @@ use spareline_coordinator::{
 };
 use spareline_net::{Network, Role, Security};
 use spareline_node::{StopSignals, local::Port};
-use spareline_protocol::Refusal;
+use spareline_protocol::{Refusal, Timeouts};
+use tokio::sync::mpsc;
 
 use crate::{
     exit::Exit,
     machine::{
-        HOSTS_MAX, HostPlace, Machine, Node, Script, TICK, check_script, loopback_interfaces,
-        machine_name,
+        HOSTS_MAX, HostPlace, Machine, Node, Script, TICK, loopback_interfaces, machine_name,
     },
     options::Cluster,
     runtime::block_on,
 };
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a launcher whose hosts have ended waits for a leader. That is enough for a restart.
+const SILENCE_MAX: Duration = Duration::from_secs(60);
 
 /// Start this machine's hosts of a run, and restart each one that ends
 ///
@@ -124,7 +126,9 @@ async fn supervise(
     mut signals: StopSignals,
 ) -> anyhow::Result<Exit> {
     let (mut status, mut is_draining, mut has_failed) = (Status::default(), false, false);
-    while !machine.hosts().all(Node::has_ended) {
+    let (mut heard_at, mut fetched_at) = (Instant::now(), Instant::now());
+    let mut polls = poll(client.clone());
+    loop {
         machine.start_due(|_| true)?;
         tokio::select! {
             () = tokio::time::sleep(TICK) => {}
@@ -133,27 +137,60 @@ async fn supervise(
                     return Ok(Exit::Interrupted);
                 }
                 eprintln!("the hosts hand over their slots; a second signal kills them");
-                machine.nodes.iter_mut().for_each(Node::retire);
+                machine.drain();
             }
         }
         let exits = machine.reap();
-        // Thousands of launchers must not poll the leader, so each asks only when it has a reason.
-        if !exits.is_empty() && !is_draining && !machine.has_run_stopped() {
+        // Only a status from after an exit can explain it.
+        let is_fresh = !exits.is_empty() || machine.is_done();
+        if is_fresh {
             status = client.status(Detail::Summary).await.unwrap_or_default();
+            fetched_at = Instant::now();
+        } else if let Ok((asked_at, polled)) = polls.try_recv()
+            && asked_at > fetched_at
+        {
+            status = polled;
         }
+        machine.follow(&status, &exits)?;
         for (index, exit) in exits {
-            machine.on_exit(index, exit, &status)?;
             has_failed |= machine.nodes[index].has_ended() && !exit.success();
         }
-        machine.end_stragglers(&status);
+        if is_fresh && status.current && machine.is_done() {
+            break;
+        } else if status.current || !machine.hosts().all(Node::has_ended) {
+            heard_at = Instant::now();
+        } else if heard_at.elapsed() > if is_draining { STATUS_TIMEOUT } else { SILENCE_MAX } {
+            bail!(
+                "the hosts have ended, but no leader says whether the run is saved\n\n\
+                 hint: start the coordinators, and look at `spareline status`"
+            );
+        }
     }
     if machine.has_run_stopped() {
-        check_script(&status)?;
-        super::steer::check_saved(&status)?;
+        machine.verdict(&status, super::steer::check_saved)?;
+    } else if is_draining && status.is_finished && status.end.is_redone {
+        bail!("the code after the loop has not finished\n\nhint: the same command runs it again");
     } else if has_failed && !is_draining {
         bail!("no host of this machine is left in the run\n\nhint: fix the error above");
     }
     Ok(Exit::Success)
+}
+
+/// Asks for the status now and then, because the run can end although no host of this machine
+/// exits. Each status comes with the time at which it was asked for.
+fn poll(client: Client) -> mpsc::Receiver<(Instant, Status)> {
+    let (sender, receiver) = mpsc::channel(1);
+    tokio::spawn(async move {
+        let mut slots = 0;
+        while !sender.is_closed() {
+            let asked_at = Instant::now();
+            let status = client.status(Detail::Summary).await.unwrap_or_default();
+            slots = slots.max(status.groups as usize * status.hosts_per_group as usize);
+            let _ = sender.try_send((asked_at, status));
+            tokio::time::sleep(Timeouts::launcher_poll(slots)).await;
+        }
+    });
+    receiver
 }
 
 impl Args {

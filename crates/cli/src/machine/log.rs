@@ -53,7 +53,7 @@ impl Log {
 }
 
 /// The end of a file, but nothing before `start`. A file that cannot be read is empty.
-pub fn tail(path: &Path, start: u64) -> String {
+fn tail(path: &Path, start: u64) -> String {
     let length = path.metadata().map_or(0, |it| it.len());
     let bytes = read(path, length.saturating_sub(TAIL_BYTES).max(start), TAIL_BYTES);
     String::from_utf8_lossy(&bytes.unwrap_or_default()).into_owned()

@@ -3,6 +3,7 @@
 //! A process that ends is started again, alone. Whether an exception is a bug that must end the run
 //! is for the leader to say, because only it hears from every machine.
 
+mod ending;
 mod environment;
 mod log;
 mod process;
@@ -23,25 +24,22 @@ use spareline_coordinator::{
 };
 use spareline_protocol::{Command, Refusal};
 
-pub use self::{
-    environment::{HostPlace, Script, loopback_interfaces, machine_name},
-    process::Node,
-    terminal::without_numbers,
-};
 use self::{
+    ending::Ending,
+    process::RESTART_REQUIRED,
     report::{Report, ToLeader},
     terminal::Terminal,
 };
+pub use self::{
+    environment::{HostPlace, Script, loopback_interfaces, machine_name},
+    process::{Node, TICK},
+    report::report_finished,
+    terminal::without_numbers,
+};
 
-pub const TICK: Duration = Duration::from_millis(100);
 /// Far more than one machine can hold, but a typo must not start a million interpreters.
 pub const HOSTS_MAX: u64 = 1024;
-/// How long a host without the final weights has to exit after the run has stopped. It may be hung,
-/// so it is then killed.
-const STRAGGLER_GRACE: Duration = Duration::from_secs(3);
 const RESTART_AFTER_CRASH: Duration = Duration::from_millis(500);
-/// The exit status of `spareline.RestartRequired`: a healthy process must start over.
-const RESTART_REQUIRED: i32 = 75;
 
 pub struct Machine {
     pub nodes: Vec<Node>,
@@ -49,15 +47,14 @@ pub struct Machine {
     pub failed_starts: usize,
     terminal: Terminal,
     leader: ToLeader,
-    /// When the first host exited after the run had stopped.
-    ended_at: Option<Instant>,
+    ending: Ending,
 }
 
 impl Machine {
     /// With `shows_stderr`, all that the hosts write to stderr reaches the terminal too.
     pub fn new(nodes: Vec<Node>, client: Client, shows_stderr: bool) -> Self {
         let (terminal, leader) = (Terminal::new(shows_stderr), ToLeader(client));
-        Self { nodes, failed_starts: 0, terminal, leader, ended_at: None }
+        Self { nodes, failed_starts: 0, terminal, leader, ending: Ending::default() }
     }
 
     pub fn hosts(&self) -> impl Iterator<Item = &Node> {
@@ -65,7 +62,7 @@ impl Machine {
     }
 
     pub fn has_run_stopped(&self) -> bool {
-        self.ended_at.is_some()
+        self.ending.is_met()
     }
 
     /// Returns whether it has started a process.
@@ -78,12 +75,13 @@ impl Machine {
     }
 
     /// Passes on what the processes have written, and returns those that have ended. Fetch the
-    /// status for [`Self::on_exit`] after this, so that it is recent enough to explain them.
+    /// status for [`Self::follow`] after this, so that it is recent enough to explain them.
     pub fn reap(&mut self) -> Vec<(usize, ExitStatus)> {
         let mut exits = Vec::new();
         for (index, node) in self.nodes.iter_mut().enumerate() {
-            exits.extend(node.reap().map(|exit| (index, exit)));
+            let exit = node.reap();
             if !node.is_host() {
+                exits.extend(exit.map(|exit| (index, exit)));
                 continue;
             }
             self.terminal.relay(node);
@@ -104,29 +102,34 @@ impl Machine {
                     Report::Warning(text) => {
                         self.terminal.show_error(node, &text, &format!("warning: {text}"));
                     }
-                    Report::Warm | Report::Rank(_) | Report::Restart(_) => {}
+                    _ => {}
                 }
             }
+            exits.extend(exit.map(|exit| (index, node.unmask(exit))));
         }
         exits
     }
 
     /// Restarts a node whose process has ended, or fails if that is of no use.
-    pub fn on_exit(
-        &mut self,
-        index: usize,
-        exit: ExitStatus,
-        status: &Status,
-    ) -> anyhow::Result<()> {
+    fn on_exit(&mut self, index: usize, exit: ExitStatus, status: &Status) -> anyhow::Result<()> {
         let node = &mut self.nodes[index];
         let name = node.name().to_owned();
         let kills = [Signal::KILL, Signal::TERM, Signal::HUP].map(Signal::as_raw);
         let was_killed = exit.signal().is_some_and(|signal| kills.contains(&signal));
         let is_planned = exit.code() == Some(RESTART_REQUIRED);
-        if !(exit.success() || was_killed || is_planned) {
-            return self.on_crash(index, exit, status);
+        let is_past_end = self.ending.is_met() || node.life.finished_in.is_some();
+        if !node.has_ended() {
+            // It is started again already, for another try of the code after the loop.
+            return Ok(());
         }
-        if node.is_leaving || node.is_host() && self.ended_at.is_some() {
+        if !(exit.success() || was_killed || is_planned) {
+            return self.on_crash(index, exit, status, is_past_end);
+        }
+        if node.has_deserted() {
+            self.ending.deserter.get_or_insert(name);
+            return Ok(());
+        }
+        if node.is_leaving || node.is_host() && is_past_end {
             return Ok(());
         }
         if node.is_host() && exit.success() {
@@ -146,30 +149,38 @@ impl Machine {
         Ok(())
     }
 
-    fn on_crash(&mut self, index: usize, exit: ExitStatus, status: &Status) -> anyhow::Result<()> {
+    fn on_crash(
+        &mut self,
+        index: usize,
+        exit: ExitStatus,
+        status: &Status,
+        is_past_end: bool,
+    ) -> anyhow::Result<()> {
         let node = &mut self.nodes[index];
         let (name, is_refused) = (node.name().to_owned(), node.is_refused(exit));
         if status.state == State::Halted && node.has_raised("RunHaltedError") {
             return check_not_halted(status);
         }
         self.terminal.show_crash(node, exit);
-        // A host whose device has failed can take so long to exit that the run ends without it.
-        let was_left_behind = status.state == State::Stopped
-            && node.life.is_warm
-            && node.life.last_error.as_ref().is_some_and(|it| it.blames_the_machine())
-            && !node.has_applied(status.step);
-        if node.is_leaving || was_left_behind {
-            return Ok(());
+        if let Some(error) = node.life.last_error.clone() {
+            if self.ending.is_met() && error.follows_a_step() {
+                self.ending.crash.get_or_insert(give_up(&name, exit));
+            }
+            if !node.is_leaving || self.ending.is_met() {
+                self.leader.tell(node.name(), &node.machine, node.has_joined_later(), error);
+            }
         }
-        if let Some(error) = node.life.last_error.take() {
-            self.leader.tell(node.name(), &node.machine, node.has_joined_later(), error);
+        // Other hosts of this machine may be saving the model, so the verdict comes later.
+        if node.is_leaving || node.is_host() && is_past_end {
+            return Ok(());
         }
         if !node.life.is_warm {
             self.failed_starts += 1;
             node.failing_since.get_or_insert_with(Instant::now);
         }
         check_not_halted(status)?;
-        let is_fatal = status.state == State::Stopped || is_refused && !node.has_been_restarted;
+        let is_fatal = status.state == State::Stopped && !is_past_end
+            || is_refused && !node.has_been_restarted;
         if is_fatal || self.cannot_start(status) {
             return Err(give_up(&name, exit));
         }
@@ -177,7 +188,7 @@ impl Machine {
         if is_refused && node.is_host() {
             // The script may have been edited since the start. The run continues without this host.
             eprintln!("{name} is not restarted");
-        } else if self.ended_at.is_none() || !node.is_host() {
+        } else {
             eprintln!("{name} has ended ({exit}), and is restarted; see {}", node.log().display());
             node.has_been_restarted = true;
             node.restart_after(RESTART_AFTER_CRASH);
@@ -201,19 +212,46 @@ impl Machine {
         status.current && (hosts().all(keeps_failing) || is_stuck && hosts().any(keeps_failing))
     }
 
-    /// Once the run has stopped, kills the hosts that do not exit and have no reason to stay.
-    pub fn end_stragglers(&mut self, status: &Status) {
-        let has_host_exited = self.hosts().any(|host| host.has_ended() && !host.is_leaving);
-        if status.state == State::Stopped && has_host_exited {
-            self.ended_at.get_or_insert_with(Instant::now);
+    /// Acts on the run's latest status, and on the exits that came before it.
+    pub fn follow(&mut self, status: &Status, exits: &[(usize, ExitStatus)]) -> anyhow::Result<()> {
+        if status.current {
+            self.ending.observe(&mut hosts_of(&mut self.nodes), status);
         }
-        if self.ended_at.is_some_and(|at| at.elapsed() > STRAGGLER_GRACE) {
-            let hosts = self.nodes.iter_mut().filter(|node| node.is_host() && !node.has_ended());
-            // Hosts that applied the last step are running the script's code after the loop, which
-            // has no time limit.
-            hosts.filter(|host| !host.has_applied(status.step)).for_each(Node::kill);
+        for &(index, exit) in exits {
+            self.on_exit(index, exit, status)?;
         }
+        if status.current {
+            if self.ending.deserter.is_some() {
+                check_not_halted(status)?;
+            }
+            self.ending.advance(&mut hosts_of(&mut self.nodes), status, &self.leader);
+        }
+        Ok(())
     }
+
+    /// Has the hosts hand over their slots, and starts none again.
+    pub fn drain(&mut self) {
+        self.ending.is_draining = true;
+        self.nodes.iter_mut().for_each(Node::retire);
+    }
+
+    /// Whether all hosts have ended, and none can be needed for the code after the loop any more.
+    pub fn is_done(&self) -> bool {
+        self.hosts().all(Node::has_ended) && self.ending.is_settled()
+    }
+
+    /// Once the run has stopped and this machine is done, fails unless the job is a success.
+    pub fn verdict(
+        &mut self,
+        status: &Status,
+        check_saved: fn(&Status) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        self.ending.verdict(status, check_saved)
+    }
+}
+
+fn hosts_of(nodes: &mut [Node]) -> Vec<&mut Node> {
+    nodes.iter_mut().filter(|node| node.is_host()).collect()
 }
 
 impl Drop for Machine {
@@ -239,13 +277,4 @@ fn check_not_halted(status: &Status) -> anyhow::Result<()> {
     }
     let cause = format!("the run has halted: {}", status.summary);
     Err(Refusal::halted(cause, status.hint.clone().unwrap_or_default()).into())
-}
-
-/// Fails if a run that has stopped was losing its evaluations, or the like, to an exception.
-pub fn check_script(status: &Status) -> anyhow::Result<()> {
-    let Some(error) = &status.script_error else { return Ok(()) };
-    Err(anyhow!(
-        "the run has stopped, but {error}\n\n\
-         hint: the steps are saved, but the code that raised never finished; fix it"
-    ))
 }

@@ -1,28 +1,33 @@
 //! One node of the run, and the process that currently runs it.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{BufRead, BufReader},
-    os::unix::process::CommandExt,
+    os::unix::process::{CommandExt, ExitStatusExt},
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus},
     time::{Duration, Instant},
 };
 
 use rustix::process::{
-    Pid, Signal, WaitId, WaitIdOptions, kill_process, kill_process_group,
+    Pid, Signal, WaitId, WaitIdOptions, getpgid, kill_process, kill_process_group,
     set_parent_process_death_signal, waitid,
 };
 use serde_json::Value;
 use spareline_node::local::Listing;
-use spareline_protocol::{Refusal, Step};
+use spareline_protocol::{GroupId, Refusal};
 
 use super::{
     environment::{HostPlace, Script, set_rank},
-    log::{Log, tail},
+    log::Log,
     report::{Exception, Report},
 };
 use crate::exit::Exit;
+
+/// How often a launcher looks at its processes.
+pub const TICK: Duration = Duration::from_millis(100);
+/// The exit status of `spareline.RestartRequired`: a healthy process must start over.
+pub(super) const RESTART_REQUIRED: i32 = 75;
 
 pub struct Node {
     pub listing: Listing,
@@ -51,6 +56,17 @@ pub(super) struct Life {
     pub restart_reason: Option<String>,
     /// The exception that has ended it.
     pub last_error: Option<Exception>,
+    /// The group in which it has left its loop with the final weights.
+    pub finished_in: Option<GroupId>,
+    pub is_released: bool,
+    is_dismissed: bool,
+    /// The script's process, if the node's own is only a wrapper.
+    script: Option<Pid>,
+    has_exited_itself: bool,
+    /// For how many ticks its group has been known to lack a rank, after the run's end.
+    pub doomed_ticks: u32,
+    frozen_ticks: u32,
+    exit: Option<ExitStatus>,
 }
 
 enum ProcessState {
@@ -65,6 +81,10 @@ impl Node {
             Listing::host(&place.name, script.dir.join(&place.name), place.domain.clone());
         let mut node = Self::new(script.command(place)?, listing, &script.logs, &script.histories);
         node.command.env("SPARELINE_REPORTS", &node.reports.path);
+        // A process ID means something only in its own namespace.
+        let namespace = fs::read_link("/proc/self/ns/pid").unwrap_or_default();
+        let launcher = format!("{} {}", std::process::id(), namespace.display());
+        node.command.env("SPARELINE_LAUNCHER", launcher);
         node.machine.clone_from(&script.machine);
         Ok(node)
     }
@@ -128,8 +148,45 @@ impl Node {
         let ProcessState::Running(child) = &self.state else { return None };
         // The process is not collected yet, so that its ID still names its group.
         let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-        waitid(WaitId::Pid(Pid::from_child(child)), peek).ok()??;
+        let status = waitid(WaitId::Pid(Pid::from_child(child)), peek).ok()??;
+        // A scheduler's SIGTERM ends a shell at once, while the script has yet to save.
+        if status.terminating_signal() == Some(Signal::TERM.as_raw()) && self.script().is_some() {
+            return None;
+        }
         self.end()
+    }
+
+    /// The script's process, while it runs behind a wrapper.
+    fn script(&self) -> Option<Pid> {
+        let ProcessState::Running(child) = &self.state else { return None };
+        // The ID may have passed to a stranger.
+        let is_ours = |&pid: &Pid| getpgid(Some(pid)) == Ok(Pid::from_child(child));
+        self.life.script.filter(is_ours).filter(|&pid| state_of(pid).is_some_and(|it| it != 'Z'))
+    }
+
+    /// The process that gets signals.
+    fn trainer(&self) -> Option<Pid> {
+        let ProcessState::Running(child) = &self.state else { return None };
+        self.script().or(Some(Pid::from_child(child)))
+    }
+
+    /// A wrapper may exit 0 whatever has become of its script. Call this after the last report.
+    pub(super) fn unmask(&mut self, exit: ExitStatus) -> ExitStatus {
+        let life = &mut self.life;
+        let exit = match () {
+            () if life.script.is_none() || !exit.success() => exit,
+            () if life.last_error.is_some() => ExitStatus::from_raw(1 << 8),
+            () if life.restart_reason.is_some() => ExitStatus::from_raw(RESTART_REQUIRED << 8),
+            () if life.has_exited_itself => exit,
+            () => ExitStatus::from_raw(Signal::KILL.as_raw()),
+        };
+        *life.exit.insert(exit)
+    }
+
+    /// Whether its script has exited 0 in the middle of the run, without being told to.
+    pub(super) fn has_deserted(&self) -> bool {
+        let Life { is_warm, is_released, is_dismissed, .. } = self.life;
+        self.has_exited_cleanly() && is_warm && !(is_released || is_dismissed || self.is_leaving)
     }
 
     /// Takes in the new reports, and returns those that concern the terminal or the leader now.
@@ -139,6 +196,11 @@ impl Node {
             match report {
                 Report::Warm => (self.life.is_warm, self.failing_since) = (true, None),
                 Report::Rank(rank) => set_rank(&mut self.command, rank),
+                Report::Finished(group) => self.life.finished_in = Some(group),
+                Report::Dismissed => self.life.is_dismissed = true,
+                Report::Wrapped(pid) => self.life.script = Pid::from_raw(pid.max(0)),
+                Report::Exiting => self.life.has_exited_itself = true,
+                Report::Released => self.life.is_released = true,
                 Report::Restart(reason) => self.life.restart_reason = Some(reason),
                 Report::Error(error) if !error.is_caught => self.life.last_error = Some(error),
                 other => others.push(other),
@@ -154,10 +216,10 @@ impl Node {
     /// Asks the node to leave, and does not start it again. A host hands over its slot first.
     pub fn retire(&mut self) {
         self.is_leaving = true;
-        match &self.state {
+        match self.trainer() {
             // It fails only for a process that is gone already.
-            ProcessState::Running(child) => _ = kill_process(Pid::from_child(child), Signal::TERM),
-            ProcessState::Due(_) | ProcessState::Ended => self.state = ProcessState::Ended,
+            Some(pid) => _ = kill_process(pid, Signal::TERM),
+            None => self.state = ProcessState::Ended,
         }
     }
 
@@ -165,11 +227,31 @@ impl Node {
         matches!(self.state, ProcessState::Ended)
     }
 
-    /// Whether this host has lately applied this step.
-    pub(super) fn has_applied(&self, step: Step) -> bool {
-        let text = tail(&self.history, 0);
-        let mut events = text.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
-        events.any(|event| event["event"] == "applied" && event["step"] == step.0)
+    pub(super) fn has_exited_cleanly(&self) -> bool {
+        self.has_ended() && self.life.exit.is_some_and(|exit| exit.success())
+    }
+
+    /// How the script's code after its loop has ended, or `None` while the process runs. The error
+    /// says whether the script failed by itself, and what became of the process.
+    pub(super) fn epilogue_outcome(&self) -> Option<Result<(), (bool, String)>> {
+        let Life { exit, last_error, finished_in, .. } = &self.life;
+        Some(match (exit, last_error) {
+            _ if !self.has_ended() => return None,
+            (_, Some(error)) => Err((true, format!("has raised `{}`", error.message))),
+            (Some(exit), _) if !exit.success() => {
+                let has_raised = exit.code().is_some_and(|code| code != RESTART_REQUIRED);
+                Err((has_raised, format!("has ended ({exit})")))
+            }
+            (Some(_), _) if finished_in.is_some() => Ok(()),
+            _ => Err((false, "has ended before its loop had".into())),
+        })
+    }
+
+    /// In how many calls in a row the process was found stopped by a signal.
+    pub(super) fn count_frozen_ticks(&mut self) -> u32 {
+        let is_frozen = self.trainer().and_then(state_of) == Some('T');
+        self.life.frozen_ticks = if is_frozen { self.life.frozen_ticks + 1 } else { 0 };
+        self.life.frozen_ticks
     }
 
     /// Whether this host got its first state from a peer, and not at the start or in a restore.
@@ -207,8 +289,15 @@ impl Node {
         self.listing.alive = false;
         // Both fail only for processes that are gone already.
         let _ = (kill_process_group(Pid::from_child(&child), Signal::KILL), child.kill());
-        child.wait().ok()
+        self.life.exit = child.wait().ok();
+        self.life.exit
     }
+}
+
+/// The letter by which the kernel shows what a process is doing.
+fn state_of(pid: Pid) -> Option<char> {
+    let stat = fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero())).ok()?;
+    stat.rsplit(") ").next()?.chars().next()
 }
 
 impl Drop for Node {

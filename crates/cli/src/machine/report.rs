@@ -1,8 +1,10 @@
 //! What a host tells its launcher: one line of JSON for each event, from `spareline/launcher.py`.
 
+use std::{env, fs::File, io::Write};
+
 use serde::Deserialize;
 use spareline_coordinator::admin::Client;
-use spareline_protocol::{Command, ScriptActivity, ScriptError};
+use spareline_protocol::{Command, GroupId, ScriptActivity, ScriptError};
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -18,14 +20,24 @@ pub enum Report {
     Evaluated(String),
     /// A check has found something that the user must see, although the process goes on.
     Warning(String),
+    /// It has left its loop with the final weights, as a host of this group.
+    Finished(GroupId),
+    /// It has handed over its slot or given it up on purpose, and the run goes on without it.
+    Released,
+    /// It has heard of the run's end.
+    Dismissed,
+    /// The script has this process ID, and a wrapper such as a shell stands between the two.
+    Wrapped(i32),
+    /// The script's interpreter is ending by itself.
+    Exiting,
 }
 
 /// See [`ScriptError`] for the fields.
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct Exception {
     pub origin: String,
     pub traceback: String,
-    message: String,
+    pub message: String,
     may_be_machine: bool,
     /// `None` if the exception says nothing about the script, as when a device has failed.
     during: Option<ScriptActivity>,
@@ -35,8 +47,17 @@ pub struct Exception {
 }
 
 impl Exception {
-    pub fn blames_the_machine(&self) -> bool {
-        self.may_be_machine && self.during.is_none()
+    pub fn follows_a_step(&self) -> bool {
+        matches!(self.during, Some(ScriptActivity::After(_)))
+    }
+}
+
+/// For a simulated host under a launcher. It has no code after its loop, so its group is of no
+/// interest.
+pub fn report_finished() {
+    let open = |path| File::options().create(true).append(true).open(path).ok();
+    if let Some(mut file) = env::var_os("SPARELINE_REPORTS").and_then(open) {
+        let _ = file.write_all(b"{\"finished\":0}\n");
     }
 }
 
@@ -52,6 +73,21 @@ impl ToLeader {
         let (host, machine) = (host.into(), machine.into());
         let error = ScriptError { origin, message, may_be_machine, during, block, host, machine };
         self.send(Command::ScriptFailed(error));
+    }
+
+    /// Halts the run, which would otherwise ignore what the script has decided on one host.
+    pub fn tell_of_early_exit(&self, host: &str) {
+        let message = "the script ended by itself before the run had, as by `break` or \
+            `sys.exit(0)`\n\nhint: call run.stop() instead, and let the loop end by itself";
+        self.send(Command::ScriptFailed(ScriptError {
+            origin: "early exit".into(),
+            message: message.into(),
+            may_be_machine: false,
+            during: ScriptActivity::Refused,
+            block: None,
+            host: host.into(),
+            machine: host.into(),
+        }));
     }
 
     pub fn send(&self, command: Command) {

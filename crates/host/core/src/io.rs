@@ -125,11 +125,13 @@ pub enum Effect {
     },
     /// Append a line to the host's history, with the latest log ID.
     Record(LogId, Record),
-    /// The host has applied the run's last step and has the state that the log has for it, so its
-    /// script may use that as the result. This comes just before `End`, or not at all.
+    /// The host has the state that the log has for the run's last step, so its script may use that
+    /// as the result. This comes just before `End`, or not at all.
     FinalState {
         /// Whether this host's group is the one that is to save the result.
         is_main_group: bool,
+        /// How many updates the state has had, if training has finished with it.
+        finished_after: Option<u64>,
     },
     /// The host has no more work, and its process should exit.
     End(Ending),

@@ -23,6 +23,8 @@ pub enum Next {
 pub struct RunResult {
     /// Whether this host's group is the one that is to save it.
     pub is_main_group: bool,
+    /// How many updates it has had, if training has finished with it. `None` after a stop.
+    pub finished_after: Option<u64>,
 }
 
 use crate::early_blocks::EarlyBlocks;
@@ -74,8 +76,8 @@ impl TaskQueue {
         self.has_roster.notify_all();
     }
 
-    pub fn set_result(&self, is_main_group: bool) {
-        self.shared.lock().result = Some(RunResult { is_main_group });
+    pub fn set_result(&self, is_main_group: bool, finished_after: Option<u64>) {
+        self.shared.lock().result = Some(RunResult { is_main_group, finished_after });
     }
 
     pub fn result(&self) -> Option<RunResult> {

@@ -151,6 +151,7 @@ impl Host {
             step,
             is_finished,
             has_final_state: host.result().is_some(),
+            final_updates: host.result().and_then(|it| it.finished_after),
             is_main_group: host.result().is_some_and(|it| it.is_main_group),
         };
         loop {

@@ -8,6 +8,7 @@ mod roster;
 mod snapshot;
 mod task;
 mod tensors;
+mod worker;
 
 use std::ffi::OsString;
 
@@ -36,5 +37,6 @@ mod _native {
         snapshot::{Snapshot, View},
         task::{Assignment, BuiltModel, Done, GroupMembers, Origin, Task},
         tensors::{Sum, digest, fingerprints, read_shard},
+        worker::take_sigterm_only_from_parent,
     };
 }

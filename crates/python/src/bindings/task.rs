@@ -73,8 +73,10 @@ pub enum Task {
         step: Option<u64>,
         /// Whether a script asked for the stop.
         is_finished: bool,
-        /// Whether the host has applied `step`, and a vote has confirmed the state that it got.
+        /// Whether a vote has confirmed the host's state as that of `step`.
         has_final_state: bool,
+        /// How many updates that state has had, if training has finished with it.
+        final_updates: Option<u64>,
         /// Whether its group is the one that is to save that state.
         is_main_group: bool,
     },

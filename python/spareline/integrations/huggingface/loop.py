@@ -16,9 +16,8 @@ from torch import Tensor, nn
 from transformers import TrainerCallback
 from transformers.trainer_callback import ExportableState
 
-from spareline.errors import refusal
+from spareline.errors import ExitReason, RunExit, refusal
 from spareline.integrations.batches import TrainingData
-from spareline.integrations.finish import Finish
 from spareline.integrations.hooks import (
     EpochStarts,
     HookChecks,
@@ -73,9 +72,11 @@ class Loop:
         self._observers = [each for each in callbacks if not _has_commit_hook(each)]
         #: Totals over the whole run. They are part of its state, so a spare has them too.
         self._totals = Counters(step=0, loss=0.0, flos=0.0, tokens=0)
-        self._learning_rate = 0.0
+        self._learning_rate: float | None = None
         self._start_time: float = options["start_time"]
         self._steps_observed = 0
+        #: The latest step whose log, evaluation and save a main group is known to have finished.
+        self._observed = 0
         self._was_elected = False
         self._is_stopping = False
         self.is_running = False
@@ -101,19 +102,27 @@ class Loop:
         self._epochs = EpochStarts(self._checks, self._begin_epoch, latest=0)
         folder, device = self._args.output_dir, self._args.device
         self.records = Records(self.run, folder, device, self._save_records, self._load_records)
-        self._finish = Finish(self.run, folder)
 
     def train(self) -> None:
         self.is_running = True
         self.run.train(self._step, self._data.source(), steps=self._state.max_steps)
         self.is_running = False
-        has_taken_over = self._finish.wait_for_turn(self._totals["step"])
+        if not self.run.is_main_group:
+            raise RunExit(ExitReason.NOT_MAIN_GROUP)
         self.records.take_over()
+        if self._observed != self._totals["step"]:
+            self._make_up_for_last_step()
         self._seek(self._totals["step"])
         if self._totals["step"] % self._steps_per_epoch:
             self._call_at_commit("on_epoch_end")
-        self._elect(self.run.is_main or has_taken_over)
+        self._elect(self.run.is_main)
         self._sync_loss()
+
+    def _make_up_for_last_step(self) -> None:
+        """The main process has died in that step's evaluation or save, and no other will follow."""
+        self.records.catch_up(self.run.current_log_step)
+        self._trainer.control.should_training_stop = False
+        self._observe(Commit(self._totals["step"], groups=0, loss=math.nan, grad_norm=None))
 
     @contextmanager
     def evaluating(self) -> Iterator[None]:
@@ -140,12 +149,9 @@ class Loop:
         commit = run.step(loss, divide_by=items, stats=stats)
         if commit is None:
             return
-        if commit.step == self._state.max_steps:
-            self._finish.claim()
         if self.records.catch_up(commit.log_step):
             self._observe(commit)
         if self._is_stopping and run.is_main_group:
-            self._finish.claim()
             run.stop()
 
     def _compute_gradient(self, batches: list[Any]) -> tuple[Tensor, Tensor | None, dict[str, Any]]:
@@ -221,7 +227,9 @@ class Loop:
             has_news |= self._log_evaluate_save(commit)
         is_early = trainer.control.should_training_stop and commit.step < self._state.max_steps
         self._is_stopping = is_early or (self._is_stopping and self.run.is_main_group)
-        if has_news or self._is_stopping:
+        if self.run.is_main_group:
+            self._observed = commit.step
+        if has_news or self._is_stopping or commit.step == self._state.max_steps:
             with self.run.evaluating():
                 self.records.write()
 
@@ -315,6 +323,7 @@ class Loop:
             "trainer": {name: getattr(self._trainer, name) for name in _RECORDED_TRAINER},
             "callbacks": {k: v.state_dict() for k, v in _saved_states(self._observers).items()},
             "is_stopping": self._is_stopping,
+            "observed": self._observed,
         }
 
     def _load_records(self, records: dict[str, Any]) -> None:
@@ -323,7 +332,7 @@ class Loop:
         for name, holder in _saved_states(self._observers).items():
             if name in records["callbacks"]:
                 holder.load_state_dict(records["callbacks"][name])
-        self._is_stopping = records["is_stopping"]
+        self._is_stopping, self._observed = records["is_stopping"], records.get("observed", 0)
 
 
 class _Exported:

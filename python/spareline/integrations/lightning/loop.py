@@ -8,6 +8,7 @@ on with Lightning's hooks and its validation, and the main process logs and save
 import math
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from typing import Any
 
 import torch
@@ -17,9 +18,8 @@ from lightning.pytorch.loggers.utilities import _log_hyperparams
 from torch import Tensor
 from torchmetrics import Metric
 
-from spareline.errors import refusal
+from spareline.errors import ExitReason, RunExit, refusal
 from spareline.integrations.batches import TrainingData
-from spareline.integrations.finish import Finish
 from spareline.integrations.hooks import (
     EpochStarts,
     HookChecks,
@@ -98,6 +98,8 @@ class Loop:
         #: Holds the contexts that last from a commit to the end of its step.
         self._after_commit = ExitStack()
         self._steps_observed = 0
+        #: The latest end of an epoch or of training whose validation and save have finished.
+        self._observed = 0
         self._was_main = self._was_elected = False
         self._is_validation_checked = False
         self._recorded = ""
@@ -139,7 +141,6 @@ class Loop:
         self._epochs = EpochStarts(self._checks, self._begin_epoch, latest=-1)
         folder = trainer.default_root_dir
         self.records = Records(self.run, folder, device, self._save_records, self._load_records)
-        self._finish = Finish(self.run, folder)
 
     def train(self) -> None:
         loop = self._fit.epoch_loop
@@ -154,13 +155,42 @@ class Loop:
             finally:
                 self.is_running = False
             step = self._progress["step"]
-            has_taken_over = self._finish.wait_for_turn(step)
+            if not self.run.is_main_group:
+                raise RunExit(ExitReason.NOT_MAIN_GROUP)
             self.records.take_over()
+            if self._observed != step:
+                self._make_up_for_last_step(step)
             if not self._position.ends_epoch(step):
                 self._position.after_update(step)
                 self._call_at_commit("on_train_epoch_end")
         self._position.after_training(step)
-        self._elect(self.run.is_main or has_taken_over)
+        self._elect(self.run.is_main)
+
+    def _make_up_for_last_step(self, step: int) -> None:
+        """The main process has died in that step's validation or save, and no other will follow."""
+        trainer, fetcher = (
+            self._trainer,
+            _MicroBatches([], ends_epoch=self._position.ends_epoch(step)),
+        )
+        self.records.catch_up(self.run.current_log_step)
+        self._position.after_batch(step)
+        self._elect(self.run.is_main)
+        self._checks.accept_changes()
+        self.is_running = True
+        with ExitStack() as lenient:
+            # A metric of training may exist only in the processes that computed the step.
+            for callback in trainer.early_stopping_callbacks:
+                lenient.enter_context(replaced(callback, "strict", False))
+            for callback in trainer.checkpoint_callbacks:
+                callback._last_global_step_saved = step - 1
+                if isinstance(callback, ModelCheckpoint):
+                    save = partial(_save_if_monitored, callback, callback._save_topk_checkpoint)
+                    lenient.enter_context(replaced(callback, "_save_topk_checkpoint", save))
+                    callback.on_train_batch_end(
+                        trainer, self._module, None, None, self._fit.batch_idx
+                    )
+            self._observe(step, fetcher)
+        self.is_running = False
 
     def on_batch_start(self) -> None:
         self._checks.check("on_train_batch_start or on_train_batch_end")
@@ -177,8 +207,6 @@ class Loop:
         if len(self._losses) != self._data.accumulation:
             raise _skipped_batch()
         commit = self.run.step(torch.stack(self._losses).sum(), stats=self._logs.end_pass())
-        if commit is not None and commit.step == self._last_step:
-            self._finish.claim()
         if commit is None or not self.records.catch_up(commit.log_step):
             raise _NothingToObserve
         self._position.before_update(commit.step)
@@ -226,7 +254,6 @@ class Loop:
         if not run.is_main_group:
             trainer.should_stop = False
         elif self._is_stopping():
-            self._finish.claim()
             run.stop()
 
     def _observe(self, step: int, fetcher: _MicroBatches) -> None:
@@ -242,6 +269,8 @@ class Loop:
             with self.run.evaluating():
                 self._fit.on_advance_end()
                 self._checks.check("on_train_epoch_end", thorough=True)
+        if self.run.is_main_group and ends_epoch:
+            self._observed = step
         if self.run.is_main:
             # Tensors print with few digits, so this alone could miss a change.
             records = repr(self._save_records())
@@ -339,16 +368,25 @@ class Loop:
             "callbacks": {each.state_key: each.state_dict() for each in self._observers},
             "versions": logs.versions_of(self._trainer),
             "should_stop": self._trainer.should_stop,
+            "observed": self._observed,
         }
 
     def _load_records(self, records: dict[str, Any]) -> None:
         logs.set_versions(self._trainer, records["versions"])
         self._trainer.should_stop = records["should_stop"]
+        self._observed = records.get("observed", 0)
         for callback in self._observers:
             if saved := records["callbacks"].get(callback.state_key):
                 if isinstance(callback, ModelCheckpoint):
                     callback.dirpath = saved["dirpath"]
                 callback.load_state_dict(saved)
+
+
+def _save_if_monitored(
+    callback: ModelCheckpoint, save: Callable[..., None], trainer: Any, metrics: dict[str, Any]
+) -> None:
+    if callback.monitor is None or callback.monitor in metrics:
+        save(trainer, metrics)
 
 
 def _has_commit_hook(callback: Callback | LightningModule) -> bool:

@@ -46,10 +46,13 @@ class Position:
         self.before_update(step)
         self._optimizer_steps.increment_completed()
 
-    def after_training(self, step: int) -> None:
+    def after_batch(self, step: int) -> None:
         self.after_update(step)
         self._loop.batch_progress.increment_processed()
         self._loop.batch_progress.increment_completed()
+
+    def after_training(self, step: int) -> None:
+        self.after_batch(step)
         self._loop._batches_that_stepped = step
         epochs = self.epoch_of(step) + 1
         _set(self._fit.epoch_progress, epochs, epochs)

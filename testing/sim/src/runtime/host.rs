@@ -192,7 +192,7 @@ impl World {
                 disk.remembered = disk.remembered.map(|(run, _)| (run, log_id));
             }
             Effect::Record(log_id, record) => self.check_record(node, log_id, &record),
-            Effect::FinalState { is_main_group } => self.give_result(node, is_main_group),
+            Effect::FinalState { is_main_group, .. } => self.give_result(node, is_main_group),
             Effect::End(ending) => {
                 self.check_ending(node, &ending);
                 let delay = self.rng.between(ms(1), ms(300));

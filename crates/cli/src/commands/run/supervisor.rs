@@ -24,7 +24,7 @@ use super::{
 use crate::{
     commands::{checkpoint::verify_without_hosts, init, steer},
     exit::Exit,
-    machine::{HOSTS_MAX, Machine, Node, Script, TICK, check_script, give_up},
+    machine::{HOSTS_MAX, Machine, Node, Script, TICK, give_up},
     options::Cluster,
 };
 
@@ -39,6 +39,8 @@ pub struct Supervisor<'a> {
     folder: RunFolder,
     client: Client,
     status: Status,
+    /// Whether a leader has given that status since the processes were last looked at.
+    is_status_fresh: bool,
     progress: Progress,
     /// The status pages, and the `MASTER_PORT` of each group and of each spare.
     ports: Vec<Port>,
@@ -85,6 +87,7 @@ impl<'a> Supervisor<'a> {
             folder,
             client,
             status: Status::default(),
+            is_status_fresh: false,
             progress: Progress::default(),
             ports,
             has_trained: false,
@@ -150,16 +153,15 @@ impl<'a> Supervisor<'a> {
             if let Ok(outcome) = tokio::time::timeout(TICK, &mut request).await {
                 return Ok(outcome);
             }
-            for (index, exit) in self.machine.reap() {
-                self.on_exit(index, exit)?;
-            }
+            let exits = self.machine.reap();
+            self.follow(&exits)?;
         }
     }
 
     async fn supervise(&mut self) -> anyhow::Result<Exit> {
         let mut signals = StopSignals::listen()?;
         let mut stop = Stop::NotAsked;
-        while !self.machine.hosts().all(Node::has_ended) {
+        while !(self.machine.is_done() && self.is_status_fresh) {
             self.start_due(|_| true)?;
             let is_signalled = tokio::select! {
                 () = tokio::time::sleep(TICK) => false,
@@ -178,11 +180,10 @@ impl<'a> Supervisor<'a> {
                 self.status.summary
             ));
         }
-        steer::check_saved(&self.status)?;
         if stop != Stop::NotAsked {
-            return Ok(Exit::Interrupted);
+            return steer::check_saved(&self.status).map(|()| Exit::Interrupted);
         }
-        check_script(&self.status).map(|()| Exit::Success)
+        self.machine.verdict(&self.status, steer::check_saved).map(|()| Exit::Success)
     }
 
     /// Stops the run cleanly after Ctrl-C. Returns `None` once nothing is to be gained by waiting.
@@ -218,9 +219,11 @@ impl<'a> Supervisor<'a> {
 
     async fn poll(&mut self) -> anyhow::Result<()> {
         let exits = self.machine.reap();
+        self.is_status_fresh = false;
         if let Ok(status) =
             self.client.clone().with_timeout(STATUS_TIMEOUT).status(Detail::Hosts).await
         {
+            self.is_status_fresh = status.current;
             self.observe(status);
         }
         if self.status.has_no_log {
@@ -234,12 +237,8 @@ impl<'a> Supervisor<'a> {
         if !exits.is_empty() {
             self.publish()?;
         }
-        for (index, exit) in exits {
-            self.on_exit(index, exit)?;
-        }
-        self.follow_resize().await?;
-        self.machine.end_stragglers(&self.status);
-        Ok(())
+        self.follow(&exits)?;
+        self.follow_resize().await
     }
 
     /// Starts or stops hosts until there are as many as the run's present number of groups needs.
@@ -296,8 +295,9 @@ impl<'a> Supervisor<'a> {
         self.status = status;
     }
 
-    fn on_exit(&mut self, index: usize, exit: ExitStatus) -> anyhow::Result<()> {
-        self.machine.on_exit(index, exit, &self.status)?;
+    fn follow(&mut self, exits: &[(usize, ExitStatus)]) -> anyhow::Result<()> {
+        self.machine.follow(&self.status, exits)?;
+        let Some(&(index, exit)) = exits.last() else { return Ok(()) };
         // Somebody is probably waiting at the terminal, so a script that cannot even start is
         // retried only once for each host.
         if !self.has_trained && self.machine.failed_starts > self.machine.hosts().count() {

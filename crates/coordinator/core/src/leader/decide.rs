@@ -291,7 +291,7 @@ impl Leader {
             if may_save { view.timeouts().final_save } else { view.heartbeat_timeout * 2 };
         let is_over = is_saved && is_settled && is_retired && is_store_settled
             || now > began + timeout + view.timing().step.get() * 2;
-        is_over.then(|| Entry::Stop { main_group: last_vote::main_group(view) })
+        is_over.then(|| last_vote::stop(view))
     }
 
     fn last_vote(&mut self, now: Now, run_state: &RunState) -> Option<DigestCheck> {
@@ -304,9 +304,11 @@ impl Leader {
             let hosts = run_state.assignments().hosts();
             hosts.for_each(|(host, _)| self.discard_if_outvoted(run_state, host));
         }
+        let state = (run_state.restore(), run_state.position());
+        self.last_vote_began.take_if(|(other, _)| *other != state);
+        let (_, since) = *self.last_vote_began.get_or_insert((state, now));
         let view = self.sessions.view(now, run_state);
-        let is_overdue = |since| now > since + view.heartbeat_timeout + view.timing().step.get();
-        last_vote::tally(view, self.stopping_since.is_some_and(is_overdue))
+        last_vote::tally(view, now > since + view.heartbeat_timeout + view.timing().step.get())
     }
 
     /// Gives vacant slots to spares, and prepares replacements for hosts that are to leave.

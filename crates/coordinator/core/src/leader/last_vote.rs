@@ -4,9 +4,10 @@
 //! state. The hosts' reports stand in for those votes, and are counted in the same way. Only the
 //! state that wins is logged, saved and given to the code after the script's loop.
 
-use spareline_protocol::{Digest, GroupId, HostId, Rank};
+use spareline_protocol::{Digest, GroupSet, HostId, Rank};
 
 use super::{Presence, View, votes::DigestCheck};
+use crate::run_state::Entry;
 
 /// The outcome of the vote, or `None` while a lane has no voter or still waits for one. A vote that
 /// `is_overdue` no longer waits for standbys, which have no part in the vote for a step either.
@@ -28,11 +29,15 @@ fn voters(view: View, rank: Rank, is_overdue: bool) -> Option<Vec<(HostId, Diges
     let mut voters = Vec::new();
     let has_computed =
         |host| view.group(host).is_some_and(|it| run_state.last_participants().contains(it));
+    // The detector blames a host that hangs in its update.
+    let is_given_up = |host| {
+        run_state.assignments().host(host).blamed.is_some() || is_overdue && !has_computed(host)
+    };
     for host in run_state.assignments().lane_hosts(rank) {
         match view.presence(host) {
             // A new leader must not let the first host that it hears decide alone.
             Presence::Awaited => return None,
-            Presence::Alive if is_overdue && !view.is_current(host) && !has_computed(host) => {}
+            Presence::Alive if !view.is_current(host) && is_given_up(host) => {}
             Presence::Alive if view.has_copy(host) => {
                 voters.push((host, view.holding(host).filter(|_| view.is_current(host))?.digest));
             }
@@ -47,15 +52,22 @@ fn voters(view: View, rank: Rank, is_overdue: bool) -> Option<Vec<(HostId, Diges
     (!voters.is_empty()).then_some(voters)
 }
 
-/// The lowest group whose hosts have all applied the last step and got the logged state. The groups
-/// that computed that step come first, because the lowest of them has been the main one so far.
-pub(super) fn main_group(view: View) -> Option<GroupId> {
+/// The entry that ends the run. Its main group is the lowest whose hosts all have the logged state.
+/// Those that computed the last step come first, because the lowest of them has been the main one.
+pub(super) fn stop(view: View) -> Entry {
     let run_state = view.run_state;
-    let digests = run_state.steps().digests(run_state.position())?;
+    let digests = run_state.steps().digests(run_state.position());
     let has_result = |host| {
         let held = view.holding(host).filter(|_| view.is_alive(host) && view.is_current(host));
-        held.is_some_and(|held| held.is_applied && held.digest == digests[held.rank.index()])
+        held.zip(digests).is_some_and(|(held, digests)| {
+            held.digest == digests[held.rank.index()] && (held.is_applied || view.has_met(host))
+        })
     };
-    let able = run_state.spec().group_ids().filter(|&group| view.is_every_rank(group, has_result));
-    able.min_by_key(|&group| !run_state.last_participants().contains(group))
+    let groups = run_state.spec().group_ids();
+    let with_result: GroupSet = groups.filter(|&it| view.is_every_rank(it, has_result)).collect();
+    let has_applied = |host| view.holding(host).is_some_and(|it| it.is_applied);
+    let main_group = with_result.iter().min_by_key(|&group| {
+        (!view.is_every_rank(group, has_applied), !run_state.last_participants().contains(group))
+    });
+    Entry::Stop { main_group, with_result }
 }

@@ -194,6 +194,12 @@ impl Leader {
                 self.script_errors.note_evaluated(&block);
                 return self.actions.push(Action::Answer(id, Ok(())));
             }
+            Command::Epilogue { end, news } => {
+                match self.epilogue.note(self.now(), run_state, end, news) {
+                    Some(entry) => Ok(entry),
+                    None => return self.actions.push(Action::Answer(id, Ok(()))),
+                }
+            }
             Command::Resume => Ok(Entry::Resume),
             Command::Plan(PlanChange::Rewind { to }) => {
                 let rewind = PendingRewind { id, to, seen: issued.seen };

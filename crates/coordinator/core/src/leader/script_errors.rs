@@ -100,11 +100,18 @@ impl ScriptErrors {
         }
     }
 
-    /// Describes an exception that has followed several steps, and seems not to have passed.
+    /// Describes an exception between steps that seems not to have passed.
     pub fn recurring(&self, run_state: &RunState) -> Option<String> {
-        // Its code has worked if it was due twice since, and has not raised.
-        let is_recent = |it: &&Series| run_state.committed().0 <= it.step.0 + 2 * it.gap;
-        self.0.values().filter(|it| it.gap > 0).find(is_recent).map(Series::describe)
+        let committed = run_state.committed();
+        let stands = |it: &&Series| {
+            // Its code has worked if it was due twice since, and has not raised.
+            let recurs = it.gap > 0 && committed.0 <= it.step.0 + 2 * it.gap;
+            // Once training has finished, nothing will run that code again.
+            let is_last_word = matches!(it.latest.during, ScriptActivity::After(_))
+                && (it.step == committed || it.latest.block.is_some());
+            recurs || is_last_word && run_state.is_finished()
+        };
+        self.0.values().find(stands).map(Series::describe)
     }
 }
 
@@ -162,7 +169,12 @@ impl Series {
             ScriptActivity::Pass { .. } => format!("in step {}", self.step.next()),
             _ => format!("after step {}", self.step),
         };
-        format!("the script keeps raising `{message}`, last on {host} {when}")
+        let verb = if self.began == self.latest_at && self.gap == 0 {
+            "has raised"
+        } else {
+            "keeps raising"
+        };
+        format!("the script {verb} `{message}`, last on {host} {when}")
     }
 }
 
@@ -244,6 +256,21 @@ mod tests {
         errors.note(Now::ZERO, &run_state, error(1, after(20), false));
         errors.note(Now::ZERO, &run_state, error(0, after(10), false));
         assert!(errors.recurring(&run_state).is_some());
+    }
+
+    #[test]
+    fn one_exception_stands_if_training_finishes_before_its_code_has_worked() {
+        for (step, block, stands) in [(1, None, true), (0, Some("a"), true), (0, Some("b"), false)]
+        {
+            let (mut cluster, mut errors) = (Cluster::new(), ScriptErrors::default());
+            let error =
+                ScriptError { block: block.map(Into::into), ..error(0, after(step), false) };
+            errors.note(Now::ZERO, &cluster.run_state, error);
+            errors.note_evaluated("b");
+            assert_eq!(errors.recurring(&cluster.run_state), None);
+            cluster.append(crate::run_state::Entry::LastStep(Step(1)));
+            assert_eq!(errors.recurring(&cluster.run_state).is_some(), stands);
+        }
     }
 
     #[test]

@@ -137,13 +137,18 @@ impl RunState {
             }
             Entry::CancelTransfer => self.cancel_transfer(out),
             Entry::End(ending) => self.end(ending, out),
-            Entry::Stop { main_group } => {
+            Entry::Stop { main_group, with_result } => {
                 let step = self.position;
                 let ending = if self.finishing { Ending::Finished } else { Ending::Stopped };
-                self.end(ending(step), out);
+                self.note_end(main_group, &with_result);
+                self.dismiss_all(ending(step), out);
+                let updates = step.0 - self.steps.rewinds().unused_steps(step);
+                let finished_after = self.is_finished().then_some(updates);
                 let digests = self.steps.digests(step).map(Vec::from);
-                self.final_state = digests.map(|digests| FinalState { step, digests, main_group });
+                self.final_state =
+                    digests.map(|digests| FinalState { step, digests, main_group, finished_after });
             }
+            Entry::Epilogue { end, news } => self.note_epilogue(end, news, out),
             Entry::Resume => {
                 if let Some(ending) = self.ending.take() {
                     self.last_step = None;
@@ -558,7 +563,15 @@ impl RunState {
         }
     }
 
+    /// Ends the run without a result for its scripts.
     pub(super) fn end(&mut self, ending: Ending, out: &mut Vec<Change>) {
+        if ending.is_clean() {
+            self.note_end(None, &GroupSet::default());
+        }
+        self.dismiss_all(ending, out);
+    }
+
+    fn dismiss_all(&mut self, ending: Ending, out: &mut Vec<Change>) {
         self.ending = Some(ending.clone());
         (self.last_ending, self.final_state) = (Some(ending.clone()), None);
         self.starting_up = true;

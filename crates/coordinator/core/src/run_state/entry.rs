@@ -85,6 +85,8 @@ pub enum Entry {
     Stop {
         /// The group whose script is to save the result.
         main_group: Option<GroupId>,
+        /// The groups whose hosts all have that state.
+        with_result: GroupSet,
     },
     /// Undoes a `Hold` or an `End`.
     Resume,
@@ -133,6 +135,13 @@ pub enum Entry {
         issued: IssuedCommand,
         /// The entry that carries it out, or why the leader refuses it.
         decision: Result<Box<Entry>, Refusal>,
+    },
+    /// A launcher's news about the script's code after its loop.
+    Epilogue {
+        /// The index of the entry that ended the run. The news is ignored after any other end.
+        end: u64,
+        /// What has happened, or is to happen.
+        news: spareline_protocol::EpilogueNews,
     },
 }
 

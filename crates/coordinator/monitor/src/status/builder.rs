@@ -71,6 +71,7 @@ impl StatusBuilder<'_> {
             groups: spec.groups,
             initial_groups: spec.initial_groups(),
             step_retry_s: spec.timeouts.step_retry.as_secs_f64(),
+            user_code_s: spec.timeouts.user_code.as_secs_f64(),
             min_groups: spec.min_groups,
             hosts_per_group: spec.hosts_per_group,
             hosts_per_domain: spec.hosts_per_domain,
@@ -93,6 +94,9 @@ impl StatusBuilder<'_> {
             status.checkpoints.is_confirming_store =
                 leader.is_some_and(|it| it.checkpoint_manager().is_confirming());
             status.script_error = leader.and_then(|it| it.recurring_script_error(run_state));
+            if let Some((leader, (_, now))) = leader.zip(self.coordinator.ok()) {
+                status.end = leader.run_end(now, run_state);
+            }
             status.warnings = self.warnings(&status, run_state);
         }
         (status.state, status.summary, status.hint) = match run_state {
@@ -101,6 +105,10 @@ impl StatusBuilder<'_> {
             }
             _ => self.of_coordinators(&status, replica.as_ref()),
         };
+        status.is_success = status.state == State::Stopped
+            && status.checkpoints.shortfall(status.step).is_none()
+            && status.script_error.as_ref().or(status.end.trouble()).is_none()
+            && !status.end.is_pending();
         status
     }
 
@@ -313,6 +321,7 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
     status.restores = run_state.restore().0;
     status.participants = run_state.participants().iter().collect();
     status.last_step = run_state.last_step();
+    (status.end, status.is_finished) = (run_state.run_end().clone(), run_state.is_finished());
     status.plan_events = run_state.plan_events().to_vec();
     (status.updates, status.wanted_groups) = (updates(status.step), run_state.wanted_groups());
     status.loss = run_state.loss().filter(|loss| loss.is_finite());

@@ -5,7 +5,7 @@ pub mod hosts;
 
 use serde::{Deserialize, Serialize};
 use spareline_coordinator_core::run_state::{CheckCounts, SkippedBatch};
-use spareline_protocol::{Generation, GroupId, PlanEvent, Slot, Step};
+use spareline_protocol::{Generation, GroupId, PlanEvent, RunEnd, Slot, Step};
 use strum::{Display, IntoStaticStr, VariantArray};
 
 /// One coordinator's view of the run.
@@ -93,6 +93,15 @@ pub struct Status {
     pub wanted_groups: Option<u32>,
     /// Problems that an operator should know of, each in one sentence.
     pub warnings: Vec<String>,
+    /// The latest clean end, and what has become of the script's code after its loop.
+    pub end: RunEnd,
+    /// Whether the run has stopped with its last step saved and no exception standing, and, if it
+    /// has finished, the code after the loop has too.
+    pub is_success: bool,
+    /// Whether the script has got all the steps that it wants.
+    pub is_finished: bool,
+    /// For how long the script may evaluate.
+    pub user_code_s: f64,
 }
 
 impl Status {

@@ -26,9 +26,11 @@ pub async fn serve(mut connection: Connection, inbox: Inbox) -> io::Result<()> {
 
 /// A launcher has only a host's credentials, with which it must not steer the run.
 fn is_open_to_launchers(request: &AdminRequest) -> bool {
-    use Command::{ScriptEvaluated, ScriptFailed};
+    use Command::{Epilogue, ScriptEvaluated, ScriptFailed};
     match request {
-        AdminRequest::Command(it) => matches!(it.command, ScriptFailed(_) | ScriptEvaluated { .. }),
+        AdminRequest::Command(it) => {
+            matches!(it.command, ScriptFailed(_) | ScriptEvaluated { .. } | Epilogue { .. })
+        }
         _ => matches!(request, AdminRequest::Status(_)),
     }
 }

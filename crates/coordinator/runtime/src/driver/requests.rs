@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use spareline_coordinator_core::{machine::Event, run_state::RunState};
 use spareline_node::unix_seconds;
-use spareline_protocol::Refusal;
+use spareline_protocol::{Command, EpilogueNews::Running, Refusal};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
@@ -64,7 +64,10 @@ impl Driver {
                 drop(asker.send(Reply::NotLeader))
             }
             AdminRequest::Command(issued) => {
-                tracing::info!(command = ?issued.command, "an operator gave a command");
+                // Launchers repeat this one every second while the model is being saved.
+                if !matches!(issued.command, Command::Epilogue { news: Running(_), .. }) {
+                    tracing::info!(command = ?issued.command, "an operator gave a command");
+                }
                 let id = self.admin_handler.next_command_id();
                 self.admin_handler.commands.insert(id, asker);
                 self.feed(Event::Command(id, issued)).await;

@@ -36,7 +36,7 @@ fn a_larger_block_waits_for_the_next_start() {
     let wanted = RunSpec { hosts_per_block: Some(4), ..run_state.spec().clone() };
     append(&mut run_state, Entry::Amend(wanted));
     assert_eq!(run_state.hosts_per_block(), 2);
-    append(&mut run_state, Entry::Stop { main_group: None });
+    append(&mut run_state, Entry::Stop { main_group: None, with_result: GroupSet::default() });
     append(&mut run_state, Entry::Resume);
     join(&mut run_state, 0, "a", 8);
     assert_eq!(run_state.hosts_per_block(), 4);

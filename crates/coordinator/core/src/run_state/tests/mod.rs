@@ -1,6 +1,7 @@
 mod assigned_slots;
 mod catalog;
 mod commands;
+mod epilogue;
 mod faults;
 mod machine_blocks;
 mod phases;

@@ -1,0 +1,240 @@
+//! The end of a job: which hosts may stay, what the leader is told of them, and the exit status.
+//!
+//! The log decides whether the *epilogue*, the script's code after its loop, has finished. Every
+//! launcher stays until it has, because its hosts may be needed for another try.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use anyhow::{anyhow, bail};
+use spareline_coordinator::status::{State, Status};
+use spareline_protocol::{Command, EpilogueNews, RunEnd, Timeouts};
+
+use super::{
+    process::{Node, TICK},
+    report::ToLeader,
+};
+
+/// How long a host without the last step has to exit after the run has stopped. It may be hung, so
+/// it is then killed.
+const STRAGGLER_GRACE: Duration = Duration::from_secs(3);
+/// For how many ticks a process may be found stopped, as by SIGSTOP. A job that is suspended as a
+/// whole has no ticks.
+const FROZEN_TICKS_MAX: u32 = 100;
+/// News is repeated this often, until the status shows it.
+const REPEAT_GAP: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Ending {
+    /// The end that was in the log before this launcher's hosts took part.
+    found: Option<u64>,
+    has_taken_part: bool,
+    /// The end that this launcher's hosts have met, and when it learned that.
+    met: Option<(u64, Instant)>,
+    /// The last end after which the hosts were started again.
+    redone: u64,
+    /// The latest status of the stopped run. Other hosts may have resumed it since.
+    stopped: Option<Status>,
+    /// What the leader has yet to hear, and when that was last sent.
+    news: Vec<EpilogueNews>,
+    sent_at: Option<Instant>,
+    is_pending: bool,
+    /// The launcher has been told to go, and starts no more processes.
+    pub is_draining: bool,
+    /// A host's script has failed in its loop after the run had stopped.
+    pub crash: Option<anyhow::Error>,
+    /// A host whose script has ended by itself, for which the run has yet to halt.
+    pub deserter: Option<String>,
+}
+
+impl Ending {
+    pub fn is_met(&self) -> bool {
+        self.met.is_some()
+    }
+
+    /// Whether the log has all of this machine's news, and the epilogue's outcome.
+    pub fn is_settled(&self) -> bool {
+        self.news.is_empty() && !self.is_pending && self.deserter.is_none()
+    }
+
+    /// Takes in the leader's status. Call this before acting on the exits that it explains.
+    pub fn observe(&mut self, hosts: &mut [&mut Node], status: &Status) {
+        let (end, is_stopped) = (&status.end, status.state == State::Stopped);
+        self.has_taken_part |= hosts.iter().any(|host| host.life.is_warm);
+        if end.is_redone {
+            return self.start_again(hosts, end);
+        }
+        if self.found.is_none() || !(is_stopped || self.has_taken_part || self.is_met()) {
+            self.found = Some(end.id);
+        }
+        // Hosts that do not resume a stopped run are sent home.
+        let was_sent_home = |host: &&mut Node| host.has_exited_cleanly() && !host.is_leaving;
+        let is_met = self.found != Some(end.id) || is_stopped && hosts.iter().any(was_sent_home);
+        if is_met && self.met.is_none_or(|(id, _)| id != end.id) {
+            self.met = Some((end.id, Instant::now()));
+        }
+        if is_stopped {
+            self.stopped = Some(status.clone());
+        }
+    }
+
+    /// Gives the run new processes, which are to load the final weights.
+    fn start_again(&mut self, hosts: &mut [&mut Node], end: &RunEnd) {
+        let is_new = std::mem::replace(&mut self.redone, end.id) != end.id;
+        let is_own = self.found.replace(end.id).is_some_and(|found| found != end.id);
+        (self.met, self.stopped) = (None, None);
+        if let Some(why) = end.trouble().filter(|_| is_new) {
+            eprintln!("the code after the loop did not finish, and is run again: {why}");
+        }
+        for host in hosts.iter_mut().filter(|host| !host.is_leaving) {
+            if is_new && is_own {
+                host.kill();
+            }
+            // One that came before the run was reopened has been sent home.
+            let was_early =
+                host.has_exited_cleanly() && !host.life.is_released && !host.has_deserted();
+            if host.has_ended() && (is_new || was_early) {
+                host.restart_after(Duration::ZERO);
+            }
+        }
+    }
+
+    /// Kills the hosts that have no reason to stay, and tells the leader what it does not know.
+    pub fn advance(&mut self, hosts: &mut [&mut Node], status: &Status, leader: &ToLeader) {
+        let end = &status.end;
+        if let Some((_, at)) = self.met {
+            hosts.iter_mut().for_each(|host| end_if_useless(host, status, at.elapsed()));
+        } else if status.is_finished {
+            // The last save may need its disk.
+            for host in hosts.iter_mut() {
+                if kill_if_frozen(host) && !host.is_leaving {
+                    host.restart_after(Duration::ZERO);
+                }
+            }
+        }
+        // It has lost nothing if it left after the step with which the run has ended anyway.
+        if let Some(host) =
+            self.deserter.take_if(|_| self.met.is_some() || status.is_finished && end.is_redone)
+            && end.is_behind(&host)
+        {
+            self.crash = Some(anyhow!(
+                "the script on {host} ended by itself, and the run has trained on\n\n\
+                 hint: call run.stop() in place of `break` or `sys.exit(0)`"
+            ));
+        }
+        let is_open = self.is_met() || status.state == State::Stopped;
+        let mut news = if is_open { self.news_of(hosts, end) } else { Vec::new() };
+        let is_first_try = self.found == Some(end.id) && !status.is_success;
+        let may_redo = status.state == State::Stopped && end.is_finished && status.is_finished;
+        if is_open && may_redo && !end.is_pending() && !self.is_draining {
+            let redo = EpilogueNews::Redo { is_retry: !is_first_try };
+            news.extend((is_first_try || end.may_retry).then_some(redo));
+        }
+        self.is_pending = is_open && end.is_pending();
+        if news != self.news || self.sent_at.is_none_or(|at| at.elapsed() > REPEAT_GAP) {
+            let commands =
+                news.iter().map(|it| Command::Epilogue { end: end.id, news: it.clone() });
+            commands.for_each(|command| leader.send(command));
+            self.deserter.iter().for_each(|host| leader.tell_of_early_exit(host));
+            (self.news, self.sent_at) = (news, Some(Instant::now()));
+        }
+    }
+
+    fn news_of(&self, hosts: &[&mut Node], end: &RunEnd) -> Vec<EpilogueNews> {
+        let (mut running, mut done, mut failed) = (Vec::new(), Vec::new(), BTreeMap::new());
+        for host in hosts {
+            let (name, is_main) = (host.name().to_owned(), end.awaited.contains(host.name()));
+            let own_group =
+                host.life.finished_in.filter(|&it| !end.is_finished || Some(it) != end.main_group);
+            let group = if is_main { end.main_group } else { own_group };
+            let Some(group) = group.filter(|it| !end.broken.contains(it)) else { continue };
+            let outcome = if self.found == Some(end.id) && !host.life.is_warm {
+                Some(Err((false, "ended with the job before this one".into())))
+            } else {
+                host.epilogue_outcome()
+            };
+            match outcome {
+                None if is_main => running.push(name),
+                Some(Ok(())) if is_main => done.push(name),
+                None | Some(Ok(())) => {}
+                // A rank that is killed makes the others raise, so it is the better explanation.
+                Some(Err((has_raised, fate))) => {
+                    let failure = (has_raised, format!("{name} {fate}"));
+                    let known = failed.entry(group).or_insert(failure.clone());
+                    *known = failure.min(known.clone());
+                }
+            }
+        }
+        let failed = failed.into_iter();
+        failed
+            .map(|(group, (has_raised, why))| EpilogueNews::Failed { group, why, has_raised })
+            .chain((!done.is_empty()).then_some(EpilogueNews::Done(done)))
+            .chain((!running.is_empty()).then_some(EpilogueNews::Running(running)))
+            .collect()
+    }
+
+    /// Fails unless the run has stopped with its last step saved and, if it has finished, with its
+    /// epilogue done and no exception standing.
+    pub fn verdict(
+        &mut self,
+        status: &Status,
+        check_saved: fn(&Status) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        if let Some(stopped) = &self.stopped {
+            check_saved(stopped)?;
+        }
+        if let Some(why) = status.end.trouble() {
+            bail!(
+                "the run has ended, but the code after the loop has not finished: {why}\n\n\
+                 hint: the steps are saved; fix the cause, and the same command gets to that code again"
+            );
+        }
+        if let Some(error) = self.stopped.as_ref().and_then(|it| it.script_error.as_ref()) {
+            return Err(anyhow!(
+                "the run has stopped, but {error}\n\n\
+                 hint: the steps are saved, but the code that raised never finished; fix it"
+            ));
+        }
+        self.crash.take().map_or(Ok(()), Err)
+    }
+}
+
+/// Long enough for the next status to have come.
+fn doomed_ticks_max(status: &Status) -> u32 {
+    let poll = Timeouts::launcher_poll(status.groups as usize * status.hosts_per_group as usize);
+    (poll * 2).div_duration_f64(TICK) as u32
+}
+
+/// The epilogue has no time limit. A host stays in it for as long as its group is whole and its
+/// process is not stopped.
+fn end_if_useless(host: &mut Node, status: &Status, since_end: Duration) {
+    if !host.listing.alive {
+        return host.kill();
+    }
+    let (end, name) = (&status.end, host.name());
+    let group = if end.awaited.contains(name) { end.main_group } else { host.life.finished_in };
+    let is_in_loop = host.life.finished_in.is_none();
+    let has_failed = group.is_some_and(|it| {
+        end.broken.contains(&it) || Some(it) == end.main_group && end.failure.is_some()
+    });
+    let is_straggler = group.is_none() && end.is_behind(name) && since_end > STRAGGLER_GRACE;
+    // The leader may only have missed this launcher's news, which is now on its way.
+    host.life.doomed_ticks = if has_failed { host.life.doomed_ticks + 1 } else { 0 };
+    if is_straggler || host.life.doomed_ticks > doomed_ticks_max(status) {
+        host.kill();
+    } else if !kill_if_frozen(host) && is_in_loop && since_end.as_secs_f64() > status.user_code_s {
+        eprintln!("{} has not left its loop within user_code_s, and is killed", host.name());
+        host.kill();
+    }
+}
+
+fn kill_if_frozen(host: &mut Node) -> bool {
+    let is_frozen = host.count_frozen_ticks() > FROZEN_TICKS_MAX;
+    if is_frozen {
+        eprintln!("{} stays stopped by a signal after the last step, and is killed", host.name());
+        host.kill();
+    }
+    is_frozen
+}

@@ -1,0 +1,14 @@
+# One host that hangs in the last update keeps the run from ending
+
+Ids: CONTROL-10.
+
+**How it showed.** Without a spare, the run said that it was saving for ever, although two groups had the final state. A stop lost its save.
+
+**Cause.** The vote on the last state waited for every live host that had computed the step, even one that the log had blamed as hung. At a
+script's last step, the clock after which standbys are no longer awaited never started.
+
+**Fix.** The vote leaves out a blamed host that lacks the step, and has a clock of its own.
+
+**Tests.** `a_host_that_hangs_in_the_last_update_is_left_out_of_the_vote` in the simulator.
+
+**Cost.** In a run of two groups the other one then decides alone, as it does when the first has died.

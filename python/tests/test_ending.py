@@ -1,0 +1,179 @@
+"""Status 0 means that the job is finished and saved. `make test-ending` strikes at every moment."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+
+import pytest
+import torch
+
+import strikes
+from cluster import PATIENCE_S, SPARELINE, Cluster, _is_running
+from test_launchers import FOREVER, Machines, machines  # noqa: F401
+
+SCRIPT = Path(__file__).with_name("ending_script.py")
+KINDS = ("plain", "early", "fsdp", "huggingface", "lightning")
+STRIKES = [(kind, *it) for kind in KINDS for it in strikes.ALL]
+if "FULL_FAULTS" not in os.environ:
+    STRIKES = [
+        ("plain", "evaluation", "exception"),
+        ("plain", "evaluation", "pause"),
+        ("early", "in_save", "exception"),
+        ("fsdp", "in_save", "kill"),
+        ("huggingface", "evaluation", "kill"),
+        ("lightning", "evaluation", "kill"),
+    ]
+
+
+def assert_final(cluster: Cluster) -> None:
+    (cluster.out / "export.safetensors").unlink(missing_ok=True)
+    final = cluster.export()
+    for name, value in torch.load(cluster.out / "model.pt").items():
+        assert value.equal(final[name]), name
+
+
+@pytest.mark.parametrize(("kind", "moment", "fault"), STRIKES)
+def test_the_saved_model_is_the_final_one(cluster: Cluster, kind: str, moment: str, fault: str):
+    options = f"--groups 2 --coordinators 1 --hosts-per-group {1 + (kind == 'fsdp')}"
+    strikes.survive(
+        cluster, lambda: cluster.launch(options, SCRIPT, cluster.out, kind, "6"), moment, fault
+    )
+    assert len(cluster.log()) == 6
+    assert_final(cluster)
+    own = {"huggingface": "trainer/checkpoint-6/model.safetensors", "lightning": "*/*step=6.ckpt"}
+    assert kind not in own or list(cluster.out.glob(own[kind])), "the trainer's last checkpoint"
+
+
+def test_a_job_that_is_lost_in_its_save_saves_when_it_is_started_again(cluster: Cluster):
+    (slow := cluster.out / "slow").touch()
+    cluster.launch("--groups 2 --coordinators 1", SCRIPT, cluster.out, "early", "6")
+    cluster.until("it was saving", (cluster.out / "model.pt").exists)
+    cluster.black_out()
+    slow.unlink()
+    cluster.launch("", SCRIPT, cluster.out, "early", "6")
+    cluster.finish()
+    assert len(cluster.log()) == 6
+    assert_final(cluster)
+
+
+def test_a_trainer_saves_again_after_a_rewind_to_the_same_last_step(cluster: Cluster):
+    for steps, options in ("3", "--keep-last 9"), ("6", ""), ("6", "--rewind-to 3"):
+        options += " --groups 2 --coordinators 1"
+        cluster.launch(options, SCRIPT, cluster.out, "lightning", steps)
+        cluster.finish()
+        assert_final(cluster)
+
+
+def test_a_stream_that_is_stopped_before_its_end_has_not_finished(cluster: Cluster):
+    cluster.launch("--groups 2 --coordinators 1", SCRIPT, cluster.out, "stream", FOREVER)
+    cluster.train(groups=2)
+    cluster.command("stop")
+    cluster.finish()
+    assert not (cluster.out / "model.pt").exists()
+
+
+def test_a_run_without_an_end_fails_if_its_save_after_a_stop_is_killed(cluster: Cluster):
+    (cluster.out / "kill.in_save").touch()
+    cluster.launch("--groups 2 --coordinators 1", SCRIPT, cluster.out, "early", FOREVER)
+    cluster.train(groups=2)
+    cluster.command("stop")
+    cluster.finish(1)
+    assert "the code after the loop has not finished" in cluster.output()
+
+
+def begin_save(machines: Machines, *sizes: int) -> dict[str, subprocess.Popen]:  # noqa: F811
+    """Returns the launchers, once a host is in a save that lasts as long as the file `slow`."""
+    (machines.out / "slow").touch()
+    machines.begin("groups=2", "min_groups=2", "timeouts.outage_s=3")
+    script = SCRIPT, machines.out, "plain", "6"
+    launchers = {name: machines.add(name, size, *script) for name, size in zip("ab", sizes)}  # noqa: B905
+    machines.until("it was saving", (machines.out / "model.pt").exists)
+    return launchers
+
+
+def test_every_machine_stays_for_a_save_that_is_killed(machines: Machines):  # noqa: F811
+    launchers = begin_save(machines, 1, 1)
+    os.kill(int((machines.out / "savers").read_text()), SIGKILL)
+    (machines.out / "slow").unlink()
+    assert [it.wait(PATIENCE_S) for it in launchers.values()] == [0, 0], machines.output()
+    assert torch.load(machines.out / "model.pt")
+
+
+def test_no_machine_succeeds_if_the_one_that_saves_is_lost(machines: Machines):  # noqa: F811
+    launchers = begin_save(machines, 1, 1)
+    launchers.pop(machines.status()["end"]["awaited"][0].removesuffix("-0")).kill()
+    assert [it.wait(PATIENCE_S) for it in launchers.values()] == [1], machines.output()
+    assert "no launcher answers" in machines.output()
+
+
+def test_nothing_else_on_its_machine_ends_a_save(machines: Machines):  # noqa: F811
+    """Neither a host that cannot start, nor lost histories, nor a leader that is away."""
+    (machines.out / "broken.2").touch()
+    (launcher,) = begin_save(machines, 3).values()
+    saver = int((machines.out / "savers").read_text())
+    shutil.rmtree(machines.dir / "history")
+    machines.until("the others had gone", lambda: machines.processes("a") == {saver})
+    machines.send(SIGSTOP, "c0")
+    (machines.out / "slow").unlink()
+    machines.until("it had saved", lambda: not machines.processes("a"))
+    with pytest.raises(subprocess.TimeoutExpired):
+        launcher.wait(5)
+    machines.send(SIGCONT, "c0")
+    assert launcher.wait(PATIENCE_S) == 0, machines.output()
+    assert (machines.out / "savers").read_text() == str(saver)
+
+
+@pytest.mark.parametrize("how", ["exit", "break"])
+def test_a_script_that_leaves_its_loop_by_itself_halts_the_run(cluster: Cluster, how: str):
+    cluster.launch("--groups 1 --spares 1 --coordinators 1", SCRIPT, cluster.out, how, FOREVER)
+    cluster.finish(3)
+    assert "hint: call run.stop()" in cluster.output()
+
+
+def test_a_terminal_that_is_full_ends_nothing(cluster: Cluster):
+    command = [SPARELINE, "run", "--dir", cluster.dir, "--groups", "2", "--coordinators", "1"]
+    with open("/dev/full", "w") as full:
+        script = [SCRIPT, cluster.out, "plain", "6"]
+        cluster.launcher = subprocess.Popen([*command, *script], stdout=full, stderr=full)
+    assert cluster.launcher.wait(PATIENCE_S) == 0
+    assert_final(cluster)
+
+
+def descendants(pid: int) -> list[int]:
+    children = "".join(it.read_text() for it in Path(f"/proc/{pid}/task").glob("*/children"))
+    return [each for it in map(int, children.split()) for each in (it, *descendants(it))]
+
+
+def behind_a_shell(machines: Machines, *arguments: str) -> subprocess.Popen:  # noqa: F811
+    machines.begin("groups=2", "checkpoint_every_steps=0")
+    shell = "--no-python", "bash", "-c", '"$@"; true', "train.sh", sys.executable
+    return machines.add("a", 2, *shell, SCRIPT, machines.out, *arguments)
+
+
+@pytest.mark.parametrize("to_all", [False, True], ids=["the launcher", "every process"])
+def test_pre_emption_saves_whatever_gets_the_signal(machines: Machines, to_all: bool):  # noqa: F811
+    launcher = behind_a_shell(machines, "workers", FOREVER)
+    machines.train(groups=2)
+    for pid in [launcher.pid, *descendants(launcher.pid) * to_all]:
+        os.kill(pid, SIGTERM)
+    assert launcher.wait(PATIENCE_S) == 0, machines.output()
+    status = machines.status()
+    assert status["checkpoints"]["disks"]["step"] == status["step"]
+    assert "killed by signal" not in (machines.dir / "logs/a-0.log").read_text()
+
+
+def test_a_script_behind_a_shell_dies_with_its_launcher(machines: Machines):  # noqa: F811
+    launcher = behind_a_shell(machines, "plain", FOREVER)
+    machines.train(groups=2)
+    processes = descendants(launcher.pid)
+    launcher.kill()
+    machines.until("they had died", lambda: not any(map(_is_running, processes)))
+
+
+def test_a_shell_does_not_hide_that_the_save_was_killed(machines: Machines):  # noqa: F811
+    (machines.out / "kill.in_save").touch()
+    assert behind_a_shell(machines, "plain", "6").wait(PATIENCE_S) == 0, machines.output()
+    assert torch.load(machines.out / "model.pt")
