@@ -305,14 +305,16 @@ fn a_held_run_notices_what_its_store_has_lost() {
 fn a_stop_sweeps_a_manifest_whose_write_was_delayed() {
     let temp = tempdir().unwrap();
     let dir = temp.path();
-    let (_run, saved) = held_and_saved(dir);
+    let (run, saved) = held_and_saved(dir);
     let manifest = fs::read(saved.join("manifest.json")).unwrap();
-    eventually("the checkpoint is swept", || {
-        for command in ["resume", "hold --wait", "checkpoint save --durable"] {
-            output(dir, &format!("{command} --config run.toml"), 0);
-        }
-        (!saved.exists()).then_some(())
-    });
+    for _ in 0..2 {
+        let step = run.steps_of("committed").pop();
+        output(dir, "resume --config run.toml", 0);
+        eventually("a later step", || (run.steps_of("committed").pop() > step).then_some(()));
+        output(dir, "hold --config run.toml --wait", 0);
+        output(dir, "checkpoint save --config run.toml --durable", 0);
+    }
+    eventually("the last sweep is over", || (!saved.exists()).then_some(()));
     fs::create_dir(&saved).unwrap();
     fs::write(saved.join("manifest.json"), manifest).unwrap();
     output(dir, "stop --config run.toml --wait", 0);
