@@ -11,6 +11,8 @@ data:
     groups = 4
     min_groups = 3
     checkpoint_every_steps = 50
+    # Kubernetes restarts every pod that exits, so only `spareline resume` may undo `spareline stop`.
+    new_hosts_resume = false
     # store = "s3://bucket/example"
 
     [coordinators]

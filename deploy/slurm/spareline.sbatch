@@ -131,6 +131,8 @@ while [[ ! $found =~ \"(current|has_no_log)\":true ]] && ((SECONDS < 60)) &&
     found=$(spareline status --json 2>/dev/null || echo none)
 done
 last_end=$(end_of "$found")
+# This undoes the last job's stop, even if its time ran out first, but no hold and no halt.
+[[ $found != *'"current":true'* ]] || spareline resume --if-stopped || true
 
 srun "${survive[@]}" --job-name hosts --output "$run_dir/logs/%N.log" \
     bash -c 'machine "$@"' machine "$@" &

@@ -9,7 +9,7 @@ from ipaddress import ip_address
 from pathlib import Path
 from types import FrameType
 
-from spareline import _native, launcher
+from spareline import _native, job, launcher
 from spareline.errors import refusal
 from spareline.tcp_store import StoreServer
 
@@ -65,7 +65,7 @@ class Connection:
         _confine_torch_distributed(ip)
         launcher.attach()
         self.store = StoreServer(ip, setting("CREDENTIALS"))
-        self.host = _native.Host(options, parameters, facts, steps, self.store.port)
+        self.host = _native.Host(options, parameters, facts, steps, self.store.port, job.describe())
         # A preemption notice then hands the slot over, unless the script has its own handler.
         if _on_main_thread() and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
             signal.signal(signal.SIGTERM, self._leave)

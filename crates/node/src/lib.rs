@@ -11,6 +11,7 @@
 mod folder;
 mod history;
 pub mod hooks;
+mod launch_time;
 pub mod local;
 mod ownership;
 mod signals;
@@ -20,6 +21,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use folder::{Folder, Owner, write_atomically};
 pub use history::{Event, History, ShardCopies, unix_seconds};
 pub use hooks::{Hooks, Moment, Switches};
+pub use launch_time::{launch_time, launcher_age};
 pub use ownership::{check_path, make_folder, own_folder, private_folder};
 pub use signals::StopSignals;
 

@@ -35,6 +35,8 @@ impl Command {
             (Self::Plan(PlanChange::Rewind { .. }), Self::Hold { .. } | Self::Stop) => false,
             // A script that fails halts the run even if it is to hold or stop at a later step.
             (Self::ScriptFailed(_), Self::Hold { .. } | Self::Stop) => false,
+            // A new job leaves a hold as it is.
+            (Self::Hold { .. }, Self::NewJob) | (Self::NewJob, Self::Hold { .. }) => false,
             _ => self.subject().is_some() && self.subject() == later.subject(),
         }
     }
@@ -43,7 +45,9 @@ impl Command {
         match self {
             Self::Hold { .. }
             | Self::Stop
+            | Self::StopNow
             | Self::Resume
+            | Self::NewJob
             | Self::ScriptFailed(_)
             | Self::Plan(PlanChange::Rewind { .. } | PlanChange::NewSettings) => {
                 Some(Subject::Course)

@@ -65,8 +65,8 @@ pub struct RunSpec {
     pub stored_sums: StoredSumsMode,
     /// How PyTorch hosts add up the groups' gradients.
     pub reduction: Reduction,
-    /// Whether a host that starts after a clean stop, and wants more steps, resumes the run. If
-    /// not, only `spareline resume` or a restart of the coordinators does.
+    /// Whether a job that is started after an operator's stop resumes the run. If not, only
+    /// `spareline resume` does.
     pub new_hosts_resume: bool,
     /// Whether hosts reach the leader through relays. By default, runs of over 128 slots use them.
     pub relays: Option<bool>,
@@ -256,6 +256,7 @@ impl RunSpec {
             } else {
                 self.min_groups
             },
+            new_hosts_resume: wanted.new_hosts_resume,
             stored_sums: match self.reduction {
                 Reduction::Ordered => wanted.stored_sums,
                 Reduction::Backend => self.stored_sums,

@@ -27,6 +27,7 @@ mod event_queue;
 mod model;
 mod nemesis;
 mod record;
+mod restarts;
 mod rng;
 mod runtime;
 mod scenario;

@@ -77,6 +77,7 @@ impl World {
             2 => self.end_with_stop(),
             3 if self.can_follow_losses() => self.end_with_old_disks(),
             4..=5 => self.end_with_rewind(),
+            6 => self.end_with_restarts(),
             _ => Ok(()),
         }
     }

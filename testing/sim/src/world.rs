@@ -6,7 +6,7 @@ use bytes::Bytes;
 use spareline_coordinator_core::{
     checkpointing::ModelStore, machine::Coordinator, run_state::RunState,
 };
-use spareline_protocol::{IssuedCommand, Shard, Slot};
+use spareline_protocol::{HostJob, IssuedCommand, Shard, Slot, Step};
 
 use crate::{
     event_queue::EventQueue,
@@ -214,5 +214,20 @@ impl World {
     pub fn holder(&self, slot: Slot) -> Option<Node> {
         let assignments = self.run_state()?.assignments();
         self.named(&assignments.host(assignments.holder(slot)?).name)
+    }
+
+    /// Sets what the host's next process says of its job.
+    pub fn set_job(&mut self, node: Node, job: HostJob) {
+        self.hosts[node.0].job = job;
+    }
+
+    /// Sets the last step that the hosts' scripts name from now on.
+    pub fn set_last_step(&mut self, last_step: Option<Step>) {
+        self.shape.last_step = last_step;
+    }
+
+    /// Lets the run halt for its script, which no simulated fault explains.
+    pub fn expect_halt(&mut self) {
+        self.checker.expects_halt = true;
     }
 }

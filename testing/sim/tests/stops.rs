@@ -85,6 +85,7 @@ fn a_stop_saves_again_if_the_checkpoint_that_was_just_loaded_is_damaged() {
     assert_stops_saved(&mut world, secs(10), Tier::Disks);
     assert_eq!(world.run_for(secs(1)), Ok(()));
     let stopped_at = world.committed();
+    world.command(Command::Resume);
     world.host_nodes().for_each(|node| restart(&mut world, node));
     assert_eq!(world.run_until(secs(60), |world| world.committed() > stopped_at), Ok(true));
     assert_eq!(world.run_state().unwrap().restored_from(), stopped_at);

@@ -15,7 +15,7 @@ use spareline_coordinator::{
     status::{Detail, Status},
 };
 use spareline_net::{Network, Role, Security};
-use spareline_node::{StopSignals, local::Port};
+use spareline_node::{StopSignals, launch_time, local::Port};
 use spareline_protocol::{Refusal, Timeouts};
 use tokio::sync::mpsc;
 
@@ -81,6 +81,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
+    let (variable, launched_at) = launch_time();
     let script = PathBuf::from(&args.script[0]);
     if !args.no_python && !script.is_file() {
         let cause = format!("there is no script at {}", script.display());
@@ -98,7 +99,8 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
             status = first_status(&client) => status?,
             () = signals.next() => return Ok(Exit::Success),
         };
-        let script = args.script(coordinators, &status)?;
+        let mut script = args.script(coordinators, &status)?;
+        script.more.push((variable.into(), launched_at.into()));
         let (hosts, _master_ports) = args.hosts(&script)?;
         eprintln!("logs: {}", script.logs.display());
         let machine = Machine::new(hosts, client.clone(), args.show_stderr);

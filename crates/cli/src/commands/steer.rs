@@ -43,13 +43,17 @@ pub enum Command {
         #[command(flatten)]
         options: Options,
     },
-    /// Let a held, stopped or halted run go on
+    /// Let a held, stopped, finished or halted run go on
     #[command(after_help = "Example:\n  spareline resume --config run.toml")]
     Resume {
         /// Let the hosts that start next have other hyperparameters, from the next step on. The run
         /// must have stopped, or have no live host
         #[arg(long)]
         new_settings: bool,
+        /// Undo only a stop, and leave a run that is held, has finished or has halted as it is. This
+        /// is for a job script that a scheduler may start again
+        #[arg(long, conflicts_with_all = ["new_settings", "wait"])]
+        if_stopped: bool,
         #[command(flatten)]
         options: Options,
     },
@@ -113,7 +117,7 @@ pub struct Options {
 }
 
 pub fn run(command: Command) -> anyhow::Result<Exit> {
-    use spareline_protocol::Command::{Hold, Plan, Resume, Stop};
+    use spareline_protocol::Command::{Hold, NewJob, Plan, Resume, Stop};
 
     runtime::block_on(async {
         match command {
@@ -147,7 +151,10 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                 let message = format!("the run will have {groups} groups after its next step");
                 options.send(Plan(PlanChange::Resize(groups)), &message, is_whole).await
             }
-            Command::Resume { new_settings, options } => {
+            Command::Resume { if_stopped: true, options, .. } => {
+                options.send(NewJob, "the next hosts may go on after a stop", |_| true).await
+            }
+            Command::Resume { new_settings, options, .. } => {
                 if new_settings {
                     options.cluster.client()?.command(Plan(PlanChange::NewSettings)).await?;
                 }

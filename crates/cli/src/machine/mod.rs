@@ -276,5 +276,10 @@ fn check_not_halted(status: &Status) -> anyhow::Result<()> {
         return Ok(());
     }
     let cause = format!("the run has halted: {}", status.summary);
-    Err(Refusal::halted(cause, status.hint.clone().unwrap_or_default()).into())
+    let hint = format!(
+        "{}\nhint: the run stays halted until `spareline resume` or `spareline run --resume`, or \
+         until a script that is at fault has changed",
+        status.hint.as_deref().unwrap_or_default()
+    );
+    Err(Refusal::halted(cause, hint).into())
 }

@@ -189,6 +189,8 @@ fn log(run_state: &RunState, change: &Change) {
         Change::TransferBegun(to) => info!(?to, "returning groups connect for a state transfer"),
         Change::TransferCancelled(to) => info!(?to, "a state transfer was given up"),
         Change::Resumed => info!("the run resumed"),
+        Change::Reopened => info!("a new job has taken up the run"),
+        Change::ScriptEdited => info!("the run goes on with an edited script"),
         Change::Plan(event) => info!("{event}"),
         Change::Refused(why) => warn!(cause = why.cause, "a command was refused"),
         Change::SkippedAbandonedSteps { step, .. } => {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use spareline_host_core::HostExchange;
-use spareline_protocol::{PlacementHint, Refusal, Step, is_valid_name};
+use spareline_protocol::{HostJob, PlacementHint, Refusal, Step, is_valid_name};
 
 /// A scheduler may publish the coordinators' names only after it has started the hosts.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -35,6 +35,8 @@ pub struct Options {
     pub placement_hint: PlacementHint,
     /// The run stops cleanly after this step.
     pub last_step: Option<Step>,
+    /// The host's script, and the age of its process. Under a launcher, that one's age counts.
+    pub job: HostJob,
     /// By default, a free port at the advertised address.
     pub listen: Option<SocketAddr>,
     /// Where peers reach this host. By default, the local address that reaches a coordinator.

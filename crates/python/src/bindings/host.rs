@@ -6,7 +6,9 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use pyo3::{exceptions::PyValueError, prelude::*};
 use spareline_host::{self as host, Cancel, Next, Progress, Rosters, ScriptPhase, Snapshotter};
-use spareline_protocol::{Chunk, Ending, Generation, Model, Peer, PlacementHint, Refusal, Step};
+use spareline_protocol::{
+    Chunk, Digest, Ending, Generation, HostJob, Model, Peer, PlacementHint, Refusal, Script, Step,
+};
 use spareline_store::snapshot::{Label, Sink};
 
 use super::{
@@ -128,10 +130,21 @@ impl Host {
         facts: Vec<(String, String)>,
         last_step: Option<u64>,
         trainer_port: u16,
+        job: (f64, Vec<(String, u64)>, u64),
     ) -> PyResult<Self> {
         spareline_cli::log_by_environment().map_err(failure)?;
-        let options =
-            host::Options { last_step: last_step.map(Step), trainer_port, ..options.0.clone() };
+        let (age_s, modules, arguments) = job;
+        let modules = modules.into_iter().map(|(name, digest)| (name, Digest(digest))).collect();
+        let job = HostJob {
+            age: Duration::try_from_secs_f64(age_s).unwrap_or_default(),
+            script: Script { modules, arguments: [Digest(arguments)].into() },
+        };
+        let options = host::Options {
+            last_step: last_step.map(Step),
+            trainer_port,
+            job,
+            ..options.0.clone()
+        };
         let snapshots = Arc::new(Snapshots::default());
         let start = || host::Host::start(options, Model { parameters, facts }, snapshots.clone());
         let host = py.detach(start).map_err(failure)?;

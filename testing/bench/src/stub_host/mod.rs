@@ -93,6 +93,7 @@ pub fn start(host_config: HostConfig, pool_config: &PoolConfig) -> Result<Runnin
             identity,
             model: Model { parameters: PARAMETERS, facts: Vec::new() },
             remembered: None,
+            job: Default::default(),
             exchange: None,
         }),
         started: Instant::now(),

@@ -156,6 +156,9 @@ impl World {
             }
             Change::Ended(ref ending) => self.check_end(ending),
             Change::Resumed => self.checker.is_halted = false,
+            Change::Reopened if self.checker.is_halted && !self.checker.log.was_over_budget() => {
+                self.breach(Rule::Restart, "a halted run goes on by itself".into());
+            }
             Change::Diverged { step } => self.check_accepted_divergence(step),
             _ => {}
         }
@@ -168,6 +171,7 @@ impl World {
     fn check_end(&mut self, ending: &Ending) {
         match ending {
             Ending::Finished(last) => self.check_finish(*last),
+            Ending::Failed(_) if self.checker.expects_halt => self.checker.counts.halts += 1,
             Ending::Failed(refusal) if refusal.kind == RefusalKind::Halted => {
                 self.checker.counts.halts += 1;
                 self.checker.is_halted = true;

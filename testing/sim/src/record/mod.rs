@@ -85,6 +85,8 @@ pub struct Checker {
     pub has_ended: bool,
     /// A replay has halted the run, and nobody has resumed it yet.
     pub is_halted: bool,
+    /// A staged test halts the run for its script.
+    pub expects_halt: bool,
 
     pub ledger: Rc<Ledger>,
     pub orders: Orders,

@@ -35,6 +35,8 @@ pub enum Rule {
     /// `run.stop()` ends the run at the first step whose votes carry the request, and nothing else
     /// does.
     Stop,
+    /// No restart undoes a hold, a stop, a finish or a halt.
+    Restart,
     /// A healed cluster returns to full strength, and saves.
     Progress,
     /// Queues, logs and disks stay small, and nothing spins.

@@ -54,9 +54,11 @@ impl World {
             self.checker.has_lowered_quorum = true;
         }
         let wall_clock = self.now + self.wall_clock_dice.between(ms(1), WALL_CLOCK_ERROR_MAX);
+        let known_ending = self.coordinator_mut(node).known_ending;
         let config = Config {
             spec,
             addresses: (0..count).map(|index| format!("c{index}")).collect(),
+            known_ending: known_ending.map(|(log_id, at)| (log_id, self.now - at)),
             started_unix_ms: FIRST_UNIX_MS + wall_clock.as_millis() as u64,
             snapshot_every_entries: self.shape.snapshot_every_entries,
         };
@@ -117,11 +119,15 @@ impl World {
         if !matches!(event, Event::Wake) {
             self.trace_message(node, "<-", &event);
         }
-        let now = self.reading(node);
+        let (now, time) = (self.reading(node), self.now);
         let coordinator = self.coordinator_mut(node);
         let Some(machine) = &mut coordinator.machine else { return };
         let was_leading = machine.leader().is_some();
         let effects = machine.handle(now, event);
+        let ended_by = machine.run_state().and_then(|it| it.ended_by());
+        if ended_by > coordinator.known_ending.map(|(log_id, _)| log_id) {
+            coordinator.known_ending = ended_by.map(|log_id| (log_id, time));
+        }
         if let Some((leader, run_state)) = machine.leader().zip(machine.run_state()) {
             leader
                 .check_invariants(run_state)

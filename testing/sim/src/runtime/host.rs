@@ -59,6 +59,7 @@ impl World {
         host.machine = Some(Host::new(Config {
             identity,
             model,
+            job: host.job.clone(),
             remembered: foreign.or(host.disk.remembered),
             exchange: (!self.shape.own_exchange).then_some(spareline_all_reduce::over_tcp),
         }));

@@ -7,7 +7,10 @@ use spareline_coordinator_core::machine::{Coordinator, Effect};
 use spareline_monitor::timeline::Timeline;
 use spareline_protocol::{LogId, Now};
 
-use crate::state::{connection::ConnectionId, fault::Disk};
+use crate::{
+    state::{connection::ConnectionId, fault::Disk},
+    time::Time,
+};
 
 /// A damaged disk has lost this many writes.
 const WRITES_LOST_TO_DAMAGE: usize = 2;
@@ -33,6 +36,8 @@ pub struct CoordinatorNode {
     /// How its disk went back, until it has caught up again.
     pub bad_disk: Option<Disk>,
     pub has_caught_up_once: bool,
+    /// The latest ending that it has applied, and when. This is on its disk.
+    pub known_ending: Option<(LogId, Time)>,
 }
 
 impl CoordinatorNode {
@@ -56,7 +61,7 @@ impl CoordinatorNode {
         };
         self.before_last_writes = self.disk.clone();
         self.last_writes.clear();
-        self.bad_disk = Some(disk);
+        (self.bad_disk, self.known_ending) = (Some(disk), None);
     }
 
     pub fn write(&mut self, write: Write) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use spareline_coordinator_core::checkpointing::ModelShardStore;
 use spareline_host_core::Host;
-use spareline_protocol::{LogId, PlacementHint, RunId, Shard, SumFile};
+use spareline_protocol::{HostJob, LogId, PlacementHint, RunId, Shard, SumFile};
 
 use crate::{
     shape::Shape,
@@ -50,6 +50,8 @@ pub struct HostNode {
     /// The number of its machine within the domain.
     pub chassis: u32,
     pub placement_hint: PlacementHint,
+    /// What its next process says of its job.
+    pub job: HostJob,
     pub disk: HostDisk,
     pub backup: HostDisk,
     /// It was drained. The next process of its name runs on another machine, with an empty disk.

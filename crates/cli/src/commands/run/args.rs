@@ -10,7 +10,8 @@ use crate::{commands::checkpoint::FromStore, machine::HOSTS_MAX};
 /// Train a PyTorch script on this machine, and restart whatever dies.
 ///
 /// It begins a new run only if the folder does not exist yet, and the store lacks a run of that
-/// name. Running it again on the same folder resumes the run, with the settings that it had. Ctrl-C
+/// name. Running it again on the same folder resumes the run, with the settings that it had,
+/// unless it is held, has halted or has finished. Ctrl-C
 /// finishes the step and saves; a second one stops at once.
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -53,6 +54,9 @@ pub struct Args {
     /// Pin the first checkpoint at or after each multiple of this step; 0 pins none [default: 0]
     #[arg(long, value_name = "STEPS")]
     pin_every: Option<u64>,
+    /// Let a run go on that is held, has halted or has finished early, as `spareline resume` does
+    #[arg(long)]
+    pub(super) resume: bool,
     /// Resume the run with the hyperparameters that the script has now
     #[arg(long)]
     pub(super) new_settings: bool,

@@ -35,6 +35,8 @@ pub struct RunFolder {
     run_id: Option<String>,
     /// Each coordinator's address, by name.
     pub coordinators: BTreeMap<String, String>,
+    /// Whether this command is the first to pass `--accept-divergence`.
+    pub newly_accepts_divergence: bool,
     /// The hosts that `nodes.json` listed before this command started, without their processes.
     earlier_hosts: Vec<Value>,
     _ports: Vec<Port>,
@@ -62,8 +64,7 @@ impl RunFolder {
             return Err(not_made_here(&path).into());
         }
         let store = Some(path.join("store").to_string_lossy().into_owned());
-        // A host that is still restarting when the run stops must not begin it again.
-        let fresh = RunSpec { groups: 2, store, new_hosts_resume: false, ..RunSpec::default() };
+        let fresh = RunSpec { groups: 2, store, ..RunSpec::default() };
         let mut spec = args.spec(before.run.clone().unwrap_or(fresh))?;
         match &before.run {
             Some(earlier) => {
@@ -74,6 +75,9 @@ impl RunFolder {
             None => args.from_store.apply(&mut spec, &path).await?,
         }
         let lock = lock(&path)?;
+        let newly_accepts_divergence =
+            spec.accept_divergence && before.run.as_ref().is_some_and(|it| !it.accept_divergence);
+
         // Every way to spell the folder must give the default store the same location.
         let path = path.canonicalize()?;
         if let Some(inside) = spec.store.as_ref().and_then(|it| inside(it, &given)) {
@@ -102,8 +106,16 @@ impl RunFolder {
         }
         let earlier_hosts = earlier_hosts(&path);
         let run_id = before.run_id;
-        let folder =
-            Self { path, spec, run_id, coordinators, earlier_hosts, _ports: ports, _lock: lock };
+        let folder = Self {
+            path,
+            spec,
+            run_id,
+            coordinators,
+            newly_accepts_divergence,
+            earlier_hosts,
+            _ports: ports,
+            _lock: lock,
+        };
         folder.describe().with_context(|| format!("cannot write to {}", folder.path.display()))?;
         Ok(folder)
     }

@@ -2,7 +2,10 @@
 
 use std::{ffi::OsString, process::Stdio};
 
-use spareline_node::local::{Listing, Port, node_command};
+use spareline_node::{
+    launch_time,
+    local::{Listing, Port, node_command},
+};
 use spareline_protocol::Slot;
 
 use super::{Args, folder::RunFolder};
@@ -26,6 +29,7 @@ pub fn coordinator(
 }
 
 pub fn script(folder: &RunFolder, args: &Args) -> Script {
+    let (variable, launched_at) = launch_time();
     Script {
         command: [args.python.clone().into()].into_iter().chain(args.script.clone()).collect(),
         run_name: folder.spec.name.clone(),
@@ -36,7 +40,10 @@ pub fn script(folder: &RunFolder, args: &Args) -> Script {
         dir: folder.nodes(),
         logs: folder.logs(),
         histories: folder.histories(),
-        more: loopback_interfaces().chain(credentials(args)).collect(),
+        more: loopback_interfaces()
+            .chain(credentials(args))
+            .chain([(variable.into(), launched_at.into())])
+            .collect(),
     }
 }
 

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::anyhow;
 use spareline_coordinator::{
-    admin::{Client, Init, Initialized},
+    admin::{Client, Error, Init, Initialized},
     status::{Condition, Detail, State, Status},
 };
 use spareline_net::{Network, Role, Security};
@@ -46,6 +46,8 @@ pub struct Supervisor<'a> {
     ports: Vec<Port>,
     /// Whether a step has committed since this command began.
     has_trained: bool,
+    /// Whether the log knows that the next hosts are a new job. None starts before that.
+    is_announced: bool,
 }
 
 /// How far Ctrl-C has got.
@@ -84,6 +86,7 @@ impl<'a> Supervisor<'a> {
             args,
             machine: Machine::new(nodes, client.clone(), false),
             script,
+            is_announced: folder.is_new(),
             folder,
             client,
             status: Status::default(),
@@ -162,7 +165,7 @@ impl<'a> Supervisor<'a> {
         let mut signals = StopSignals::listen()?;
         let mut stop = Stop::NotAsked;
         while !(self.machine.is_done() && self.is_status_fresh) {
-            self.start_due(|_| true)?;
+            self.start_due(if self.is_announced { |_| true } else { |node| !node.is_host() })?;
             let is_signalled = tokio::select! {
                 () = tokio::time::sleep(TICK) => false,
                 () = signals.next() => true,
@@ -172,6 +175,7 @@ impl<'a> Supervisor<'a> {
                 None => return Ok(Exit::Interrupted),
             }
             self.poll().await?;
+            self.announce().await;
         }
         if !self.machine.has_run_stopped() {
             return Err(anyhow!(
@@ -186,6 +190,20 @@ impl<'a> Supervisor<'a> {
         self.machine.verdict(&self.status, steer::check_saved).map(|()| Exit::Success)
     }
 
+    /// Tells the leader, once there is one, that somebody has started this job.
+    async fn announce(&mut self) {
+        if self.is_announced || !self.status.current {
+            return;
+        }
+        let is_accepted =
+            self.status.state == State::Halted && self.folder.newly_accepts_divergence;
+        let command =
+            if self.args.resume || is_accepted { Command::Resume } else { Command::NewJob };
+        // A refusal means that an operator has just steered the run, which stands.
+        self.is_announced =
+            !matches!(self.client.command(command).await, Err(Error::Unavailable(_)));
+    }
+
     /// Stops the run cleanly after Ctrl-C. Returns `None` once nothing is to be gained by waiting.
     async fn advance_stop(&self, stop: Stop, is_signalled: bool) -> Option<Stop> {
         let is_training = matches!(self.status.state, State::Training | State::Reduced);
@@ -197,8 +215,7 @@ impl<'a> Supervisor<'a> {
             (_, true) => None,
             (Stop::AfterThisStep, _) if is_stuck(&self.status) => {
                 eprintln!("the step is stuck, so the run stops without it");
-                self.client.command(Command::Hold { after: Some(self.status.step) }).await.ok()?;
-                self.client.command(Command::Stop).await.ok().map(|()| Stop::WithoutThisStep)
+                self.client.command(Command::StopNow).await.ok().map(|()| Stop::WithoutThisStep)
             }
             // The hosts may be hung.
             (Stop::WithoutThisStep, _) if self.status.state == State::Stopped => None,

@@ -76,6 +76,7 @@ impl Leader {
         self.fence(now, run_state, &mut suspicions)
             .or_else(|| self.transfers.decide(self.sessions.view(now, run_state)))
             .or_else(|| review::check_early(self.sessions.view(now, run_state)))
+            .or_else(|| self.log_script(now, run_state))
             .or_else(|| self.admit(now, run_state))
             .or_else(|| self.review_sums(now, run_state))
             .or_else(|| self.finish_hold(now, run_state))
@@ -239,7 +240,7 @@ impl Leader {
     fn finish_hold(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
         let view = self.sessions.view(now, run_state);
         let step = run_state.position();
-        let stop = Entry::Hold { after: run_state.committed(), then_stop: true };
+        let stop = Entry::StopAfter(run_state.committed());
         let is_asked_to_stop = run_state.hold().is_some_and(|hold| hold.then_stop);
         if !run_state.is_held() {
             // A paused run will not reach the step that a stop is waiting for, so it stops where it

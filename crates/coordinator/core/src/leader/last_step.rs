@@ -42,6 +42,30 @@ impl View<'_> {
             "give every host the same number of steps; to change it, stop the run first",
         )))
     }
+
+    /// Whether the run has paused with a last step that only hosts of an earlier job have named.
+    fn has_dropped_last_step(&self) -> bool {
+        let run_state = self.run_state;
+        if !self.is_paused() || run_state.last_step().is_none() {
+            return false;
+        }
+        let joins_with_model = run_state.model().is_some_and(|model| !model.is_pending());
+        let mut has_endless_host = false;
+        for (host, _) in run_state.assignments().hosts().filter(|it| !self.is_dismissed(it.0)) {
+            let (session, built) = (self.session(host), self.session(host).report.built);
+            match self.presence(host) {
+                Presence::Awaited => return false,
+                Presence::Alive
+                    if session.last_step.or(built.and_then(|it| it.last_step)).is_some() =>
+                {
+                    return false;
+                }
+                Presence::Alive => has_endless_host |= joins_with_model || built.is_some(),
+                Presence::Silent | Presence::Closed => {}
+            }
+        }
+        has_endless_host
+    }
 }
 
 impl Leader {
@@ -65,6 +89,7 @@ impl Leader {
             }
             self.built.last_steps.insert(host, last);
         }
-        entry
+        let view = self.sessions.view(now, run_state);
+        entry.or_else(|| view.has_dropped_last_step().then_some(Entry::NoLastStep))
     }
 }

@@ -181,6 +181,7 @@ impl Leader {
             Command::ForgetStore => Ok(Entry::ForgetStore),
             Command::Hold { after } => Ok(run_state.hold_entry(after, false)),
             Command::Stop => Ok(run_state.hold_entry(None, true)),
+            Command::StopNow => Ok(run_state.hold_entry(Some(run_state.committed()), true)),
             Command::ScriptFailed(error) => {
                 match self.script_errors.note(self.now(), run_state, error) {
                     // A run that is being saved or has ended needs no halt.
@@ -201,6 +202,7 @@ impl Leader {
                 }
             }
             Command::Resume => Ok(Entry::Resume),
+            Command::NewJob => Ok(Entry::NewJob),
             Command::Plan(PlanChange::Rewind { to }) => {
                 let rewind = PendingRewind { id, to, seen: issued.seen };
                 match self.on_rewind(run_state, rewind).transpose() {

@@ -6,8 +6,8 @@ use std::{
 };
 
 use spareline_protocol::{
-    Activity, GroupId, GroupSet, Hello, Holding, HostId, HostPhase, Incarnation, Now, Passes, Peer,
-    Rank, Report, Step, Timeouts, TroubleKind,
+    Activity, GroupId, GroupSet, Hello, Holding, HostId, HostPhase, Incarnation, LogId, Now,
+    Passes, Peer, Rank, Report, Step, Timeouts, TroubleKind,
 };
 
 use super::timing::TimingStats;
@@ -23,6 +23,8 @@ pub(super) struct PendingJoin {
     pub link: LinkId,
     pub hello: Box<Hello>,
     pub since: Now,
+    /// The ending that its job is known to be younger than.
+    pub began_after: Option<LogId>,
 }
 
 /// What the leader knows about one host's current process.

@@ -51,8 +51,7 @@ impl Cluster {
     pub fn new() -> Self {
         let spec = RunSpec { groups: 8, hosts_per_group: 3, min_groups: 6, ..RunSpec::default() };
         let run_state = RunState::new(RunId(1), spec.clone(), LogId::default());
-        let mut cluster =
-            Self { leader: Leader::new(Now::ZERO, 1, &run_state, false, 0), run_state };
+        let mut cluster = Self { leader: Leader::new(Now::ZERO, 1, &run_state, 0), run_state };
         cluster.append(Entry::Join {
             hosts: (0..spec.slot_count()).map(identity).collect(),
             model: None,
@@ -66,7 +65,7 @@ impl Cluster {
         });
         cluster.commit();
 
-        cluster.leader = Leader::new(NOW - ms(9000), 1, &cluster.run_state, false, 0);
+        cluster.leader = Leader::new(NOW - ms(9000), 1, &cluster.run_state, 0);
         let timing = &mut cluster.leader.sessions.timing;
         (0..9).for_each(|_| timing.spread.push(ms(10)));
         timing.begin_step(NOW - ms(2000));

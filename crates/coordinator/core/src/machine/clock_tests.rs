@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use spareline_consensus::{Image, Replica, ReplicaId};
-use spareline_protocol::{Command, Now, RunId, RunSpec};
+use spareline_protocol::{Now, RunId, RunSpec};
 
-use super::{CommandId, Config, Coordinator, Effect, Event};
+use super::{Config, Coordinator, Effect, Event};
 
 const DAY_MS: u64 = 86_400_000;
 const TICK: Duration = Duration::from_millis(5);
@@ -41,6 +41,7 @@ impl Cluster {
             spec: RunSpec { checkpoint_every_steps, ..RunSpec::default() },
             addresses: Vec::new(),
             started_unix_ms: day * DAY_MS,
+            known_ending: None,
             snapshot_every_entries: 1000,
         };
         let replica = spareline_consensus::Config::new(ReplicaId(me as u32), 3, self.starts);
@@ -111,18 +112,4 @@ fn the_configuration_of_the_process_that_started_last_counts_whatever_the_clocks
         |leader: &Coordinator| leader.run_state().unwrap().spec().checkpoint_every_steps;
     assert_eq!(every_steps(cluster.elect(0)), 7, "a slow clock hid the new configuration");
     assert_eq!(every_steps(cluster.elect(1)), 7, "a fast clock brought the old one back");
-}
-
-#[test]
-fn only_a_process_that_started_after_the_end_may_reopen_a_run_whatever_the_clocks_say() {
-    let mut cluster = Cluster::new([5, 9, 5]);
-    cluster.elect(2);
-    let stop =
-        spareline_protocol::IssuedCommand { command: Command::Stop, seen: Default::default() };
-    cluster.feed(2, Event::Command(CommandId(1), stop));
-    cluster.until(|it| it.nodes[2].coordinator.run_state().unwrap().ending().is_some());
-    cluster.restart(0, 1, 100);
-    let may_reopen = |leader: &Coordinator| leader.has_started_after(leader.state.ended_index);
-    assert!(!may_reopen(cluster.elect(1)));
-    assert!(may_reopen(cluster.elect(0)));
 }

@@ -1,5 +1,7 @@
 //! Everything that goes into a [`Coordinator`](super::Coordinator), and everything that comes out.
 
+use std::time::Duration;
+
 use spareline_consensus::{CommitEvidence, Message, Write};
 use spareline_protocol::{Down, HostId, IssuedCommand, LogId, Refusal, RunId, RunSpec, Step, Up};
 
@@ -18,6 +20,9 @@ pub struct Config {
     pub started_unix_ms: u64,
     /// The log is compacted after this many entries.
     pub snapshot_every_entries: u64,
+    /// The latest ending that an earlier process of this coordinator has applied, and how long before
+    /// `now` was zero.
+    pub known_ending: Option<(LogId, Duration)>,
 }
 
 /// A message from one coordinator to another.

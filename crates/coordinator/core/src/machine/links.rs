@@ -16,7 +16,8 @@ const HANG_UP_LASTS: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub(super) struct HostLinks {
-    names: BTreeMap<LinkId, String>,
+    /// The host of each link, and when it was first heard there.
+    names: BTreeMap<LinkId, (String, Now)>,
     /// Until when each link's report that it hears no leader counts.
     leaderless: BTreeMap<LinkId, Now>,
     /// The latest leader, and how often the leader has changed since every host last heard one.
@@ -28,9 +29,14 @@ pub(super) struct HostLinks {
 
 impl HostLinks {
     /// Returns whether the link is new.
-    pub fn hear(&mut self, link: LinkId, name: String) -> bool {
+    pub fn hear(&mut self, now: Now, link: LinkId, name: String) -> bool {
         self.hung_up.remove(&name);
-        self.names.insert(link, name).is_none()
+        let opened_at = self.opened_at(link).unwrap_or(now);
+        self.names.insert(link, (name, opened_at)).is_none()
+    }
+
+    pub fn opened_at(&self, link: LinkId) -> Option<Now> {
+        self.names.get(&link).map(|&(_, at)| at)
     }
 
     pub fn note_leaderless(&mut self, now: Now, link: LinkId, lasts: Duration) {
@@ -42,7 +48,7 @@ impl HostLinks {
     /// Returns the name of the host whose link it was.
     pub fn forget(&mut self, now: Now, link: LinkId) -> Option<String> {
         self.leaderless.remove(&link);
-        let name = self.names.remove(&link)?;
+        let (name, _) = self.names.remove(&link)?;
         self.hung_up.insert(name.clone(), now);
         Some(name)
     }

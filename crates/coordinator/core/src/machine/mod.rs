@@ -3,6 +3,7 @@
 
 #[cfg(test)]
 mod clock_tests;
+mod ending_age;
 mod io;
 mod links;
 #[cfg(test)]
@@ -18,7 +19,7 @@ use spareline_protocol::{
 };
 
 pub use self::io::*;
-use self::links::HostLinks;
+use self::{ending_age::EndingAge, links::HostLinks};
 use crate::{
     leader::{Action, Leader},
     run_state::{CatalogEntry, Change, Entry, RunState},
@@ -42,8 +43,6 @@ pub struct StampedEntry {
 pub struct ReplicatedState {
     /// `None` until the log's first entry.
     run_state: Option<RunState>,
-    /// The index of the entry that last ended the run.
-    ended_index: u64,
     /// The index of the entry that last set the run's spec.
     specified_index: u64,
 }
@@ -51,6 +50,8 @@ pub struct ReplicatedState {
 struct Leadership {
     term: u64,
     since: Now,
+    /// When the hosts were last told of this leader.
+    announced_at: Now,
     /// When a host first said that it has heard of a higher term.
     outranked_at: Option<Now>,
     /// `None` until the entry that begins or amends the run has been applied.
@@ -67,6 +68,7 @@ pub struct Coordinator {
     /// The end of the log when this process first caught up with it. Later entries were logged
     /// while the process ran. This orders its start against the log without any wall clock.
     started_after_index: Option<u64>,
+    ending_age: EndingAge,
     leadership: Option<Leadership>,
     links: HostLinks,
     leaderless_check_at: Now,
@@ -79,6 +81,7 @@ impl Coordinator {
     /// committed entries.
     pub fn new(config: Config, replica: Replica) -> Self {
         Self {
+            ending_age: EndingAge::new(config.known_ending),
             config,
             former_stores: BTreeSet::new(),
             replica,
@@ -90,6 +93,11 @@ impl Coordinator {
             entries_since_snapshot: 0,
             effects: Vec::new(),
         }
+    }
+
+    /// Says that `now` is zero only this long after the coordinator was made.
+    pub fn put_off_start(&mut self, by: Duration) {
+        self.ending_age.start_delay = by;
     }
 
     /// This coordinator's Raft replica.
@@ -211,7 +219,7 @@ impl Coordinator {
             Up::LastSeen(last_seen) => {
                 self.note_last_seen(now, &last_seen);
                 self.note_term(now, last_seen.term);
-                if self.links.hear(link, last_seen.name) {
+                if self.links.hear(now, link, last_seen.name) {
                     self.effects.extend(
                         self.announcement().map(|announcement| Effect::Down(link, announcement)),
                     );
@@ -233,8 +241,10 @@ impl Coordinator {
                     if let Request::Inventory(inventory) = &request {
                         self.note_store_log_ids(now, from, &inventory.store_log_ids);
                     }
+                    let began_after = self.ending_before_job(now, link, &request);
                     let Some((leader, run_state)) = self.leading() else { return };
                     leader.on_request(run_state, link, from, request);
+                    began_after.into_iter().for_each(|ending| leader.on_new_job(from, ending));
                 }
             }
             Up::Gone(host) => {
@@ -243,6 +253,16 @@ impl Coordinator {
                 }
             }
         }
+    }
+
+    /// The run's ending, if this is a hello whose job has started after it.
+    fn ending_before_job(&self, now: Now, link: LinkId, request: &Request) -> Option<LogId> {
+        let Request::Hello(hello) = request else { return None };
+        // The hello may have been on its way for any length of time, so the job's age counts from
+        // when this leader asked for it.
+        let opened_at = self.links.opened_at(link).unwrap_or(now);
+        let asked_at = opened_at.max(self.leadership.as_ref()?.announced_at);
+        self.ending_age.if_older_than(hello.job.as_ref()?.age, asked_at)
     }
 
     /// If the host knows of a commit that our log lacks, this coordinator has stopped leading by
@@ -323,7 +343,8 @@ impl Coordinator {
                 self.started_after_index = Some(self.replica.status().last.index);
             }
             if outputs.is_empty() {
-                return;
+                let ended_by = self.run_state().and_then(RunState::ended_by);
+                return self.ending_age.note(now, ended_by, self.started_after_index);
             }
             for output in outputs {
                 self.on_output(now, output);
@@ -375,8 +396,13 @@ impl Coordinator {
             }
             Output::Reset => self.state = ReplicatedState::default(),
             Output::Leading { term } => {
-                self.leadership =
-                    Some(Leadership { term, since: now, outranked_at: None, leader: None });
+                self.leadership = Some(Leadership {
+                    term,
+                    since: now,
+                    announced_at: now,
+                    outranked_at: None,
+                    leader: None,
+                });
                 match self.opening_entry() {
                     Some(entry) => self.propose(now, entry),
                     None => self.start_leading(now),
@@ -420,13 +446,12 @@ impl Coordinator {
     }
 
     fn start_leading(&mut self, now: Now) {
-        let inherited_ending = self.has_started_after(self.state.ended_index);
         if let (Some(leadership), Some(run_state)) = (&mut self.leadership, &self.state.run_state) {
+            leadership.announced_at = now;
             let leader = leadership.leader.insert(Leader::new(
                 now,
                 leadership.term,
                 run_state,
-                inherited_ending,
                 self.replica.waived_before(),
             ));
             self.links.hung_up().for_each(|name| leader.on_hung_up(run_state, name));
@@ -453,9 +478,6 @@ impl Coordinator {
         };
         let is_catalog_entry = matches!(entry, Entry::Catalog(_));
         let changes = run_state.apply(log_id, entry);
-        if changes.iter().any(|change| matches!(change, Change::Ended(_))) {
-            self.state.ended_index = log_id.index;
-        }
         if let Some((leader, run_state)) = self.leading().filter(|_| !is_catalog_entry) {
             leader.on_applied(run_state, &changes);
         }

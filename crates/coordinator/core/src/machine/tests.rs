@@ -24,6 +24,7 @@ impl Rig {
             spec: RunSpec::default(),
             addresses: vec!["c0".into()],
             started_unix_ms: 0,
+            known_ending: None,
             snapshot_every_entries: 100,
         };
         let replica = spareline_consensus::Config::new(ReplicaId(0), 1, 0);
@@ -80,6 +81,7 @@ fn hello(last_seen: LastSeen, is_new_process: bool) -> Event {
         last_step: None,
     };
     let hello = Hello {
+        job: None,
         identity,
         last_seen,
         model: is_new_process.then(|| Model { parameters: 1, facts: Vec::new() }),

@@ -6,7 +6,7 @@ use spareline_protocol::{
 };
 
 use super::{
-    Baseline, CatalogChange, CatalogEntry, Change, Entry, Fault, FaultRecord, Hold, Membership,
+    Baseline, CatalogChange, CatalogEntry, Change, Entry, Fault, FaultRecord, Membership,
     PlacedShard, Review, Role, RunState, Site, SkipReason, SkippedBatch, VoteResult, WrittenSum,
 };
 use crate::placement::Move;
@@ -81,15 +81,24 @@ impl RunState {
             Entry::Drain(host) => self.assignments.drain(host, false),
             Entry::ForceOut(host) => self.assignments.drain(host, true),
             Entry::LastStep(step) => {
-                self.last_step = Some(step);
+                self.set_last_step(Some(step));
                 self.set_participants(self.participants.clone(), false, out);
             }
+            Entry::NoLastStep => self.set_last_step(None),
             Entry::Hold { after, then_stop } => {
-                self.hold = Some(Hold { after, then_stop });
+                if then_stop {
+                    self.stop_after(after, true)
+                } else {
+                    self.hold_after(after)
+                }
+                self.set_participants(self.participants.clone(), false, out);
+            }
+            Entry::StopAfter(step) => {
+                self.stop_after(step, false);
                 self.set_participants(self.participants.clone(), false, out);
             }
             Entry::Finish(step) if step == self.committed() => {
-                (self.finishing, self.stops_outdated_until) = (true, step);
+                self.finish(step);
                 self.set_participants(GroupSet::default(), true, out);
             }
             Entry::Plan(change) => self.change_plan(change, out),
@@ -149,16 +158,10 @@ impl RunState {
                     digests.map(|digests| FinalState { step, digests, main_group, finished_after });
             }
             Entry::Epilogue { end, news } => self.note_epilogue(end, news, out),
-            Entry::Resume => {
-                if let Some(ending) = self.ending.take() {
-                    self.last_step = None;
-                    self.reviews.forgiven_skips = self.steps.skipped().len();
-                    self.reviews.back_offs = 0;
-                    self.finishing &= !matches!(ending, Ending::Finished(_));
-                }
-                self.hold = None;
-                out.push(Change::Resumed);
-            }
+            Entry::Resume => self.resume(out),
+            Entry::NewJob => self.announce_job(),
+            Entry::Reopen => self.reopen(out),
+            Entry::Script { script, is_of_new_job } => self.note_script(script, is_of_new_job, out),
             Entry::Begin { .. }
             | Entry::Reconfigure { .. }
             | Entry::Commit { .. }
@@ -369,10 +372,10 @@ impl RunState {
     }
 
     fn join(&mut self, identity: Identity, out: &mut Vec<Change>) {
-        self.last_step = identity.last_step.or(self.last_step);
+        self.set_last_step(identity.last_step.or(self.last_step));
         let before =
             self.assignments.named(&identity.name).map(|it| self.assignments.host(it).clone());
-        let host = self.assignments.join(identity, self.log_id.index);
+        let host = self.assignments.join(identity, self.script_version(), self.log_id.index);
         out.push(Change::Joined(host));
         self.assignments.set_untried(host, !self.loading && !self.starting_up);
         // Hosts that cannot read the run's origin exit, perhaps before they have verified any shard.
@@ -574,6 +577,7 @@ impl RunState {
     fn dismiss_all(&mut self, ending: Ending, out: &mut Vec<Change>) {
         self.ending = Some(ending.clone());
         (self.last_ending, self.final_state) = (Some(ending.clone()), None);
+        self.note_ending();
         self.starting_up = true;
         self.machine_blocks.launched = 0;
         self.commands.ended = self.log_id;

@@ -46,6 +46,9 @@ pub struct HostRecord {
     pub is_forced_out: bool,
     /// What checks of its gradients have shown. A restart of its process does not reset this.
     pub trust: Trust,
+    /// The version of the script that its latest process runs.
+    #[serde(default)]
+    pub(super) script_version: u32,
 }
 
 /// How far a machine's arithmetic is trusted.
@@ -278,7 +281,7 @@ impl Assignments {
         host.map(|host| self.host(host).peer)
     }
 
-    pub(super) fn join(&mut self, identity: Identity, index: u64) -> HostId {
+    pub(super) fn join(&mut self, identity: Identity, script_version: u32, index: u64) -> HostId {
         let Identity { name, domain, machine, peer, placement_hint, .. } = identity;
         let known = self.domains.iter().position(|known| *known == domain);
         let domain = DomainId(known.unwrap_or_else(|| {
@@ -300,6 +303,7 @@ impl Assignments {
             draining: false,
             is_forced_out: false,
             trust: Trust::default(),
+            script_version,
         };
         if let Some(old) = self.hosts.get_mut(host.index()) {
             self.by_incarnation.remove(&old.peer.incarnation);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
     Digest, Ending, Generation, GroupId, GroupSet, HostId, Identity, IssuedCommand, Model,
-    PlanChange, PlanEvent, Rank, Refusal, RestoreId, RunId, RunSpec, Settings, Slot, Step,
+    PlanChange, PlanEvent, Rank, Refusal, RestoreId, RunId, RunSpec, Script, Settings, Slot, Step,
 };
 
 use super::{CatalogChange, CatalogEntry, Fault, Review, SkippedBatch, WrittenSum};
@@ -71,7 +71,7 @@ pub enum Entry {
     ForceOut(HostId),
     /// The run stops cleanly after this step. Hosts that know it when they join say it in `Join`.
     LastStep(Step),
-    /// Pauses the run between two steps.
+    /// An operator pauses the run between two steps.
     Hold {
         /// The last step to commit.
         after: Step,
@@ -88,7 +88,7 @@ pub enum Entry {
         /// The groups whose hosts all have that state.
         with_result: GroupSet,
     },
-    /// Undoes a `Hold` or an `End`.
+    /// An operator undoes a `Hold`, a `Finish` or an `End`.
     Resume,
     /// Takes over those keys of this spec that may change during a run.
     Amend(RunSpec),
@@ -143,6 +143,22 @@ pub enum Entry {
         /// What has happened, or is to happen.
         news: spareline_protocol::EpilogueNews,
     },
+    /// The run saves this step and ends, because its job is ending or it cannot reach a later stop.
+    StopAfter(Step),
+    /// An operator says that the hosts that come next are a new job.
+    NewJob,
+    /// A new job takes up a run that has ended.
+    Reopen,
+    /// What hosts that wait to join are running.
+    Script {
+        /// Its modules and arguments.
+        script: Script,
+        /// Whether it is a changed script, which takes the place of the logged one. If not, it adds
+        /// to that.
+        is_of_new_job: bool,
+    },
+    /// The hosts' script names no last step, unlike that of an earlier job.
+    NoLastStep,
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.
@@ -319,8 +335,12 @@ pub enum Change {
     Catalog(CatalogChange),
     /// The run has stopped or halted.
     Ended(Ending),
-    /// An operator or a new host has resumed the run.
+    /// An operator has resumed the run.
     Resumed,
+    /// A new job has taken up the run after its end.
+    Reopened,
+    /// A new job has brought other code.
+    ScriptEdited,
     /// A change of plan has taken effect.
     Plan(PlanEvent),
     /// A command was refused, and changed nothing.

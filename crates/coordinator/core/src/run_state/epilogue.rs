@@ -72,7 +72,8 @@ impl RunState {
             EpilogueNews::Redo { is_retry } => {
                 record.retries = if is_retry { record.retries + 1 } else { 0 };
                 // The last step and a script's request to stop both stand, so no step can commit.
-                (record.is_redone, self.ending, self.hold) = (true, None, None);
+                (record.is_redone, self.ending) = (true, None);
+                self.announce_job();
                 out.push(Change::Resumed);
             }
         }
@@ -104,7 +105,7 @@ impl RunState {
 
     fn fail_epilogue(&mut self, why: String, has_raised: bool) {
         // An operator or a scheduler that has asked for the end does not want new processes.
-        let is_wanted = self.hold.is_none_or(|hold| !hold.then_stop);
+        let is_wanted = !self.endings.is_stop_wanted;
         self.run_end.may_retry = is_wanted && !has_raised && self.run_end.retries < RETRIES_MAX;
         self.run_end.failure = Some(why);
     }

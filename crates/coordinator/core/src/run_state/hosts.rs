@@ -1,7 +1,7 @@
 //! What follows from the run state for a single host.
 
 use spareline_protocol::{
-    GroupId, Hello, HostId, Model, PassId, PlacementHint, Refusal, RefusalKind, is_valid_name,
+    GroupId, Hello, HostId, PassId, PlacementHint, Refusal, RefusalKind, is_valid_name,
 };
 
 use super::{Role, RunState};
@@ -38,15 +38,6 @@ impl RunState {
             )),
             _ => Ok(()),
         }
-    }
-
-    /// Whether a new host's script would train beyond the last committed step.
-    pub fn has_steps_left_for(&self, Hello { identity, model, .. }: &Hello) -> bool {
-        // A host that has not built its model does not know its last step yet. It is assumed to
-        // run the same script as before.
-        let is_pending = model.as_ref().is_some_and(Model::is_pending);
-        let own = identity.last_step.map(|last| self.step_of_update(last));
-        own.or(self.last_step().filter(|_| is_pending)).is_none_or(|last| last > self.committed())
     }
 
     /// The host that an operator has named.

@@ -5,6 +5,7 @@
 
 mod admin_handler;
 mod effects;
+mod known_ending;
 mod requests;
 mod run_record;
 mod start;
@@ -16,7 +17,7 @@ use spareline_consensus::{Replica, ReplicaId};
 use spareline_coordinator_core::machine::{self, Coordinator, Event};
 use spareline_net::Outbox;
 use spareline_node::{History, Hooks, unix_seconds};
-use spareline_protocol::{Now, Refusal, RunSpec};
+use spareline_protocol::{LogId, Now, Refusal, RunSpec};
 use tokio::{
     sync::mpsc,
     task::yield_now,
@@ -62,6 +63,8 @@ pub struct Driver {
     /// What `update_run_record` last acted on, and when: whether the store's record was right, and
     /// the number of rewinds.
     record_task: Option<((Option<bool>, usize), Instant)>,
+    /// The ending that the folder has the time of.
+    known_ending: Option<LogId>,
     /// Set once a leader has been told to stop.
     hand_over_by: Option<Instant>,
     is_stopping: bool,
@@ -114,6 +117,7 @@ impl Driver {
             admin_handler: AdminHandler::default(),
             startup: Startup::default(),
             record_task: None,
+            known_ending: None,
             hand_over_by: None,
             is_stopping: false,
         };
@@ -141,7 +145,10 @@ impl Driver {
         self.startup.store = Some(store);
         // The clock starts again here, so that the wait for the store does not use up the time that
         // the gate gives hosts to connect.
-        self.instance.iter_mut().for_each(|instance| instance.began = Instant::now());
+        if let Ok(instance) = &mut self.instance {
+            instance.coordinator.put_off_start(instance.now());
+            instance.began = Instant::now();
+        }
         while !self.may_stop() {
             let until = self.wake_at().min(self.admin_handler.wake_at().unwrap_or(self.wake_at()));
             if let Ok(input) = timeout_at(until, inputs.recv()).await {
@@ -161,6 +168,7 @@ impl Driver {
                 }
             }
             self.update_run_record().await;
+            self.remember_ending();
             self.log_wait();
             self.serve_admin_handler();
         }
@@ -176,6 +184,15 @@ impl Driver {
             tracing::warn!("a later release could not go on from this folder: {error}");
         }
         Ok(())
+    }
+
+    fn remember_ending(&mut self) {
+        let run_state = self.instance.as_ref().ok().and_then(|it| it.coordinator.run_state());
+        let ended_by = run_state.and_then(|it| it.ended_by());
+        if let Some(log_id) = ended_by.filter(|_| ended_by > self.known_ending) {
+            self.known_ending = ended_by;
+            known_ending::write(&self.dir, log_id);
+        }
     }
 
     fn wake_at(&self) -> Instant {
@@ -318,7 +335,10 @@ impl Driver {
         // Hosts send `LastSeen` only when they connect, and the new instance needs it. So their
         // connections are closed.
         self.links = OpenLinks::default();
+        let known_ending = known_ending::read(&self.dir);
+        self.known_ending = known_ending.map(|(log_id, _)| log_id);
         let config = machine::Config {
+            known_ending,
             spec: self.spec.clone(),
             addresses: self.peers.addresses(),
             started_unix_ms: (unix_seconds() * 1000.0) as u64,

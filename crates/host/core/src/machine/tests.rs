@@ -37,7 +37,13 @@ impl Fixture {
             last_step: None,
         };
         let model = Model { parameters: 1, facts: Vec::new() };
-        let host = Host::new(Config { identity, model, remembered: None, exchange: None });
+        let host = Host::new(Config {
+            identity,
+            model,
+            remembered: None,
+            job: Default::default(),
+            exchange: None,
+        });
         let mut it = Self { host, task: None, effects: Vec::new(), now: Now::ZERO };
         it.handle(Event::RouteOpened(LEADER));
         it.handle(Event::Down(LEADER, Down::NewLeader { term: 1, coordinators: Vec::new() }));

@@ -74,6 +74,7 @@ pub(crate) struct Runtime {
 impl Runtime {
     pub async fn start(setup: Setup) -> Result<Self, Refusal> {
         let Setup { options, model, snapshotter, task_queue, progress, local, local_inbox } = setup;
+        let began = Instant::now();
         let credentials = options.credentials.as_deref();
         let security = Security::from_flags(credentials, Role::Host, options.insecure_network)?;
         let network = Network::new(&options.name, security);
@@ -105,6 +106,7 @@ impl Runtime {
             placement_hint,
             last_step,
             coordinators,
+            mut job,
             ..
         } = options;
         tracing::info!(name, domain, %address, "looking for the leader");
@@ -122,10 +124,12 @@ impl Runtime {
         };
         let (inputs, inbox) = mpsc::channel(INBOX_MAX);
         let context = Context { network, hooks, peer, run, shard_store: Arc::default(), inputs };
+        job.age = spareline_node::launcher_age().unwrap_or(job.age + began.elapsed());
         let driver = Driver {
             machine: Machine::new(Config {
                 identity,
                 model,
+                job,
                 remembered: log_id_file.remembered(),
                 exchange: options.exchange,
             }),

@@ -1,0 +1,175 @@
+//! How a run is held and ended, and who may make it go on.
+//!
+//! An operator's `resume` undoes everything. Without it, only a *new job* reopens a run: one that
+//! was started after the run had ended, or that an operator has announced. A process that is merely
+//! restarted, be it a host or a coordinator, is none.
+//!
+//! | The run | A new job makes it go on |
+//! |---|---|
+//! | was stopped | yes; after an operator's stop only with `new_hosts_resume`, or if announced |
+//! | has finished | if it has more steps or a changed script, or the run has been rewound |
+//! | has halted | if it has a changed script, unless the data was at fault |
+//! | is held | no |
+
+use spareline_protocol::{Ending, Hello, HostId, LogId, Model, RefusalKind, Script, Step};
+
+use super::{Change, Entry, Hold, Phase, RunState};
+
+impl RunState {
+    /// The request to stop or else to pause, whether or not the run has reached it.
+    pub fn hold(&self) -> Option<Hold> {
+        let stop = self.endings.stop_after.map(|after| Hold { after, then_stop: true });
+        stop.or(self.endings.held_after.map(|after| Hold { after, then_stop: false }))
+    }
+
+    /// Whether the run has reached a hold or its last step. A replay is never held before its end.
+    pub fn is_held(&self) -> bool {
+        let limits = [self.last_step(), self.endings.held_after, self.endings.stop_after];
+        self.position == self.committed()
+            && (self.finishing || limits.into_iter().flatten().any(|limit| self.position >= limit))
+    }
+
+    /// The entry that holds the run after this step, or else as soon as no work is lost.
+    pub fn hold_entry(&self, after: Option<Step>, then_stop: bool) -> Entry {
+        let soon = Step(self.committed().0 + u64::from(self.phase() == Phase::Training));
+        Entry::Hold { after: after.unwrap_or(soon), then_stop }
+    }
+
+    /// The entry after which a job must have started in order to be new, if the run has ended and no
+    /// job has been announced since.
+    pub fn ended_by(&self) -> Option<LogId> {
+        self.endings.ended_by.filter(|_| self.ending.is_some())
+    }
+
+    /// What the hosts run, as far as any has said.
+    pub fn script(&self) -> &Script {
+        &self.endings.script
+    }
+
+    /// Counts the edits of the script that the run has taken.
+    pub(crate) fn script_version(&self) -> u32 {
+        self.endings.script_version
+    }
+
+    /// Whether the host's process was away while a job with an edited script took over.
+    pub fn has_outdated_script(&self, host: HostId) -> bool {
+        self.assignments.host(host).script_version != self.script_version()
+    }
+
+    /// Whether this host, whose job started after the entry `began_after`, reopens the ended run.
+    pub fn is_reopened_by(&self, hello: &Hello, began_after: Option<LogId>) -> bool {
+        let is_announced = self.ended_by().is_none();
+        let may_undo = self.spec.new_hosts_resume || !self.endings.is_operators_stop;
+        if !(is_announced || may_undo && began_after == self.ended_by()) {
+            return false;
+        }
+        let is_changed =
+            hello.job.as_ref().is_some_and(|job| job.script.is_changed_from(self.script()));
+        if let Some(Ending::Failed(why)) = &self.ending {
+            return is_changed && why.kind == RefusalKind::Halted;
+        }
+        // A host that has not built its model does not know its last step yet. An announced job gets
+        // to find that out, and any other is taken to have the same as before.
+        let is_pending = hello.model.as_ref().is_some_and(Model::is_pending);
+        let last = if is_pending { self.last_step } else { hello.identity.last_step };
+        let has_steps_left = if self.has_finished() {
+            self.is_beyond_last_step(last)
+        } else {
+            last.is_none_or(|last| self.step_of_update(last) > self.committed())
+        };
+        is_changed || has_steps_left || is_pending && is_announced
+    }
+
+    fn has_finished(&self) -> bool {
+        let is_over = matches!(self.ending, Some(Ending::Finished(_)));
+        self.finishing && (self.endings.has_finished || is_over)
+    }
+
+    fn is_beyond_last_step(&self, last: Option<Step>) -> bool {
+        self.last_step.is_some_and(|known| last.is_none_or(|last| last > known))
+    }
+
+    fn train_on_if_finished(&mut self) {
+        self.finishing &= !self.has_finished();
+    }
+
+    pub(super) fn finish(&mut self, step: Step) {
+        (self.finishing, self.stops_outdated_until) = (true, step);
+        self.endings.has_finished = false;
+    }
+
+    pub(super) fn set_last_step(&mut self, last: Option<Step>) {
+        if self.is_beyond_last_step(last) {
+            self.train_on_if_finished();
+        }
+        self.last_step = last;
+    }
+
+    pub(super) fn note_script(
+        &mut self,
+        script: Script,
+        is_of_new_job: bool,
+        out: &mut Vec<Change>,
+    ) {
+        if !is_of_new_job {
+            return self.endings.script.merge(script);
+        }
+        // If the code after the loop has failed, the change is taken to be its repair.
+        if self.run_end.failure.is_none() && !self.run_end.is_redone {
+            self.train_on_if_finished();
+        }
+        if script.edited_module(self.script()).is_some() {
+            self.endings.script_version += 1;
+            out.push(Change::ScriptEdited);
+        }
+        self.endings.script = script;
+    }
+
+    pub(super) fn hold_after(&mut self, step: Step) {
+        self.endings.held_after = Some(step);
+    }
+
+    pub(super) fn stop_after(&mut self, step: Step, is_operators: bool) {
+        self.endings.is_stop_wanted = true;
+        self.endings.is_operators_stop |= is_operators;
+        match self.ending {
+            // The hosts of a job that is still starting must not undo this stop either.
+            Some(_) => self.endings.ended_by = Some(self.log_id),
+            None => self.endings.stop_after = Some(step),
+        }
+    }
+
+    pub(super) fn note_ending(&mut self) {
+        self.endings.has_finished = self.has_finished();
+        (self.endings.stop_after, self.endings.ended_by) = (None, Some(self.log_id));
+    }
+
+    pub(super) fn announce_job(&mut self) {
+        let endings = &mut self.endings;
+        (endings.stop_after, endings.ended_by) = (None, None);
+        (endings.is_stop_wanted, endings.is_operators_stop) = (false, false);
+    }
+
+    /// Lets hosts join again. A hold stays, and a finished run only gets its final state back.
+    pub(super) fn reopen(&mut self, out: &mut Vec<Change>) {
+        self.endings.has_finished = self.has_finished();
+        if self.ending.take().is_some() {
+            self.announce_job();
+            self.last_step = self.last_step.filter(|_| self.has_finished());
+            self.reviews.back_offs = 0;
+            out.push(Change::Reopened);
+        }
+    }
+
+    pub(super) fn resume(&mut self, out: &mut Vec<Change>) {
+        self.train_on_if_finished();
+        if self.ending.take().is_some() {
+            self.last_step = None;
+            self.reviews.forgiven_skips = self.steps.skipped().len();
+            self.reviews.back_offs = 0;
+        }
+        self.announce_job();
+        self.endings.held_after = None;
+        out.push(Change::Resumed);
+    }
+}

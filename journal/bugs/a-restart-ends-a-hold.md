@@ -1,0 +1,13 @@
+# A restart of the hosts ends a hold
+
+Ids: promises-5, CONTROL-2.
+
+**How it showed.** The hosts of a held run got SIGTERM and were started again, and the run trained on. A hold that was given to a stopped run was dropped too.
+
+**Cause.** A hold and a stop shared one field, and new hosts logged the same entry as an operator's `resume`.
+
+**Fix.** They are two fields. The end of the run clears the stop, and only `resume` clears the hold. New hosts log `Reopen`.
+
+**Tests.** `a_hold_outlasts_a_stop_and_a_new_job`.
+
+**Cost.** After `hold` and `stop`, the next job waits for `resume`. A hold no longer cancels a stop that is under way.

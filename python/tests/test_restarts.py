@@ -1,0 +1,146 @@
+"""A restart is not an operator's word, and a changed script is."""
+
+import shutil
+import subprocess
+import sys
+from contextlib import closing
+from signal import SIGINT, SIGKILL, SIGSTOP
+
+import pytest
+
+from cluster import PATIENCE_S, Cluster
+from test_launchers import Machines
+
+SCRIPT = """
+import os, sys, time, torch, spareline
+out = os.path.dirname(__file__)
+while os.path.exists(slow := f"{out}/{os.environ['SPARELINE_NAME']}.slow"):
+    open(f"{slow}.seen", "w").close()
+    time.sleep(0.05)
+torch.manual_seed(0)
+model = torch.nn.Linear(2, 1)
+run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=0.01))
+for batch in run.batches(lambda it: torch.ones(2) * (1 + it.group), steps=STEPS):
+    model(batch).sum().backward()
+    if (commit := run.step()) and commit.step == 3:
+        AT_STEP_3
+"""
+
+
+def write_script(cluster: Cluster, steps: int = 10**9, at_step_3: str = "pass"):
+    text = SCRIPT.replace("STEPS", str(steps)).replace("AT_STEP_3", at_step_3)
+    (file := cluster.out / "train.py").write_text(text)
+    return file
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with closing(Machines(tmp_path)) as machines:
+        yield machines
+
+
+def test_the_same_command_does_not_reopen_a_finished_run(cluster: Cluster):
+    script = write_script(cluster, steps=6, at_step_3="run.stop()")
+    for options, steps in ("", 3), ("", 3), ("--resume", 6):
+        cluster.launch(f"--coordinators 1 {options}", script)
+        cluster.finish()
+        assert len(cluster.log()) == steps
+
+
+def test_a_repair_of_the_code_after_the_loop_does_not_reopen_a_finished_run(cluster: Cluster):
+    script = write_script(cluster, steps=6, at_step_3="run.stop()")
+    text = script.read_text()
+    for last_line, status in ("1 / 0", 1), ("open(f'{out}/saved', 'w').close()", 0):
+        script.write_text(text + last_line)
+        cluster.launch("--coordinators 1", script)
+        cluster.finish(status)
+    assert len(cluster.log()) == 3
+    assert (cluster.out / "saved").exists()
+
+
+def test_a_halt_lasts_until_the_script_has_changed(cluster: Cluster):
+    halt = "spareline.launcher.halt_run(spareline.errors.refusal('no', 'fix it'))"
+    script = write_script(cluster, at_step_3=halt)
+    cluster.launch("--coordinators 1", script)
+    cluster.finish(3)
+    last = max(cluster.commits())
+    cluster.launch("", script)
+    cluster.finish(3)
+    assert max(cluster.commits()) == last
+    assert "--resume" in cluster.output()
+    cluster.launch("", write_script(cluster, steps=last + 2))
+    cluster.finish()
+    assert len(cluster.log()) == last + 2
+
+
+def test_the_same_command_takes_back_a_stop_that_was_cut_short(cluster: Cluster):
+    cluster.launch("--coordinators 1", script := write_script(cluster))
+    cluster.train(groups=2)
+    cluster.send(SIGSTOP, "h0", "h1")
+    cluster.command("stop")
+    cluster.black_out()
+    cluster.launch("", script)
+    cluster.train(groups=2)
+    cluster.launcher.send_signal(SIGINT)
+    cluster.finish(130)
+
+
+@pytest.mark.parametrize("has_launcher", [False, True])
+def test_a_host_that_was_still_starting_does_not_undo_a_stop(machines: Machines, has_launcher):
+    def start(name: str) -> subprocess.Popen:
+        shutil.rmtree(machines.out / f"{name}.keys", ignore_errors=True)
+        if has_launcher:
+            return machines.add(name, 1, script)
+        return machines._spawn(f"{name}-0", sys.executable, script)
+
+    script = write_script(machines)
+    machines.begin("groups=2")
+    (slow := machines.out / "c-0.slow").touch()
+    *early, late = map(start, "abc")
+    machines.train(groups=2)
+    machines.until("the host was starting", (machines.out / "c-0.slow.seen").exists)
+    machines.command("stop", "--wait")
+    [host.wait(PATIENCE_S) for host in early]
+    last = max(machines.commits())
+    machines.launcher.kill()
+    machines.launcher.wait()
+    machines.launcher = machines._spawn("c0", *machines.launcher.args)
+    slow.unlink()
+    assert late.wait(PATIENCE_S) == 0, machines.output()
+    status = machines.status()
+    assert (status["state"], status["step"]) == ("stopped", last)
+    [start(name) for name in "ab"]
+    machines.train(groups=2)
+
+
+def test_a_restarted_host_does_not_train_an_edited_script(cluster: Cluster):
+    cluster.launch("--coordinators 1", script := write_script(cluster))
+    cluster.train(groups=2)
+    script.write_text(script.read_text().replace(".sum()", ".sum().mul(2)"))
+    cluster.send(SIGKILL, "h1")
+    cluster.until("it was refused", lambda: "`__main__` is not the same" in cluster.output())
+    cluster.train(groups=1)
+
+
+def test_a_script_is_known_by_its_modules_its_arguments_and_its_skipped_checks(tmp_path):
+    def identity(*arguments: str) -> str:
+        command = [sys.executable, "train.py", *arguments]
+        return subprocess.check_output(command, cwd=tmp_path, text=True)
+
+    files = {
+        "train.py": "import os, early, spareline.job\n"
+        "def evaluate(): import late\n"
+        "spareline.skip_checks(*open('skipped').read().split())\n"
+        "print(spareline.job.describe()[1:])",
+        "early.py": "",
+        "late.py": "",
+        "run.toml": "",
+        "skipped": "",
+    }
+    [(tmp_path / name).write_text(text) for name, text in files.items()]
+    seen = [identity("run.toml")]
+    assert identity("--local-rank=1", "run.toml") == seen[0]
+    for name in "early.py", "late.py", "run.toml", "skipped":
+        (tmp_path / name).write_text("sampler" if name == "skipped" else "x = 1")
+        seen.append(identity("run.toml"))
+    assert len({*seen, identity("run.toml", "--steps=9")}) == 6
