@@ -5,6 +5,7 @@ groups. titan_script.py explains the words of each case.
 """
 
 import json
+import math
 import os
 import subprocess
 import sys
@@ -19,12 +20,14 @@ import torch
 from tensorboard.backend.event_processing.event_file_loader import LegacyEventFileLoader
 from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
 
+import strikes
 import titan_script
 from cluster import PATIENCE_S, Cluster
 from spareline import BadInputError
 from spareline.integrations.torchtitan import config as settings
 from spareline.integrations.torchtitan import with_spareline
 from spareline.integrations.torchtitan.experts import _hooks_of
+from test_plan import lose_every_checkpoint
 
 # isort: split
 from torchtitan.components.optim import EMA, OptimizersContainer
@@ -182,6 +185,20 @@ def test_through_a_kill_and_a_blackout_it_trains_as_plain_torchtitan_on_the_logg
     assert ours["n_tokens_seen"][len(log)] == [group_tokens * sum(map(len, log))]
 
 
+def test_a_replay_has_the_schedule_that_its_steps_had(cluster: Cluster):
+    script = SCRIPT, cluster.out, "llama", "none"
+    cluster.launch("--groups 2 --spares 0 --coordinators 1", *script)
+    cluster.finish()
+    lose_every_checkpoint(cluster)
+    cluster.launch("--new-settings", *script, "other-schedule")
+    cluster.finish()
+    assert cluster.events("restore", "c*")[-1]["step"] == 0
+    rates = logged(cluster.out / "spareline")["lr/AdamW"]
+    # The decay has nine steps, of which seven are over.
+    expected = rates[5][0] / 2 * (1 + math.cos(math.pi * 7 / 9)) / 2
+    assert rates[13] == [pytest.approx(expected)]
+
+
 @pytest.mark.skipif(not IS_FULL, reason="`make test-torchtitan-full` runs this")
 @pytest.mark.parametrize(
     "case",
@@ -298,3 +315,12 @@ def test_a_recipe_without_a_seed_gives_all_groups_the_seed_of_the_run():
     config.debug.seed = None
     settings.for_one_group(config, GROUPS, run_seed=7)
     assert config.debug.seed == 7
+
+
+@pytest.mark.parametrize("strike", strikes.ALL if IS_FULL else [("before_save", "kill")], ids=str)
+def test_the_export_is_made_although_the_main_process_is_struck(cluster: Cluster, strike):
+    strikes.survive(cluster, lambda: launch(cluster, "llama none"), *strike)
+    (export,) = cluster.out.glob(f"spareline/checkpoint/export/step-{len(cluster.log())}")
+    dcp_to_torch_save(export, cluster.out / "export.pt")
+    saved, final = torch.load(cluster.out / "export.pt", weights_only=False), cluster.export()
+    assert saved["norm.weight"].equal(final["norm.weight"])

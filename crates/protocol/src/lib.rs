@@ -9,8 +9,11 @@ mod checkpointing;
 mod checks;
 mod control;
 mod disk;
+mod epilogue;
 mod group_set;
 mod ids;
+mod issued;
+mod job;
 mod model;
 mod peer;
 mod plan;
@@ -27,8 +30,11 @@ pub use checkpointing::*;
 pub use checks::*;
 pub use control::*;
 pub use disk::*;
+pub use epilogue::*;
 pub use group_set::*;
 pub use ids::*;
+pub use issued::*;
+pub use job::*;
 pub use model::*;
 pub use peer::*;
 pub use plan::*;
@@ -41,7 +47,7 @@ pub use timeouts::*;
 pub use transfer::*;
 
 /// The version of the messages. Nodes with different versions refuse to connect to each other.
-pub const PROTOCOL_VERSION: u32 = 42;
+pub const PROTOCOL_VERSION: u32 = 43;
 
 /// A reading of one node's monotonic clock: the time since that node started.
 ///

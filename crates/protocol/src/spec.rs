@@ -10,6 +10,8 @@ use crate::{CheckPolicy, GroupId, Rank, Refusal, RunId, Slot, Step, Timeouts, is
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ConfigFile {
+    /// The run's ID, as the status shows it. It tells apart runs that have the same name.
+    pub run_id: Option<String>,
     /// The `[run]` table.
     pub run: Option<RunSpec>,
     /// Each coordinator's `host:port`, by name.
@@ -63,8 +65,8 @@ pub struct RunSpec {
     pub stored_sums: StoredSumsMode,
     /// How PyTorch hosts add up the groups' gradients.
     pub reduction: Reduction,
-    /// Whether a host that starts after a clean stop, and wants more steps, resumes the run. If
-    /// not, only `spareline resume` or a restart of the coordinators does.
+    /// Whether a job that is started after an operator's stop resumes the run. If not, only
+    /// `spareline resume` does.
     pub new_hosts_resume: bool,
     /// Whether hosts reach the leader through relays. By default, runs of over 128 slots use them.
     pub relays: Option<bool>,
@@ -160,6 +162,7 @@ impl RunSpec {
     /// Refuses a run that could never start.
     pub fn validate(&self) -> Result<(), Refusal> {
         let Self { groups, hosts_per_group, hosts_per_domain, min_groups, .. } = *self;
+        self.store.as_deref().map(Self::check_store_url).transpose()?;
         let slots = u64::from(groups) * u64::from(hosts_per_group);
         let (cause, hint) = if !is_valid_name(&self.name) {
             (
@@ -217,6 +220,19 @@ impl RunSpec {
         Err(Refusal::new(cause, hint))
     }
 
+    /// Refuses a store's URL that holds a password, which the status and the logs would show.
+    pub fn check_store_url(url: &str) -> Result<(), Refusal> {
+        // A secret key may hold slashes, but no bucket's name holds a colon.
+        let rest = url.split_once("://").map_or("", |(_, rest)| rest);
+        if rest.contains('@') && rest.split('/').next().is_some_and(|it| it.contains([':', '@'])) {
+            return Err(Refusal::new(
+                "the store's URL holds a user's name or a password",
+                "write s3://BUCKET/PREFIX, and set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
+            ));
+        }
+        Ok(())
+    }
+
     /// Whether a group can be cut into blocks of this size without cutting across its domains.
     fn fits_blocks_of(&self, size: u32) -> bool {
         self.hosts_per_group.is_multiple_of(size)
@@ -240,6 +256,7 @@ impl RunSpec {
             } else {
                 self.min_groups
             },
+            new_hosts_resume: wanted.new_hosts_resume,
             stored_sums: match self.reduction {
                 Reduction::Ordered => wanted.stored_sums,
                 Reduction::Backend => self.stored_sums,

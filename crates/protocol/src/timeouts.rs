@@ -115,6 +115,11 @@ impl Timeouts {
 
     /// How long a host whose connection has closed is waited for if it holds the last copy.
     pub const RECONNECT: Duration = Duration::from_millis(700);
+    /// How often a launcher asks for the status. Thousands of them must not keep the leader busy.
+    pub fn launcher_poll(slots: usize) -> Duration {
+        Duration::from_millis(2 * slots as u64).max(Duration::from_secs(1))
+    }
+
     /// When a host returns from an outage, the others get this long to follow before any is
     /// replaced.
     pub const OUTAGE_RETURN: Duration = Duration::from_secs(3);
@@ -150,6 +155,8 @@ impl Timeouts {
     pub const HOST_AVOIDED_FOR: Duration = Duration::from_secs(5);
     /// The shards of a host that has been away for this long are copied again.
     pub const HOLDER_ABSENCE: Duration = Duration::from_secs(2);
+    /// Checkpoints wait this long for the only other domain or machine, and then do without it.
+    pub const HOST_GONE: Duration = Duration::from_secs(60);
     /// A change of assignment waits at most this long for copies, because a group is out meanwhile.
     pub const MOVE_WAIT_MAX: Duration = Duration::from_secs(5);
 

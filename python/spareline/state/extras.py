@@ -1,13 +1,10 @@
 """The state beside the model's tensors: hyperparameters, schedulers and the user's own objects."""
 
 import json
-from collections import Counter
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Mapping, MutableMapping, Sequence
-from functools import partial
-from itertools import chain, repeat
 from typing import Any, NamedTuple
 
-import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
@@ -15,17 +12,39 @@ from torch.optim import Optimizer
 from spareline import tree
 from spareline.errors import refusal
 from spareline.state.attributes import Attributes
+from spareline.state.containers import Containers
 from spareline.state.model import modules
 from spareline.state.shard import Content, Shard
-from spareline.tensors import is_sharded, local
+from spareline.tensors import is_sharded
 
 # Every host sends its settings to the leader, and the log keeps each version of them.
 _SETTINGS_CHARACTERS_MAX = 64_000
+ATTRIBUTES = "model.attributes"
+
+
+class CountsSteps(ABC):
+    """An entry that refers to the numbers of steps, which a run from the store counts anew."""
+
+    @abstractmethod
+    def begin_new_run(self) -> None: ...
+
+
+class Counters(dict[str, Any], CountsSteps):
+    """Totals over this run's steps."""
+
+    def __init__(self, **initial: Any) -> None:
+        super().__init__(initial)
+        self._initial = initial
+
+    def begin_new_run(self) -> None:
+        self.update(self._initial)
 
 
 class _Holder(NamedTuple):
     save: Callable[[], object]
     load: Callable[[Any], object]
+    #: `None` for an object that loads itself.
+    containers: Containers | None = None
 
 
 class Extras:
@@ -37,12 +56,11 @@ class Extras:
         attributes: Attributes,
     ) -> None:
         self._holders = {name: _holder(name, value, model) for name, value in state.items()}
-        self._holders["model.attributes"] = _holder("model.attributes", attributes, model)
+        self._holders[ATTRIBUTES] = _holder(ATTRIBUTES, attributes, model)
+        self._counting = [each for each in state.values() if isinstance(each, CountsSteps)]
         self.param_groups = [f"optimizer[{index}].param_groups" for index in range(len(optimizers))]
         for name, optimizer in zip(self.param_groups, optimizers, strict=True):
-            self._holders[name] = _Holder(
-                partial(_save_groups, optimizer), partial(_load_groups, optimizer)
-            )
+            self._holders[name] = _groups_holder(optimizer, model)
         for prefix, module in modules(model):
             if type(module).get_extra_state is not nn.Module.get_extra_state:
                 holder = _Holder(module.get_extra_state, module.set_extra_state)
@@ -52,13 +70,16 @@ class Extras:
         """The present content of each entry, by the name that the user knows it by."""
         contents = {}
         for name, holder in self._holders.items():
-            content, path = Content(), _path(name)
+            content, path = Content(), entry_path(name)
             content.values[path] = tree.encode(holder.save(), path, content.tensors)
             if any(map(is_sharded, content.tensors.values())):
                 raise refusal(
                     f"`{name}` holds sharded tensors, which cannot be saved",
                     "keep per-parameter state in the optimizer's own `state`",
                 )
+            if holder.containers is not None:
+                holder.containers.note_assignments()
+                content.notes[path] = holder.containers.assigned
             contents[name] = content
         return contents
 
@@ -68,40 +89,34 @@ class Extras:
         return is_small or name in self.param_groups
 
     def install(self, shard: Shard, device: torch.device) -> None:
-        self._load(shard, device, shard.values)
+        def restore(name: str, on_cpu: bool) -> Tensor:
+            return shard.pieces[name].to_tensor("cpu" if on_cpu else device)
 
-    def inherit(
-        self,
-        shard: Shard,
-        device: torch.device,
-        initial: tuple[Mapping[str, Any], Mapping[str, Any]],
-        skip: Collection[str],
-    ) -> None:
-        """Installs another run's entries, except for the settings that this script has changed.
+        for name in self._holders:
+            if entry_path(name) in shard.values:
+                self._load(name, shard, restore)
 
-        `initial` has the values that the other run's script began with, and those of this one.
-        """
-        theirs, ours = initial
-        values = {
-            path: _merge(shard.values[path], theirs.get(path, ours[path]), ours[path])
-            if path in ours
-            else shard.values[path]
-            for name in self._holders
-            if (path := _path(name)) in shard.values and name not in skip
-        }
-        self._load(shard, device, values)
+    def load(self, name: str, content: Content, device: torch.device) -> None:
+        def restore(path: str, on_cpu: bool) -> Tensor:
+            return content.tensors[path].to("cpu" if on_cpu else device, copy=True)
+
+        self._load(name, content, restore)
+
+    def begin_new_run(self) -> None:
+        for each in self._counting:
+            each.begin_new_run()
 
     def change(self, before: Mapping[str, Any], after: Mapping[str, Any]) -> None:
         """Takes on each initial value that differs between two versions of the settings."""
         for name, content in self.read().items():
-            path = _path(name)
+            path = entry_path(name)
             if repr(before.get(path)) != repr(after.get(path)):
-                self._set(name, _merge(content.values[path], before[path], after[path]), content)
+                self._set(name, merge(content.values[path], before[path], after[path]), content)
 
     def reset(self, initial: Mapping[str, Any], names: Collection[str] | None = None) -> None:
         """Gives entries these initial values. Their tensors stay as they are."""
         for name, content in self.read().items():
-            path = _path(name)
+            path = entry_path(name)
             is_meant = path in initial and (names is None or name in names)
             if is_meant and repr(content.values[path]) != repr(initial[path]):
                 self._set(name, initial[path], content)
@@ -109,33 +124,33 @@ class Extras:
     def differ(
         self, before: Mapping[str, Any], after: Mapping[str, Any], names: Collection[str]
     ) -> bool:
-        return any(repr(before.get(path)) != repr(after.get(path)) for path in map(_path, names))
+        return any(
+            repr(before.get(path)) != repr(after.get(path)) for path in map(entry_path, names)
+        )
 
     def _set(self, name: str, value: Any, present: Content) -> None:
         self._holders[name].load(tree.decode(value, lambda path, _: present.tensors[path].clone()))
 
-    def _load(self, shard: Shard, device: torch.device, values: Mapping[str, Any]) -> None:
-        def restore(name: str, on_cpu: bool) -> Tensor:
-            return shard.pieces[name].to_tensor("cpu" if on_cpu else device)
-
-        for name, holder in self._holders.items():
-            if _path(name) in values:
-                holder.load(tree.decode(values[_path(name)], restore))
+    def _load(self, name: str, source: Shard | Content, restore: tree.Restore) -> None:
+        holder, path = self._holders[name], entry_path(name)
+        if holder.containers is not None:
+            holder.containers.note_assignments(set(source.notes.get(path, ())))
+        holder.load(tree.decode(source.values[path], restore))
 
 
-def _merge(saved: Any, theirs: Any, ours: Any) -> Any:
+def merge(saved: Any, theirs: Any, ours: Any) -> Any:
     """`saved`, with our value for each number or string that began differently in the two runs."""
     if all(isinstance(each, dict) and "dict" in each for each in (saved, theirs, ours)):
         items, theirs, ours = dict(saved["dict"]), theirs["dict"], ours["dict"]
         for key in ours:
             if key in items and key in theirs:
-                items[key] = _merge(items[key], theirs[key], ours[key])
+                items[key] = merge(items[key], theirs[key], ours[key])
             elif key not in items and key not in theirs and _has_no_tensor(ours[key]):
                 items[key] = ours[key]
         return {"dict": items}
     nodes = saved, theirs, ours
     if all(isinstance(each, list) and len(each) == len(saved) for each in nodes):
-        return [_merge(*items) for items in zip(*nodes, strict=True)]
+        return [merge(*items) for items in zip(*nodes, strict=True)]
     return ours if repr(ours) != repr(theirs) and _has_no_tensor(ours) else saved
 
 
@@ -145,7 +160,7 @@ def _has_no_tensor(node: Any) -> bool:
     return not isinstance(node, list) or all(map(_has_no_tensor, node))
 
 
-def _path(name: str) -> str:
+def entry_path(name: str) -> str:
     return f"spareline.{name}"
 
 
@@ -158,62 +173,22 @@ def _holder(name: str, value: Any, model: nn.Module) -> _Holder:
     if hasattr(value, "state_dict") and hasattr(value, "load_state_dict"):
         return _Holder(value.state_dict, value.load_state_dict)
     if isinstance(value, MutableMapping):
-        return _Holder(lambda: value, partial(_load_dict, value, model))
+        containers = Containers(lambda: [value], model)
+        return _Holder(lambda: value, lambda saved: containers.load([value], [saved]), containers)
     raise refusal(
         f"state[{name!r}] is a {type(value).__qualname__}, which cannot be saved and restored",
         "give it state_dict() and load_state_dict(), or keep the values in a dict",
     )
 
 
-def _load_dict(mapping: MutableMapping[Any, Any], model: nn.Module, saved: dict[Any, Any]) -> None:
-    taken = {local(each).data_ptr() for each in chain(model.parameters(), model.buffers())}
-    _refill(mapping, {k: _overwrite(mapping.get(k), v, taken) for k, v in saved.items()})
+def _groups_holder(optimizer: Optimizer, model: nn.Module) -> _Holder:
+    def save() -> list[dict[str, object]]:
+        return [{k: v for k, v in each.items() if k != "params"} for each in optimizer.param_groups]
 
+    def load(saved: list[dict[str, object]]) -> None:
+        pairs = zip(optimizer.param_groups, saved, strict=True)
+        groups = [{"params": group["params"], **settings} for group, settings in pairs]
+        containers.load(optimizer.param_groups, groups)
 
-def _overwrite(old: Any, new: Any, taken: set[int]) -> Any:
-    """`old` with the content of `new` if that fits, as the script may know `old` by another name.
-
-    `taken` has the addresses of the objects that must keep the content they have by now.
-    """
-    is_tensor = isinstance(old, Tensor)
-    address = old.data_ptr() if is_tensor else id(old)
-    if isinstance(old, tuple) and isinstance(new, tuple):
-        return tuple(_overwrite_items(old, new, taken))
-    if address in taken:
-        return new
-    if is_tensor and isinstance(new, Tensor):
-        fits = (old.shape, old.dtype, old.device) == (new.shape, new.dtype, new.device)
-        if not fits or old.is_inference() or 0 in old.stride():
-            return new
-        old.detach().copy_(new)
-    elif isinstance(old, np.ndarray) and isinstance(new, np.ndarray):
-        if (old.shape, old.dtype) != (new.shape, new.dtype) or not old.flags.writeable:
-            return new
-        old[...] = new
-    elif isinstance(old, list) and isinstance(new, list):
-        old[:] = _overwrite_items(old, new, taken)
-    elif isinstance(old, dict) and type(new) is (Counter if isinstance(old, Counter) else dict):
-        _refill(old, {k: _overwrite(old.get(k), v, taken) for k, v in new.items()})
-    else:
-        return new
-    taken.add(address)
-    return old
-
-
-def _overwrite_items(old: Sequence[Any], new: Sequence[Any], taken: set[int]) -> list[Any]:
-    return [_overwrite(*pair, taken) for pair in zip(chain(old, repeat(None)), new, strict=False)]
-
-
-def _refill(mapping: MutableMapping[Any, Any], saved: Mapping[Any, Any]) -> None:
-    mapping.clear()
-    for key, value in saved.items():
-        mapping[key] = value
-
-
-def _save_groups(optimizer: Optimizer) -> list[dict[str, object]]:
-    return [{k: v for k, v in group.items() if k != "params"} for group in optimizer.param_groups]
-
-
-def _load_groups(optimizer: Optimizer, saved: list[dict[str, object]]) -> None:
-    for group, settings in zip(optimizer.param_groups, saved, strict=True):
-        _refill(group, {"params": group["params"], **settings})
+    containers = Containers(save, model)
+    return _Holder(save, load, containers)

@@ -77,6 +77,7 @@ impl World {
             2 => self.end_with_stop(),
             3 if self.can_follow_losses() => self.end_with_old_disks(),
             4..=5 => self.end_with_rewind(),
+            6 => self.end_with_restarts(),
             _ => Ok(()),
         }
     }
@@ -467,7 +468,7 @@ impl World {
         let (to, earlier_rewinds) = (self.rng.pick(&pinned), self.checker.replay.rewinds().len());
         self.checker.expect = Expect::Anything;
         let restores = self.checker.counts.restores;
-        self.command(Command::Plan(PlanChange::Rewind { to, earlier_rewinds }));
+        self.command(Command::Plan(PlanChange::Rewind { to }));
         let is_rewound = |world: &Self| world.checker.replay.rewinds().len() > earlier_rewinds;
         self.demand("a rewind to a pinned checkpoint", self.recovery_time(), is_rewound)?;
         let rewind = self.committed();

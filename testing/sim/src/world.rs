@@ -4,11 +4,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use spareline_coordinator_core::{
-    checkpointing::ModelStore,
-    machine::{self, Coordinator},
-    run_state::RunState,
+    checkpointing::ModelStore, machine::Coordinator, run_state::RunState,
 };
-use spareline_protocol::{Command, Shard, Slot};
+use spareline_protocol::{HostJob, IssuedCommand, Shard, Slot, Step};
 
 use crate::{
     event_queue::EventQueue,
@@ -35,6 +33,10 @@ pub struct World {
     pub(crate) rng: SimRng,
     /// Draws nothing but the errors of wall clocks, so that those can be varied alone.
     pub(crate) wall_clock_dice: SimRng,
+    /// Draws nothing but the copies of commands that arrive late.
+    pub(crate) stray_dice: SimRng,
+    /// Copies of commands that are still in the network, and must change nothing.
+    pub(crate) strays: Vec<IssuedCommand>,
     pub(crate) now: Time,
     pub(crate) event_queue: EventQueue<SimEvent>,
     pub(crate) processes: Vec<Process>,
@@ -61,6 +63,8 @@ impl World {
         let mut world = Self {
             rng: SimRng::new(seed),
             wall_clock_dice: SimRng::new(!seed),
+            stray_dice: SimRng::new(mix(seed)),
+            strays: Vec::new(),
             now: Time::ZERO,
             event_queue: EventQueue::new(),
             processes: names.map(Process::named).collect(),
@@ -212,12 +216,18 @@ impl World {
         self.named(&assignments.host(assignments.holder(slot)?).name)
     }
 
-    /// Gives the leader a command, if there is a leader.
-    pub fn command(&mut self, command: Command) {
-        if let Some(leader) = self.leader() {
-            self.trace_event(|_| format!("operator: {command:?}"));
-            let event = machine::Event::Command(self.check_command(leader, &command), command);
-            self.after(Duration::ZERO, leader, Local::Coordinator(Box::new(event)));
-        }
+    /// Sets what the host's next process says of its job.
+    pub fn set_job(&mut self, node: Node, job: HostJob) {
+        self.hosts[node.0].job = job;
+    }
+
+    /// Sets the last step that the hosts' scripts name from now on.
+    pub fn set_last_step(&mut self, last_step: Option<Step>) {
+        self.shape.last_step = last_step;
+    }
+
+    /// Lets the run halt for its script, which no simulated fault explains.
+    pub fn expect_halt(&mut self) {
+        self.checker.expects_halt = true;
     }
 }

@@ -3,29 +3,34 @@
 use std::{
     env,
     ffi::OsString,
-    fs,
-    net::SocketAddr,
+    net::{SocketAddr, ToSocketAddrs},
     path::{self, PathBuf},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use anyhow::{Context, bail};
+use anyhow::bail;
+use clap::builder::BoolishValueParser;
 use spareline_coordinator::{
-    admin::{Client, Error},
+    admin::{Addressee, Client, Error},
     status::{Detail, Status},
 };
 use spareline_net::{Network, Role, Security};
-use spareline_node::{StopSignals, local::Port};
-use spareline_protocol::Refusal;
+use spareline_node::{StopSignals, launch_time, local::Port};
+use spareline_protocol::{Refusal, Timeouts};
+use tokio::sync::mpsc;
 
 use crate::{
     exit::Exit,
-    machine::{HOSTS_MAX, HostPlace, Machine, Node, Script, TICK, check_script, machine_name},
+    machine::{
+        HOSTS_MAX, HostPlace, Machine, Node, Script, TICK, loopback_interfaces, machine_name,
+    },
     options::Cluster,
     runtime::block_on,
 };
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a launcher whose hosts have ended waits for a leader. That is enough for a restart.
+const SILENCE_MAX: Duration = Duration::from_secs(60);
 
 /// Start this machine's hosts of a run, and restart each one that ends
 ///
@@ -35,7 +40,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 #[command(after_help = "\
 Example:
   spareline launch --coordinators c0:7400,c1:7400,c2:7400 --credentials keys \\
-      --dir /var/lib/spareline --hosts 8 train.py --steps 1000")]
+      --trusted-network --dir /var/lib/spareline --hosts 8 train.py --steps 1000")]
 pub struct Args {
     #[command(flatten)]
     cluster: Cluster,
@@ -58,6 +63,9 @@ pub struct Args {
     /// Where the first host listens. The others take the ports after it [default: free ports]
     #[arg(long, env = "SPARELINE_LISTEN", value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// Let torch.distributed, which credentials do not protect, listen beyond loopback
+    #[arg(long, env = "SPARELINE_TRUSTED_NETWORK", value_parser = BoolishValueParser::new())]
+    trusted_network: bool,
     /// Show all that the hosts write to stderr, and not only each error once
     #[arg(long)]
     show_stderr: bool,
@@ -73,22 +81,26 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
+    let (variable, launched_at) = launch_time();
     let script = PathBuf::from(&args.script[0]);
     if !args.no_python && !script.is_file() {
         let cause = format!("there is no script at {}", script.display());
         return Err(Refusal::new(cause, "put the script after spareline's own options").into());
     }
-    let coordinators: Vec<_> = args.cluster.resolve()?.coordinators.into_values().collect();
+    let file = args.cluster.resolve()?;
+    let coordinators: Vec<_> = file.coordinators.values().cloned().collect();
     let Cluster { credentials, insecure_network, .. } = &args.cluster;
     let security = Security::from_flags(credentials.as_deref(), Role::Host, *insecure_network)?;
     block_on(async {
         let mut signals = StopSignals::listen()?;
-        let client = Client::for_launcher(coordinators.clone(), Network::new("launcher", security));
+        let client = Client::for_launcher(coordinators.clone(), Network::new("launcher", security))
+            .only_for(Addressee::of(&file));
         let status = tokio::select! {
             status = first_status(&client) => status?,
             () = signals.next() => return Ok(Exit::Success),
         };
-        let script = args.script(coordinators, &status)?;
+        let mut script = args.script(coordinators, &status)?;
+        script.more.push((variable.into(), launched_at.into()));
         let (hosts, _master_ports) = args.hosts(&script)?;
         eprintln!("logs: {}", script.logs.display());
         let machine = Machine::new(hosts, client.clone(), args.show_stderr);
@@ -116,7 +128,9 @@ async fn supervise(
     mut signals: StopSignals,
 ) -> anyhow::Result<Exit> {
     let (mut status, mut is_draining, mut has_failed) = (Status::default(), false, false);
-    while !machine.hosts().all(Node::has_ended) {
+    let (mut heard_at, mut fetched_at) = (Instant::now(), Instant::now());
+    let mut polls = poll(client.clone());
+    loop {
         machine.start_due(|_| true)?;
         tokio::select! {
             () = tokio::time::sleep(TICK) => {}
@@ -125,27 +139,60 @@ async fn supervise(
                     return Ok(Exit::Interrupted);
                 }
                 eprintln!("the hosts hand over their slots; a second signal kills them");
-                machine.nodes.iter_mut().for_each(Node::retire);
+                machine.drain();
             }
         }
         let exits = machine.reap();
-        // Thousands of launchers must not poll the leader, so each asks only when it has a reason.
-        if !exits.is_empty() && !is_draining && !machine.has_run_stopped() {
+        // Only a status from after an exit can explain it.
+        let is_fresh = !exits.is_empty() || machine.is_done();
+        if is_fresh {
             status = client.status(Detail::Summary).await.unwrap_or_default();
+            fetched_at = Instant::now();
+        } else if let Ok((asked_at, polled)) = polls.try_recv()
+            && asked_at > fetched_at
+        {
+            status = polled;
         }
+        machine.follow(&status, &exits)?;
         for (index, exit) in exits {
-            machine.on_exit(index, exit, &status)?;
             has_failed |= machine.nodes[index].has_ended() && !exit.success();
         }
-        machine.end_stragglers(&status);
+        if is_fresh && status.current && machine.is_done() {
+            break;
+        } else if status.current || !machine.hosts().all(Node::has_ended) {
+            heard_at = Instant::now();
+        } else if heard_at.elapsed() > if is_draining { STATUS_TIMEOUT } else { SILENCE_MAX } {
+            bail!(
+                "the hosts have ended, but no leader says whether the run is saved\n\n\
+                 hint: start the coordinators, and look at `spareline status`"
+            );
+        }
     }
     if machine.has_run_stopped() {
-        check_script(&status)?;
-        super::steer::check_saved(&status)?;
+        machine.verdict(&status, super::steer::check_saved)?;
+    } else if is_draining && status.is_finished && status.end.is_redone {
+        bail!("the code after the loop has not finished\n\nhint: the same command runs it again");
     } else if has_failed && !is_draining {
         bail!("no host of this machine is left in the run\n\nhint: fix the error above");
     }
     Ok(Exit::Success)
+}
+
+/// Asks for the status now and then, because the run can end although no host of this machine
+/// exits. Each status comes with the time at which it was asked for.
+fn poll(client: Client) -> mpsc::Receiver<(Instant, Status)> {
+    let (sender, receiver) = mpsc::channel(1);
+    tokio::spawn(async move {
+        let mut slots = 0;
+        while !sender.is_closed() {
+            let asked_at = Instant::now();
+            let status = client.status(Detail::Summary).await.unwrap_or_default();
+            slots = slots.max(status.groups as usize * status.hosts_per_group as usize);
+            let _ = sender.try_send((asked_at, status));
+            tokio::time::sleep(Timeouts::launcher_poll(slots)).await;
+        }
+    });
+    receiver
 }
 
 impl Args {
@@ -154,8 +201,7 @@ impl Args {
         let record = path::absolute(self.record.as_ref().unwrap_or(&dir))?;
         let (logs, histories) = (record.join("logs"), record.join("history"));
         for folder in [&dir, &logs, &histories] {
-            fs::create_dir_all(folder)
-                .with_context(|| format!("cannot make the folder {}", folder.display()))?;
+            spareline_node::own_folder(folder)?;
         }
         // Unlike those of `spareline run`, these hosts belong to the run that the shell names.
         let mut more: Vec<_> = env::vars_os().collect();
@@ -164,6 +210,14 @@ impl Args {
         more.extend(credentials.map(|it| ("SPARELINE_CREDENTIALS".into(), it.into())));
         let is_insecure = self.cluster.insecure_network;
         more.extend(is_insecure.then(|| ("SPARELINE_INSECURE_NETWORK".into(), "1".into())));
+        more.extend(self.trusted_network.then(|| ("SPARELINE_TRUSTED_NETWORK".into(), "1".into())));
+        let is_local = |address: &String| {
+            address.to_socket_addrs().is_ok_and(|mut all| all.all(|it| it.ip().is_loopback()))
+        };
+        let has_address = self.listen.is_some() || env::var_os("SPARELINE_ADVERTISE").is_some();
+        if !has_address && coordinators.iter().all(is_local) {
+            more.extend(loopback_interfaces());
+        }
         more.push(("SPARELINE_MACHINE_HOSTS".into(), self.hosts.to_string().into()));
         let python = (!self.no_python).then(|| self.python.clone().into());
         Ok(Script {

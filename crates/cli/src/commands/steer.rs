@@ -6,7 +6,7 @@ use spareline_coordinator::{
     admin::{Client, Error},
     status::{Checkpoints, Condition, Detail, HostStatus, State, Status},
 };
-use spareline_protocol::{PlanChange, PlanEvent, PlanEventKind, Refusal, Step};
+use spareline_protocol::{PlanChange, Refusal, Step};
 
 use super::checkpoint::verify_without_hosts;
 use crate::{exit::Exit, options::Cluster, runtime};
@@ -43,13 +43,17 @@ pub enum Command {
         #[command(flatten)]
         options: Options,
     },
-    /// Let a held, stopped or halted run go on
+    /// Let a held, stopped, finished or halted run go on
     #[command(after_help = "Example:\n  spareline resume --config run.toml")]
     Resume {
         /// Let the hosts that start next have other hyperparameters, from the next step on. The run
         /// must have stopped, or have no live host
         #[arg(long)]
         new_settings: bool,
+        /// Undo only a stop, and leave a run that is held, has finished or has halted as it is. This
+        /// is for a job script that a scheduler may start again
+        #[arg(long, conflicts_with_all = ["new_settings", "wait"])]
+        if_stopped: bool,
         #[command(flatten)]
         options: Options,
     },
@@ -113,7 +117,7 @@ pub struct Options {
 }
 
 pub fn run(command: Command) -> anyhow::Result<Exit> {
-    use spareline_protocol::Command::{Hold, Plan, Resume, Stop};
+    use spareline_protocol::Command::{Hold, NewJob, Plan, Resume, Stop};
 
     runtime::block_on(async {
         match command {
@@ -147,7 +151,10 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                 let message = format!("the run will have {groups} groups after its next step");
                 options.send(Plan(PlanChange::Resize(groups)), &message, is_whole).await
             }
-            Command::Resume { new_settings, options } => {
+            Command::Resume { if_stopped: true, options, .. } => {
+                options.send(NewJob, "the next hosts may go on after a stop", |_| true).await
+            }
+            Command::Resume { new_settings, options, .. } => {
                 if new_settings {
                     options.cluster.client()?.command(Plan(PlanChange::NewSettings)).await?;
                 }
@@ -242,12 +249,9 @@ async fn drain(options: &Options, host: String, force: bool) -> anyhow::Result<(
 /// Logs a rewind, and sees that the store records it. Returns the state that the run was in.
 pub async fn rewind(cluster: &Cluster, to: u64, waits: bool) -> anyhow::Result<State> {
     let client = cluster.client()?;
-    // With an old count of rewinds, the leader would take this one for a repeat, and do nothing.
-    let Status { state, plan_events, .. } = client.current_status(Detail::Summary).await?;
+    let state = client.current_status(Detail::Summary).await?.state;
     let has_ended = matches!(state, State::Stopped | State::Halted);
-    let is_rewind = |it: &&PlanEvent| matches!(it.kind, PlanEventKind::RewoundTo(_));
-    let earlier_rewinds = plan_events.iter().filter(is_rewind).count();
-    let change = PlanChange::Rewind { to: Step(to), earlier_rewinds };
+    let change = PlanChange::Rewind { to: Step(to) };
     client.command(spareline_protocol::Command::Plan(change)).await?;
     eprintln!("the run goes on from the state of step {to}");
     wait_until_store_knows(&client, "the rewind is logged", waits || has_ended).await?;

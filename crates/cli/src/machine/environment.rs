@@ -3,7 +3,7 @@
 use std::{
     env,
     ffi::OsString,
-    fs, io,
+    fs,
     net::SocketAddr,
     path::{Path, PathBuf},
     process::Command,
@@ -47,8 +47,14 @@ pub fn machine_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
+/// The variables that keep Gloo and NCCL on loopback, but for those that the user has set.
+pub fn loopback_interfaces() -> impl Iterator<Item = (OsString, OsString)> {
+    let names = ["GLOO_SOCKET_IFNAME", "NCCL_SOCKET_IFNAME"].into_iter();
+    names.filter(|name| env::var_os(name).is_none()).map(|name| (name.into(), "lo".into()))
+}
+
 impl Script {
-    pub(super) fn command(&self, host: &HostPlace) -> io::Result<Command> {
+    pub(super) fn command(&self, host: &HostPlace) -> anyhow::Result<Command> {
         let mut command = node_command(&self.command[0]);
         command.args(&self.command[1..]).envs(self.more.iter().cloned());
         command.env("SPARELINE_DIR", &self.dir).envs([
@@ -89,10 +95,10 @@ pub(super) fn set_rank(command: &mut Command, rank: u32) {
 }
 
 /// Writes the module to `folder`, and returns a `PYTHONPATH` that begins with that.
-fn with_sitecustomize(folder: &Path) -> io::Result<OsString> {
+fn with_sitecustomize(folder: &Path) -> anyhow::Result<OsString> {
+    let folder = spareline_node::private_folder(folder)?;
     let file = folder.join("sitecustomize.py");
     if !fs::read_to_string(&file).is_ok_and(|text| text == SITECUSTOMIZE) {
-        fs::create_dir_all(folder)?;
         fs::write(file, SITECUSTOMIZE)?;
     }
     let mut path = OsString::from(folder);

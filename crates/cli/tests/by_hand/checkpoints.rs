@@ -3,14 +3,17 @@
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
-    process::Child,
+    process::{Child, Command},
 };
 
 use serde_json::Value;
 use spareline_node::local::Port;
 use tempfile::tempdir;
 
-use crate::command::{eventually, output, spareline};
+use crate::{
+    cluster::Cluster,
+    command::{eventually, output, spareline},
+};
 
 const PARAMETERS: usize = 100_003;
 
@@ -238,4 +241,125 @@ fn a_changed_manifest_fails_a_live_verify_and_a_start_from_the_store() {
     assert!(output(dir, "checkpoint verify --config run.toml", 1).contains("checksum is wrong"));
     let start = "coordinator --config run.toml --name c0 --dir new --from-store store";
     assert!(output(dir, start, 2).contains("checksum is wrong"));
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
+}
+
+fn newest_in_store(dir: &Path) -> u64 {
+    let list = output(dir, "checkpoint list --store store --json", 0).parse::<Value>().unwrap();
+    list.as_array().unwrap().last().unwrap()["step"].as_u64().unwrap()
+}
+
+#[test]
+fn a_copied_run_and_a_moved_one_each_use_their_own_store() {
+    let temp = tempdir().unwrap();
+    let [original, copy, moved] = ["original", "copy", "moved"].map(|name| temp.path().join(name));
+    Run::start(&original, 1, "", "--steps 3").finish();
+    copy_folder(&original, &copy);
+    let start = "coordinator --config run.toml --name c0 --dir c0 --store ../original/store";
+    assert!(output(&copy, start, 2).contains("is a copy of"));
+
+    Run::start(&copy, 1, "", "--steps 9").finish();
+    assert_eq!([&original, &copy].map(|dir| newest_in_store(dir)), [3, 9]);
+    fs::rename(&original, &moved).unwrap();
+    Run::start(&moved, 1, "", "--steps 5").finish();
+    assert_eq!([&moved, &copy].map(|dir| newest_in_store(dir)), [5, 9]);
+    // The file's relative store is beside the file, wherever a command is run.
+    output(temp.path(), "checkpoint export out --config moved/run.toml --step 5", 0);
+}
+
+/// A held run whose step is in the store, and that step's folder there.
+fn held_and_saved(dir: &Path) -> (Run, PathBuf) {
+    let run = Run::start(dir, 1, "--set timeouts.final_save_s=20", "");
+    eventually("a step commits", || run.steps_of("committed").pop());
+    output(dir, "hold --config run.toml --wait", 0);
+    let step = output(dir, "checkpoint save --config run.toml --durable", 0);
+    let of_run = fs::read_dir(dir.join("store")).unwrap().next().unwrap().unwrap().path();
+    (run, of_run.join(format!("step-{:0>12}", step.trim())))
+}
+
+#[test]
+fn a_held_run_notices_what_its_store_has_lost() {
+    let temp = tempdir().unwrap();
+    let dir = temp.path();
+    let (_run, saved) = held_and_saved(dir);
+    fs::remove_dir_all(dir.join("store")).unwrap();
+    fs::create_dir(dir.join("store")).unwrap();
+    output(dir, "checkpoint forget-store --config run.toml --yes", 0);
+    output(dir, "checkpoint save --config run.toml --durable", 0);
+    output(dir, "checkpoint verify --store store", 0);
+
+    fs::write(saved.join("manifest.json"), "{").unwrap();
+    output(dir, "checkpoint save --config run.toml --durable", 0);
+    output(dir, "checkpoint verify --store store", 0);
+
+    let shard = fs::read_dir(&saved).unwrap().map(|it| it.unwrap().path()).max().unwrap();
+    fs::remove_file(shard).unwrap();
+    output(dir, "stop --config run.toml --wait", 0);
+    output(dir, "checkpoint verify --store store", 0);
+}
+
+#[test]
+fn a_stop_sweeps_a_manifest_whose_write_was_delayed() {
+    let temp = tempdir().unwrap();
+    let dir = temp.path();
+    let (run, saved) = held_and_saved(dir);
+    let manifest = fs::read(saved.join("manifest.json")).unwrap();
+    for _ in 0..2 {
+        let step = run.steps_of("committed").pop();
+        output(dir, "resume --config run.toml", 0);
+        eventually("a later step", || (run.steps_of("committed").pop() > step).then_some(()));
+        output(dir, "hold --config run.toml --wait", 0);
+        output(dir, "checkpoint save --config run.toml --durable", 0);
+    }
+    eventually("the last sweep is over", || (!saved.exists()).then_some(()));
+    fs::create_dir(&saved).unwrap();
+    fs::write(saved.join("manifest.json"), manifest).unwrap();
+    output(dir, "stop --config run.toml --wait", 0);
+    assert!(!saved.exists());
+}
+
+#[test]
+fn no_command_passes_over_what_it_cannot_read() {
+    let temp = tempdir().unwrap();
+    let dir = temp.path();
+    let (run, older) = held_and_saved(dir);
+    let step = newest_in_store(dir);
+    output(dir, &format!("checkpoint pin {step} --config run.toml"), 0);
+    let listed = output(dir, "checkpoint list --store store --json", 0).parse::<Value>().unwrap();
+    assert_eq!(listed[0]["pinned"], Value::Null);
+
+    fs::rename(dir.join("store"), dir.join("unmounted")).unwrap();
+    assert!(output(dir, "checkpoint verify --config run.toml", 1).contains("cannot use"));
+    fs::rename(dir.join("unmounted"), dir.join("store")).unwrap();
+
+    output(dir, "resume --config run.toml", 0);
+    eventually("a later step", || run.steps_of("committed").pop().filter(|&it| it > step));
+    output(dir, "stop --config run.toml --wait", 0);
+    let newest = older.with_file_name(format!("step-{:012}", newest_in_store(dir)));
+    fs::write(newest.join("manifest.json"), "{").unwrap();
+    assert!(output(dir, "checkpoint export out --store store", 2).contains("cannot be read"));
+    output(dir, "checkpoint list --store store", 1);
+    output(dir, &format!("checkpoint export out --store store --step {step}"), 0);
+}
+
+#[test]
+fn flags_that_ask_for_another_origin_are_refused() {
+    let temp = tempdir().unwrap();
+    let [parent, child] = ["parent", "child"].map(|name| temp.path().join(name));
+    Run::start(&parent, 1, "", "--steps 2").finish();
+    Run::start(&parent, 1, "", "--steps 4").finish();
+    Run::start(&child, 1, "--from-store ../parent/store", "--steps 1").finish();
+    let start = "coordinator --config run.toml --name c0 --dir c0 --from-store";
+    for flags in ["../parent/store --from-step 2", "../parent/store --from-run other", "store"] {
+        assert!(output(&child, &format!("{start} {flags}"), 2).contains("starts from step 4"));
+    }
+    assert!(output(&parent, &format!("{start} ../child/store"), 2).contains("did not start from"));
+
+    let mut cluster = Cluster::new();
+    cluster.start_with("c0", &format!("--from-store {}", parent.join("store").display()));
+    cluster.start(&["c1", "c2"]);
+    assert!(cluster.refusal("init").contains("c1 has no --from-store"));
 }

@@ -14,7 +14,7 @@ use spareline_protocol::{Refusal, RunId, RunSpec};
 
 /// The version of the file's format. Raise it with every change to the encoding of this file, of an
 /// entry or of the run state.
-const FORMAT_VERSION: u32 = 34;
+const FORMAT_VERSION: u32 = 35;
 
 pub const FILE: &str = "log.redb";
 const ROOM_FILE: &str = "room";
@@ -156,6 +156,12 @@ impl RunLabel {
             return Err(Refusal::new(
                 format!("{} holds another run: it has {logged}, not {given}", dir.display()),
                 "pass a new folder as --dir to begin a new run, or that run's configuration to resume it",
+            ));
+        }
+        if self.spec.origin.is_none() && spec.origin.is_some() {
+            return Err(Refusal::new(
+                format!("{} holds a run that did not start from a checkpoint", dir.display()),
+                "pass a new folder as --dir to start from one, or leave out --from-store to resume that run",
             ));
         }
         Ok(())

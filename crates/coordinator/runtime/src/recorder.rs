@@ -181,11 +181,16 @@ fn log(run_state: &RunState, change: &Change) {
         Change::Reviewed { step, review: Review::Retry } => {
             warn!(step = step.0, "no group has a sound result, so the step is retried")
         }
+        Change::Reviewed { step, review: Review::Dispute(_) } => {
+            warn!(step = step.0, "groups disagree about a gradient, so the step is retried")
+        }
         Change::Reviewed { step, review } => debug!(step = step.0, ?review),
         Change::Skipped(skipped) => warn!("skipped {skipped}"),
         Change::TransferBegun(to) => info!(?to, "returning groups connect for a state transfer"),
         Change::TransferCancelled(to) => info!(?to, "a state transfer was given up"),
         Change::Resumed => info!("the run resumed"),
+        Change::Reopened => info!("a new job has taken up the run"),
+        Change::ScriptEdited => info!("the run goes on with an edited script"),
         Change::Plan(event) => info!("{event}"),
         Change::Refused(why) => warn!(cause = why.cause, "a command was refused"),
         Change::SkippedAbandonedSteps { step, .. } => {

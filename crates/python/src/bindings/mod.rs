@@ -3,10 +3,12 @@ mod exit;
 mod host;
 mod memory;
 mod peer;
+mod privacy;
 mod roster;
 mod snapshot;
 mod task;
 mod tensors;
+mod worker;
 
 use std::ffi::OsString;
 
@@ -30,9 +32,11 @@ mod _native {
         main,
         memory::Bytes,
         peer::Peer,
+        privacy::{Seal, own_folder},
         roster::Roster,
         snapshot::{Snapshot, View},
         task::{Assignment, BuiltModel, Done, GroupMembers, Origin, Task},
         tensors::{Sum, digest, fingerprints, read_shard},
+        worker::take_sigterm_only_from_parent,
     };
 }

@@ -1,6 +1,12 @@
 //! Opens a store from its location, as a user writes it.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{
+    fs::File,
+    os::unix::fs::MetadataExt,
+    path::{Component, Path},
+    sync::Arc,
+    time::Duration,
+};
 
 use object_store::{
     RetryConfig,
@@ -10,7 +16,7 @@ use object_store::{
     prefix::PrefixStore,
 };
 use spareline_node::Hooks;
-use spareline_protocol::Refusal;
+use spareline_protocol::{Refusal, RunSpec};
 
 use super::Store;
 
@@ -26,6 +32,7 @@ impl Store {
     /// the parent folder is not empty. An unmounted volume looks like an empty or missing folder,
     /// and may hold this run's checkpoints.
     pub fn open_for_new_run(location: &str) -> Result<Self, Refusal> {
+        folder_of(location).map(spareline_node::check_path).transpose()?;
         let missing = folder_of(location).filter(|folder| folder.symlink_metadata().is_err());
         if let Some(folder) = missing {
             let folder = std::path::absolute(folder).map_err(|error| refuse(location, &error))?;
@@ -38,7 +45,10 @@ impl Store {
                     "mount the store's volume; if the store is new, make its folder",
                 ));
             }
-            std::fs::create_dir_all(folder).map_err(|error| refuse(location, &error))?;
+            spareline_node::make_folder(&folder)?;
+            // Without the sync, a power cut could lose the folder with every checkpoint in it.
+            let synced = File::open(folder.join("..")).and_then(|parent| parent.sync_all());
+            synced.map_err(|error| refuse(location, &error))?;
         }
         Self::open(location)
     }
@@ -55,6 +65,7 @@ impl Store {
             let objects = Arc::new(LimitStore::new(files, 1));
             return Ok(Self { objects, folder: Some(folder), hooks: Hooks::default() });
         }
+        RunSpec::check_store_url(location)?;
         let rest = location.strip_prefix("s3://");
         let rest = rest.ok_or_else(|| refuse(location, &"only folders and s3:// are supported"))?;
         let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
@@ -70,6 +81,33 @@ impl Store {
     }
 }
 
+/// The location, with a relative folder resolved against `base`, which must be canonical. It then
+/// means the same to every process, whatever its working directory is.
+pub fn absolute_store(location: &str, base: &Path) -> String {
+    let Some(folder) = folder_of(location).filter(|it| it.is_relative()) else {
+        return location.into();
+    };
+    let mut parts = folder.components().filter(|it| *it != Component::CurDir).peekable();
+    let mut path = base.to_owned();
+    // The base may not exist on another machine, or a week later.
+    while parts.next_if_eq(&Component::ParentDir).is_some() {
+        path.pop();
+    }
+    path.extend(parts);
+    path.display().to_string()
+}
+
+/// Whether two locations are one place, as far as this machine can tell.
+pub fn is_same_store(one: &str, other: &str) -> bool {
+    match (folder_of(one), folder_of(other)) {
+        (Some(one), Some(other)) => {
+            let id = |it: &Path| it.metadata().ok().map(|it| (it.dev(), it.ino()));
+            one == other || id(one).is_some_and(|one| Some(one) == id(other))
+        }
+        _ => one.trim_end_matches('/') == other.trim_end_matches('/'),
+    }
+}
+
 fn s3_builder(bucket: &str, settings: &[(&str, &str)]) -> object_store::Result<AmazonS3Builder> {
     // The checkpoint manager retries too, on another host and with the newest checkpoint.
     let retry = RetryConfig {
@@ -81,8 +119,16 @@ fn s3_builder(bucket: &str, settings: &[(&str, &str)]) -> object_store::Result<A
     for (name, value) in settings {
         builder = builder.with_config(name.to_ascii_lowercase().parse()?, *value);
     }
-    // As in the AWS tools, an `http://` endpoint is enough to allow unencrypted requests.
     let endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
+    // Requests are signed, so a password in an endpoint is of no use. Errors would quote it.
+    for key in endpoints {
+        let url = builder.get_config_value(&key).unwrap_or_default();
+        if let Some((start, rest)) = url.rsplit_once('@') {
+            let scheme = start.find("://").map_or("", |at| &start[..at + 3]);
+            builder = builder.with_config(key, format!("{scheme}{rest}"));
+        }
+    }
+    // As in the AWS tools, an `http://` endpoint is enough to allow unencrypted requests.
     let mut endpoints = endpoints.iter().filter_map(|key| builder.get_config_value(key));
     let is_plain = endpoints.any(|endpoint| endpoint.starts_with("http://"));
     Ok(if is_plain { builder.with_allow_http(true) } else { builder })
@@ -95,4 +141,23 @@ fn folder_of(location: &str) -> Option<&Path> {
 
 fn refuse(location: &str, why: &dyn std::fmt::Display) -> Refusal {
     Refusal::new(format!("cannot use {location} as the store: {why}"), HINT)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_error_can_quote_a_password() {
+        let builder = s3_builder("bucket", &[("AWS_ENDPOINT_URL", "http://me:se/cr@t@s3:9000")]);
+        let endpoint = builder.unwrap().get_config_value(&AmazonS3ConfigKey::Endpoint);
+        assert_eq!(endpoint.unwrap(), "http://s3:9000");
+
+        let store = "s3://key:the/password@bucket/runs";
+        let spec = RunSpec { store: Some(store.into()), ..RunSpec::default() };
+        for refusal in [spec.validate().unwrap_err(), Store::open(store).err().unwrap()] {
+            assert!(!refusal.cause.contains("the/password"), "{refusal}");
+        }
+        RunSpec::check_store_url("s3://bucket/me@lab/12:00").unwrap();
+    }
 }

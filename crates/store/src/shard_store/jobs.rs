@@ -2,17 +2,22 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures_util::TryFutureExt;
 use spareline_protocol::{Job, JobId, Origin, Outcome, Shard, Source, Step};
-use tokio::time::Instant;
+use tokio::{runtime::Handle, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     ShardStore,
     disk::{Arrival, CheckMode},
     handle::RunningJob,
+    store_thread,
 };
-use crate::{RateLimit, Store, StoreError, blocking::blocking};
+use crate::{
+    RateLimit, Store, StoreError,
+    blocking::{blocking, run_on},
+};
 
 impl From<StoreError> for Outcome {
     fn from(error: StoreError) -> Self {
@@ -30,9 +35,14 @@ fn failed(error: std::io::Error) -> Outcome {
 }
 
 impl ShardStore {
-    pub(super) fn replace_jobs(&self, jobs: Vec<(JobId, Job)>, in_store: Vec<Step>) {
+    pub(super) fn replace_jobs(
+        &self,
+        jobs: Vec<(JobId, Job)>,
+        in_store: Vec<Step>,
+        store: Option<String>,
+    ) {
         self.change(|state| {
-            state.in_store = in_store;
+            (state.in_store, state.store) = (in_store, store);
             let mut before = std::mem::take(&mut state.jobs);
             for (job_id, job) in jobs {
                 let known = before.remove(&job_id).filter(|known| known.job == job);
@@ -44,7 +54,7 @@ impl ShardStore {
     fn begin(&self, job_id: JobId, job: Job) -> RunningJob {
         let (shard_store, work) = (self.clone(), job.clone());
         let task = tokio::spawn(async move {
-            let outcome = shard_store.run(work).await.err().unwrap_or(Outcome::Done);
+            let outcome = shard_store.dispatch(work).await.err().unwrap_or(Outcome::Done);
             if outcome != Outcome::Done {
                 tracing::debug!(?outcome, "a checkpoint job failed");
             }
@@ -55,13 +65,25 @@ impl ShardStore {
         RunningJob { job, _task: AbortOnDropHandle::new(task), outcome: None }
     }
 
-    async fn run(&self, job: Job) -> Result<(), Outcome> {
+    async fn dispatch(&self, job: Job) -> Result<(), Outcome> {
+        let is_local = matches!(job, Job::Copy(_) | Job::Verify(_));
+        let (shard_store, host) = (self.clone(), Handle::current());
+        let work = async move { shard_store.run(job, &host).await };
+        if is_local {
+            work.await
+        } else {
+            run_on(&store_thread::handle().map_err(failed)?, work).await
+        }
+    }
+
+    /// A job that needs the store uses the local disk only on the `host`'s runtime.
+    async fn run(&self, job: Job, host: &Handle) -> Result<(), Outcome> {
         let run = self.0.config.run;
         match job {
             Job::Copy(source) => self.copy(source).await,
             Job::Verify(step) => self.verify(step).await,
-            Job::Upload { shard, bytes_per_s } => self.upload(shard, bytes_per_s).await,
-            Job::Download { shard, bytes_per_s } => self.download(shard, bytes_per_s).await,
+            Job::Upload { shard, bytes_per_s } => self.upload(shard, bytes_per_s, host).await,
+            Job::Download { shard, bytes_per_s } => self.download(shard, bytes_per_s, host).await,
             Job::Publish { manifest, retired, loss } => {
                 self.reported_store().await?.publish(&manifest, &retired, loss).await?;
                 // The store may have been unmounted in the meantime.
@@ -79,6 +101,13 @@ impl ShardStore {
                 let store = blocking(move || Store::open(&store)).await;
                 let store = store.map_err(|refusal| Outcome::StoreFailed(refusal.cause))?;
                 Ok(store.check_shards(&store.manifest(run, step).await?).await?)
+            }
+            Job::Confirm(manifest) => {
+                let confirmed = self.present_store().await?.confirm(&manifest).await;
+                if confirmed.is_err() {
+                    self.reported_store().await?;
+                }
+                Ok(confirmed?)
             }
             Job::Sweep { keep, retired } => {
                 Ok(self.reported_store().await?.sweep(run, &keep, &retired).await?)
@@ -105,27 +134,37 @@ impl ShardStore {
         Ok(())
     }
 
-    async fn upload(&self, shard: Shard, bytes_per_s: u64) -> Result<(), Outcome> {
+    async fn upload(&self, shard: Shard, bytes_per_s: u64, host: &Handle) -> Result<(), Outcome> {
         let (run, store) = (self.0.config.run, self.present_store().await?);
         // Skip a shard that was uploaded under an earlier leader. Do not skip it if there is a
         // manifest, because that checkpoint may be uploaded again for damage to this object.
         if store.has(run, &shard).await? && !store.is_published(run, shard.id.step).await? {
             return Ok(());
         }
-        let rate_limit = RateLimit::at(bytes_per_s).over(self.0.config.network.clone());
+        let rate_limit =
+            RateLimit::at(bytes_per_s).over(self.0.config.network.clone(), host.clone());
         let hasher = Arc::default();
-        let read = |range| self.read_out(shard, range, Arc::clone(&hasher)).map_err(failed);
+        let read = |range| {
+            let (shard_store, hasher) = (self.clone(), Arc::clone(&hasher));
+            run_on(host, async move { shard_store.read_out(shard, range, hasher).await })
+                .map_err(failed)
+        };
         store.upload(run, &shard, read, &rate_limit).await
     }
 
-    async fn download(&self, shard: Shard, bytes_per_s: u64) -> Result<(), Outcome> {
+    async fn download(&self, shard: Shard, bytes_per_s: u64, host: &Handle) -> Result<(), Outcome> {
         let (run, rate_limit) = (self.0.config.run, RateLimit::at(bytes_per_s));
         // A failure says something about the shard only if the store was there before and after.
         let downloaded = self.present_store().await?.download(run, &shard, &rate_limit).await;
         if downloaded.is_err() {
             self.reported_store().await?;
         }
-        let bytes = downloaded?;
+        let (shard_store, bytes) = (self.clone(), downloaded?);
+        run_on(host, async move { shard_store.keep_download(shard, bytes).await }).await;
+        Ok(())
+    }
+
+    async fn keep_download(&self, shard: Shard, bytes: Bytes) {
         let (shard_store, blocks) = (self.clone(), [bytes.clone()]);
         let write = move || shard_store.create_partial()?.append(&blocks);
         if self.persist_shard(shard, blocking(write).await, Arrival::Copied).await.is_err() {
@@ -134,15 +173,14 @@ impl ShardStore {
                 state.in_memory.insert(shard, bytes);
             });
         }
-        Ok(())
     }
 
     /// Returns the store after reporting the log IDs of its manifests. This comes before a manifest
     /// is written or removed, and before a shard is called damaged, because the log may have lost
     /// its last entries. If a log ID proves that, the leader stops the run.
-    async fn reported_store(&self) -> Result<&Store, Outcome> {
+    async fn reported_store(&self) -> Result<Store, Outcome> {
         let store = self.present_store().await?;
-        match self.0.manifests.lock().await.read(store, self.0.config.run).await {
+        match self.0.manifests.lock().await.read(&store, self.0.config.run).await {
             Ok(run) => self.change(|state| {
                 state.store_log_ids = run.into_iter().flat_map(|run| run.log_ids).collect();
             }),
@@ -154,20 +192,24 @@ impl ShardStore {
     }
 
     /// Returns the store after checking that it is the one that the log knows.
-    async fn present_store(&self) -> Result<&Store, Outcome> {
+    async fn present_store(&self) -> Result<Store, Outcome> {
         let (store, listed) = (self.durable().await?, self.0.state.lock().in_store.clone());
         store.check_present(self.0.config.run, &listed).await?;
         Ok(store)
     }
 
-    async fn durable(&self) -> Result<&Store, Outcome> {
-        let open = async {
-            let location = self.0.config.store.clone().ok_or("the run has no store")?;
-            // `spareline init` created the folder, so a missing one is an error and is not created
-            // here.
-            let store = blocking(move || Store::open(&location)).await;
-            Ok(store.map_err(|refusal| refusal.cause)?.with_hooks(self.0.config.hooks.clone()))
-        };
-        self.0.store.get_or_try_init(|| open).await.map_err(Outcome::StoreFailed)
+    async fn durable(&self) -> Result<Store, Outcome> {
+        let location = self.0.state.lock().store.clone();
+        let location = location.ok_or(Outcome::StoreFailed("the run has no store".into()))?;
+        let mut opened = self.0.store.lock().await;
+        if let Some((_, store)) = opened.as_ref().filter(|(at, _)| *at == location) {
+            return Ok(store.clone());
+        }
+        // `spareline init` created the folder, so a missing one is an error and is not created here.
+        let at = location.clone();
+        let store = blocking(move || Store::open(&at)).await;
+        let store = store.map_err(|refusal| Outcome::StoreFailed(refusal.cause))?;
+        let store = store.with_hooks(self.0.config.hooks.clone());
+        Ok(opened.insert((location, store)).1.clone())
     }
 }

@@ -29,6 +29,7 @@ pub struct Host {
     events: mpsc::UnboundedReceiver<ShardStoreEvent>,
     job_ids: u64,
     in_store: Vec<Step>,
+    store: Option<String>,
 }
 
 impl Host {
@@ -39,7 +40,6 @@ impl Host {
         let address = listener.local_address();
         let config = Config {
             run: RUN,
-            store: store.map(|store| store.display().to_string()),
             dir: dir.to_owned(),
             network,
             history: History::open(Some(&dir.join("history.jsonl"))).unwrap(),
@@ -55,7 +55,15 @@ impl Host {
             }
         });
         let peer = Peer { incarnation: Incarnation(0), address, trainer_port: 0 };
-        Self { shard_store, peer, dir: dir.to_owned(), events, job_ids: 0, in_store: Vec::new() }
+        Self {
+            shard_store,
+            peer,
+            dir: dir.to_owned(),
+            events,
+            job_ids: 0,
+            store: store.map(|store| store.display().to_string()),
+            in_store: Vec::new(),
+        }
     }
 
     async fn next(&mut self) -> ShardStoreEvent {
@@ -92,6 +100,7 @@ impl Host {
         self.shard_store.storage_task(StorageTask::Jobs {
             jobs: vec![(job_id, job)],
             in_store: self.in_store.clone(),
+            store: self.store.clone(),
         });
         let is_over = |job: &(_, Option<_>)| job.0 == job_id && job.1.is_some();
         self.until(|inventory| inventory.jobs.iter().any(is_over)).await.jobs.remove(0).1.unwrap()
@@ -320,6 +329,7 @@ async fn a_job_that_is_no_longer_listed_stops() {
     host.shard_store.storage_task(StorageTask::Jobs {
         jobs: vec![(JobId::default(), upload)],
         in_store: Vec::new(),
+        store: host.store.clone(),
     });
     assert_eq!(host.run(Job::Verify(Step(5))).await, Outcome::Done);
     tokio::time::sleep(Duration::from_secs(1)).await;
@@ -419,4 +429,35 @@ async fn a_host_finds_an_origin_only_while_it_is_whole() {
     let object = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).max().unwrap();
     fs::remove_file(object).unwrap();
     assert!(matches!(host.run(Job::FindOrigin(origin)).await, Outcome::Missing(_)));
+}
+
+/// A named pipe, whose readers hang until this is dropped.
+struct HungFile(PathBuf);
+
+impl Drop for HungFile {
+    fn drop(&mut self) {
+        let _writer = fs::File::options().read(true).write(true).open(&self.0);
+        let _ = fs::remove_file(&self.0);
+    }
+}
+
+#[test]
+fn a_store_that_hangs_takes_no_thread_of_the_local_disk() {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+        let [dir, store] = [(); 2].map(|()| tempdir().unwrap());
+        let hung = HungFile(store.path().join(format!("{RUN}/step-000000000005/manifest.json")));
+        fs::create_dir_all(hung.0.parent().unwrap()).unwrap();
+        assert!(std::process::Command::new("mkfifo").arg(&hung.0).status().unwrap().success());
+        let mut host = Host::start(dir.path(), None);
+        let origin = Origin { store: store.path().display().to_string(), run: RUN, step: Step(5) };
+        let jobs = vec![(JobId::default(), Job::FindOrigin(origin))];
+        host.shard_store.storage_task(StorageTask::Jobs { jobs, in_store: vec![], store: None });
+        let saves = async {
+            for step in 1..=5 {
+                host.save(step, 1000).await;
+            }
+        };
+        timeout(Duration::from_secs(60), saves).await.expect("the saves wait for the store");
+    });
 }

@@ -85,6 +85,8 @@ pub struct Checker {
     pub has_ended: bool,
     /// A replay has halted the run, and nobody has resumed it yet.
     pub is_halted: bool,
+    /// A staged test halts the run for its script.
+    pub expects_halt: bool,
 
     pub ledger: Rc<Ledger>,
     pub orders: Orders,
@@ -95,8 +97,6 @@ pub struct Checker {
     pub copies: BTreeMap<(Shard, Node), Time>,
     /// The same for the files of stored sums.
     pub sum_copies: BTreeSet<(SumFile, Node)>,
-    /// The shards that have left with drained machines.
-    pub drained_copies: BTreeSet<(Shard, Node)>,
     /// A shard whose copies are all in one rank or domain, and since when.
     pub crowded: Option<(Shard, Time)>,
     /// The processes that have got SIGTERM.
@@ -137,6 +137,8 @@ pub struct Checker {
     pub changes_plan: bool,
     /// The entry of the latest rewind.
     pub rewound_by: LogId,
+    /// The entry and the target of every rewind, on any branch.
+    pub rewinds: Vec<(LogId, Step)>,
     /// Whether random faults may make more disks bad than the run is promised to survive.
     pub may_exceed_budget: bool,
 }

@@ -44,7 +44,7 @@ impl World {
         }
         let identity = Identity {
             name: host.name.clone(),
-            domain: format!("d{}", host.domain),
+            domain: format!("d{}", if self.shape.names_one_domain { 0 } else { host.domain }),
             machine: format!("d{}m{}", host.domain, host.chassis),
             machine_hosts: self.shape.machine_size,
             run_name: None,
@@ -59,6 +59,7 @@ impl World {
         host.machine = Some(Host::new(Config {
             identity,
             model,
+            job: host.job.clone(),
             remembered: foreign.or(host.disk.remembered),
             exchange: (!self.shape.own_exchange).then_some(spareline_all_reduce::over_tcp),
         }));
@@ -192,7 +193,7 @@ impl World {
                 disk.remembered = disk.remembered.map(|(run, _)| (run, log_id));
             }
             Effect::Record(log_id, record) => self.check_record(node, log_id, &record),
-            Effect::FinalState { is_main_group } => self.give_result(node, is_main_group),
+            Effect::FinalState { is_main_group, .. } => self.give_result(node, is_main_group),
             Effect::End(ending) => {
                 self.check_ending(node, &ending);
                 let delay = self.rng.between(ms(1), ms(300));

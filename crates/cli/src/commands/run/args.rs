@@ -2,6 +2,7 @@
 
 use std::{ffi::OsString, path::PathBuf};
 
+use spareline_net::{Role, Security};
 use spareline_protocol::{Refusal, RunSpec, StoredSumsMode};
 
 use crate::{commands::checkpoint::FromStore, machine::HOSTS_MAX};
@@ -9,7 +10,8 @@ use crate::{commands::checkpoint::FromStore, machine::HOSTS_MAX};
 /// Train a PyTorch script on this machine, and restart whatever dies.
 ///
 /// It begins a new run only if the folder does not exist yet, and the store lacks a run of that
-/// name. Running it again on the same folder resumes the run, with the settings that it had. Ctrl-C
+/// name. Running it again on the same folder resumes the run, with the settings that it had,
+/// unless it is held, has halted or has finished. Ctrl-C
 /// finishes the step and saves; a second one stops at once.
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -52,6 +54,9 @@ pub struct Args {
     /// Pin the first checkpoint at or after each multiple of this step; 0 pins none [default: 0]
     #[arg(long, value_name = "STEPS")]
     pin_every: Option<u64>,
+    /// Let a run go on that is held, has halted or has finished early, as `spareline resume` does
+    #[arg(long)]
+    pub(super) resume: bool,
     /// Resume the run with the hyperparameters that the script has now
     #[arg(long)]
     pub(super) new_settings: bool,
@@ -71,6 +76,9 @@ pub struct Args {
     /// Any other key of [run], as in --set checks.max_grad_norm=50
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
+    /// Let only the holders of these credentials talk to the run, and not every user of the machine
+    #[arg(long, env = "SPARELINE_CREDENTIALS", value_name = "DIR")]
+    pub(super) credentials: Option<PathBuf>,
     /// The interpreter for the script
     #[arg(long, env = "SPARELINE_PYTHON", default_value = "python3", value_name = "PROGRAM")]
     pub(super) python: PathBuf,
@@ -91,6 +99,9 @@ impl Args {
         if !script.is_file() {
             let cause = format!("there is no script at {}", script.display());
             return Err(Refusal::new(cause, "put the script after spareline's own options"));
+        }
+        for role in Role::ALL {
+            Security::from_flags(self.credentials.as_deref(), role, false)?;
         }
         if ![1, 3, 5].contains(&self.coordinators) {
             let cause = format!("--coordinators is {}", self.coordinators);
@@ -121,6 +132,7 @@ impl Args {
             ..before
         };
         let spec = self.set.iter().try_fold(spec, |spec, pair| crate::config::set(spec, pair))?;
+        let spec = crate::config::with_absolute_store(spec)?;
         spec.validate()?;
         let hosts = spec.slot_count() as u64 + u64::from(self.spares(&spec));
         if hosts > HOSTS_MAX {

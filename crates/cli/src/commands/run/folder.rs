@@ -3,18 +3,21 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io,
     path::{self, Path, PathBuf},
 };
 
 use anyhow::Context;
 use serde_json::Value;
-use spareline_coordinator::admin::{Span, write_steps};
+use spareline_coordinator::{
+    admin::{Span, write_steps},
+    assume_former_place, check_place,
+};
 use spareline_node::{
     local::{Listing, Port},
     write_atomically,
 };
-use spareline_protocol::{ConfigFile, Refusal, RunSpec};
+use spareline_protocol::{ConfigFile, Refusal, RunId, RunSpec};
+use spareline_store::{Store, is_same_store};
 
 use super::Args;
 use crate::config;
@@ -29,8 +32,11 @@ const UNINITIALIZED: &str = "uninitialized";
 pub struct RunFolder {
     path: PathBuf,
     pub spec: RunSpec,
+    run_id: Option<String>,
     /// Each coordinator's address, by name.
     pub coordinators: BTreeMap<String, String>,
+    /// Whether this command is the first to pass `--accept-divergence`.
+    pub newly_accepts_divergence: bool,
     /// The hosts that `nodes.json` listed before this command started, without their processes.
     earlier_hosts: Vec<Value>,
     _ports: Vec<Port>,
@@ -39,23 +45,53 @@ pub struct RunFolder {
 
 impl RunFolder {
     pub async fn open(args: &Args) -> anyhow::Result<Self> {
-        let path = path::absolute(&args.dir)?;
+        let given = path::absolute(&args.dir)?;
+        spareline_node::check_path(&given)?;
+        let path = given.canonicalize().unwrap_or(given.clone());
         let mut before = saved_config(&path)?;
+        let former = former_path(&path).filter(|former| *former != path);
+        // The first release wrote an absolute path even for a store inside the folder.
+        if let Some(store) = before.run.as_mut().and_then(|spec| spec.store.as_mut())
+            && inside(store, &path).is_none()
+            && let Some(inside) = former.as_ref().and_then(|former| inside(store, former))
+        {
+            *store = path.join(inside).display().to_string();
+        }
         if path.join(UNINITIALIZED).exists() {
             // Nothing has trained, so the flags of the attempt that failed do not bind this one.
-            before.run = None;
+            (before.run, before.run_id) = (None, None);
         } else if before.run.is_none() && path.exists() {
             return Err(not_made_here(&path).into());
         }
         let store = Some(path.join("store").to_string_lossy().into_owned());
-        // A host that is still restarting when the run stops must not begin it again.
-        let fresh = RunSpec { groups: 2, store, new_hosts_resume: false, ..RunSpec::default() };
+        let fresh = RunSpec { groups: 2, store, ..RunSpec::default() };
         let mut spec = args.spec(before.run.clone().unwrap_or(fresh))?;
         match &before.run {
-            Some(before) => check_same_run(before, &spec)?,
+            Some(earlier) => {
+                check_same_run(earlier, &spec)?;
+                args.from_store.check(earlier.origin.as_ref()).await?;
+                check_new_store(earlier, &spec, before.run_id.as_deref()).await?;
+            }
             None => args.from_store.apply(&mut spec, &path).await?,
         }
         let lock = lock(&path)?;
+        let newly_accepts_divergence =
+            spec.accept_divergence && before.run.as_ref().is_some_and(|it| !it.accept_divergence);
+
+        // Every way to spell the folder must give the default store the same location.
+        let path = path.canonicalize()?;
+        if let Some(inside) = spec.store.as_ref().and_then(|it| inside(it, &given)) {
+            spec.store = Some(path.join(inside).display().to_string());
+        }
+        for (former, name) in
+            former.iter().flat_map(|it| before.coordinators.keys().map(move |name| (it, name)))
+        {
+            let node = Path::new("nodes").join(name);
+            assume_former_place(&path.join(&node), &former.join(&node))?;
+        }
+        for name in before.coordinators.keys().filter(|_| before.run.is_some()) {
+            check_place(&path.join("nodes").join(name), spec.store.as_deref())?;
+        }
 
         let mut coordinators = before.coordinators;
         if coordinators.is_empty() {
@@ -69,7 +105,17 @@ impl RunFolder {
             ports.push(port);
         }
         let earlier_hosts = earlier_hosts(&path);
-        let folder = Self { path, spec, coordinators, earlier_hosts, _ports: ports, _lock: lock };
+        let run_id = before.run_id;
+        let folder = Self {
+            path,
+            spec,
+            run_id,
+            coordinators,
+            newly_accepts_divergence,
+            earlier_hosts,
+            _ports: ports,
+            _lock: lock,
+        };
         folder.describe().with_context(|| format!("cannot write to {}", folder.path.display()))?;
         Ok(folder)
     }
@@ -79,8 +125,14 @@ impl RunFolder {
             fs::create_dir_all(self.path.join(part))?;
         }
         let spec = &self.spec;
-        let config =
-            ConfigFile { run: Some(spec.clone()), coordinators: self.coordinators.clone() };
+        // A store inside the folder is copied and moved with it.
+        let relative = spec.store.as_ref().and_then(|store| inside(store, &self.path));
+        let store = relative.map(|it| it.display().to_string()).or(spec.store.clone());
+        let config = ConfigFile {
+            run_id: self.run_id.clone(),
+            run: Some(RunSpec { store, ..spec.clone() }),
+            coordinators: self.coordinators.clone(),
+        };
         write_atomically(&self.config(), toml::to_string(&config)?.as_bytes())?;
         let run = spareline_audit::Run {
             name: spec.name.clone(),
@@ -98,9 +150,12 @@ impl RunFolder {
     }
 
     /// From here on, coordinators with empty folders mean lost data, and never a new run.
-    pub fn mark_as_begun(&self) -> io::Result<()> {
+    pub fn mark_as_begun(&mut self, run: RunId) -> anyhow::Result<()> {
+        // Another run may get this one's ports, and most have the same name.
+        self.run_id = Some(run.to_string());
+        self.describe()?;
         fs::remove_file(self.path.join(UNINITIALIZED))?;
-        File::open(&self.path)?.sync_all()
+        Ok(File::open(&self.path)?.sync_all()?)
     }
 
     pub fn config(&self) -> PathBuf {
@@ -148,6 +203,37 @@ fn earlier_hosts(path: &Path) -> Vec<Value> {
     nodes
 }
 
+/// Where the folder was when its nodes were last listed.
+fn former_path(path: &Path) -> Option<PathBuf> {
+    let nodes: Vec<Value> = serde_json::from_slice(&fs::read(path.join(NODES)).ok()?).ok()?;
+    Some(Path::new(nodes.first()?["dir"].as_str()?).ancestors().nth(2)?.into())
+}
+
+/// The store's path within the folder, if it is there.
+fn inside(store: &str, folder: &Path) -> Option<PathBuf> {
+    let rest = Path::new(store).strip_prefix(folder).ok()?;
+    let is_plain = rest.components().all(|it| matches!(it, path::Component::Normal(_)));
+    (is_plain && rest != Path::new("")).then(|| rest.into())
+}
+
+/// Keeps a mistyped `--store` out of the folder's file.
+async fn check_new_store(before: &RunSpec, now: &RunSpec, id: Option<&str>) -> anyhow::Result<()> {
+    let Some((before, now)) = before.store.as_ref().zip(now.store.as_ref()) else { return Ok(()) };
+    if is_same_store(before, now) {
+        return Ok(());
+    }
+    // The first release did not note the id. The coordinators then look for the run.
+    let is_it = |run: &RunId| id.is_none_or(|id| id == run.to_string());
+    match Store::open(now) {
+        Ok(store) if store.runs().await?.iter().any(is_it) => Ok(()),
+        _ => Err(Refusal::new(
+            format!("--store is {now}, but the run in this folder has {before}"),
+            "leave it out to resume that run, copy the store there first, or pass a new folder as --dir",
+        )
+        .into()),
+    }
+}
+
 fn saved_config(path: &Path) -> Result<ConfigFile, Refusal> {
     let has = |name: &str| path.join(name).exists();
     match [CONFIG, "run.json", NODES, "steps.jsonl"].into_iter().find(|name| has(name)) {
@@ -168,7 +254,6 @@ fn check_same_run(before: &RunSpec, now: &RunSpec) -> Result<(), Refusal> {
             ("groups", spec.groups.to_string()),
             ("hosts-per-group", spec.hosts_per_group.to_string()),
             ("seed", spec.seed.to_string()),
-            ("store", spec.store.clone().unwrap_or_default()),
         ]
     };
     match settings(before).into_iter().zip(settings(now)).find(|(before, now)| before != now) {
@@ -193,16 +278,11 @@ fn not_made_here(path: &Path) -> Refusal {
     )
 }
 
-fn make_if_missing(path: &Path) -> io::Result<()> {
-    if !path.exists() {
-        fs::create_dir_all(path)?;
-        File::create(path.join(UNINITIALIZED))?;
-    }
-    Ok(())
-}
-
 fn lock(path: &Path) -> Result<File, Refusal> {
-    let file = make_if_missing(path).and_then(|()| File::create(path.join(LOCK)));
+    let is_new = !path.exists();
+    spareline_node::private_folder(path)?;
+    let mark = if is_new { File::create(path.join(UNINITIALIZED)).map(drop) } else { Ok(()) };
+    let file = mark.and_then(|()| File::create(path.join(LOCK)));
     let file = file.map_err(|error| {
         let cause = format!("cannot use {} for the run: {error}", path.display());
         Refusal::new(cause, "pass a folder that this user may write to as --dir")

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::anyhow;
 use spareline_coordinator::{
-    admin::{Client, Init},
+    admin::{Client, Error, Init, Initialized},
     status::{Condition, Detail, State, Status},
 };
 use spareline_net::{Network, Role, Security};
@@ -24,7 +24,7 @@ use super::{
 use crate::{
     commands::{checkpoint::verify_without_hosts, init, steer},
     exit::Exit,
-    machine::{HOSTS_MAX, Machine, Node, Script, TICK, check_script, give_up},
+    machine::{HOSTS_MAX, Machine, Node, Script, TICK, give_up},
     options::Cluster,
 };
 
@@ -39,11 +39,15 @@ pub struct Supervisor<'a> {
     folder: RunFolder,
     client: Client,
     status: Status,
+    /// Whether a leader has given that status since the processes were last looked at.
+    is_status_fresh: bool,
     progress: Progress,
     /// The status pages, and the `MASTER_PORT` of each group and of each spare.
     ports: Vec<Port>,
     /// Whether a step has committed since this command began.
     has_trained: bool,
+    /// Whether the log knows that the next hosts are a new job. None starts before that.
+    is_announced: bool,
 }
 
 /// How far Ctrl-C has got.
@@ -62,13 +66,17 @@ impl<'a> Supervisor<'a> {
         let ports = ports.collect::<Result<Vec<_>, _>>()?;
         let (masters, pages) = ports.split_at(groups + spares);
         let coordinators = folder.coordinators.keys().zip(pages);
-        let coordinators = coordinators.map(|(name, page)| nodes::coordinator(&folder, name, page));
+        let coordinators =
+            coordinators.map(|(name, page)| nodes::coordinator(&folder, args, name, page));
         let script = nodes::script(&folder, args);
         let slots = folder.spec.slots().map(|slot| (Some(slot), &masters[slot.group.index()]));
         let hosts = slots.chain(masters[groups..].iter().map(|port| (None, port))).enumerate();
         let hosts = hosts.map(|(index, (slot, port))| nodes::host(&script, index, slot, port));
         let nodes = coordinators.chain(hosts).collect::<anyhow::Result<Vec<_>>>()?;
-        let network = Network::new("run", Security::from_flags(None, Role::Operator, false)?);
+        let network = Network::new(
+            "run",
+            Security::from_flags(args.credentials.as_deref(), Role::Operator, false)?,
+        );
         let client = Client::new(folder.coordinators.values().cloned().collect(), network);
         if let Some(http) = &nodes[0].listing.http {
             eprintln!("status page: {http}");
@@ -78,9 +86,11 @@ impl<'a> Supervisor<'a> {
             args,
             machine: Machine::new(nodes, client.clone(), false),
             script,
+            is_announced: folder.is_new(),
             folder,
             client,
             status: Status::default(),
+            is_status_fresh: false,
             progress: Progress::default(),
             ports,
             has_trained: false,
@@ -95,7 +105,11 @@ impl<'a> Supervisor<'a> {
             self.initialize().await?;
         } else if self.args.new_settings || self.args.rewind_to.is_some() {
             let change = change_plan(
-                self.folder.config(),
+                Cluster {
+                    config: Some(self.folder.config()),
+                    credentials: self.args.credentials.clone(),
+                    ..Cluster::default()
+                },
                 self.folder.nodes(),
                 self.args.rewind_to,
                 self.args.new_settings,
@@ -129,8 +143,9 @@ impl<'a> Supervisor<'a> {
     /// hold a committed step.
     async fn initialize(&mut self) -> anyhow::Result<()> {
         let client = self.client.clone();
-        init::explain(self.without_hosts(client.init(Init::within(INIT_TIMEOUT))).await?)?;
-        Ok(self.folder.mark_as_begun()?)
+        let outcome = self.without_hosts(client.init(Init::within(INIT_TIMEOUT))).await?;
+        let (Initialized::Now(run) | Initialized::Earlier(run)) = init::explain(outcome)?;
+        self.folder.mark_as_begun(run)
     }
 
     /// Keeps only the coordinators running until a request to them is answered.
@@ -141,17 +156,16 @@ impl<'a> Supervisor<'a> {
             if let Ok(outcome) = tokio::time::timeout(TICK, &mut request).await {
                 return Ok(outcome);
             }
-            for (index, exit) in self.machine.reap() {
-                self.on_exit(index, exit)?;
-            }
+            let exits = self.machine.reap();
+            self.follow(&exits)?;
         }
     }
 
     async fn supervise(&mut self) -> anyhow::Result<Exit> {
         let mut signals = StopSignals::listen()?;
         let mut stop = Stop::NotAsked;
-        while !self.machine.hosts().all(Node::has_ended) {
-            self.start_due(|_| true)?;
+        while !(self.machine.is_done() && self.is_status_fresh) {
+            self.start_due(if self.is_announced { |_| true } else { |node| !node.is_host() })?;
             let is_signalled = tokio::select! {
                 () = tokio::time::sleep(TICK) => false,
                 () = signals.next() => true,
@@ -161,6 +175,7 @@ impl<'a> Supervisor<'a> {
                 None => return Ok(Exit::Interrupted),
             }
             self.poll().await?;
+            self.announce().await;
         }
         if !self.machine.has_run_stopped() {
             return Err(anyhow!(
@@ -169,11 +184,24 @@ impl<'a> Supervisor<'a> {
                 self.status.summary
             ));
         }
-        steer::check_saved(&self.status)?;
         if stop != Stop::NotAsked {
-            return Ok(Exit::Interrupted);
+            return steer::check_saved(&self.status).map(|()| Exit::Interrupted);
         }
-        check_script(&self.status).map(|()| Exit::Success)
+        self.machine.verdict(&self.status, steer::check_saved).map(|()| Exit::Success)
+    }
+
+    /// Tells the leader, once there is one, that somebody has started this job.
+    async fn announce(&mut self) {
+        if self.is_announced || !self.status.current {
+            return;
+        }
+        let is_accepted =
+            self.status.state == State::Halted && self.folder.newly_accepts_divergence;
+        let command =
+            if self.args.resume || is_accepted { Command::Resume } else { Command::NewJob };
+        // A refusal means that an operator has just steered the run, which stands.
+        self.is_announced =
+            !matches!(self.client.command(command).await, Err(Error::Unavailable(_)));
     }
 
     /// Stops the run cleanly after Ctrl-C. Returns `None` once nothing is to be gained by waiting.
@@ -187,8 +215,7 @@ impl<'a> Supervisor<'a> {
             (_, true) => None,
             (Stop::AfterThisStep, _) if is_stuck(&self.status) => {
                 eprintln!("the step is stuck, so the run stops without it");
-                self.client.command(Command::Hold { after: Some(self.status.step) }).await.ok()?;
-                self.client.command(Command::Stop).await.ok().map(|()| Stop::WithoutThisStep)
+                self.client.command(Command::StopNow).await.ok().map(|()| Stop::WithoutThisStep)
             }
             // The hosts may be hung.
             (Stop::WithoutThisStep, _) if self.status.state == State::Stopped => None,
@@ -209,9 +236,11 @@ impl<'a> Supervisor<'a> {
 
     async fn poll(&mut self) -> anyhow::Result<()> {
         let exits = self.machine.reap();
+        self.is_status_fresh = false;
         if let Ok(status) =
             self.client.clone().with_timeout(STATUS_TIMEOUT).status(Detail::Hosts).await
         {
+            self.is_status_fresh = status.current;
             self.observe(status);
         }
         if self.status.has_no_log {
@@ -225,12 +254,8 @@ impl<'a> Supervisor<'a> {
         if !exits.is_empty() {
             self.publish()?;
         }
-        for (index, exit) in exits {
-            self.on_exit(index, exit)?;
-        }
-        self.follow_resize().await?;
-        self.machine.end_stragglers(&self.status);
-        Ok(())
+        self.follow(&exits)?;
+        self.follow_resize().await
     }
 
     /// Starts or stops hosts until there are as many as the run's present number of groups needs.
@@ -287,8 +312,9 @@ impl<'a> Supervisor<'a> {
         self.status = status;
     }
 
-    fn on_exit(&mut self, index: usize, exit: ExitStatus) -> anyhow::Result<()> {
-        self.machine.on_exit(index, exit, &self.status)?;
+    fn follow(&mut self, exits: &[(usize, ExitStatus)]) -> anyhow::Result<()> {
+        self.machine.follow(&self.status, exits)?;
+        let Some(&(index, exit)) = exits.last() else { return Ok(()) };
         // Somebody is probably waiting at the terminal, so a script that cannot even start is
         // retried only once for each host.
         if !self.has_trained && self.machine.failed_starts > self.machine.hosts().count() {
@@ -300,12 +326,11 @@ impl<'a> Supervisor<'a> {
 
 /// Rewinds a run whose hosts have not started yet, or lets them bring new settings, and resumes it.
 async fn change_plan(
-    config: PathBuf,
+    cluster: Cluster,
     hosts_dir: PathBuf,
     rewind_to: Option<u64>,
     new_settings: bool,
 ) -> anyhow::Result<()> {
-    let cluster = Cluster { config: Some(config), ..Cluster::default() };
     let client = cluster.client()?.with_timeout(INIT_TIMEOUT);
     if let Some(to) = rewind_to {
         // A run that was killed has not ended, and only one that has can be rewound without hosts.

@@ -76,11 +76,15 @@ impl Leader {
         self.fence(now, run_state, &mut suspicions)
             .or_else(|| self.transfers.decide(self.sessions.view(now, run_state)))
             .or_else(|| review::check_early(self.sessions.view(now, run_state)))
+            .or_else(|| self.log_script(now, run_state))
             .or_else(|| self.admit(now, run_state))
             .or_else(|| self.review_sums(now, run_state))
             .or_else(|| self.finish_hold(now, run_state))
             .or_else(|| self.restore(now, run_state))
-            .or_else(|| self.schedule(now, run_state, &suspicions))
+            .or_else(|| {
+                suspicions.extend(review::wants_spares(self.sessions.view(now, run_state)));
+                self.schedule(now, run_state, &suspicions)
+            })
             .or_else(|| self.unpause(now, run_state))
     }
 
@@ -236,7 +240,7 @@ impl Leader {
     fn finish_hold(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
         let view = self.sessions.view(now, run_state);
         let step = run_state.position();
-        let stop = Entry::Hold { after: run_state.committed(), then_stop: true };
+        let stop = Entry::StopAfter(run_state.committed());
         let is_asked_to_stop = run_state.hold().is_some_and(|hold| hold.then_stop);
         if !run_state.is_held() {
             // A paused run will not reach the step that a stop is waiting for, so it stops where it
@@ -272,15 +276,23 @@ impl Leader {
             return None;
         }
         self.checkpoint_manager.request_save();
+        let is_new = self.stopping_since.is_none();
+        let is_store_settled = self.with_cluster(now, run_state, |it, cluster| {
+            if is_new {
+                it.begin_stop(cluster);
+            }
+            it.has_settled_store(cluster)
+        });
+        let view = self.sessions.view(now, run_state);
         let began =
             self.checkpoint_manager.progressed_at().max(*self.stopping_since.get_or_insert(now));
         // A vote that can still be had is waited for like the save, because nothing is saved without it.
         let may_save = is_settled || last_vote::has_voters(view);
         let timeout =
             if may_save { view.timeouts().final_save } else { view.heartbeat_timeout * 2 };
-        let is_over = is_saved && is_settled && is_retired
+        let is_over = is_saved && is_settled && is_retired && is_store_settled
             || now > began + timeout + view.timing().step.get() * 2;
-        is_over.then(|| Entry::Stop { main_group: last_vote::main_group(view) })
+        is_over.then(|| last_vote::stop(view))
     }
 
     fn last_vote(&mut self, now: Now, run_state: &RunState) -> Option<DigestCheck> {
@@ -293,9 +305,11 @@ impl Leader {
             let hosts = run_state.assignments().hosts();
             hosts.for_each(|(host, _)| self.discard_if_outvoted(run_state, host));
         }
+        let state = (run_state.restore(), run_state.position());
+        self.last_vote_began.take_if(|(other, _)| *other != state);
+        let (_, since) = *self.last_vote_began.get_or_insert((state, now));
         let view = self.sessions.view(now, run_state);
-        let is_overdue = |since| now > since + view.heartbeat_timeout + view.timing().step.get();
-        last_vote::tally(view, self.stopping_since.is_some_and(is_overdue))
+        last_vote::tally(view, now > since + view.heartbeat_timeout + view.timing().step.get())
     }
 
     /// Gives vacant slots to spares, and prepares replacements for hosts that are to leave.

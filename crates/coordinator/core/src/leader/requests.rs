@@ -2,12 +2,15 @@
 //! and decides on its next wake.
 
 use spareline_protocol::{
-    Activity, Blocker, Command, Ending, HostId, Incarnation, Now, PassOutcome, Passes, PlanChange,
-    Refusal, Report, Request, Vote,
+    Activity, Blocker, Command, Ending, HostId, Incarnation, IssuedCommand, Now, PassOutcome,
+    Passes, PlanChange, Refusal, Report, Request, Vote,
 };
 
-use super::{Action, CommandId, Leader, LinkId, settings::check_new_settings};
-use crate::run_state::{Entry, FailedUpdate, Role, RunState, Tier};
+use super::{Action, CommandId, Leader, LinkId, PendingRewind, settings::check_new_settings};
+use crate::{
+    checkpointing::CheckpointManager,
+    run_state::{Entry, FailedUpdate, Role, RunState, Tier},
+};
 
 const COMMANDS_WAITING_MAX: usize = 4096;
 
@@ -153,13 +156,22 @@ impl Leader {
         }
     }
 
-    pub(crate) fn on_command(&mut self, run_state: &RunState, id: CommandId, command: Command) {
-        let entry = match command {
-            _ if self.commands.len() >= COMMANDS_WAITING_MAX => {
-                Err(Refusal::unavailable("too many commands are waiting", "try again in a moment"))
-            }
+    pub(crate) fn on_command(
+        &mut self,
+        run_state: &RunState,
+        id: CommandId,
+        issued: IssuedCommand,
+    ) {
+        let is_full = self.commands.len() >= COMMANDS_WAITING_MAX;
+        let busy =
+            || Refusal::unavailable("too many commands are waiting", "try again in a moment");
+        if let Some(answer) = run_state.settled_answer(&issued).or(is_full.then(|| Err(busy()))) {
+            return self.actions.push(Action::Answer(id, answer));
+        }
+        let entry = match issued.command.clone() {
             Command::Save => {
                 self.checkpoint_manager.request_save();
+                self.with_cluster(self.now(), run_state, CheckpointManager::confirm_store);
                 return self.actions.push(Action::Answer(id, Ok(())));
             }
             // If the log lists nothing in the store, this only declares the store new.
@@ -169,6 +181,7 @@ impl Leader {
             Command::ForgetStore => Ok(Entry::ForgetStore),
             Command::Hold { after } => Ok(run_state.hold_entry(after, false)),
             Command::Stop => Ok(run_state.hold_entry(None, true)),
+            Command::StopNow => Ok(run_state.hold_entry(Some(run_state.committed()), true)),
             Command::ScriptFailed(error) => {
                 match self.script_errors.note(self.now(), run_state, error) {
                     // A run that is being saved or has ended needs no halt.
@@ -182,9 +195,17 @@ impl Leader {
                 self.script_errors.note_evaluated(&block);
                 return self.actions.push(Action::Answer(id, Ok(())));
             }
+            Command::Epilogue { end, news } => {
+                match self.epilogue.note(self.now(), run_state, end, news) {
+                    Some(entry) => Ok(entry),
+                    None => return self.actions.push(Action::Answer(id, Ok(()))),
+                }
+            }
             Command::Resume => Ok(Entry::Resume),
-            Command::Plan(PlanChange::Rewind { to, earlier_rewinds }) => {
-                match self.on_rewind(run_state, id, to, earlier_rewinds).transpose() {
+            Command::NewJob => Ok(Entry::NewJob),
+            Command::Plan(PlanChange::Rewind { to }) => {
+                let rewind = PendingRewind { id, to, seen: issued.seen };
+                match self.on_rewind(run_state, rewind).transpose() {
                     Some(entry) => entry,
                     None => return self.wake_now(),
                 }
@@ -201,10 +222,7 @@ impl Leader {
                 .and_then(|host| self.check_drain(run_state, host).map(|()| Entry::Drain(host))),
             Command::ForceOut { host } => run_state.host_named(&host).map(Entry::ForceOut),
         };
-        match entry {
-            Ok(entry) => self.commands.push_back((id, entry)),
-            Err(refusal) => self.actions.push(Action::Answer(id, Err(refusal))),
-        }
+        self.commands.push_back((id, Entry::Command { issued, decision: entry.map(Box::new) }));
         self.wake_now();
     }
 }

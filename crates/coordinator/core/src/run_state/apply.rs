@@ -6,8 +6,8 @@ use spareline_protocol::{
 };
 
 use super::{
-    Baseline, CatalogChange, CatalogEntry, Change, Entry, Fault, FaultRecord, Hold, Membership,
-    PlacedShard, Review, Role, RunState, SkipReason, SkippedBatch, VoteResult, WrittenSum,
+    Baseline, CatalogChange, CatalogEntry, Change, Entry, Fault, FaultRecord, Membership,
+    PlacedShard, Review, Role, RunState, Site, SkipReason, SkippedBatch, VoteResult, WrittenSum,
 };
 use crate::placement::Move;
 
@@ -22,9 +22,14 @@ impl RunState {
     pub fn apply(&mut self, log_id: LogId, entry: Entry) -> Vec<Change> {
         assert!(log_id.index > self.log_id.index, "entries are applied once, in order");
         self.log_id = log_id;
-        let mut changes = Vec::new();
+        self.changes_of(entry)
+    }
+
+    pub(super) fn changes_of(&mut self, entry: Entry) -> Vec<Change> {
+        let (log_id, mut changes) = (self.log_id, Vec::new());
         let out = &mut changes;
         match entry {
+            Entry::Command { issued, decision } => return self.apply_command(issued, decision),
             Entry::Join { hosts, model } => {
                 self.model = self.model.take().or(model);
                 hosts.iter().for_each(|identity| self.note_launch(identity));
@@ -58,8 +63,8 @@ impl RunState {
                 self.set_participants(self.participants.clone(), true, out);
             }
             // The checkpoint is refused if two copies of a shard are no longer apart. A host may
-            // have changed its slot, or a second domain may have joined, since the entry was
-            // proposed.
+            // have changed its slot or been dismissed, or a second machine may have joined, since
+            // the entry was proposed.
             Entry::Catalog(CatalogEntry::Complete { shards, .. }) if !self.are_apart(&shards) => {}
             Entry::ForgetStore => self.catalog.forget_store(),
             Entry::Catalog(entry) => {
@@ -76,15 +81,24 @@ impl RunState {
             Entry::Drain(host) => self.assignments.drain(host, false),
             Entry::ForceOut(host) => self.assignments.drain(host, true),
             Entry::LastStep(step) => {
-                self.last_step = Some(step);
+                self.set_last_step(Some(step));
                 self.set_participants(self.participants.clone(), false, out);
             }
+            Entry::NoLastStep => self.set_last_step(None),
             Entry::Hold { after, then_stop } => {
-                self.hold = Some(Hold { after, then_stop });
+                if then_stop {
+                    self.stop_after(after, true)
+                } else {
+                    self.hold_after(after)
+                }
+                self.set_participants(self.participants.clone(), false, out);
+            }
+            Entry::StopAfter(step) => {
+                self.stop_after(step, false);
                 self.set_participants(self.participants.clone(), false, out);
             }
             Entry::Finish(step) if step == self.committed() => {
-                (self.finishing, self.stops_outdated_until) = (true, step);
+                self.finish(step);
                 self.set_participants(GroupSet::default(), true, out);
             }
             Entry::Plan(change) => self.change_plan(change, out),
@@ -132,23 +146,22 @@ impl RunState {
             }
             Entry::CancelTransfer => self.cancel_transfer(out),
             Entry::End(ending) => self.end(ending, out),
-            Entry::Stop { main_group } => {
+            Entry::Stop { main_group, with_result } => {
                 let step = self.position;
                 let ending = if self.finishing { Ending::Finished } else { Ending::Stopped };
-                self.end(ending(step), out);
+                self.note_end(main_group, &with_result);
+                self.dismiss_all(ending(step), out);
+                let updates = step.0 - self.steps.rewinds().unused_steps(step);
+                let finished_after = self.is_finished().then_some(updates);
                 let digests = self.steps.digests(step).map(Vec::from);
-                self.final_state = digests.map(|digests| FinalState { step, digests, main_group });
+                self.final_state =
+                    digests.map(|digests| FinalState { step, digests, main_group, finished_after });
             }
-            Entry::Resume => {
-                if let Some(ending) = self.ending.take() {
-                    self.last_step = None;
-                    self.reviews.forgiven_skips = self.steps.skipped().len();
-                    self.reviews.back_offs = 0;
-                    self.finishing &= !matches!(ending, Ending::Finished(_));
-                }
-                self.hold = None;
-                out.push(Change::Resumed);
-            }
+            Entry::Epilogue { end, news } => self.note_epilogue(end, news, out),
+            Entry::Resume => self.resume(out),
+            Entry::NewJob => self.announce_job(),
+            Entry::Reopen => self.reopen(out),
+            Entry::Script { script, is_of_new_job } => self.note_script(script, is_of_new_job, out),
             Entry::Begin { .. }
             | Entry::Reconfigure { .. }
             | Entry::Commit { .. }
@@ -181,10 +194,13 @@ impl RunState {
     }
 
     fn are_apart(&self, shards: &[PlacedShard]) -> bool {
-        let hosts = self
-            .assignments
-            .hosts()
-            .map(|(_, it)| (it.domain, it.role.target_slot().map(|at| at.rank)));
+        let hosts = self.assignments.hosts().map(|(_, it)| Site {
+            domain: it.domain,
+            machine: it.machine,
+            rank: it.role.target_slot().map(|at| at.rank),
+            is_dismissed: it.role == Role::Dismissed,
+            is_gone: self.catalog.gone().contains(&it.peer.incarnation),
+        });
         super::are_apart(shards, self.spec.hosts_per_group, &Vec::from_iter(hosts))
     }
 
@@ -229,7 +245,10 @@ impl RunState {
                 out.extend((step == self.committed()).then_some(change));
             }
         }
-        self.reviews.baseline.update(Baseline::of_step(batch_norms, loss));
+        let (figures, is_alone) =
+            (Baseline::of_step(batch_norms, loss), self.participants.len() < 2);
+        self.reviews.baseline.update(figures, self.spec.checks.outlier_factor, is_alone);
+        self.reviews.opinions.clear();
         (self.reviews.retry, self.reviews.back_offs) = (0, 0);
         let oldest_checkpoint = self.catalog.oldest_step().unwrap_or_default();
         self.steps.forget_digests_before(oldest_checkpoint.min(self.stored_sums.retired()));
@@ -284,17 +303,29 @@ impl RunState {
             Review::Sample { early_by, .. } => {
                 (self.reviews.sampled_at, self.reviews.sampled_early_by) = (step, *early_by);
             }
-            Review::Close { confirmed, inconclusive } => {
+            Review::Close { confirmed, inconclusive, noisy, noise } => {
                 self.reviews.unexplained_at = (!inconclusive.is_empty()).then_some(step);
                 self.reviews.counts.inconclusive += inconclusive.len() as u64;
                 confirmed.iter().for_each(|group| self.assignments.pass_check(group, Some(step)));
-                inconclusive.iter().for_each(|group| self.assignments.pass_check(group, None));
+                for group in inconclusive.iter() {
+                    if noisy.contains(group) || !self.assignments.is_convicted(group) {
+                        self.assignments.pass_check(group, None);
+                    }
+                }
+                let has_faded = noisy.is_empty() && !confirmed.is_empty();
+                self.reviews.noise = if has_faded { noise / 2.0 } else { *noise };
                 if membership.faults.is_empty() {
                     let left_out = participants.without(&membership.participants);
                     left_out.iter().for_each(|group| self.assignments.owe_check(group));
                 }
             }
-            Review::Retry => {
+            Review::Retry | Review::Dispute(_) => {
+                if let Review::Dispute(opinions) = &review {
+                    for opinion in opinions {
+                        self.assignments.owe_check(opinion.by);
+                        self.reviews.note_opinion(opinion.clone());
+                    }
+                }
                 self.reviews.retry += 1;
                 if self.reviews.back_offs == 0 {
                     self.reviews.failing_since = self.generation;
@@ -305,6 +336,7 @@ impl RunState {
             }
             Review::Skip(skips) => {
                 (self.reviews.retry, self.reviews.back_offs) = (self.reviews.retry + 1, 0);
+                self.reviews.opinions.retain(|it| skips.iter().all(|skip| skip.0 != it.part.group));
                 skips.iter().for_each(|&(group, reason)| self.skip_next_batch(group, reason, out));
             }
             Review::Defer(skips) => self.reviews.deferred.extend(skips),
@@ -340,11 +372,12 @@ impl RunState {
     }
 
     fn join(&mut self, identity: Identity, out: &mut Vec<Change>) {
-        self.last_step = identity.last_step.or(self.last_step);
+        self.set_last_step(identity.last_step.or(self.last_step));
         let before =
             self.assignments.named(&identity.name).map(|it| self.assignments.host(it).clone());
-        let host = self.assignments.join(identity, self.log_id.index);
+        let host = self.assignments.join(identity, self.script_version(), self.log_id.index);
         out.push(Change::Joined(host));
+        self.assignments.set_untried(host, !self.loading && !self.starting_up);
         // Hosts that cannot read the run's origin exit, perhaps before they have verified any shard.
         // So when one comes back, the leader chooses again what to restore.
         let loads_origin = self.spec.origin.is_some() && self.restored_from == Step(0);
@@ -374,7 +407,10 @@ impl RunState {
             self.assignments.blame(fault, self.position);
             self.assignments.note_if_slow(fault.host, self.committed());
             self.record_fault(fault);
-            self.reviews.counts.caught += u64::from(fault.cause.is_wrong_result());
+            if fault.cause.is_wrong_result() {
+                self.reviews.counts.caught += 1;
+                self.reviews.opinions.retain(|it| !it.hosts.contains(&fault.host));
+            }
             if let Some(group) = group {
                 self.assignments.bump_group_version(group, index);
             }
@@ -431,6 +467,7 @@ impl RunState {
             self.log_id.index,
         );
         self.assignments.note_unchecked(host, self.committed().next());
+        self.assignments.set_untried(host, !self.loading && !self.starting_up);
         // This host's next step cannot show that the host before it was sound when it checked a batch.
         self.reviews.deferred.retain(|it| it.check.by != slot.group);
         out.push(Change::Assigned { host, slot: Some(slot) });
@@ -506,6 +543,8 @@ impl RunState {
     pub(super) fn restore_from(&mut self, step: Step, out: &mut Vec<Change>) {
         self.move_to(step);
         self.loading = true;
+        let hosts = 0..self.assignments.hosts().len() as u32;
+        hosts.for_each(|host| self.assignments.set_untried(HostId(host), false));
         out.push(Change::Restore { id: self.restore, step });
         self.set_participants(GroupSet::default(), true, out);
     }
@@ -519,6 +558,7 @@ impl RunState {
         self.absences = self.steps.absences(self.position, self.absences.len());
         self.recent.clear();
         self.reviews.back_offs = 0;
+        self.reviews.opinions.clear();
         self.stored_sums.on_restore();
         self.participants_before_pause = GroupSet::default();
         for group in self.spec.group_ids() {
@@ -526,11 +566,21 @@ impl RunState {
         }
     }
 
+    /// Ends the run without a result for its scripts.
     pub(super) fn end(&mut self, ending: Ending, out: &mut Vec<Change>) {
+        if ending.is_clean() {
+            self.note_end(None, &GroupSet::default());
+        }
+        self.dismiss_all(ending, out);
+    }
+
+    fn dismiss_all(&mut self, ending: Ending, out: &mut Vec<Change>) {
         self.ending = Some(ending.clone());
         (self.last_ending, self.final_state) = (Some(ending.clone()), None);
+        self.note_ending();
         self.starting_up = true;
         self.machine_blocks.launched = 0;
+        self.commands.ended = self.log_id;
         self.set_participants(GroupSet::default(), false, out);
         let count = self.assignments.hosts().len() as u32;
         for host in (0..count).map(HostId) {

@@ -46,6 +46,9 @@ pub struct HostRecord {
     pub is_forced_out: bool,
     /// What checks of its gradients have shown. A restart of its process does not reset this.
     pub trust: Trust,
+    /// The version of the script that its latest process runs.
+    #[serde(default)]
+    pub(super) script_version: u32,
 }
 
 /// How far a machine's arithmetic is trusted.
@@ -57,6 +60,13 @@ pub struct Trust {
     pub caught: u32,
     /// The first step that it may have worked on since its last check.
     pub unchecked_since: Option<Step>,
+    /// Whether `caught` counts a catch, and not only a check that is owed.
+    #[serde(default)]
+    pub is_convicted: bool,
+    /// Whether its process has got the state from others that had trained already, and no check has
+    /// confirmed it since.
+    #[serde(default)]
+    pub is_untried: bool,
 }
 
 /// What a host is used for.
@@ -262,15 +272,16 @@ impl Assignments {
         let peers =
             self.assigned_slots.iter().map(|members| self.peer(members[rank.index()])).collect();
         let holders = self.assigned_slots.iter().map(|members| members[rank.index()]);
-        let domains = holders.map(|host| Some(self.host(host?).domain)).collect();
-        Lane { rank, version: self.lane_version(rank), peers, domains }
+        let domains = holders.clone().map(|host| Some(self.host(host?).domain)).collect();
+        let machines = holders.map(|host| Some(self.host(host?).machine)).collect();
+        Lane { rank, version: self.lane_version(rank), peers, domains, machines }
     }
 
     fn peer(&self, host: Option<HostId>) -> Option<Peer> {
         host.map(|host| self.host(host).peer)
     }
 
-    pub(super) fn join(&mut self, identity: Identity, index: u64) -> HostId {
+    pub(super) fn join(&mut self, identity: Identity, script_version: u32, index: u64) -> HostId {
         let Identity { name, domain, machine, peer, placement_hint, .. } = identity;
         let known = self.domains.iter().position(|known| *known == domain);
         let domain = DomainId(known.unwrap_or_else(|| {
@@ -292,6 +303,7 @@ impl Assignments {
             draining: false,
             is_forced_out: false,
             trust: Trust::default(),
+            script_version,
         };
         if let Some(old) = self.hosts.get_mut(host.index()) {
             self.by_incarnation.remove(&old.peer.incarnation);
@@ -369,6 +381,7 @@ impl Assignments {
         let quarantine = (1 << record.trust.caught.min(32)) / 2;
         let is_news = quarantine == 0 || step.0 >= record.last_failed_step.0 + quarantine;
         record.trust.caught += u32::from(cause.is_wrong_result() && is_news);
+        record.trust.is_convicted |= cause.is_wrong_result();
         record.last_failed_step = step;
         (record.blamed, record.evidence) = (Some(cause), evidence);
     }
@@ -398,8 +411,19 @@ impl Assignments {
         for host in self.assigned_slots[group.index()].iter().flatten() {
             let trust = &mut self.hosts[host.index()].trust;
             trust.caught = trust.caught.saturating_sub(1);
+            trust.is_convicted &= trust.caught > 0;
+            trust.is_untried &= confirmed.is_none();
             trust.unchecked_since = trust.unchecked_since.max(confirmed.map(Step::next));
         }
+    }
+
+    pub(super) fn set_untried(&mut self, host: HostId, is_untried: bool) {
+        self.hosts[host.index()].trust.is_untried = is_untried;
+    }
+
+    /// Whether a host of the group was caught computing wrongly, and is still on probation.
+    pub fn is_convicted(&self, group: GroupId) -> bool {
+        self.members(group).iter().flatten().any(|&host| self.host(host).trust.is_convicted)
     }
 
     /// A step has gone on before the doubt about this group's gradient was settled.

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
-    Digest, Ending, Generation, GroupId, GroupSet, HostId, Identity, Model, PlanChange, PlanEvent,
-    Rank, Refusal, RestoreId, RunId, RunSpec, Settings, Slot, Step,
+    Digest, Ending, Generation, GroupId, GroupSet, HostId, Identity, IssuedCommand, Model,
+    PlanChange, PlanEvent, Rank, Refusal, RestoreId, RunId, RunSpec, Script, Settings, Slot, Step,
 };
 
 use super::{CatalogChange, CatalogEntry, Fault, Review, SkippedBatch, WrittenSum};
@@ -71,7 +71,7 @@ pub enum Entry {
     ForceOut(HostId),
     /// The run stops cleanly after this step. Hosts that know it when they join say it in `Join`.
     LastStep(Step),
-    /// Pauses the run between two steps.
+    /// An operator pauses the run between two steps.
     Hold {
         /// The last step to commit.
         after: Step,
@@ -85,8 +85,10 @@ pub enum Entry {
     Stop {
         /// The group whose script is to save the result.
         main_group: Option<GroupId>,
+        /// The groups whose hosts all have that state.
+        with_result: GroupSet,
     },
-    /// Undoes a `Hold` or an `End`.
+    /// An operator undoes a `Hold`, a `Finish` or an `End`.
     Resume,
     /// Takes over those keys of this spec that may change during a run.
     Amend(RunSpec),
@@ -126,6 +128,37 @@ pub enum Entry {
     /// Computing the last committed step again has given other gradients than at first. The replay
     /// drops them, and waits for the hosts that may have the stored sum.
     AwaitSum(Step),
+    /// An operator's or a launcher's command. A refusal is logged too, so that no delayed copy of
+    /// the command takes effect after it.
+    Command {
+        /// The command, and when it was given.
+        issued: IssuedCommand,
+        /// The entry that carries it out, or why the leader refuses it.
+        decision: Result<Box<Entry>, Refusal>,
+    },
+    /// A launcher's news about the script's code after its loop.
+    Epilogue {
+        /// The index of the entry that ended the run. The news is ignored after any other end.
+        end: u64,
+        /// What has happened, or is to happen.
+        news: spareline_protocol::EpilogueNews,
+    },
+    /// The run saves this step and ends, because its job is ending or it cannot reach a later stop.
+    StopAfter(Step),
+    /// An operator says that the hosts that come next are a new job.
+    NewJob,
+    /// A new job takes up a run that has ended.
+    Reopen,
+    /// What hosts that wait to join are running.
+    Script {
+        /// Its modules and arguments.
+        script: Script,
+        /// Whether it is a changed script, which takes the place of the logged one. If not, it adds
+        /// to that.
+        is_of_new_job: bool,
+    },
+    /// The hosts' script names no last step, unlike that of an earlier job.
+    NoLastStep,
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.
@@ -302,11 +335,15 @@ pub enum Change {
     Catalog(CatalogChange),
     /// The run has stopped or halted.
     Ended(Ending),
-    /// An operator or a new host has resumed the run.
+    /// An operator has resumed the run.
     Resumed,
+    /// A new job has taken up the run after its end.
+    Reopened,
+    /// A new job has brought other code.
+    ScriptEdited,
     /// A change of plan has taken effect.
     Plan(PlanEvent),
-    /// An operator's entry no longer fitted, and changed nothing.
+    /// A command was refused, and changed nothing.
     Refused(Refusal),
     /// A replay has skipped the steps that a rewind abandoned.
     SkippedAbandonedSteps {

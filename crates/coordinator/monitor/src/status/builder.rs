@@ -71,6 +71,7 @@ impl StatusBuilder<'_> {
             groups: spec.groups,
             initial_groups: spec.initial_groups(),
             step_retry_s: spec.timeouts.step_retry.as_secs_f64(),
+            user_code_s: spec.timeouts.user_code.as_secs_f64(),
             min_groups: spec.min_groups,
             hosts_per_group: spec.hosts_per_group,
             hosts_per_domain: spec.hosts_per_domain,
@@ -90,7 +91,12 @@ impl StatusBuilder<'_> {
             let leader = coordinator.and_then(Coordinator::leader);
             status.checkpoints.is_store_outdated |=
                 spec.store.is_some() && leader.is_some_and(|it| it.has_unlogged_loss(run_state));
+            status.checkpoints.is_confirming_store =
+                leader.is_some_and(|it| it.checkpoint_manager().is_confirming());
             status.script_error = leader.and_then(|it| it.recurring_script_error(run_state));
+            if let Some((leader, (_, now))) = leader.zip(self.coordinator.ok()) {
+                status.end = leader.run_end(now, run_state);
+            }
             status.warnings = self.warnings(&status, run_state);
         }
         (status.state, status.summary, status.hint) = match run_state {
@@ -99,6 +105,10 @@ impl StatusBuilder<'_> {
             }
             _ => self.of_coordinators(&status, replica.as_ref()),
         };
+        status.is_success = status.state == State::Stopped
+            && status.checkpoints.shortfall(status.step).is_none()
+            && status.script_error.as_ref().or(status.end.trouble()).is_none()
+            && !status.end.is_pending();
         status
     }
 
@@ -283,7 +293,9 @@ fn data_warnings(status: &Status, run_state: &RunState) -> impl Iterator<Item = 
     let Skipped { budget_used, budget, .. } = status.skipped;
     let (step, retries) = (run_state.position().next(), run_state.reviews().back_offs);
     let retrying = (retries > 0 && run_state.ending().is_none()).then(|| {
-        format!("no group has a sound gradient for step {step}, which is in retry {retries}")
+        let is_disputed = !run_state.reviews().opinions.is_empty();
+        let what = if is_disputed { "groups disagree about a" } else { "no group has a sound" };
+        format!("{what} gradient for step {step}, which is in retry {retries}")
     });
     let skipping = (budget_used * 2 > budget).then(|| {
         format!("{budget_used} batches were skipped lately, and the run halts beyond {budget}")
@@ -309,6 +321,7 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
     status.restores = run_state.restore().0;
     status.participants = run_state.participants().iter().collect();
     status.last_step = run_state.last_step();
+    (status.end, status.is_finished) = (run_state.run_end().clone(), run_state.is_finished());
     status.plan_events = run_state.plan_events().to_vec();
     (status.updates, status.wanted_groups) = (updates(status.step), run_state.wanted_groups());
     status.loss = run_state.loss().filter(|loss| loss.is_finite());
@@ -329,6 +342,12 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
         steps_without_stored_sum: run_state.steps_without_stored_sum(),
         is_store_outdated: run_state.spec().store.is_some()
             && run_state.catalog().record() == RecordState::Outdated,
+        is_confirming_store: false,
+        store_location: run_state.spec().store.clone(),
+        pinned_only_on_disks: (run_state.catalog().in_tier(run_state::Tier::Disks))
+            .filter(|it| it.is_pinned && !it.is_durable() && run_state.spec().store.is_some())
+            .map(|it| it.step)
+            .collect(),
         disks: tier(run_state::Tier::Disks),
         store: run_state.spec().store.is_some().then(|| tier(run_state::Tier::Store)),
     };

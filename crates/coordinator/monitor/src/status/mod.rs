@@ -5,7 +5,7 @@ pub mod hosts;
 
 use serde::{Deserialize, Serialize};
 use spareline_coordinator_core::run_state::{CheckCounts, SkippedBatch};
-use spareline_protocol::{Generation, GroupId, PlanEvent, Slot, Step};
+use spareline_protocol::{Generation, GroupId, PlanEvent, RunEnd, Slot, Step};
 use strum::{Display, IntoStaticStr, VariantArray};
 
 /// One coordinator's view of the run.
@@ -93,6 +93,15 @@ pub struct Status {
     pub wanted_groups: Option<u32>,
     /// Problems that an operator should know of, each in one sentence.
     pub warnings: Vec<String>,
+    /// The latest clean end, and what has become of the script's code after its loop.
+    pub end: RunEnd,
+    /// Whether the run has stopped with its last step saved and no exception standing, and, if it
+    /// has finished, the code after the loop has too.
+    pub is_success: bool,
+    /// Whether the script has got all the steps that it wants.
+    pub is_finished: bool,
+    /// For how long the script may evaluate.
+    pub user_code_s: f64,
 }
 
 impl Status {
@@ -368,6 +377,15 @@ pub struct Checkpoints {
     /// The store has not been told of the latest rewind, divergence or loss, so its newest
     /// checkpoint may have weights that the run has left behind, and nothing there marks it.
     pub is_store_outdated: bool,
+    /// Whether a host is looking for the store's newest checkpoint, so that `store` may be too hopeful.
+    #[serde(default)]
+    pub is_confirming_store: bool,
+    /// The pinned checkpoints that the hosts' disks have, and the run's store lacks.
+    #[serde(default)]
+    pub pinned_only_on_disks: Vec<Step>,
+    /// Where the hosts find the store.
+    #[serde(default)]
+    pub store_location: Option<String>,
 }
 
 impl Checkpoints {
@@ -375,8 +393,16 @@ impl Checkpoints {
     pub const STORE_OUTDATED: &str = "the store does not know of the latest rewind, divergence or loss, \
         so `export` and `--from-store` would take weights from it that the run has left behind";
 
-    /// Says which tier lacks `step`, if one does. A checkpoint reaches the store from the disks.
+    /// Says which tier lacks `step` or a pinned checkpoint, if one does. A checkpoint reaches the store from the disks.
     pub fn shortfall(&self, step: Step) -> Option<String> {
+        self.shortfall_of_step(step).or_else(|| {
+            let steps: Vec<_> = self.pinned_only_on_disks.iter().map(Step::to_string).collect();
+            let steps = (!steps.is_empty()).then(|| steps.join(", "))?;
+            Some(format!("these pinned checkpoints did not reach the store: {steps}"))
+        })
+    }
+
+    fn shortfall_of_step(&self, step: Step) -> Option<String> {
         if self.is_store_outdated {
             return Some(Self::STORE_OUTDATED.into());
         }

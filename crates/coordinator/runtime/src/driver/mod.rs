@@ -5,18 +5,19 @@
 
 mod admin_handler;
 mod effects;
+mod known_ending;
 mod requests;
 mod run_record;
 mod start;
 mod startup;
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 use spareline_consensus::{Replica, ReplicaId};
 use spareline_coordinator_core::machine::{self, Coordinator, Event};
 use spareline_net::Outbox;
 use spareline_node::{History, Hooks, unix_seconds};
-use spareline_protocol::{Now, Refusal, RunSpec};
+use spareline_protocol::{LogId, Now, Refusal, RunSpec};
 use tokio::{
     sync::mpsc,
     task::yield_now,
@@ -42,7 +43,12 @@ const HAND_OVER_MAX: Duration = Duration::from_secs(2);
 
 pub struct Driver {
     spec: RunSpec,
+    run_name_in_file: Option<String>,
     dir: PathBuf,
+    /// The store that the disk's label names.
+    first_store: Option<String>,
+    /// The stores that the run has left for the one in `spec`.
+    former_stores: BTreeSet<String>,
     hooks: Hooks,
     peers: Arc<Peers>,
     /// By peer, the connection to it, or its refusal if it sent one.
@@ -57,6 +63,8 @@ pub struct Driver {
     /// What `update_run_record` last acted on, and when: whether the store's record was right, and
     /// the number of rewinds.
     record_task: Option<((Option<bool>, usize), Instant)>,
+    /// The ending that the folder has the time of.
+    known_ending: Option<LogId>,
     /// Set once a leader has been told to stop.
     hand_over_by: Option<Instant>,
     is_stopping: bool,
@@ -87,6 +95,7 @@ impl Instance {
 impl Driver {
     pub fn new(
         spec: RunSpec,
+        run_name_in_file: Option<String>,
         dir: PathBuf,
         peers: Arc<Peers>,
         history: History,
@@ -94,7 +103,10 @@ impl Driver {
     ) -> Result<Self, Refusal> {
         let mut driver = Self {
             spec,
+            run_name_in_file,
             dir,
+            first_store: None,
+            former_stores: BTreeSet::new(),
             hooks,
             peer_links: peers.names.iter().map(|_| Err(None)).collect(),
             peers,
@@ -105,11 +117,22 @@ impl Driver {
             admin_handler: AdminHandler::default(),
             startup: Startup::default(),
             record_task: None,
+            known_ending: None,
             hand_over_by: None,
             is_stopping: false,
         };
         driver.start_instance()?;
         Ok(driver)
+    }
+
+    pub fn first_store(&self) -> Option<String> {
+        self.first_store.clone()
+    }
+
+    /// See [`Coordinator::leave_stores`].
+    pub fn leave_stores(&mut self, former: BTreeSet<String>) {
+        self.instance.iter_mut().for_each(|it| it.coordinator.leave_stores(former.clone()));
+        self.former_stores = former;
     }
 
     /// Runs until told to stop. This must be a spawned task, because only then does yielding let
@@ -122,7 +145,10 @@ impl Driver {
         self.startup.store = Some(store);
         // The clock starts again here, so that the wait for the store does not use up the time that
         // the gate gives hosts to connect.
-        self.instance.iter_mut().for_each(|instance| instance.began = Instant::now());
+        if let Ok(instance) = &mut self.instance {
+            instance.coordinator.put_off_start(instance.now());
+            instance.began = Instant::now();
+        }
         while !self.may_stop() {
             let until = self.wake_at().min(self.admin_handler.wake_at().unwrap_or(self.wake_at()));
             if let Ok(input) = timeout_at(until, inputs.recv()).await {
@@ -142,6 +168,7 @@ impl Driver {
                 }
             }
             self.update_run_record().await;
+            self.remember_ending();
             self.log_wait();
             self.serve_admin_handler();
         }
@@ -157,6 +184,15 @@ impl Driver {
             tracing::warn!("a later release could not go on from this folder: {error}");
         }
         Ok(())
+    }
+
+    fn remember_ending(&mut self) {
+        let run_state = self.instance.as_ref().ok().and_then(|it| it.coordinator.run_state());
+        let ended_by = run_state.and_then(|it| it.ended_by());
+        if let Some(log_id) = ended_by.filter(|_| ended_by > self.known_ending) {
+            self.known_ending = ended_by;
+            known_ending::write(&self.dir, log_id);
+        }
     }
 
     fn wake_at(&self) -> Instant {
@@ -231,7 +267,7 @@ impl Driver {
             Input::Peer(peer, CoordinatorMessage::Echo { probe, term }) => {
                 self.admin_handler.hear(peer, probe, term)
             }
-            Input::Admin(request, reply) => self.receive(request, reply).await,
+            Input::Admin(run, request, reply) => self.receive(run, request, reply).await,
             Input::Stored(runs) => {
                 self.startup.stored = runs;
                 self.feed_stored().await;
@@ -292,13 +328,17 @@ impl Driver {
         if let Some(label) = label {
             label.check(&self.spec, &self.peers.names, &self.dir)?;
             let _ = self.peers.run.set(label.run);
+            self.first_store = label.spec.store;
         }
         tracing::info!(entries = image.last().index, "opened the log");
         self.recorder.begin(image.state.commit);
         // Hosts send `LastSeen` only when they connect, and the new instance needs it. So their
         // connections are closed.
         self.links = OpenLinks::default();
+        let known_ending = known_ending::read(&self.dir);
+        self.known_ending = known_ending.map(|(log_id, _)| log_id);
         let config = machine::Config {
+            known_ending,
             spec: self.spec.clone(),
             addresses: self.peers.addresses(),
             started_unix_ms: (unix_seconds() * 1000.0) as u64,
@@ -307,7 +347,8 @@ impl Driver {
         let (me, count) = (ReplicaId(self.peers.me as u32), self.peers.names.len() as u32);
         let mut replica = spareline_consensus::Config::new(me, count, rand::random());
         replica.bad_disks_max = self.spec.bad_coordinator_disks.unwrap_or(replica.bad_disks_max);
-        let coordinator = Coordinator::new(config, Replica::new(replica, image));
+        let mut coordinator = Coordinator::new(config, Replica::new(replica, image));
+        coordinator.leave_stores(self.former_stores.clone());
         self.instance = Ok(Instance { coordinator, disk, began: Instant::now() });
         Ok(())
     }

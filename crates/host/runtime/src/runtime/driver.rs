@@ -190,7 +190,9 @@ impl Driver {
                 self.log_index = log_id.index;
             }
             Effect::Record(log_id, record) => self.record(log_id, &record),
-            Effect::FinalState { is_main_group } => self.task_queue.set_result(is_main_group),
+            Effect::FinalState { is_main_group, finished_after } => {
+                self.task_queue.set_result(is_main_group, finished_after)
+            }
             // A drill ends its hosts itself, once it has read the state that the run halted with.
             Effect::End(Ending::Failed(why)) if self.context.hooks.is_on() => {
                 tracing::error!(cause = why.cause, "this host has no more work");
@@ -205,7 +207,7 @@ impl Driver {
             self.context.network.set_link_mbit(spec.link_mbit);
             self.peers.set_groups(spec.groups as usize);
             self.log_id_file.join(run);
-            self.start_shard_store(run, spec);
+            self.start_shard_store(run);
             self.start_sum_store(run);
         }
     }
@@ -224,10 +226,9 @@ impl Driver {
         }
     }
 
-    fn start_shard_store(&self, run: RunId, spec: &RunSpec) {
+    fn start_shard_store(&self, run: RunId) {
         let config = shard_store::Config {
             run,
-            store: spec.store.clone(),
             dir: self.folder.path().to_owned(),
             network: self.context.network.clone(),
             history: self.history.clone(),

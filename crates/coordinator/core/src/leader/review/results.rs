@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use spareline_protocol::{Check, Digest, GroupId, GroupSet, Part, PassOutcome, Passes};
+use spareline_protocol::{
+    Check, CheckPolicy, Digest, GroupId, GroupSet, Part, PassOutcome, Passes,
+};
 
 use super::compare::{GroupResult, Limits};
 use crate::leader::View;
@@ -29,6 +31,8 @@ pub struct StepResults {
     pub controls: BTreeMap<GroupId, bool>,
     pub limits: Limits,
     pub witnesses: Witnesses,
+    /// The groups in whose own gradients the part of some rank has vanished.
+    pub lopsided: GroupSet,
 }
 
 /// The groups that can confirm an outlier. If any group could, two machines that are wrong alike
@@ -42,15 +46,24 @@ pub struct Witnesses {
     /// The whole ring has got nothing but outliers. So the weights are the cause, and new batches would
     /// not help. Every able group is then a witness, and a majority decides.
     is_spike: bool,
+    /// No earlier step says which norms are ordinary, and those of this one are far apart without a
+    /// majority.
+    is_split: bool,
 }
 
 impl Witnesses {
     /// Whether no other group has shown that it is sound, so that nothing says which machine is right.
     /// The next group alone then checks the batch, and nobody is blamed for a difference.
     pub fn is_ring(&self, own: &GroupResult) -> bool {
-        !self.is_spike
-            && !self.limits.is_plausible(own)
-            && self.ordinary.iter().all(|it| it == own.by)
+        self.is_split && own.norm().is_some()
+            || !self.is_spike
+                && !self.limits.is_plausible(own)
+                && self.ordinary.iter().all(|it| it == own.by)
+    }
+
+    /// Whether every gradient of the step needs a check, because nothing says which are ordinary.
+    pub fn is_split(&self) -> bool {
+        self.is_split
     }
 
     fn has_only_outliers(&self, batch: &Batch) -> bool {
@@ -103,7 +116,7 @@ impl StepResults {
                 }
             }
         }
-        let limits = limits(view, &batches);
+        let (limits, is_split) = limits(view, &batches);
         let groups = |has: &dyn Fn(&GroupResult) -> bool| {
             GroupSet::from_iter(batches.iter().map(Batch::own).filter(|it| has(it)).map(|it| it.by))
         };
@@ -116,7 +129,7 @@ impl StepResults {
             controls.extend(idle.iter().map(|group| (group, false)));
             able.extend(idle.iter());
         }
-        let mut witnesses = Witnesses { ordinary, able, limits, is_spike: false };
+        let mut witnesses = Witnesses { ordinary, able, limits, is_spike: false, is_split };
         witnesses.is_spike = batches.iter().all(|it| witnesses.has_only_outliers(it));
         for batch in batches.iter_mut().filter(|it| it.results.len() > 1) {
             let (own, may_confirm) = (batch.own().by, witnesses.of(batch.own()));
@@ -125,7 +138,8 @@ impl StepResults {
                 it.by == own || !is_outlier || may_confirm.contains(&it.by)
             });
         }
-        Self { batches, controls, limits, witnesses }
+        let lopsided = lopsided(view, &batches);
+        Self { batches, controls, limits, witnesses, lopsided }
     }
 
     /// See [`VoteResult::fingerprint`](crate::run_state::VoteResult::fingerprint).
@@ -147,7 +161,7 @@ fn own_pass(view: View, (part, by): (Part, GroupId)) -> Option<Batch> {
     Some(Batch { part, results: vec![result(view, by, |passes| passes.own_outcome(part.group))?] })
 }
 
-fn checked(view: View, Check { of, by }: Check) -> Option<GroupResult> {
+pub fn checked(view: View, Check { of, by }: Check) -> Option<GroupResult> {
     result(view, by, |passes| passes.check_outcome(of))
 }
 
@@ -166,18 +180,48 @@ fn result(
     Some(GroupResult { by, ranks: passes.into_iter().map(outcome).collect::<Option<_>>()? })
 }
 
-/// Outliers are measured against earlier steps, so that they show even if most groups have them.
-/// The first step has only its own median.
-fn limits(view: View, batches: &[Batch]) -> Limits {
-    let policy = view.run_state.spec().checks;
-    let usual = view.run_state.reviews().baseline.batch_norms.or_else(|| {
-        let mut norms: Vec<_> = batches.iter().filter_map(|batch| batch.own().norm()).collect();
-        norms.sort_by(f64::total_cmp);
-        Some((0.0, *norms.get(norms.len().checked_sub(1)? / 2)?))
-    });
-    let (norm_min, norm_max) = match (usual, policy.outlier_factor) {
-        (None, _) | (_, 0.0) => (0.0, f64::INFINITY),
-        (Some((low, high)), factor) => (low / factor, high * factor),
+/// One rank whose gradient is far too small hardly changes its group's norm. So each rank's share of
+/// that norm is compared with the same rank's in the other batches. Shares vary more than norms do,
+/// so the limit is the square of `outlier_factor`.
+fn lopsided(view: View, batches: &[Batch]) -> GroupSet {
+    let spec = view.run_state.spec();
+    if spec.hosts_per_group == 1 || spec.checks.outlier_factor == 0.0 {
+        return GroupSet::default();
+    }
+    let sound = batches.iter().filter_map(|it| Some((it, it.own().norm().filter(|&n| n > 0.0)?)));
+    let sound = Vec::from_iter(sound);
+    let share = |&(batch, norm): &(&Batch, f64), rank: usize| {
+        batch.own().ranks[rank].summary().map_or(0.0, |it| it.norm_squared.sqrt() / norm)
     };
-    Limits { norm_min, norm_max, tolerance: policy.tolerance }
+    let limit = |rank| {
+        let mean = sound.iter().map(|it| share(it, rank)).sum::<f64>() / sound.len() as f64;
+        mean / spec.checks.outlier_factor.powi(2)
+    };
+    let limits = Vec::from_iter((0..spec.hosts_per_group as usize).map(limit));
+    let is_lopsided = |it: &&_| limits.iter().enumerate().any(|(rank, &min)| share(it, rank) < min);
+    sound.iter().filter(is_lopsided).map(|(batch, _)| batch.part.group).collect()
+}
+
+/// Outliers are measured against earlier steps, so that they show even if most groups have them.
+/// The first step has only its own median, which counts if most norms are near it. Also returns
+/// whether they are not.
+fn limits(view: View, batches: &[Batch]) -> (Limits, bool) {
+    let CheckPolicy { outlier_factor: factor, tolerance, .. } = view.run_state.spec().checks;
+    let none = Limits { norm_min: 0.0, norm_max: f64::INFINITY, tolerance };
+    let around = |(low, high): (f64, f64)| Limits {
+        norm_min: low / factor,
+        norm_max: high * factor,
+        tolerance,
+    };
+    if factor == 0.0 {
+        return (none, false);
+    } else if let Some(usual) = view.run_state.reviews().baseline.batch_norms {
+        return (around(usual), false);
+    }
+    let mut norms: Vec<_> = batches.iter().filter_map(|batch| batch.own().norm()).collect();
+    norms.sort_by(f64::total_cmp);
+    let Some(&median) = norms.get(norms.len() / 2) else { return (none, false) };
+    let limits = around((median, median));
+    let near = batches.iter().filter(|it| limits.is_plausible(it.own())).count();
+    if near * 2 > norms.len() { (limits, false) } else { (none, true) }
 }
