@@ -137,6 +137,8 @@ class CrashReporter:
         error, during = getattr(sys, "last_value", None) or self.escaping, self._activity()
         if error is None and during is not None and "pass" in during:
             error = RuntimeError("the script exited in the middle of a step")
+        if error is None and during is not None:
+            report("left")
         if isinstance(error, Exception):
             report_error(error, during, is_caught=False, block=self.failed_block)
 

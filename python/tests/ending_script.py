@@ -1,5 +1,6 @@
 """Trains for a few steps, by hand or with a trainer, and saves the model after the loop."""
 
+import atexit
 import os
 import sys
 import time
@@ -14,6 +15,12 @@ from strikes import begin_save, strike
 out, kind, steps = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])
 if (out / f"broken.{os.environ['LOCAL_RANK']}").exists():
     raise RuntimeError("CUDA error: uncorrectable ECC error encountered")
+
+
+@atexit.register
+def linger() -> None:
+    while (out / f"linger.{os.environ['LOCAL_RANK']}").exists():
+        time.sleep(0.1)
 
 
 def evaluate(run: spareline.Run) -> None:
@@ -52,8 +59,10 @@ def by_hand() -> tuple[spareline.Run, nn.Module]:
         run.train(step, loader, steps=steps)
     elif kind == "break":
         batches = run.batches(lambda _: torch.randn(8, 4), steps=steps)
-        while run.current_step < 5:
-            step(next(batches))
+        while (batch := next(batches, None)) is not None:
+            step(batch)
+            if run.is_main and run.current_step == 5:
+                break
     else:
         run.train(step, lambda _: torch.randn(8, 4), steps=None if kind == "early" else steps)
     return run, model

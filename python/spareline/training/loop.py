@@ -8,7 +8,9 @@ an exception, and it ignores whatever the generator raises then. So the generato
 function on the loop's frame, as a debugger does. That sees which of the two it was, and can raise.
 """
 
+import atexit
 import inspect
+import os
 import sys
 from collections.abc import Callable, Generator, Iterator
 from dis import opname
@@ -40,12 +42,19 @@ class Batches:
             raise
 
     def __next__(self) -> Any:
+        if inspect.getgeneratorstate(self._loop) == inspect.GEN_CREATED and launcher.is_present():
+            # Nothing else closes a loop that the script abandons, and its threads delay the exit.
+            atexit.register(self._close_at_exit, os.getpid())
         self._find_script()
         return next(self._loop)
 
     def close(self) -> None:
         launcher.report("released")
         self._loop.close()
+
+    def _close_at_exit(self, pid: int) -> None:
+        if os.getpid() == pid:
+            self._loop.close()
 
     def _find_script(self) -> None:
         if inspect.getgeneratorstate(self._loop) == inspect.GEN_CREATED:

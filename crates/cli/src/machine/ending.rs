@@ -219,7 +219,9 @@ fn end_if_useless(host: &mut Node, status: &Status, since_end: Duration) {
     let has_failed = group.is_some_and(|it| {
         end.broken.contains(&it) || Some(it) == end.main_group && end.failure.is_some()
     });
-    let is_straggler = group.is_none() && end.is_behind(name) && since_end > STRAGGLER_GRACE;
+    // Only its own status can tell whether a script that has left its loop has deserted the run.
+    let is_behind = group.is_none() && end.is_behind(name) && !host.life.has_left;
+    let is_straggler = is_behind && since_end > STRAGGLER_GRACE;
     // The leader may only have missed this launcher's news, which is now on its way.
     host.life.doomed_ticks = if has_failed { host.life.doomed_ticks + 1 } else { 0 };
     if is_straggler || host.life.doomed_ticks > doomed_ticks_max(status) {

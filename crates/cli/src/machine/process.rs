@@ -59,6 +59,7 @@ pub(super) struct Life {
     /// The group in which it has left its loop with the final weights.
     pub finished_in: Option<GroupId>,
     pub is_released: bool,
+    pub has_left: bool,
     is_dismissed: bool,
     /// The script's process, if the node's own is only a wrapper.
     script: Option<Pid>,
@@ -199,6 +200,7 @@ impl Node {
                 Report::Finished(group) => self.life.finished_in = Some(group),
                 Report::Dismissed => self.life.is_dismissed = true,
                 Report::Wrapped(pid) => self.life.script = Pid::from_raw(pid.max(0)),
+                Report::Left => self.life.has_left = true,
                 Report::Exiting => self.life.has_exited_itself = true,
                 Report::Released => self.life.is_released = true,
                 Report::Restart(reason) => self.life.restart_reason = Some(reason),

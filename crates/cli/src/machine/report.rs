@@ -30,6 +30,8 @@ pub enum Report {
     Wrapped(i32),
     /// The script's interpreter is ending by itself.
     Exiting,
+    /// The script has ended between two steps without an exception. Its status is still to come.
+    Left,
 }
 
 /// See [`ScriptError`] for the fields.
