@@ -187,7 +187,7 @@ fn a_rewind_reaches_its_target_on_the_disks_of_hosts_that_are_forced_out() {
         world.command(Command::ForceOut { host: world.name(node).into() });
     }
     world.run_for(secs(1)).unwrap();
-    world.command(Command::Plan(PlanChange::Rewind { to, earlier_rewinds: 0 }));
+    world.command(Command::Plan(PlanChange::Rewind { to }));
     world.run_for(secs(10)).unwrap();
     // New machines take the places of those that have left.
     for node in world.host_nodes() {
@@ -215,19 +215,6 @@ fn an_absent_store_is_waited_for_before_a_replay_diverges() {
     world.inflict(Fault::StoreAbsent, FOR_GOOD);
     world.host_nodes().for_each(|node| world.inflict(crash(node, Disk::Empty), secs(1)));
     assert!(!commits_within(&mut world, secs(600)), "known-32");
-}
-
-#[test]
-#[should_panic(expected = "known-34")]
-fn the_loss_of_a_lanes_disks_leaves_a_copy_of_each_sum() {
-    let mut shape = Shape { determinism: Determinism::Never, ..without_spares(3, 2) };
-    shape.spec.stored_sums = StoredSumsMode::Sync;
-    let mut world = at_step(shape, 0, 8);
-    for node in ["g0r0", "g1r0", "g2r0"].map(|slot| holder(&world, slot)) {
-        world.inflict(crash(node, Disk::Empty), secs(1));
-    }
-    world.run_for(secs(5)).unwrap();
-    assert!(commits_within(&mut world, secs(600)), "known-34");
 }
 
 #[test]
