@@ -22,6 +22,9 @@ def encode(value: object, path: str, tensors: dict[str, Tensor]) -> Any:
     """`value` as JSON. Its tensors are added to `tensors`, under names that begin with `path`."""
     if isinstance(value, Tensor):
         return {"tensor": [_keep(value, path, tensors), value.is_cpu]}
+    # A `numpy.float64` is a `float` too, but it promotes other numbers differently.
+    if isinstance(value, np.generic) and value.dtype.kind in "biuf" and value.itemsize <= 8:
+        return {"numpy": [value.dtype.name, value.item()]}
     if value is None or isinstance(value, bool | int | float | str):
         return value
     if isinstance(value, list | tuple):
@@ -29,10 +32,8 @@ def encode(value: object, path: str, tensors: dict[str, Tensor]) -> Any:
         return items if isinstance(value, list) else {"tuple": items}
     if isinstance(value, Mapping):
         return _encode_mapping(value, path, tensors)
-    if isinstance(value, np.number | np.bool_):
-        return encode(value.item(), path, tensors)
     if isinstance(value, np.ndarray) and value.dtype.kind in "bif":
-        return {"array": _keep(torch.from_numpy(value.copy()), path, tensors)}
+        return {"array": _keep(torch.from_numpy(value.copy(order="K")), path, tensors)}
     if isinstance(value, bytes):
         return {"bytes": value.hex()}
     if isinstance(value, torch.dtype):
@@ -51,6 +52,8 @@ def decode(node: Any, restore: Restore) -> Any:
             return restore(name, on_cpu)
         case {"array": name}:
             return restore(name, True).numpy()
+        case {"numpy": [name, number]}:
+            return np.dtype(name).type(number)
         case {"tuple": items}:
             return tuple(decode(items, restore))
         case {"dict": items}:
@@ -63,6 +66,21 @@ def decode(node: Any, restore: Restore) -> Any:
             return bytes.fromhex(digits)
         case {"dtype": name} if isinstance(dtype := getattr(torch, name, None), torch.dtype):
             return dtype
+        case _:
+            return node
+
+
+def untyped(node: Any) -> Any:
+    """`node` with Python's numbers in place of numpy's, as earlier versions have saved them."""
+    match node:
+        case list():
+            return list(map(untyped, node))
+        case {"numpy": [_, number]}:
+            return number
+        case {"dict": items}:
+            return {"dict": {key: untyped(item) for key, item in items.items()}}
+        case dict():
+            return {kind: untyped(item) for kind, item in node.items()}
         case _:
             return node
 

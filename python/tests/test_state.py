@@ -1,5 +1,6 @@
 """The state comes back as it was, and Spareline writes into nothing else of the script's."""
 
+import numpy as np
 import pytest
 import torch
 
@@ -107,6 +108,88 @@ class RateInATensor(Script):
         groups = [{"params": self.model[index].parameters()} for index in (0, 2)]
         self.optimizer = torch.optim.Adam(groups, rate)
         self.options["on_step"] = lambda commit: rate.fill_(0.05 / commit.step)
+
+
+class Descent(torch.optim.Optimizer):
+    """Steps each parameter by what `direction` makes of it and of its state."""
+
+    def __init__(self, model, direction) -> None:
+        super().__init__(model.parameters(), {"lr": 0.05})
+        self.direction = direction
+
+    @torch.no_grad()
+    def step(self):
+        for each in self.param_groups[0]["params"]:
+            each.sub_(0.05 * self.direction(each, self.state[each]))
+
+
+@supported
+class OptimizerThatKeepsTheGradient(Script):
+    def set_up(self):
+        self.optimizer = Descent(self.model, self.direction)
+
+    def direction(self, parameter, state):
+        before = state.get("previous", parameter.grad) + state.get("flat", [torch.zeros(1)])[0][0]
+        state["previous"], state["flat"] = parameter.grad, [parameter.grad.view(-1)]
+        return 2 * parameter.grad - before
+
+
+@supported
+class HookThatKeepsTheGradient(Script):
+    def set_up(self):
+        self.kept = {"gradient": torch.zeros(4)}
+        self.model.register_buffer("gradient", torch.zeros(4))
+        self.options["state"] = {"kept": self.kept}
+        self.optimizer.register_step_pre_hook(self.keep)
+
+    def keep(self, *_):
+        self.model[0].bias.grad.add_(self.kept["gradient"] + self.model.gradient)
+        self.kept["gradient"] = self.model.gradient = self.model[2].bias.grad
+
+
+@supported
+class ColumnMajorTensors(Script):
+    """Each is made in step 2, so the second host has them only from the first."""
+
+    def set_up(self):
+        self.kept = {}
+        self.model.register_buffer("basis", torch.eye(4))
+        self.options |= {"state": {"kept": self.kept}, "on_step": self.on_step}
+
+    def on_step(self, commit):
+        if commit.step == 2:
+            basis = torch.linalg.qr(self.model[0].weight.detach()).Q
+            self.kept.update(basis=basis.clone(), array=basis.clone().numpy())
+            self.optimizer.state[self.model[0].weight]["basis"] = basis.clone()
+            self.optimizer.state[self.model[0].bias]["columns"] = basis.clone()[:3, :2]
+            self.model.basis, self.model[2].weight.data = basis.clone(), basis.clone()
+
+    def result(self):
+        states = (each.values() for each in self.optimizer.state.values())
+        tensors = [self.kept["basis"], self.model.basis, *self.model.parameters()]
+        tensors += [tensor for each in states for tensor in each]
+        return super().result(), [it.stride() for it in tensors], self.kept["array"].strides
+
+
+@supported
+class NumpyScalars(Script):
+    def set_up(self):
+        self.kept = {"factor": 1.0, "wide": np.float64(0.1), "count": np.uint8(0)}
+        self.options |= {"state": {"kept": self.kept}, "on_step": self.on_step}
+
+    def on_step(self, commit):
+        self.kept["factor"] *= np.float32(0.9) if commit.step == 1 else 0.99
+
+    def result(self):
+        return self.kept, [isinstance(each, np.generic) for each in self.kept.values()]
+
+
+@supported
+class ValuesThatFitInNoHeader(Script):
+    def set_up(self):
+        kept = self.kept = {"seen": b""}
+        self.options["state"] = {"kept": kept}
+        self.options["on_step"] = lambda it: kept.update(seen=bytes(51_000_000 * (it.step == 3)))
 
 
 @pytest.mark.parametrize("script", SCRIPTS)

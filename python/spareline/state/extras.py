@@ -124,9 +124,8 @@ class Extras:
     def differ(
         self, before: Mapping[str, Any], after: Mapping[str, Any], names: Collection[str]
     ) -> bool:
-        return any(
-            repr(before.get(path)) != repr(after.get(path)) for path in map(entry_path, names)
-        )
+        old, new = ([it.get(entry_path(name)) for name in names] for it in (before, after))
+        return repr(tree.untyped(old)) != repr(tree.untyped(new))
 
     def _set(self, name: str, value: Any, present: Content) -> None:
         self._holders[name].load(tree.decode(value, lambda path, _: present.tensors[path].clone()))
@@ -151,7 +150,8 @@ def merge(saved: Any, theirs: Any, ours: Any) -> Any:
     nodes = saved, theirs, ours
     if all(isinstance(each, list) and len(each) == len(saved) for each in nodes):
         return [merge(*items) for items in zip(*nodes, strict=True)]
-    return ours if repr(ours) != repr(theirs) and _has_no_tensor(ours) else saved
+    has_changed = repr(tree.untyped(ours)) != repr(tree.untyped(theirs))
+    return ours if has_changed and _has_no_tensor(ours) else saved
 
 
 def _has_no_tensor(node: Any) -> bool:

@@ -111,7 +111,9 @@ class Inheritance:
         self._ranks.append(rank := _Rank(source.values[SETUP]))
         for path, node in source.values.items():
             if path.startswith(_PRIVATE) and path != SETUP:
-                tensors = {name: source.pieces[name].elements() for name in tensor_names(node)}
+                tensors = {
+                    name: source.pieces[name].to_tensor("cpu") for name in tensor_names(node)
+                }
                 content = Content(tensors, {path: node}, source.notes)
                 rank.entries[path] = self._copies.setdefault(content.digest(), content)
         ours = {type(each).__name__ for each in self._heir.optimizers}

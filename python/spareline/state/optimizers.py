@@ -28,19 +28,19 @@ def unsaved_tensors(optimizer: Optimizer) -> dict[str, int]:
         if each.state is not optimizer.state:
             attributes["state"] = each.state
         for key, value in attributes.items():
-            tensors = [t for t in _tensors_in(value) if storage_address(t) not in trained]
+            tensors = [t for t in tensors_in(value) if storage_address(t) not in trained]
             if tensors:
                 named = {str(index): tensor for index, tensor in enumerate(tensors)}
                 digests[f"{type(each).__name__}.{key}"] = digest.of_tensors(named)
     return digests
 
 
-def _tensors_in(value: object, depth: int = 3) -> Iterator[Tensor]:
+def tensors_in(value: object, depth: int = 3) -> Iterator[Tensor]:
     if isinstance(value, Tensor) and value.layout == torch.strided and value.dtype in DTYPE_NAMES:
         yield value
     elif depth > 0 and isinstance(value, list | tuple | dict):
         for item in value.values() if isinstance(value, dict) else value:
-            yield from _tensors_in(item, depth - 1)
+            yield from tensors_in(item, depth - 1)
 
 
 def describe_state(optimizers: Sequence[Optimizer]) -> list[tuple[str, list[str]]]:

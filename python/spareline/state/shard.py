@@ -1,7 +1,7 @@
 """One chunk of the state as a safetensors file."""
 
 import json
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -23,6 +23,7 @@ from spareline.tensors import (
     local,
     memory,
     overwrite,
+    with_strides,
 )
 
 # Where each piece of a sharded tensor belongs. `spareline checkpoint export` reads this too.
@@ -31,6 +32,11 @@ _PIECES = "spareline.pieces"
 _VALUES = "spareline.values"
 # How the state lay in the writer's memory. No digest covers this, and a reader may lack it.
 _NOTES = "spareline.notes"
+# The note with each tensor's strides. A product of matrices rounds differently with others.
+_STRIDES = "strides"
+# Safetensors reads no header over 100 MB. So large values are a tensor of bytes, which this names.
+_VALUES_TENSOR = "spareline.values_tensor"
+_HEADER_VALUES_BYTES_MAX = 8 << 20
 # In an outline, the value that describes the tensors whose bytes travel apart from the file.
 _AWAITED = "spareline.awaited"
 
@@ -77,9 +83,13 @@ def view(
         )
         for name, copy in zip(content.tensors, copies, strict=True)
     ]
+    values, notes = json.dumps(content.values), json.dumps(_with_strides_noted(content))
+    metadata = {_PIECES: json.dumps(pieces), _VALUES: values, _NOTES: notes}
+    if len(values) > _HEADER_VALUES_BYTES_MAX:
+        # An export has the tensors of all ranks, so one name must not stand for two contents.
+        name = metadata[_VALUES_TENSOR] = f"{_VALUES}.{digest.of_text(values):016x}"
+        caches = {**caches, name: np.frombuffer(metadata.pop(_VALUES).encode(), np.uint8)}
     cached = [((name, "U8", [len(data)], data), None) for name, data in caches.items()]
-    metadata = {_PIECES: json.dumps(pieces), _VALUES: json.dumps(content.values)}
-    metadata[_NOTES] = json.dumps(content.notes)
     return _native.View(
         [*tensors, *cached], metadata, digest.of_values(content.values), start, stop
     )
@@ -92,7 +102,12 @@ def outline(content: Content, awaited: Collection[str]) -> Content:
         for name, tensor in ((name, content.tensors[name]) for name in awaited)
     ]
     rest = {name: tensor for name, tensor in content.tensors.items() if name not in awaited}
-    return Content(rest, content.values | {_AWAITED: described}, content.notes)
+    return Content(rest, content.values | {_AWAITED: described}, _with_strides_noted(content))
+
+
+def _with_strides_noted(content: Content) -> dict[str, Any]:
+    strides = {name: local(tensor).stride() for name, tensor in content.tensors.items()}
+    return content.notes | {_STRIDES: content.notes.get(_STRIDES, {}) | strides}
 
 
 def _shape(tensor: Tensor, name: str) -> list[int]:
@@ -107,6 +122,8 @@ class Piece(NamedTuple):
     shape: tuple[int, ...]
     ranges: Ranges
     data: Memory
+    #: Those that the piece had in the writer's memory. Earlier versions did not note them.
+    strides: Sequence[int] | None
 
     def copy_to(self, target: Tensor) -> Tensor:
         """Overwrites those local elements of `target` that the piece has."""
@@ -131,7 +148,8 @@ class Piece(NamedTuple):
                 f"`{self.name}` is sharded in the checkpoint, but not as its parameter is",
                 "use an optimizer whose state is sharded like its parameters, such as AdamW",
             )
-        return self.copy_to(torch.empty(self.shape, dtype=self.dtype, device=device))
+        like = torch.empty((), dtype=self.dtype, device=device).expand(self.shape)
+        return self.copy_to(with_strides(like, self.strides))
 
 
 class AwaitedPiece(Piece):
@@ -153,6 +171,7 @@ class Shard:
         self.values: dict[str, Any] = json.loads(metadata.get(_VALUES, "{}"))
         self.notes: dict[str, Any] = json.loads(metadata.get(_NOTES, "{}"))
         self.pieces: dict[str, Piece] = {}
+        strides = {name: tuple(each) for name, each in self.notes.get(_STRIDES, {}).items()}
         for name, dtype, shape, data in tensors:
             place = places.get(name, {"shape": shape, "ranges": whole(tuple(shape))})
             self.pieces[name] = Piece(
@@ -161,10 +180,16 @@ class Shard:
                 tuple(place["shape"]),
                 _ranges(place["ranges"]),
                 as_memory(data),
+                strides.get(name),
             )
+        if _VALUES_TENSOR in metadata:
+            self.values = json.loads(self.pieces.pop(metadata[_VALUES_TENSOR]).data.tobytes())
+        nothing = np.empty(0, np.uint8)
         #: Empty unless the file is an `outline`.
         self.awaited = [
-            AwaitedPiece(name, DTYPES[dtype], tuple(shape), _ranges(ranges), np.empty(0, np.uint8))
+            AwaitedPiece(
+                name, DTYPES[dtype], tuple(shape), _ranges(ranges), nothing, strides.get(name)
+            )
             for name, dtype, shape, ranges in self.values.pop(_AWAITED, [])
         ]
         self.pieces.update((piece.name, piece) for piece in self.awaited)
