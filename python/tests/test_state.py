@@ -3,8 +3,11 @@
 import numpy as np
 import pytest
 import torch
+from torch import nn
+from torch.nn.utils import prune
 
-from test_plain_pytorch import Script, stub_run  # noqa: F401
+from spareline import BadInputError
+from test_plain_pytorch import STEPS, Script, stub_run  # noqa: F401
 
 SCRIPTS: list[type[Script]] = []
 
@@ -79,7 +82,7 @@ class OneTensorRegisteredTwice(Script):
 
     def loss(self, batch):
         model = self.model
-        model.low, model.high = model.low.minimum(batch[0]), model.high.maximum(batch[0])
+        model.low, model.high = model.low.minimum(batch[0]), model.high + batch[0].abs()
         return super().loss(batch / (1 + model.high - model.low))
 
 
@@ -192,6 +195,69 @@ class ValuesThatFitInNoHeader(Script):
         self.options["on_step"] = lambda it: kept.update(seen=bytes(51_000_000 * (it.step == 3)))
 
 
+@supported
+class AttributesOfAllKindsChangedInOnStep(Script):
+    def change_model(self, model):
+        model.limit, model.shift = None, 0.5
+
+    def set_up(self):
+        self.options["on_step"] = self.on_step
+
+    def on_step(self, commit):
+        model = self.model
+        if commit.step == 1:
+            model[1].p, model.limit = np.float64(0.4), 0.2
+        if commit.step == 2:
+            model.limit = None
+            del model.shift
+
+    def loss(self, batch):
+        model = self.model
+        batch = batch.clamp(-9, model.limit)
+        return super().loss(batch + getattr(model, "shift", 0))
+
+
+@supported
+class OptimizerWithAPrivateFlag(Script):
+    class Cautious(torch.optim.SGD):
+        _is_first = True
+
+        def step(self):
+            for each in self.param_groups[0]["params"] if self._is_first else ():
+                each.grad.mul_(0.1)
+            self._is_first = False
+            super().step()
+
+    def set_up(self):
+        self.optimizer = self.Cautious(self.model.parameters(), lr=0.05)
+
+
 @pytest.mark.parametrize("script", SCRIPTS)
 def test_it_trains_as_in_plain_pytorch_across_a_change_of_host(script):
     script.check_across_a_change_of_host()
+
+
+@pytest.mark.parametrize(
+    ("change", "cause"),
+    [
+        (lambda model: prune.l1_unstructured(model[0], "weight", 0.5), "the parameters of `0`"),
+        (lambda model: model.__setitem__(1, nn.ReLU()), "the submodules of `the model`"),
+        (lambda model: model[2].register_forward_hook(lambda *_: None), "the hooks of `2`"),
+        (lambda model: setattr(model, "activation", torch.tanh), "`activation` to a builtin"),
+        (lambda model: setattr(model, "rows", [1, 2]), "`rows` to a list"),
+        (lambda model: setattr(model, "mask", torch.ones(4)), "`mask` to a Tensor"),
+    ],
+)
+def test_a_change_in_on_step_that_cannot_be_saved_is_refused(change, cause: str):
+    script = Script()
+    script.options["on_step"] = lambda commit: commit.step == 2 and change(script.model)
+    with pytest.raises(BadInputError, match=cause):
+        script.train(STEPS)
+
+
+def test_an_optimizer_that_keeps_a_list_is_refused():
+    script = Script()
+    script.optimizer.norms = []
+    script.optimizer.register_step_post_hook(lambda optimizer, *_: optimizer.norms.append(1.0))
+    with pytest.raises(BadInputError, match=r"the values in `SGD\.norms`"):
+        script.train(STEPS)

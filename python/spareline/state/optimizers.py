@@ -1,7 +1,9 @@
 """Which optimizer owns each parameter, and whether all that an optimizer knows can be saved."""
 
+from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
@@ -33,6 +35,28 @@ def unsaved_tensors(optimizer: Optimizer) -> dict[str, int]:
                 named = {str(index): tensor for index, tensor in enumerate(tensors)}
                 digests[f"{type(each).__name__}.{key}"] = digest.of_tensors(named)
     return digests
+
+
+def unsaved_values(optimizer: Optimizer) -> dict[str, str]:
+    """The same for the numbers in its lists, dicts and arrays."""
+    return {
+        f"{type(each).__name__}.{key}": repr(numbers)
+        for each in with_wrapped(optimizer)
+        for key, value in vars(each).items()
+        if key not in _SAVED_ATTRIBUTES
+        and isinstance(value, list | dict | set | deque | np.ndarray)
+        if value is not optimizer.param_groups and (numbers := list(_numbers_in(value)))
+    }
+
+
+def _numbers_in(value: object, depth: int = 3) -> Iterator[object]:
+    if isinstance(value, int | float | np.number):
+        yield value
+    elif isinstance(value, np.ndarray):
+        yield digest.of_text(value.tobytes().hex())
+    elif depth > 0 and isinstance(value, list | tuple | dict | set | deque):
+        for item in value.values() if isinstance(value, dict) else value:
+            yield from _numbers_in(item, depth - 1)
 
 
 def tensors_in(value: object, depth: int = 3) -> Iterator[Tensor]:

@@ -1,0 +1,15 @@
+# Changes to the model in `on_step` are not saved
+
+Ids: scripts-2.
+
+**How it showed.** After a kill, a new host trained without a dropout rate from numpy, an attribute that had gone back to `None`, a pruning mask or a replaced submodule. A replaced layer was trained by each group alone. The status was 0.
+
+**Cause.** `Attributes` saw only values of four exact types, and nothing looked at a module's tables.
+
+**Fix.** After an update that runs the script's code, every attribute is compared by identity. `None`, numpy scalars, tuples and deletions are saved. Any other new object is refused,
+and so is a change of a module's submodules, parameters, hooks or names of buffers, or of an optimizer's parameters.
+
+**Tests.** `AttributesOfAllKindsChangedInOnStep` and `test_a_change_in_on_step_that_cannot_be_saved_is_refused` in `python/tests/test_state.py`.
+
+**Cost.** The refusal comes in the update, so that step has committed, and the run halts there. A harmless change, such as a hook that only logs, needs `skip_checks("model-changes")`.
+A change inside an object that a module has had from the start, such as its `config`, is not seen here.

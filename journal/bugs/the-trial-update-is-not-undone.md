@@ -1,0 +1,13 @@
+# The warm-up's trial update is not undone
+
+Ids: scripts-7.
+
+**How it showed.** Without any fault, a rate in a tensor stayed constant, an optimizer's `_is_first` was false in the first real step, and a list of norms kept the trial's entry.
+
+**Cause.** `param_groups` were restored with new tensors. Every private flag of an optimizer was taken for one of PyTorch's. Only tensors outside the optimizer's state were looked for.
+
+**Fix.** `param_groups` are restored in place. PyTorch's flags are skipped by name, so all others are saved. An optimizer whose trial step changes numbers in its own lists, dicts or arrays is refused.
+
+**Tests.** `RateInATensor`, `OptimizerWithAPrivateFlag` and `test_an_optimizer_that_keeps_a_list_is_refused` in `python/tests/test_state.py`.
+
+**Cost.** An optimizer that fills a cache of numbers in its first step needs `skip_checks("optimizer-tensors")`. An object in `state` still loads itself, so if its `load_state_dict` replaces a tensor, other names for that tensor go stale.
