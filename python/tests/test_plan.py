@@ -102,6 +102,16 @@ def test_new_settings_apply_from_a_logged_step_also_in_a_replay(cluster: Cluster
     check(cluster, follow(cluster, 2, ranks, settings)[0])
 
 
+def test_a_run_that_was_killed_takes_new_settings(cluster: Cluster):
+    cluster.start("--groups 2 --coordinators 1 --checkpoint-every 0")
+    cluster.train(groups=2)
+    cluster.black_out()
+    cluster.start("--new-settings", "--lr 0.004")
+    cluster.train(groups=2)
+    cluster.stop()
+    check(cluster, follow(cluster, 2, 1, [(0.01, 0.5), (0.004, 0.5)])[0])
+
+
 # Its arguments: the steps, the schedule's decay as Python, and any of `amsgrad` and `stats`.
 STEPPED = """
 import sys, torch, spareline

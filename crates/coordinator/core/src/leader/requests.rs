@@ -3,7 +3,7 @@
 
 use spareline_protocol::{
     Activity, Blocker, Command, Ending, HostId, Incarnation, IssuedCommand, Now, PassOutcome,
-    Passes, PlanChange, Refusal, Report, Request, Vote,
+    Passes, PlanChange, Refusal, RefusalKind, Report, Request, Vote,
 };
 
 use super::{Action, CommandId, Leader, LinkId, PendingRewind, settings::check_new_settings};
@@ -211,8 +211,13 @@ impl Leader {
                 }
             }
             Command::Plan(change @ PlanChange::NewSettings) => {
-                check_new_settings(self.sessions.view(self.now(), run_state))
-                    .map(|()| Entry::Plan(change))
+                match check_new_settings(self.sessions.view(self.now(), run_state)) {
+                    // The client repeats the command, and a logged refusal would answer every copy.
+                    Err(why) if why.kind == RefusalKind::NotLeader => {
+                        return self.actions.push(Action::Answer(id, Err(why)));
+                    }
+                    checked => checked.map(|()| Entry::Plan(change)),
+                }
             }
             Command::Plan(change) => {
                 run_state.check_plan_change(change).map(|()| Entry::Plan(change))
