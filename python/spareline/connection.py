@@ -5,11 +5,12 @@ import os
 import signal
 import socket
 import threading
+import time
 from ipaddress import ip_address
 from pathlib import Path
 from types import FrameType
 
-from spareline import _native, job, launcher
+from spareline import _native, job, launcher, timeouts
 from spareline.errors import refusal
 from spareline.tcp_store import StoreServer
 
@@ -122,6 +123,19 @@ def watch_own_sigterm() -> None:
             handler(number, frame)
 
         signal.signal(signal.SIGTERM, report_and_handle)
+
+
+def ask_to_finish(host: _native.Host, step: int) -> _native.Task.End | None:
+    """Waits until the log has the request. Returns the host's end, if that has prevented it."""
+    deadline = None
+    while not host.ask_to_finish(step):
+        if deadline is None and host.has_ended():
+            deadline = time.monotonic() + timeouts.LAST_REQUEST_S
+        if deadline is not None and time.monotonic() > deadline:
+            end = host.next_task()  # It raises if the run has failed.
+            assert isinstance(end, _native.Task.End)
+            return end
+    return None
 
 
 def _on_main_thread() -> bool:

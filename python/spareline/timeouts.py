@@ -68,3 +68,5 @@ WITNESS_OF_SCRIPT_S = 10.0
 COUNT_UNREAD_S = 2.0
 #: Threads get this long to end, which is just longer than a DNS lookup without an answer.
 THREADS_EXIT_S = 6.0
+#: A host that has been sent home waits this long for the leader to log a last `run.stop()`.
+LAST_REQUEST_S = 5.0

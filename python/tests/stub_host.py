@@ -1,5 +1,6 @@
 """Stands in for the native host, so that a whole training loop runs in one process, at once."""
 
+import math
 from collections.abc import Generator
 from queue import SimpleQueue
 from types import SimpleNamespace
@@ -37,6 +38,7 @@ class _Host:
     def __init__(self, run: StubRun, steps: int) -> None:
         self._tasks = self._work(run, steps)
         self._done: Done | None = None
+        self._finish_asked_in = math.inf
         self.rosters: SimpleQueue[Roster | None] = SimpleQueue()
 
     def next_roster(self) -> Roster | None:
@@ -54,6 +56,10 @@ class _Host:
 
     def answer(self, done: Done) -> None:
         self._done = done
+
+    def ask_to_finish(self, step: int) -> bool:
+        self._finish_asked_in = min(self._finish_asked_in, step)
+        return True
 
     def serve_snapshots(self, view) -> None:
         self._view = view
@@ -74,7 +80,7 @@ class _Host:
             for _ in range(1 + step % 2):
                 done = yield Task.Compute(step, 0, step - 1, members)
                 assert done.digest == digest
-            if (done.stop_asked_in or 0) > run.step:
+            if (done.stop_asked_in or 0) > run.step or self._finish_asked_in < step:
                 steps, is_finished = step - 1, True
                 break
             done = yield Task.Exchange(alone(step))

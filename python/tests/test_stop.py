@@ -114,6 +114,32 @@ def test_one_host_stops_the_run_while_the_leader_dies(cluster: Cluster, ranks: i
     assert len(cluster.log()) == len(log) + 3
 
 
+_DIES_AFTER_ITS_CALL = """
+import os, signal, sys, torch, spareline
+torch.manual_seed(0)
+model, in_on_step = torch.nn.Linear(2, 1), sys.argv[1] == "on_step"
+
+def stop_and_die(commit):
+    if commit and commit.step == 5 and run.is_main:
+        run.stop()
+        os.kill(os.getpid(), signal.SIGKILL)
+
+optimizer = torch.optim.SGD(model.parameters())
+run = spareline.Run(model, optimizer, on_step=stop_and_die if in_on_step else None)
+for batch in run.batches(lambda _: torch.randn(2), steps=50):
+    model(batch).sum().backward()
+    stop_and_die(run.step())
+"""
+
+
+@pytest.mark.parametrize("where", ["the body", "on_step"])
+def test_a_stop_outlives_its_caller(cluster: Cluster, where: str):
+    (script := cluster.out / "script.py").write_text(_DIES_AFTER_ITS_CALL)
+    cluster.launch("--groups 3 --min-groups 2", script, where)
+    cluster.finish()
+    assert len(cluster.log()) == 5
+
+
 @pytest.mark.parametrize(("groups", "ranks"), [(3, 1), (2, 2)], ids=["outvoted", "a tie"])
 def test_a_wrong_last_update_of_the_main_process_reaches_no_save_and_no_script(
     cluster: Cluster, groups: int, ranks: int

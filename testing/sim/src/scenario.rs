@@ -493,8 +493,7 @@ impl World {
         let is_everyone_up = self.host_nodes().all(|node| self.is_up(node));
         let faults = match self.rng.within(1..=2 + u32::from(is_everyone_up)) {
             1 => vec![Fault::Stop],
-            // A spare that takes over before any request has reached a vote runs the same script.
-            2 => self.host_nodes().map(Fault::StopInScript).collect(),
+            2 => working.iter().map(|&(node, _)| Fault::StopInScript(node)).collect(),
             _ => self.host_nodes().map(Fault::Terminate).collect(),
         };
         faults.into_iter().for_each(|fault| self.inflict(fault, Duration::ZERO));

@@ -188,3 +188,30 @@ fn a_stop_retires_the_checkpoints_that_its_own_replaces() {
         assert_eq!(world.run_state().unwrap().catalog().steps_in(Tier::Disks), [6, 7].map(Step));
     }
 }
+
+/// One host's script has called `run.stop()`, and the call has returned.
+fn after_a_scripts_stop() -> (World, Node, Step) {
+    let mut world = at_step_3(Shape { compute_time: secs(2), ..Shape::plain(3, 1) });
+    let caller = world.holder("g0r0".parse().unwrap()).unwrap();
+    world.inflict(Fault::StopInScript(caller), Duration::ZERO);
+    assert_eq!(world.run_until(secs(10), |world| world.last_step_allowed().is_some()), Ok(true));
+    let last = world.last_step_allowed().unwrap();
+    (world, caller, last)
+}
+
+#[test]
+fn no_fault_loses_a_scripts_stop_that_has_returned() {
+    let faults: [fn(&mut World, Node); 4] = [
+        restart,
+        |world, _| restart(world, world.leader().unwrap()),
+        |world, _| world.nodes().for_each(|node| restart(world, node)),
+        |world, _| world.command(Command::Stop),
+    ];
+    for fault in faults {
+        let (mut world, caller, last) = after_a_scripts_stop();
+        assert_eq!(world.run_until(secs(10), |world| world.committed() == last), Ok(true));
+        fault(&mut world, caller);
+        assert_eq!(world.run_until(secs(120), has_ended), Ok(true));
+        assert_eq!(world.run_state().unwrap().ending(), Some(&Ending::Finished(last)));
+    }
+}

@@ -71,6 +71,8 @@ pub enum Event {
     SumDisk(SumDiskEvent),
     /// The trainer has reduced this block of a file's sum. Its exchange may yet change the block.
     EarlyBlock(SumFile, u32, Bytes),
+    /// The script asks, during this step, that training end. It waits for [`Effect::FinishNoted`].
+    Finish(Step),
 }
 
 /// Something that the runtime must do. Effects must be carried out in order, because a record has
@@ -137,6 +139,8 @@ pub enum Effect {
     End(Ending),
     /// Work on the files of the stored sums. These tasks are carried out in order, on another thread.
     SumDisk(SumDiskTask),
+    /// No fault can lose this [`Event::Finish`] any more.
+    FinishNoted(Step),
 }
 
 impl Effect {

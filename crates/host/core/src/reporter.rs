@@ -4,7 +4,7 @@
 //! every heartbeat, and at once if the leader may be waiting for its news. If only the host's
 //! progress has changed, only that is sent.
 
-use spareline_protocol::{Inventory, Passes, Report, Request, Trouble, TroubleKind};
+use spareline_protocol::{Inventory, Passes, Report, Request, Step, Trouble, TroubleKind};
 
 use super::view::{ClusterView, Role};
 
@@ -21,6 +21,8 @@ pub struct Reporter {
     pub settings: Option<Request>,
     /// See [`Report::restarting`].
     pub is_restarting: bool,
+    /// The step of a request to finish, which goes out with every heartbeat until it is answered.
+    pub finish_asked_in: Option<Step>,
 }
 
 impl Reporter {

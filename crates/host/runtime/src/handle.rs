@@ -130,6 +130,13 @@ impl Host {
         self.tell(Local::Event(Event::UpdateFailed(step, why)));
     }
 
+    /// Asks that training end with this step, and returns whether the log has the request within
+    /// `timeout`. If not, call this again.
+    pub fn ask_to_finish(&self, step: Step, timeout: Duration) -> bool {
+        self.tell(Local::Event(Event::Finish(step)));
+        self.task_queue.has_noted_finish(step, timeout)
+    }
+
     /// The group that the host is in, or will be in once it has taken over from another host. It is
     /// at least as recent as the current task.
     pub fn group(&self) -> Option<GroupMembers> {

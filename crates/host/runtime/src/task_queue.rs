@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use spareline_host_core::{GroupMembers, Roster, Task};
-use spareline_protocol::{Ending, Peer};
+use spareline_protocol::{Ending, Peer, Step};
 
 /// What a trainer is to do next.
 #[derive(Debug)]
@@ -49,6 +49,8 @@ struct Shared {
     group: Option<GroupMembers>,
     witness: Option<Peer>,
     roster: Option<Roster>,
+    /// The latest request to finish that the leader has answered.
+    noted_finish: Option<Step>,
 }
 
 impl Shared {
@@ -78,6 +80,15 @@ impl TaskQueue {
 
     pub fn set_result(&self, is_main_group: bool, finished_after: Option<u64>) {
         self.shared.lock().result = Some(RunResult { is_main_group, finished_after });
+    }
+
+    pub fn note_finish(&self, step: Step) {
+        self.change(|shared| shared.noted_finish = Some(step));
+    }
+
+    pub fn has_noted_finish(&self, step: Step, timeout: Duration) -> bool {
+        let is_noted = |shared: &Shared| shared.noted_finish == Some(step);
+        is_noted(&self.wait(timeout, is_noted))
     }
 
     pub fn result(&self) -> Option<RunResult> {

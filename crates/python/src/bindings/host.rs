@@ -282,6 +282,12 @@ impl Host {
         self.running().map(|host| host.report_failed_update(Step(step), why))
     }
 
+    /// Returns whether the log has the request. It waits only briefly, and without the GIL.
+    fn ask_to_finish(&self, py: Python<'_>, step: u64) -> PyResult<bool> {
+        let host = self.running()?;
+        Ok(py.detach(|| host.ask_to_finish(Step(step), SIGNAL_POLL * 4)))
+    }
+
     fn announce_restart(&self) -> PyResult<()> {
         self.running().map(|host| host.announce_restart())
     }

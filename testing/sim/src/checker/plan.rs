@@ -18,7 +18,7 @@ impl World {
             PlanEventKind::RewoundTo(to) => {
                 checker.counts.rewinds += 1;
                 checker.rewinds.push((log_id, to));
-                checker.stops_outdated_until = event.step;
+                (checker.stops_outdated_until, checker.last_step_allowed) = (event.step, None);
                 (checker.rewound_by, checker.steps_since_loss, checker.full_steps) = (log_id, 0, 0);
                 self.check_rewind(event, to);
             }

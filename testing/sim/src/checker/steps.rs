@@ -105,6 +105,9 @@ impl World {
             self.checker.follow_replay(step, is_loaded, noise);
             self.check_change_is_told(by, log_id, step);
         }
+        if !is_replay && self.checker.last_step_allowed.is_some_and(|last| step > last) {
+            self.breach(Rule::Stop, format!("step {step} commits, though a stop has returned"));
+        }
         let Some(record) = record else { return };
         for group in record.participants.iter() {
             for slot in self.shape.spec.members(group) {
@@ -140,10 +143,24 @@ impl World {
         }
     }
 
-    /// A run finishes only where a vote for the next step has asked for that.
+    /// The last step that may commit, once a script's `run.stop()` has returned.
+    pub fn last_step_allowed(&self) -> Option<Step> {
+        self.checker.last_step_allowed
+    }
+
+    /// A script's `run.stop()` returns.
+    pub(crate) fn note_returned_stop(&mut self, asked_in: Step) {
+        if asked_in > self.checker.stops_outdated_until {
+            let last = asked_in.max(self.committed());
+            self.checker.last_step_allowed.get_or_insert(last);
+        }
+    }
+
+    /// A run finishes only if a script has asked for that, and each request counts once.
     pub(super) fn check_finish(&mut self, last: Step) {
-        let mut votes = self.checker.votes.values();
-        let is_asked = votes.any(|vote| vote.step == last.next() && vote.stop_asked_in.is_some());
+        let is_asked = self.checker.asked_stops.first().is_some_and(|&it| it <= last);
+        self.checker.asked_stops.retain(|&it| it > last);
+        self.checker.last_step_allowed = None;
         if !is_asked || last != self.committed() {
             self.breach(Rule::Stop, format!("no script asked to finish at step {last}"));
         }

@@ -75,6 +75,10 @@ pub struct Checker {
     /// A script's request to stop no longer counts if it was made in this step or before, because
     /// the run has finished there once, or has gone past it and is replaying.
     pub stops_outdated_until: Step,
+    /// The steps in which some script has called `run.stop()`.
+    pub asked_stops: BTreeSet<Step>,
+    /// The last step that may commit, now that such a call has returned.
+    pub last_step_allowed: Option<Step>,
     /// Set if the trainer is not deterministic.
     pub drift: Option<Drift>,
     /// The latest step at which the run has accepted another state, and when it did.
@@ -213,6 +217,7 @@ impl Checker {
             stops_outdated_until: self.stops_outdated_until,
             ledger: self.ledger,
         } = found.map(|(_, bookmark)| bookmark.clone()).unwrap_or_default();
+        self.last_step_allowed = None;
         self.replay.rewind_to(fork)
     }
 }

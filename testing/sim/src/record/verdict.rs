@@ -32,8 +32,8 @@ pub enum Rule {
     Blocks,
     /// A drain with a spare at hand costs no step and no group.
     Drain,
-    /// `run.stop()` ends the run at the first step whose votes carry the request, and nothing else
-    /// does.
+    /// No further step commits once `run.stop()` has returned or a vote carries the request, and
+    /// nothing else finishes a run.
     Stop,
     /// No restart undoes a hold, a stop, a finish or a halt.
     Restart,

@@ -199,6 +199,7 @@ impl World {
                 let delay = self.rng.between(ms(1), ms(300));
                 self.after(delay, node, Local::Exit);
             }
+            Effect::FinishNoted(step) => self.note_returned_stop(step),
             Effect::Coordinators(_) | Effect::Exchanging(_) => {}
         }
     }

@@ -16,6 +16,7 @@ use crate::{
         fault::{Fault, Flaw},
         host::HostNode,
         node::Node,
+        trainer::Stop,
         trainer::{Running, Trainer},
     },
     time::{ms, secs},
@@ -431,7 +432,13 @@ impl World {
                 Done::Rendezvous { after: self.rng.up_to(shape.warm_time * u32::from(is_alone)) }
             }
             Task::Compute { step, part, .. } => {
+                let is_asking = matches!(trainer.stop, Stop::Due);
                 let stop_asked_in = trainer.stop.on_pass(step);
+                if is_asking {
+                    self.checker.asked_stops.insert(step);
+                    let event = BackgroundWork::Event(Box::new(Event::Finish(step)));
+                    self.after(Duration::ZERO, node, Local::Host(event));
+                }
                 let error = self.rounding_error(step);
                 let is_wrong = self.miscomputes(node).is_some()
                     || self.scale(node) != 1.0

@@ -63,7 +63,8 @@ pub enum Stop {
 
 impl Stop {
     /// Returns the request that goes with the gradient of this step. A request lets the step in
-    /// which it was made commit, so only later gradients carry it.
+    /// which it was made commit, so only later gradients carry it. A real script would not get as
+    /// far as those before its request is logged.
     pub fn on_pass(&mut self, step: Step) -> Option<Step> {
         match *self {
             Self::AskedIn(asked_in) => return Some(asked_in).filter(|&it| it < step),

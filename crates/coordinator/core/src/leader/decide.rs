@@ -38,6 +38,10 @@ impl Leader {
         if self.has_unlogged_loss(run_state) {
             return Some(Entry::LossAccepted);
         }
+        // An operator's stop may end the run during the evaluation that leads to this request.
+        if let Some(entry) = self.log_finish_request(run_state) {
+            return Some(entry);
+        }
         if let Some(ending) = run_state.ending() {
             return self.reopen(run_state, ending);
         }
@@ -95,7 +99,8 @@ impl Leader {
             // The step is dropped only now that every host has finished its pass, so that the end
             // of the run interrupts no collective.
             DigestCheck::Agreed(_)
-                if self.votes.stop_asked_in().is_some_and(|it| run_state.accepts_stop(it)) =>
+                if run_state.is_finish_due()
+                    || self.votes.stop_asked_in().is_some_and(|it| run_state.accepts_stop(it)) =>
             {
                 Entry::Finish(step)
             }

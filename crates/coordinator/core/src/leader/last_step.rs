@@ -69,6 +69,16 @@ impl View<'_> {
 }
 
 impl Leader {
+    /// Answers the scripts whose requests to finish are in the log, and logs the earliest other.
+    pub(super) fn log_finish_request(&mut self, run_state: &RunState) -> Option<Entry> {
+        let noted =
+            self.finish_requests.extract_if(.., |_, step| run_state.has_noted_finish(*step));
+        for (host, step) in Vec::from_iter(noted) {
+            self.tell(run_state, host, Notice::FinishNoted(step));
+        }
+        self.finish_requests.values().min().copied().map(Entry::FinishAsked)
+    }
+
     /// The entry that must be in the log before a host that has built its model is asked for a step.
     pub(super) fn log_last_step(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
         let mut entry = None;

@@ -58,6 +58,10 @@ impl Leader {
                 self.failed_update = Some(FailedUpdate { restore, step, why });
                 self.wake_now();
             }
+            (Request::Finish(step), Some(host)) => {
+                self.finish_requests.insert(host, step);
+                self.wake_now();
+            }
             (_, None) => {}
         }
     }

@@ -101,6 +101,9 @@ impl RunState {
                 self.finish(step);
                 self.set_participants(GroupSet::default(), true, out);
             }
+            Entry::FinishAsked(step) if !self.has_noted_finish(step) => {
+                self.finish_asked_in = Some(step)
+            }
             Entry::Plan(change) => self.change_plan(change, out),
             Entry::UpdateFailed(failed) => self.note_failed_update(failed, out),
             Entry::Settings(ranks, settings) => self.note_settings(ranks, settings),
@@ -148,6 +151,7 @@ impl RunState {
             Entry::End(ending) => self.end(ending, out),
             Entry::Stop { main_group, with_result } => {
                 let step = self.position;
+                self.settle_finish();
                 let ending = if self.finishing { Ending::Finished } else { Ending::Stopped };
                 self.note_end(main_group, &with_result);
                 self.dismiss_all(ending(step), out);
@@ -168,6 +172,7 @@ impl RunState {
             | Entry::Review { .. }
             | Entry::LogDigests { .. }
             | Entry::Finish(_)
+            | Entry::FinishAsked(_)
             | Entry::SkipAbandonedSteps(_)
             | Entry::Recompute(_)
             | Entry::RetryReplay(_)
@@ -176,6 +181,21 @@ impl RunState {
             | Entry::Restore { .. } => {}
         }
         changes
+    }
+
+    /// A run may stop for another reason in the step in which a script has asked to finish. The
+    /// request then has its way now, and does not end the next job.
+    fn settle_finish(&mut self) {
+        let is_over = self.last_step().is_some_and(|last| self.position >= last);
+        if is_over {
+            self.outdate_stops(self.position);
+        } else if self.is_finish_due() {
+            self.finish(self.position);
+        }
+    }
+
+    pub(super) fn outdate_stops(&mut self, until: Step) {
+        (self.stops_outdated_until, self.finish_asked_in) = (until, None);
     }
 
     /// Only the round in flight can commit. This is what makes every step commit exactly once.

@@ -94,7 +94,8 @@ impl RunState {
     }
 
     pub(super) fn finish(&mut self, step: Step) {
-        (self.finishing, self.stops_outdated_until) = (true, step);
+        self.finishing = true;
+        self.outdate_stops(step);
         self.endings.has_finished = false;
     }
 

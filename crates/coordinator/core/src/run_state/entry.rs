@@ -159,6 +159,9 @@ pub enum Entry {
     },
     /// The hosts' script names no last step, unlike that of an earlier job.
     NoLastStep,
+    /// A host's script has asked, during this step, that training end. `Finish` follows once that
+    /// step has committed and no pass is running.
+    FinishAsked(Step),
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.

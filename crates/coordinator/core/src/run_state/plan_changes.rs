@@ -152,7 +152,8 @@ impl RunState {
         // Spikes must not be measured against the steps of the abandoned weights.
         (self.reviews.baseline.loss, self.reviews.baseline.grad_norm) = (None, None);
         // A request to stop was made by a script that saw the abandoned weights.
-        (self.stops_outdated_until, self.finishing) = (step, false);
+        self.outdate_stops(step);
+        self.finishing = false;
         self.failed_update = None;
     }
 

@@ -149,6 +149,7 @@ impl Driver {
                     self.pending.push_back(Event::PeerLost(peer.incarnation));
                 }
             }
+            Effect::FinishNoted(step) => self.task_queue.note_finish(step),
             Effect::Abandon => self.peers.abandon(),
             Effect::Exchanging(exchanging) => self.context.network.set_exchanging(exchanging),
             Effect::Roster(roster) => self.task_queue.set_roster(*roster),

@@ -92,6 +92,25 @@ fn a_finish_outlasts_a_restore_and_is_not_repeated_after_a_resume() {
 }
 
 #[test]
+fn a_request_to_finish_has_its_way_if_an_operator_stops_the_run_in_that_step() {
+    let mut run_state = training(false);
+    step(&mut run_state, 0);
+    append(&mut run_state, Entry::FinishAsked(Step(2)));
+    assert!(!run_state.is_finish_due());
+    step(&mut run_state, 1);
+    hold(&mut run_state, 2, true);
+    let mut at_last_step = run_state.clone();
+    append(&mut run_state, Entry::Stop { main_group: None });
+    assert_eq!(run_state.ending(), Some(&Ending::Finished(Step(2))));
+    assert!(!run_state.is_finish_due() && run_state.has_noted_finish(Step(2)));
+
+    // A job that asks for more steps gets them.
+    append(&mut at_last_step, Entry::LastStep(Step(2)));
+    append(&mut at_last_step, Entry::Stop { main_group: None });
+    assert!(!at_last_step.is_finish_due());
+}
+
+#[test]
 fn only_the_last_replayed_step_may_ask_to_stop() {
     let mut run_state = training(false);
     (0..2).for_each(|digest| drop(step(&mut run_state, digest)));
