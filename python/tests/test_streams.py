@@ -276,6 +276,16 @@ def test_a_dataset_that_splits_itself_by_rank_is_refused():
         ranks[0].source.check_ranks(lambda _: [rank.facts[0][1] for rank in ranks])
 
 
+@pytest.mark.parametrize(("batches", "words"), [(0, "has no batch"), (1, "has only 2")])
+def test_a_shard_without_data_for_a_step_does_not_finish_the_run(batches: int, words: str):
+    def build(shard: StreamShard):
+        return (torch.tensor([shard.index, n]) for n in range(batches if shard.index == 2 else 99))
+
+    host = Host(Stream(build, epochs=2, microbatches=3), groups=3)
+    with closing(host), pytest.raises(BadInputError, match=words):
+        host.load(2, 0)
+
+
 def test_microbatches_cross_epochs_until_the_stream_ends():
     stream = Stream(lambda shard: range(shard.index, 8, shard.count), epochs=2, microbatches=3)
     host = Host(stream, 2)

@@ -58,6 +58,12 @@ class ShardReader:
                     microbatches[-1] = copy.deepcopy(microbatches[-1])
                 microbatches.append(self._read_own())
         except EndOfStream:
+            if self.batch == 0:
+                raise refusal(
+                    f"shard {self.shard.index} of {self.shard.count} has only {len(microbatches)} "
+                    f"batches, and a step takes {count}",
+                    "give every data-parallel rank of every group the data for at least one step",
+                ) from None
             self.left_over += len(microbatches)
             raise
         self.batch += 1
@@ -110,7 +116,7 @@ class ShardReader:
 
     def _next_epoch(self) -> None:
         shard, epochs = self.shard, self._stream.epochs
-        if epochs is None and self._offset <= (shard.index if self.has_all_shards else 0):
+        if self._offset <= (shard.index if self.has_all_shards else 0):
             raise refusal(
                 f"shard {shard.index} of {shard.count} has no batch in epoch {shard.epoch}",
                 "give every data-parallel rank of every group at least one batch, and build a new "

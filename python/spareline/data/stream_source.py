@@ -263,13 +263,7 @@ class StreamSource(Source):
 
 
 def _first_batch(reader: ShardReader) -> tuple[Any, str]:
-    try:
-        batch = reader.read()
-    except EndOfStream:
-        raise refusal(
-            f"shard {reader.shard.index} of {reader.shard.count} of the stream is empty",
-            "give every shard at least one batch, and build a new iterator each time",
-        ) from None
+    batch = reader.read()
     return batch, checksum(batch)
 
 
