@@ -1,10 +1,11 @@
 import pytest
 import torch
-from torch.utils.data import DataLoader, WeightedRandomSampler
+from torch.utils.data import DataLoader, DistributedSampler, WeightedRandomSampler
 
 import workload
 from spareline import BatchId, SparelineError
-from spareline.data.loader import BatchLoader
+from spareline.data.loader import BatchFunction, BatchLoader
+from spareline.integrations.batches import TrainingData
 
 
 @pytest.mark.parametrize("samples", [1, 2, 5, 64, 211])
@@ -39,3 +40,16 @@ def test_a_sampler_that_would_be_ignored_is_refused():
     loader = DataLoader(workload.Points(), 4, sampler=WeightedRandomSampler([1, 2], 2))
     with pytest.raises(SparelineError, match="WeightedRandomSampler"):
         BatchLoader(loader)
+
+
+@pytest.mark.parametrize("samples", [62, 63, 64, 65])
+@pytest.mark.parametrize("loader_drops", [False, True])
+@pytest.mark.parametrize("sampler_drops", [False, True])
+def test_a_trainers_epoch_is_as_long_as_under_ddp(
+    monkeypatch, samples, loader_drops, sampler_drops
+):
+    monkeypatch.setattr("spareline.integrations.batches.data_parallel_size", lambda _: 2)
+    dataset = range(samples)
+    sampler = DistributedSampler(dataset, 2, 0, drop_last=sampler_drops)
+    loader = DataLoader(dataset, 8, sampler=sampler, drop_last=loader_drops)
+    assert len(TrainingData(loader, accumulation=1, ranks=1, by_sampler=True)) == len(loader)

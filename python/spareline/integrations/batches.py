@@ -25,9 +25,19 @@ class TrainingData:
     """
 
     def __init__(
-        self, loader: object, *, accumulation: int, ranks: int, shuffle: bool = False
+        self,
+        loader: object,
+        *,
+        accumulation: int,
+        ranks: int,
+        shuffle: bool = False,
+        by_sampler: bool = False,
     ) -> None:
-        """`ranks` counts one group's batches. `shuffle` overrides a loader that does not."""
+        """`ranks` counts one group's batches. `shuffle` overrides a loader that does not.
+
+        `by_sampler` says that the trainer would split the samples by a `DistributedSampler`.
+        Otherwise it would deal out whole batches, as Accelerate does.
+        """
         if not isinstance(loader, DataLoader) or loader.batch_size is None:
             raise refusal(
                 f"the training data is a {type(loader).__name__} without a batch_size",
@@ -38,10 +48,15 @@ class TrainingData:
         self.accumulation = accumulation
         self.loader = _with_plain_sampler(loader, shuffle=shuffle)
         self._size = data_parallel_size((0, ranks))
+        self._round_share: Callable[[float], float] = float
+        if by_sampler and not isinstance(self.dataset, IterableDataset):
+            drops = getattr(loader.sampler, "drop_last", False)
+            self._round_share = math.floor if drops else math.ceil
 
     def __len__(self) -> int:
         # For a stream without a length this raises the TypeError that the trainers expect.
-        batches = len(self.dataset) / (self.batch_size * self._size)
+        # A DistributedSampler pads each rank's share before the loader drops an incomplete batch.
+        batches = self._round_share(len(self.dataset) / self._size) / self.batch_size
         whole = math.floor(batches) if self.loader.drop_last else math.ceil(batches)
         return math.ceil(whole / self.accumulation) * self.accumulation
 

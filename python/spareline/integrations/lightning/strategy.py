@@ -79,7 +79,11 @@ class _Strategy(Strategy):
             raise refusal("there are several training loaders", "combine their datasets in one")
         accumulation, ranks = trainer.accumulate_grad_batches, self._data_parallel_ranks()
         self._data = TrainingData(
-            dataloader, accumulation=accumulation, ranks=ranks, shuffle=self._shuffles
+            dataloader,
+            accumulation=accumulation,
+            ranks=ranks,
+            shuffle=self._shuffles,
+            by_sampler=True,
         )
         return self._data
 
