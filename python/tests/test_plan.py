@@ -102,6 +102,32 @@ def test_new_settings_apply_from_a_logged_step_also_in_a_replay(cluster: Cluster
     check(cluster, follow(cluster, 2, ranks, settings)[0])
 
 
+_CLIPPED = """
+import sys, torch, spareline
+from torch.distributed.fsdp import fully_shard
+spareline.init_process_group("gloo")
+torch.manual_seed(0)
+mesh = torch.distributed.init_device_mesh("cpu", (2,))
+model = fully_shard(torch.nn.Linear(4, 2), mesh=mesh)
+run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1), clip_norm=eval(sys.argv[2]))
+for batch in run.batches(lambda _: torch.randn(3, 4), steps=int(sys.argv[1])):
+    model(batch).sum().backward()
+    run.step()
+"""
+
+
+def test_a_sharded_replay_clips_although_the_new_settings_do_not(cluster: Cluster):
+    (script := cluster.out / "script.py").write_text(_CLIPPED)
+    options = "--groups 1 --hosts-per-group 2 --coordinators 1 --stored-sums off"
+    cluster.launch(options, script, "3", "0.1")
+    cluster.finish()
+    lose_every_checkpoint(cluster)
+    cluster.launch("--new-settings", script, "5", "None")
+    cluster.finish()
+    assert cluster.events("restore", "c*")[-1]["step"] == 0
+    cluster.command("audit", cluster.dir)
+
+
 # Its arguments: the steps, the schedule's decay as Python, and any of `amsgrad` and `stats`.
 STEPPED = """
 import sys, torch, spareline
