@@ -9,12 +9,14 @@ from types import SimpleNamespace
 import pytest
 import torch
 from torch import nn
+from torch.distributed._functional_collectives import AsyncCollectiveTensor
 from torch.optim.swa_utils import AveragedModel
+from torch.testing._internal.two_tensor import TwoTensor
 
 import spareline
 import workload
 from conftest import NEEDS_GPU
-from spareline import SparelineError
+from spareline import BadInputError, SparelineError
 from spareline._native import Bytes, Task
 from spareline.background import in_background
 from spareline.data.batch import seed_everything
@@ -308,3 +310,20 @@ class TestMistakes:
     def test_a_script_that_is_started_by_itself(self):
         with pytest.raises(SparelineError, match="spareline run"):
             self.loop()
+
+
+def test_a_gradient_may_be_the_result_of_a_functional_collective(tmp_path):
+    def total(wrap) -> bytes:
+        host = Host(tmp_path)
+        host.trainer.begin_pass()
+        seed_everything(1)
+        loss = workload.backward(host.model, torch.randn(8, 7), torch.randint(3, (8,)))
+        host.model.wide.grad = wrap(host.model.wide.grad)
+        host.trainer.finish(Metrics(loss))
+        found = bytearray(host.trainer.gradients.layout.size_bytes)
+        host.trainer.gradients.sum_alone().copy_into(found, 0)
+        return found
+
+    assert total(AsyncCollectiveTensor) == total(lambda it: it)
+    with pytest.raises(BadInputError, match="a gradient is a TwoTensor"):
+        total(lambda it: TwoTensor(it, it))
