@@ -226,6 +226,22 @@ def test_an_average_of_the_weights_is_resynced_in_one_piece(tmp_path):
     assert host.trainer.serve(Task.Prepare(0, 1, 1, 0, None, 0)).chunks_max == 1
 
 
+@pytest.mark.parametrize("partial_updates", [False, True])
+def test_the_scripts_callbacks_see_no_half_copied_model(tmp_path, partial_updates: bool):
+    calls = []
+    host = Host(
+        tmp_path, on_step=lambda _: calls.append("on_step"), partial_updates=partial_updates
+    )
+    host.optimizer.register_step_post_hook(lambda *_: calls.append("hook"))
+    done = host.compute(1)
+    host.trainer.serve(Task.Install([host.state.snapshot(0, 5).bytes]))
+    host.apply(1, done, whole=False)
+    assert calls == ["hook", "on_step"] * partial_updates
+    host.trainer.serve(Task.Digest())
+    host.apply(2, host.compute(2))
+    assert calls == ["hook", "on_step"] * (1 + partial_updates)
+
+
 def test_a_frozen_parameter_that_on_step_changes_is_in_the_digest(tmp_path):
     host = Host(tmp_path, on_step=lambda _: host.model.frozen.data.mul_(0.9))
     after = host.apply(1, host.compute(1))

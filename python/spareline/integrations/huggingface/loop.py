@@ -95,6 +95,7 @@ class Loop:
             # The trainer logs the gradient's norm even if it does not clip.
             clip_norm=limit if limit > 0 else math.inf,
             on_step=self._commit,
+            partial_updates=not self._committers,
         )
         self._checks = HookChecks(self.run, model, self._observers)
         self._checks.watch_variables([trainer, trainer.compute_loss_func, *callbacks], _IN_A_PASS)

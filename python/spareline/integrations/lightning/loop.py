@@ -128,6 +128,8 @@ class Loop:
         by_norm = trainer.gradient_clip_algorithm in (None, "norm")
         self._clip_norm = (trainer.gradient_clip_val or None) if is_sharded and by_norm else None
         trainer.optimizers[0].register_step_pre_hook(self._before_update)
+        clips_itself = overrides(self._module, LightningModule, "configure_gradient_clipping")
+        owners = [self._module, *trainer.callbacks]
         self.run = Run(
             self._module,
             trainer.optimizers[0],
@@ -135,6 +137,7 @@ class Loop:
             schedulers=[],
             clip_norm=self._clip_norm,
             on_step=self._commit,
+            partial_updates=not clips_itself and not any(map(_has_commit_hook, owners)),
         )
         self._checks = HookChecks(self.run, self._module, self._observers)
         self._checks.watch_variables([trainer.datamodule, *trainer.callbacks], _IN_A_PASS)
@@ -391,7 +394,8 @@ def _save_if_monitored(
 
 def _has_commit_hook(callback: Callback | LightningModule) -> bool:
     is_marked = any(runs_at_commit(callback, hook) for hook in _MAY_RUN_AT_COMMIT)
-    return is_marked or overrides(callback, Callback, "on_before_optimizer_step")
+    base = Callback if isinstance(callback, Callback) else LightningModule
+    return is_marked or overrides(callback, base, "on_before_optimizer_step")
 
 
 def _skipped_batch() -> Exception:

@@ -24,6 +24,7 @@ from torchtitan.tools import filesystem, utils
 from torchtitan.trainer import Trainer
 
 from spareline.errors import refusal
+from spareline.integrations.hooks import overrides
 from spareline.integrations.torchtitan import config as settings
 from spareline.integrations.torchtitan.data import GroupLoaders, StepData, validate_for_all_groups
 from spareline.integrations.torchtitan.experts import LoadBalancing, aux_loss_metrics
@@ -119,6 +120,7 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
                 state={"lr_scheduler": self._schedule, "progress": self._progress},
                 clip_norm=float(self.config.optim.max_norm),
                 on_step=self.on_step,
+                partial_updates=not overrides(self, SparelineTrainer, "on_step"),
                 exchange=self.config.exchange,
                 data_parallel=self.dataloader.data_parallel,
             )
