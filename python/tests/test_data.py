@@ -1,6 +1,6 @@
 import pytest
 import torch
-from torch.utils.data import DataLoader, DistributedSampler, WeightedRandomSampler
+from torch.utils.data import DataLoader, Dataset, DistributedSampler, WeightedRandomSampler
 
 import workload
 from spareline import BatchId, SparelineError
@@ -53,3 +53,30 @@ def test_a_trainers_epoch_is_as_long_as_under_ddp(
     sampler = DistributedSampler(dataset, 2, 0, drop_last=sampler_drops)
     loader = DataLoader(dataset, 8, sampler=sampler, drop_last=loader_drops)
     assert len(TrainingData(loader, accumulation=1, ranks=1, by_sampler=True)) == len(loader)
+
+
+@pytest.mark.parametrize("kind", [BatchFunction, BatchLoader])
+def test_a_bad_sample_does_not_keep_a_host_from_warming_up(kind: type):
+    class Damaged(Dataset):
+        def __init__(self, *bad: int) -> None:
+            self.bad = bad
+
+        def __len__(self) -> int:
+            return 100
+
+        def __getitem__(self, index: int) -> torch.Tensor:
+            if index in self.bad:
+                raise OSError(f"sample {index} is damaged")
+            return torch.tensor([index])
+
+    def source(*bad: int):
+        if kind is BatchLoader:
+            return BatchLoader(DataLoader(Damaged(*bad), 1))
+        return BatchFunction(lambda batch_id: Damaged(*bad)[batch_id.batch])
+
+    first, damaged = BatchId(0, 0, 0, 1, 1, 0), source(0, 1)
+    batch, facts = damaged.probe(first)
+    assert facts == source().probe(first)[1]
+    assert batch == damaged.warmup_batch(first) != damaged.warmup_batch(first.following())
+    with pytest.raises(OSError, match="sample 0 is"):
+        source(*range(100)).probe(first)

@@ -80,7 +80,8 @@ class BatchFunction(Source):
         return self._function(batch_id)
 
     def probe(self, batch_id: BatchId) -> tuple[Any, list[tuple[str, str]]]:
-        first, batch = fingerprint(self(batch_id)), self(batch_id)
+        batch_id, batch = self._first_readable(batch_id)
+        first, batch = fingerprint(batch), self(batch_id)
         if fingerprint(batch) != first:
             raise refusal(
                 "the batch function gave two different batches for the same BatchId, as one that "
@@ -122,10 +123,11 @@ class BatchLoader(Source):
         self._iterator = iter(self._loader)
 
     def probe(self, batch_id: BatchId) -> tuple[Any, list[tuple[str, str]]]:
-        first, batch = fingerprint(self(batch_id)), self(batch_id)
+        batch_id, batch = self._first_readable(batch_id)
+        first, batch = fingerprint(batch), self(batch_id)
         if (again := fingerprint(batch)) != first:
             # An augmentation with a generator of its own still leaves the labels as they were.
-            other = fingerprint(self(batch_id.following()))
+            other = fingerprint(self.warmup_batch(batch_id.following()))
             if not any(leaf == again.get(k) and leaf != other.get(k) for k, leaf in first.items()):
                 raise refusal(
                     "the dataset gave different samples for the same indices, as one that reads "

@@ -1,11 +1,18 @@
 """What the training loop needs from any source of batches."""
 
+import logging
 from abc import ABC, abstractmethod
 from collections.abc import Callable
+from dataclasses import replace
 from typing import Any
 
+from spareline._native import SparelineError
 from spareline.data.batch import BatchId
 from spareline.data.fingerprint import fingerprint
+
+_WARMUP_TRIES_MAX = 8
+
+_log = logging.getLogger(__name__)
 
 
 class EndOfStream(Exception):
@@ -20,6 +27,9 @@ class Source(ABC):
 
     #: Whether a batch can be had without loading those before it, so that a slow one can be left.
     has_random_access = True
+
+    #: Whether a warm-up pass has got another batch than it has on hosts that can read theirs.
+    has_replaced_warmup_batch = False
 
     @abstractmethod
     def __call__(self, batch_id: BatchId) -> Any: ...
@@ -36,7 +46,26 @@ class Source(ABC):
 
         The `following` batch of that one gives some other batch.
         """
-        return self(batch_id)
+        return self._first_readable(batch_id)[1]
+
+    def _first_readable(self, batch_id: BatchId) -> tuple[BatchId, Any]:
+        """The run would skip a bad batch, so one must not keep a host from warming up either."""
+        errors: list[Exception] = []
+        for nth in range(_WARMUP_TRIES_MAX):
+            # A batch and its `following` one must stay different.
+            other = replace(batch_id, batch=batch_id.batch + 2 * nth)
+            try:
+                batch = self(other)
+            except SparelineError:
+                raise
+            except Exception as error:
+                errors.append(error)
+                continue
+            if errors:
+                self.has_replaced_warmup_batch = True
+                _log.warning("the warm-up takes another batch, because one raised %r", errors[0])
+            return other, batch
+        raise errors[0]
 
     def steps_in_epoch(self, size: int) -> int | None:
         """With `size` data-parallel ranks. `None` if the source has no length."""
