@@ -152,6 +152,8 @@ pub struct Passes {
     pub own: Vec<(GroupId, PassOutcome)>,
     /// The passes that a [`Check`] asked for.
     pub checks: Vec<(GroupId, PassOutcome)>,
+    /// The groups whose streams have raised. No later batch of those could be read after a skip.
+    pub unskippable: Vec<GroupId>,
 }
 
 impl Passes {

@@ -31,7 +31,7 @@ pub enum Task {
     /// that no step has to wait for that. Gives `Rendezvous`, `Unreachable` or `Failed`.
     Rendezvous(GroupMembers),
     /// Run the forward and backward pass on one batch, without changing the state. Gives
-    /// `Computed`, `Raised` or `Failed`.
+    /// `Computed`, `Raised`, `Unskippable` or `Failed`.
     ///
     /// After a rewind, the state has fewer updates than steps. `unused_steps` is the difference.
     Compute { step: Step, unused_steps: u64, part: Part, purpose: Purpose, members: GroupMembers },
@@ -112,6 +112,8 @@ pub enum Done {
     },
     /// Loading or computing the batch raised an exception. The other ranks were not left waiting.
     Raised,
+    /// Like `Raised`, from a stream, which cannot be read past this batch.
+    Unskippable,
     Exchanged(Reduced),
     /// The gradients add up to something that is not finite.
     Overflowed,

@@ -106,7 +106,10 @@ pub enum Done {
         loss: Option<f32>,
         stop_asked_in: Option<u64>,
     },
-    Raised {},
+    #[pyo3(constructor = (can_skip = true))]
+    Raised {
+        can_skip: bool,
+    },
     Exchanged {
         total: Bytes,
         norm_squared: f64,
@@ -318,7 +321,8 @@ impl From<Done> for host::Done {
                     stop_asked_in,
                 }
             }
-            Done::Raised {} => Self::Raised,
+            Done::Raised { can_skip: true } => Self::Raised,
+            Done::Raised { can_skip: false } => Self::Unskippable,
             Done::Exchanged { total, norm_squared, is_partial } => {
                 Self::Exchanged(host::Reduced { sum: total.0, is_partial, norm_squared })
             }

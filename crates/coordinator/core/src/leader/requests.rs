@@ -141,7 +141,7 @@ impl Leader {
             && report.passes.as_ref().is_none_or(|it| it.id != id)
         {
             let own = vec![(slot.group, PassOutcome::Finite(summary))];
-            report.passes = Some(Passes { id, own, checks: Vec::new() });
+            report.passes = Some(Passes { id, own, ..Passes::default() });
         }
         let Activity { collectives, group_version, times, .. } = report.activity;
         let waits_for = Some(Blocker::Leader);

@@ -197,6 +197,11 @@ impl CurrentStep {
         self.gradients.iter_mut().for_each(|it| it.note_outcome(group, purpose, outcome));
     }
 
+    pub fn on_unskippable(&mut self, group: GroupId, purpose: Purpose) {
+        self.on_outcome(group, purpose, PassOutcome::Raised);
+        self.gradients.iter_mut().for_each(|it| it.passes.unskippable.push(group));
+    }
+
     /// Keeps a finite gradient for the sum.
     pub fn on_computed(
         &mut self,
