@@ -128,6 +128,7 @@ class Task:
         earlier_settings: list[tuple[int, list[tuple[str, str]]]]
         load_batch_s: float
         is_ordered: bool
+        has_distinct_seeds: bool
         run: int
 
     class Seed(Task): ...

@@ -28,15 +28,15 @@ def is_ordered(fault: str) -> bool:
 
 
 class Points(workload.Points):
-    """It knows a batch by the seed that its samples are loaded with. Only rank 0's are flawed."""
+    """It knows a batch by the high bits of the seed that it is loaded with. Rank 0's are flawed."""
 
     def __init__(self) -> None:
         super().__init__()
         ids = {spareline.BatchId(g, b, 0, 0, 0, 0): kind for (g, b), kind in flaws.items()}
-        self.flaws = {batch_id.seed_for("data"): kind for batch_id, kind in ids.items()}
+        self.flaws = {batch_id.seed_for("data") >> 32: kind for batch_id, kind in ids.items()}
 
     def __getitem__(self, index: int):
-        flaw = self.flaws.get(torch.initial_seed())
+        flaw = self.flaws.get(torch.initial_seed() >> 32)
         if flaw == "unreadable" or is_ordered("outage"):
             raise OSError("the sample cannot be read")
         if flaw == "endless":

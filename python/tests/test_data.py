@@ -1,9 +1,11 @@
+from dataclasses import replace
+
 import pytest
 import torch
 from torch.utils.data import DataLoader, Dataset, DistributedSampler, WeightedRandomSampler
 
 import workload
-from spareline import BatchId, SparelineError
+from spareline import BatchId, SparelineError, StreamShard
 from spareline.data.loader import BatchFunction, BatchLoader
 from spareline.integrations.batches import TrainingData
 
@@ -23,7 +25,19 @@ def test_the_order_is_fixed_for_good():
     """A replay by a later version must see the same samples."""
     part = BatchId(group=1, batch=5, rank=0, groups=3, ranks=1, run_seed=0)
     assert part.indices(4, 1000) == [881, 838, 626, 583]
-    assert part.seed == 6424063462132825328
+    assert replace(part, has_distinct_seeds=False).seed == 6424063462132825328
+    assert part.seed == 6424063462544957239
+
+
+def test_no_two_batches_or_shards_get_the_same_random_numbers():
+    """The generators for CPUs use 32 bits of a seed. Four or five of these hashes would collide."""
+    parts = [
+        BatchId(g, batch, r, 4, 2, 0) for batch in range(25_000) for g in range(4) for r in (0, 1)
+    ]
+    assert len({part.seed_for("data") % 2**32 for part in parts}) == len(parts)
+    assert len({StreamShard(index, len(parts), 0, 0).seed for index in range(len(parts))}) == len(
+        parts
+    )
 
 
 def test_workers_give_the_same_batches_in_any_order_of_asking():

@@ -34,6 +34,8 @@ class BatchId:
     #: The number of groups that train now, if the run has been resized. The fields above keep the
     #: layout that the run began with: `group` and `batch` name a batch that no step has used yet.
     resized_groups: int | None = None
+    #: False in a run that began before seeds were kept apart. Its replays need the seeds it had.
+    has_distinct_seeds: bool = True
 
     @property
     def seed(self) -> int:
@@ -41,7 +43,15 @@ class BatchId:
         return self.seed_for(f"compute{self.rng_stream or ''}")
 
     def seed_for(self, purpose: str) -> int:
-        return derive_seed(self.run_seed, self.group, self.batch, self.rank, purpose)
+        seed = derive_seed(self.run_seed, self.group, self.batch, self.rank, purpose)
+        if not self.has_distinct_seeds:
+            return seed
+        return made_distinct(seed, self._position, self.run_seed, purpose)
+
+    @property
+    def _position(self) -> int:
+        """Counts the pieces of all groups and ranks."""
+        return (self.batch * self.groups + self.group) * self.ranks + self.rank
 
     def indices(self, size: int, samples: int, *, shuffle: bool = True) -> list[int]:
         """The `size` indices that this part takes from a dataset of `samples`.
@@ -49,7 +59,7 @@ class BatchId:
         The epochs, one after another, are cut into batches and dealt to the groups in turn. So
         every epoch has each sample exactly once, whatever pace the groups keep.
         """
-        first = ((self.batch * self.groups + self.group) * self.ranks + self.rank) * size
+        first = self._position * size
         places = [divmod(position, samples) for position in range(first, first + size)]
         if not shuffle:
             return [index for _, index in places]
@@ -66,6 +76,16 @@ class BatchId:
 def derive_seed(*words: object) -> int:
     text = "/".join(map(str, words))
     return int.from_bytes(blake2b(text.encode(), digest_size=8).digest(), "little") >> 1
+
+
+def made_distinct(seed: int, position: int, *series: object) -> int:
+    """`seed` with low 32 bits that no other of 2^32 positions in this series has.
+
+    PyTorch's generator for CPUs and NumPy's global one use only those bits. Among hashes, two of
+    them would be equal after some 77,000 batches.
+    """
+    cycle, place = divmod(position, 1 << 32)
+    return seed >> 32 << 32 | _permute(place, 1 << 32, derive_seed(*series, cycle))
 
 
 def seed_everything(seed: int) -> None:

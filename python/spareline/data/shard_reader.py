@@ -7,7 +7,7 @@ from dataclasses import replace
 from typing import Any
 
 from spareline._native import BadInputError
-from spareline.data.batch import derive_seed, seed_everything
+from spareline.data.batch import derive_seed, made_distinct, seed_everything
 from spareline.data.fingerprint import checksum
 from spareline.data.hugging_face import unshared_positions
 from spareline.data.resume_points import ResumePoint, load_state, save_state
@@ -141,4 +141,8 @@ class ShardReader:
 
     def _seed(self, place: int | str) -> None:
         # All shards get the same seeds, so that they agree on a shuffle made before the split.
-        seed_everything(derive_seed(self.shard.run_seed, self.shard.epoch, place, "stream"))
+        shard = self.shard
+        seed = derive_seed(shard.run_seed, shard.epoch, place, "stream")
+        if shard.has_distinct_seeds and isinstance(place, int):
+            seed = made_distinct(seed, place, shard.run_seed, shard.epoch, "stream")
+        seed_everything(seed)

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 from torch.utils.data import DataLoader, IterableDataset
 
 from spareline import torch_compat
-from spareline.data.batch import derive_seed
+from spareline.data.batch import derive_seed, made_distinct
 from spareline.errors import refusal
 
 # These bound the search through a loader's objects, which may hold all of its samples.
@@ -35,10 +35,14 @@ class StreamShard:
     count: int
     epoch: int
     run_seed: int
+    #: As in a `BatchId`.
+    has_distinct_seeds: bool = True
 
     @property
     def seed(self) -> int:
         """Differs between shards and between epochs, and fits in 32 bits."""
+        if self.has_distinct_seeds:
+            return made_distinct(0, self.index, self.run_seed, self.epoch, "shard")
         return derive_seed(self.run_seed, self.index, self.epoch, "shard") % (1 << 32)
 
 

@@ -65,7 +65,7 @@ class StreamSource(Source):
 
     def probe(self, batch_id: BatchId) -> tuple[Any, list[tuple[str, str]]]:
         """The number of groups is not known yet, so this splits the stream as for one or two."""
-        first = StreamShard(index=0, count=max(2, batch_id.ranks), epoch=0, run_seed=0)
+        first = StreamShard(0, max(2, batch_id.ranks), 0, 0, batch_id.has_distinct_seeds)
         with closing(ShardReader(self._stream, first)) as reader:
             batch, self._first_checksum = _first_batch(reader)
             point = reader.position(with_state=True)
@@ -212,7 +212,9 @@ class StreamSource(Source):
 
     def _open(self, batch_id: BatchId, point: ResumePoint | None) -> ShardReader:
         index, count = batch_id.group * batch_id.ranks + batch_id.rank, batch_id.groups
-        shard = StreamShard(index, count * batch_id.ranks, 0, batch_id.run_seed)
+        shard = StreamShard(
+            index, count * batch_id.ranks, 0, batch_id.run_seed, batch_id.has_distinct_seeds
+        )
         if point is None:
             return ShardReader(self._stream, shard)
         if point.shard_count != shard.count:

@@ -120,4 +120,13 @@ mod tests {
             assert!(!folder.path().join(FILE).exists());
         }
     }
+
+    #[test]
+    fn a_run_of_the_first_release_keeps_the_seeds_that_its_replays_need() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::copy("golden/stopped/0.1.0.cbor", folder.path().join(FILE)).unwrap();
+        let (_, SavedLog { image, .. }) = open(folder.path(), &Hooks::default()).unwrap();
+        let state = postcard::from_bytes::<ReplicatedState>(&image.snapshot.data).unwrap();
+        assert!(!state.run_state().unwrap().has_distinct_seeds());
+    }
 }

@@ -20,7 +20,13 @@ pub enum Task {
     ///
     /// `earlier_settings` are those that the run had before the trainer's own, each with its last
     /// step. A replay of those steps must use them.
-    Prepare { run: RunId, slot: Slot, spec: Box<RunSpec>, earlier_settings: Vec<(Step, Settings)> },
+    Prepare {
+        run: RunId,
+        slot: Slot,
+        spec: Box<RunSpec>,
+        earlier_settings: Vec<(Step, Settings)>,
+        has_distinct_seeds: bool,
+    },
     /// Set the state to step 0: the seed, or the run's origin. Gives `Changed`.
     Seed,
     /// Overwrite parts of the state with these snapshots, in order. Gives `Changed`.

@@ -47,6 +47,13 @@ pub struct ReplicatedState {
     specified_index: u64,
 }
 
+impl ReplicatedState {
+    /// `None` until the log's first entry has been applied.
+    pub fn run_state(&self) -> Option<&RunState> {
+        self.run_state.as_ref()
+    }
+}
+
 struct Leadership {
     term: u64,
     since: Now,

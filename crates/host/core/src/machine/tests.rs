@@ -54,6 +54,7 @@ impl Fixture {
             spec,
             settings: Vec::new(),
             log_id: LogId::default(),
+            has_distinct_seeds: true,
         });
         it.tell(Notice::Lane(lane(&[0, 1, 2])));
         it.tell(Notice::Assignment(Some(assignment())));

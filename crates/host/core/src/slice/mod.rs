@@ -500,6 +500,7 @@ impl Slice {
                 slot,
                 spec: Box::new(spec.clone()),
                 earlier_settings: view.earlier_settings(slot.rank),
+                has_distinct_seeds: view.has_distinct_seeds,
             };
             return Ok(Some((Job::Prepare(slot.rank), task)));
         };

@@ -100,13 +100,13 @@ fn a_request_to_finish_has_its_way_if_an_operator_stops_the_run_in_that_step() {
     step(&mut run_state, 1);
     hold(&mut run_state, 2, true);
     let mut at_last_step = run_state.clone();
-    append(&mut run_state, Entry::Stop { main_group: None });
+    append(&mut run_state, Entry::Stop { main_group: None, with_result: set(&[]) });
     assert_eq!(run_state.ending(), Some(&Ending::Finished(Step(2))));
     assert!(!run_state.is_finish_due() && run_state.has_noted_finish(Step(2)));
 
     // A job that asks for more steps gets them.
     append(&mut at_last_step, Entry::LastStep(Step(2)));
-    append(&mut at_last_step, Entry::Stop { main_group: None });
+    append(&mut at_last_step, Entry::Stop { main_group: None, with_result: set(&[]) });
     assert!(!at_last_step.is_finish_due());
 }
 
