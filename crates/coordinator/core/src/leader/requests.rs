@@ -58,6 +58,10 @@ impl Leader {
                 self.failed_update = Some(FailedUpdate { restore, step, why });
                 self.wake_now();
             }
+            (Request::Finish(step), Some(host)) => {
+                self.finish_requests.insert(host, step);
+                self.wake_now();
+            }
             (_, None) => {}
         }
     }
@@ -137,7 +141,7 @@ impl Leader {
             && report.passes.as_ref().is_none_or(|it| it.id != id)
         {
             let own = vec![(slot.group, PassOutcome::Finite(summary))];
-            report.passes = Some(Passes { id, own, checks: Vec::new() });
+            report.passes = Some(Passes { id, own, ..Passes::default() });
         }
         let Activity { collectives, group_version, times, .. } = report.activity;
         let waits_for = Some(Blocker::Leader);
