@@ -1,10 +1,13 @@
+from dataclasses import replace
+
 import pytest
 import torch
-from torch.utils.data import DataLoader, WeightedRandomSampler
+from torch.utils.data import DataLoader, Dataset, DistributedSampler, WeightedRandomSampler
 
 import workload
-from spareline import BatchId, SparelineError
-from spareline.data.loader import BatchLoader
+from spareline import BatchId, SparelineError, StreamShard
+from spareline.data.loader import BatchFunction, BatchLoader
+from spareline.integrations.batches import TrainingData
 
 
 @pytest.mark.parametrize("samples", [1, 2, 5, 64, 211])
@@ -22,7 +25,19 @@ def test_the_order_is_fixed_for_good():
     """A replay by a later version must see the same samples."""
     part = BatchId(group=1, batch=5, rank=0, groups=3, ranks=1, run_seed=0)
     assert part.indices(4, 1000) == [881, 838, 626, 583]
-    assert part.seed == 6424063462132825328
+    assert replace(part, has_distinct_seeds=False).seed == 6424063462132825328
+    assert part.seed == 6424063462544957239
+
+
+def test_no_two_batches_or_shards_get_the_same_random_numbers():
+    """The generators for CPUs use 32 bits of a seed. Four or five of these hashes would collide."""
+    parts = [
+        BatchId(g, batch, r, 4, 2, 0) for batch in range(25_000) for g in range(4) for r in (0, 1)
+    ]
+    assert len({part.seed_for("data") % 2**32 for part in parts}) == len(parts)
+    assert len({StreamShard(index, len(parts), 0, 0).seed for index in range(len(parts))}) == len(
+        parts
+    )
 
 
 def test_workers_give_the_same_batches_in_any_order_of_asking():
@@ -39,3 +54,43 @@ def test_a_sampler_that_would_be_ignored_is_refused():
     loader = DataLoader(workload.Points(), 4, sampler=WeightedRandomSampler([1, 2], 2))
     with pytest.raises(SparelineError, match="WeightedRandomSampler"):
         BatchLoader(loader)
+
+
+@pytest.mark.parametrize("samples", [62, 63, 64, 65])
+@pytest.mark.parametrize("loader_drops", [False, True])
+@pytest.mark.parametrize("sampler_drops", [False, True])
+def test_a_trainers_epoch_is_as_long_as_under_ddp(
+    monkeypatch, samples, loader_drops, sampler_drops
+):
+    monkeypatch.setattr("spareline.integrations.batches.data_parallel_size", lambda _: 2)
+    dataset = range(samples)
+    sampler = DistributedSampler(dataset, 2, 0, drop_last=sampler_drops)
+    loader = DataLoader(dataset, 8, sampler=sampler, drop_last=loader_drops)
+    assert len(TrainingData(loader, accumulation=1, ranks=1, by_sampler=True)) == len(loader)
+
+
+@pytest.mark.parametrize("kind", [BatchFunction, BatchLoader])
+def test_a_bad_sample_does_not_keep_a_host_from_warming_up(kind: type):
+    class Damaged(Dataset):
+        def __init__(self, *bad: int) -> None:
+            self.bad = bad
+
+        def __len__(self) -> int:
+            return 100
+
+        def __getitem__(self, index: int) -> torch.Tensor:
+            if index in self.bad:
+                raise OSError(f"sample {index} is damaged")
+            return torch.tensor([index])
+
+    def source(*bad: int):
+        if kind is BatchLoader:
+            return BatchLoader(DataLoader(Damaged(*bad), 1))
+        return BatchFunction(lambda batch_id: Damaged(*bad)[batch_id.batch])
+
+    first, damaged = BatchId(0, 0, 0, 1, 1, 0), source(0, 1)
+    batch, facts = damaged.probe(first)
+    assert facts == source().probe(first)[1]
+    assert batch == damaged.warmup_batch(first) != damaged.warmup_batch(first.following())
+    with pytest.raises(OSError, match="sample 0 is"):
+        source(*range(100)).probe(first)

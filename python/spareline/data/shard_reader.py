@@ -7,7 +7,7 @@ from dataclasses import replace
 from typing import Any
 
 from spareline._native import BadInputError
-from spareline.data.batch import derive_seed, seed_everything
+from spareline.data.batch import derive_seed, made_distinct, seed_everything
 from spareline.data.fingerprint import checksum
 from spareline.data.hugging_face import unshared_positions
 from spareline.data.resume_points import ResumePoint, load_state, save_state
@@ -58,6 +58,12 @@ class ShardReader:
                     microbatches[-1] = copy.deepcopy(microbatches[-1])
                 microbatches.append(self._read_own())
         except EndOfStream:
+            if self.batch == 0:
+                raise refusal(
+                    f"shard {self.shard.index} of {self.shard.count} has only {len(microbatches)} "
+                    f"batches, and a step takes {count}",
+                    "give every data-parallel rank of every group the data for at least one step",
+                ) from None
             self.left_over += len(microbatches)
             raise
         self.batch += 1
@@ -110,7 +116,7 @@ class ShardReader:
 
     def _next_epoch(self) -> None:
         shard, epochs = self.shard, self._stream.epochs
-        if epochs is None and self._offset <= (shard.index if self.has_all_shards else 0):
+        if self._offset <= (shard.index if self.has_all_shards else 0):
             raise refusal(
                 f"shard {shard.index} of {shard.count} has no batch in epoch {shard.epoch}",
                 "give every data-parallel rank of every group at least one batch, and build a new "
@@ -135,4 +141,8 @@ class ShardReader:
 
     def _seed(self, place: int | str) -> None:
         # All shards get the same seeds, so that they agree on a shuffle made before the split.
-        seed_everything(derive_seed(self.shard.run_seed, self.shard.epoch, place, "stream"))
+        shard = self.shard
+        seed = derive_seed(shard.run_seed, shard.epoch, place, "stream")
+        if shard.has_distinct_seeds and isinstance(place, int):
+            seed = made_distinct(seed, place, shard.run_seed, shard.epoch, "stream")
+        seed_everything(seed)

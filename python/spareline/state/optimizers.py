@@ -1,7 +1,9 @@
 """Which optimizer owns each parameter, and whether all that an optimizer knows can be saved."""
 
+from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
@@ -28,19 +30,41 @@ def unsaved_tensors(optimizer: Optimizer) -> dict[str, int]:
         if each.state is not optimizer.state:
             attributes["state"] = each.state
         for key, value in attributes.items():
-            tensors = [t for t in _tensors_in(value) if storage_address(t) not in trained]
+            tensors = [t for t in tensors_in(value) if storage_address(t) not in trained]
             if tensors:
                 named = {str(index): tensor for index, tensor in enumerate(tensors)}
                 digests[f"{type(each).__name__}.{key}"] = digest.of_tensors(named)
     return digests
 
 
-def _tensors_in(value: object, depth: int = 3) -> Iterator[Tensor]:
+def unsaved_values(optimizer: Optimizer) -> dict[str, str]:
+    """The same for the numbers in its lists, dicts and arrays."""
+    return {
+        f"{type(each).__name__}.{key}": repr(numbers)
+        for each in with_wrapped(optimizer)
+        for key, value in vars(each).items()
+        if key not in _SAVED_ATTRIBUTES
+        and isinstance(value, list | dict | set | deque | np.ndarray)
+        if value is not optimizer.param_groups and (numbers := list(_numbers_in(value)))
+    }
+
+
+def _numbers_in(value: object, depth: int = 3) -> Iterator[object]:
+    if isinstance(value, int | float | np.number):
+        yield value
+    elif isinstance(value, np.ndarray):
+        yield digest.of_text(value.tobytes().hex())
+    elif depth > 0 and isinstance(value, list | tuple | dict | set | deque):
+        for item in value.values() if isinstance(value, dict) else value:
+            yield from _numbers_in(item, depth - 1)
+
+
+def tensors_in(value: object, depth: int = 3) -> Iterator[Tensor]:
     if isinstance(value, Tensor) and value.layout == torch.strided and value.dtype in DTYPE_NAMES:
         yield value
     elif depth > 0 and isinstance(value, list | tuple | dict):
         for item in value.values() if isinstance(value, dict) else value:
-            yield from _tensors_in(item, depth - 1)
+            yield from tensors_in(item, depth - 1)
 
 
 def describe_state(optimizers: Sequence[Optimizer]) -> list[tuple[str, list[str]]]:

@@ -20,7 +20,13 @@ pub enum Task {
     ///
     /// `earlier_settings` are those that the run had before the trainer's own, each with its last
     /// step. A replay of those steps must use them.
-    Prepare { run: RunId, slot: Slot, spec: Box<RunSpec>, earlier_settings: Vec<(Step, Settings)> },
+    Prepare {
+        run: RunId,
+        slot: Slot,
+        spec: Box<RunSpec>,
+        earlier_settings: Vec<(Step, Settings)>,
+        has_distinct_seeds: bool,
+    },
     /// Set the state to step 0: the seed, or the run's origin. Gives `Changed`.
     Seed,
     /// Overwrite parts of the state with these snapshots, in order. Gives `Changed`.
@@ -31,7 +37,7 @@ pub enum Task {
     /// that no step has to wait for that. Gives `Rendezvous`, `Unreachable` or `Failed`.
     Rendezvous(GroupMembers),
     /// Run the forward and backward pass on one batch, without changing the state. Gives
-    /// `Computed`, `Raised` or `Failed`.
+    /// `Computed`, `Raised`, `Unskippable` or `Failed`.
     ///
     /// After a rewind, the state has fewer updates than steps. `unused_steps` is the difference.
     Compute { step: Step, unused_steps: u64, part: Part, purpose: Purpose, members: GroupMembers },
@@ -112,6 +118,8 @@ pub enum Done {
     },
     /// Loading or computing the batch raised an exception. The other ranks were not left waiting.
     Raised,
+    /// Like `Raised`, from a stream, which cannot be read past this batch.
+    Unskippable,
     Exchanged(Reduced),
     /// The gradients add up to something that is not finite.
     Overflowed,

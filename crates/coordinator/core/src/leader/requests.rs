@@ -3,7 +3,7 @@
 
 use spareline_protocol::{
     Activity, Blocker, Command, Ending, HostId, Incarnation, IssuedCommand, Now, PassOutcome,
-    Passes, PlanChange, Refusal, Report, Request, Vote,
+    Passes, PlanChange, Refusal, RefusalKind, Report, Request, Vote,
 };
 
 use super::{Action, CommandId, Leader, LinkId, PendingRewind, settings::check_new_settings};
@@ -56,6 +56,10 @@ impl Leader {
                     (self.sessions[host].report.restore, run_state.assignments().host(host));
                 let why = format!("{} raised `{why}`", record.name);
                 self.failed_update = Some(FailedUpdate { restore, step, why });
+                self.wake_now();
+            }
+            (Request::Finish(step), Some(host)) => {
+                self.finish_requests.insert(host, step);
                 self.wake_now();
             }
             (_, None) => {}
@@ -137,7 +141,7 @@ impl Leader {
             && report.passes.as_ref().is_none_or(|it| it.id != id)
         {
             let own = vec![(slot.group, PassOutcome::Finite(summary))];
-            report.passes = Some(Passes { id, own, checks: Vec::new() });
+            report.passes = Some(Passes { id, own, ..Passes::default() });
         }
         let Activity { collectives, group_version, times, .. } = report.activity;
         let waits_for = Some(Blocker::Leader);
@@ -211,8 +215,13 @@ impl Leader {
                 }
             }
             Command::Plan(change @ PlanChange::NewSettings) => {
-                check_new_settings(self.sessions.view(self.now(), run_state))
-                    .map(|()| Entry::Plan(change))
+                match check_new_settings(self.sessions.view(self.now(), run_state)) {
+                    // The client repeats the command, and a logged refusal would answer every copy.
+                    Err(why) if why.kind == RefusalKind::NotLeader => {
+                        return self.actions.push(Action::Answer(id, Err(why)));
+                    }
+                    checked => checked.map(|()| Entry::Plan(change)),
+                }
             }
             Command::Plan(change) => {
                 run_state.check_plan_change(change).map(|()| Entry::Plan(change))
