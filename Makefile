@@ -113,9 +113,11 @@ test-outside: $(VENV)/.ready
 BUG_CASES = cargo build --release --locked && SPARELINE_PROGRAM=$(abspath $(TARGET))/release/spareline \
 	pytest --numprocesses=$$((($$(nproc) + 2) / 3)) --dist=load --maxschedchunk=1 testing/bugs/test_bugs.py
 test-open-bugs: extension $(TORCHTITAN)/.ready
+	$(ON_OLDER_TORCH) extension
 	$(BUG_CASES)::test_an_open_bug
 
 test-fixed-bugs: extension $(TORCHTITAN)/.ready
+	$(ON_OLDER_TORCH) extension
 	$(BUG_CASES)::test_a_fixed_bug
 
 # What clients are told while nodes fail, against each promise. A seed takes two to five minutes.

@@ -11,7 +11,7 @@ import signal
 import sys
 
 os.environ["NCCL_HOSTID"] = f"process-{os.getpid()}"
-os.environ.update(NCCL_SOCKET_IFNAME="lo", NCCL_IB_DISABLE="1", NCCL_DEBUG="WARN")
+os.environ.update(NCCL_SOCKET_IFNAME="lo", NCCL_IB_DISABLE="1", NCCL_DEBUG="WARN", LOCAL_RANK="0")
 faulthandler.enable()
 faulthandler.register(signal.SIGUSR1)
 del sys.argv[0]

@@ -13,6 +13,8 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 # The other cases of `gpu` need a real one.
 ON_THE_FAKE_GPU = ["gpu/token-batch", "gpu/token-once", "gpu/memory-batch"]
+# This bug needs the oldest PyTorch that is supported, which the make targets install.
+PYTHON_OF = {"gradients/unbatched-sends": ROOT / ".venv/torch-2.11/bin/python"}
 # With 127.0.0.1 alone, `getent ahostsv4` finds no address.
 SET_UP = "PATH=$PATH:/usr/sbin:/sbin; ip link set lo up && ip address add 127.0.0.2/8 dev lo"
 # No packet leaves these namespaces, no two cases want the same port, and no process is left behind.
@@ -80,7 +82,9 @@ def run(case: str) -> None:
     area, name = case.split("/")
     if name.startswith("slurm-") and area == "security" and os.getuid() != 0:
         pytest.skip("a second user needs root")
-    command = [sys.executable, HERE / area / "cases.py", name]
+    python = Path(PYTHON_OF.get(case, sys.executable))
+    command = ["env", f"PATH={python.parent}:{os.environ['PATH']}", python]
+    command += [HERE / area / "cases.py", name]
     if area == "gpu":
         command.insert(0, ROOT / "testing/fakegpu/run")
     command = ["taskset", "--cpu-list", ",".join(own_cores()), *ISOLATED, *command]

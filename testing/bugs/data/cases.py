@@ -7,6 +7,7 @@
 It exits 1 if a defect shows, 0 if none does, and 2 if a case could not be set up.
 """
 
+import json
 import os
 import shutil
 import signal
@@ -426,10 +427,15 @@ def coordinator_restart_reopens_a_finished_run(lab: Lab):
 
 @case
 def stream_with_a_bad_sample(lab: Lab):
-    """A known issue: one sample of a stream always raises."""
+    """One sample of a stream always raises. The run may halt, but must lose no sound batch."""
     script = lab.script("plain", steps=400, stream=10**6, unreadable=[121])
-    if status := lab.run("--groups 2", script):
-        return f"exit {status} after step {len(lab.steps())}, with the skip budget used up"
+    status = lab.run("--groups 2", script)
+    lines = [line for it in lab.dir.glob("history/c*") for line in it.read_text().splitlines()]
+    events = [json.loads(line) for line in lines if line.endswith("}")]
+    need(any(it["event"] == "committed" for it in events), "no step has committed", lab)
+    skipped = {(it["group"], it["batch"]) for it in events if it["event"] == "skipped"}
+    if (status, len(skipped)) not in [(0, 1), (3, 0)]:
+        return f"exit {status} after step {len(lab.steps())}, with {len(skipped)} batches skipped"
 
 
 @case

@@ -9,7 +9,7 @@ from itertools import islice
 from pathlib import Path
 
 import torch
-from operate import Operator, Shape, StuckError
+from operate import IS_GPU_FAKE, Operator, Shape, StuckError
 from verdict import CHECKS, Record
 
 FINDINGS_MAX = 3
@@ -24,7 +24,7 @@ def audit(folder: Path, seed: int, args: argparse.Namespace) -> tuple[str, list[
             return "stuck", [str(error)]
     torch.set_num_threads(1)
     warnings.filterwarnings("ignore", message=".*lr_scheduler.step")
-    record = Record(folder, Shape.of(seed))
+    record = Record(folder, Shape.of(seed), "cpu" if IS_GPU_FAKE else args.device)
     findings = [
         f"{check.__name__}: {finding}"
         for check in CHECKS

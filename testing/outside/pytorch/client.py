@@ -22,7 +22,10 @@ parser.add_argument("--share-gpu", action="store_true")
 args = parser.parse_args()
 
 is_sharded = int(os.environ["WORLD_SIZE"]) > 1
-if args.device == "cuda" and not args.share_gpu:
+if args.device == "cuda" and torch.cuda.device_count() == 1:
+    # NCCL accepts several ranks on one GPU only if each passes for another machine.
+    os.environ.update(NCCL_HOSTID=f"process-{os.getpid()}", NCCL_IB_DISABLE="1")
+elif args.device == "cuda" and not args.share_gpu:
     torch.cuda.set_device(int(os.environ["LOCAL_RANK"]))
 model = Model(is_sharded).to(args.device)
 if is_sharded:

@@ -26,6 +26,10 @@ class StuckError(Exception):
     pass
 
 
+#: Only the fake GPU can lose its NIC, and it computes as the CPU does.
+IS_GPU_FAKE = "FAKEGPU_DIR" in os.environ
+
+
 @dataclass(frozen=True)
 class Shape:
     """Consecutive seeds go through the combinations."""
@@ -52,6 +56,7 @@ class Operator:
     def __init__(self, folder: Path, seed: int, device: str) -> None:
         self.folder, self.run, self.device = folder, folder / "run", device
         self.shape, self.dice = Shape.of(seed), random.Random(seed)
+        self.has_fake_gpu = device == "cuda" and IS_GPU_FAKE
         self.groups, self.pins = self.shape.groups, []
         self.store = "s3://audit/runs" if self.shape.has_s3 else str(self.run / "store")
         self.environment = os.environ | {"SPARELINE_CONFIG": str(self.run / "run.toml")}
@@ -62,7 +67,7 @@ class Operator:
     def play(self, rounds: int) -> None:
         faults = [self.kill_host, self.pause_host, self.strike_a_return, self.strike_a_return]
         faults += [self.kill_leader, self.pause_majority, self.kill_lane, self.lose_a_disk]
-        faults += [self.break_nic] * (self.device == "cuda")
+        faults += [self.break_nic] * self.has_fake_gpu
         commands = [self.pin, self.rewind, self.resize, self.drain, self.upgrade, self.accept_loss]
         self.dice.shuffle(faults)
         self.dice.shuffle(commands)
@@ -93,7 +98,7 @@ class Operator:
 
     def strike_one_group(self) -> None:
         """The run is at full strength and has no command to follow, so promise 3 applies."""
-        faults = [self.kill_host, self.pause_host] + [self.break_nic] * (self.device == "cuda")
+        faults = [self.kill_host, self.pause_host] + [self.break_nic] * self.has_fake_gpu
         before, began_t = self.restores(), time.time()
         (fault := self.dice.choice(faults))()
         self.recover()

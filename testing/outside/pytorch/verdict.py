@@ -21,8 +21,8 @@ ONE_GROUP_FAULTS = ("kill_host", "pause_host", "break_nic")
 
 
 class Record:
-    def __init__(self, folder: Path, shape: Shape) -> None:
-        self.folder, self.shape = folder, shape
+    def __init__(self, folder: Path, shape: Shape, device: str) -> None:
+        self.folder, self.shape, self.device = folder, shape, device
         self.log = read_lines(folder / "log.jsonl")
         self.notes = read_lines(folder / "operator.jsonl")
         self.told = sorted(read_lines(*folder.glob("diaries/*")), key=lambda it: it["t"])
@@ -51,7 +51,7 @@ class Record:
 
     def _replay(self) -> list[Training]:
         ranks = self.shape.ranks
-        states = [Training(Model(ranks > 1))]
+        states = [Training(Model(ranks > 1).to(self.device))]
         for line in self.log:
             states.append(state := copy.deepcopy(states[line.get("rewound_to", -1)]))
             if not (batches := self.batches.get(line["step"])):
@@ -59,7 +59,8 @@ class Record:
             sum(state.model(at, rank) for at in batches for rank in range(ranks)).backward()
             for weight in state.model.parameters():
                 if weight.grad is not None:
-                    weight.grad.div_(ranks).div_(len(batches))
+                    # Given a number, CUDA would multiply by its inverse, which rounds differently.
+                    weight.grad.div_(ranks).div_(weight.new_tensor(len(batches)))
             state.optimizer.step()
             state.optimizer.zero_grad()
             state.scheduler.step()
@@ -161,7 +162,7 @@ def exports_equal_a_replay(record: Record) -> Iterator[str]:
             continue
         expected = record.states[step].model.state_dict()
         found = load_file(file)
-        if not all(torch.equal(tensor, found[key]) for key, tensor in expected.items()):
+        if not all(torch.equal(tensor.cpu(), found[key]) for key, tensor in expected.items()):
             yield f"{file.name} differs from the replay"
 
 
