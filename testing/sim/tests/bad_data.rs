@@ -672,7 +672,8 @@ fn a_contradicted_gradient_does_not_commit_when_the_group_that_contradicts_it_ha
 
 #[test]
 fn a_caught_machine_does_not_end_its_probation_by_disagreeing_with_the_only_other_group() {
-    let mut shape = Shape { spares_per_domain: 0, ..all_needed(3) };
+    // With one host in each group, the lost group leaves none that could replace the caught one.
+    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(3, 1) };
     shape.spec.min_groups = 1;
     let mut world = start(shape);
     let (faulty, node) = (holder(&world, "g0r0"), holder(&world, "g2r0"));
