@@ -39,7 +39,7 @@ class RunExit(SystemExit):
 class RestartRequired(SystemExit):
     """Leaves the script with status 75, which asks its launcher to start it again.
 
-    Only a rank of a sharded model raises this. Nothing is wrong with the script or the machine.
+    Nothing is wrong with the script or the machine.
     """
 
     def __init__(self, reason: str) -> None:

@@ -1,6 +1,7 @@
 """A script with state that Spareline does not know gives plain PyTorch's result, or is refused."""
 
 import copy
+import itertools
 import re
 from pathlib import Path
 from signal import SIGKILL
@@ -57,7 +58,7 @@ class CentredLoss(nn.Module):
         return loss
 
 
-@refused(DIFFERS)
+@refused(r"changed a `CentredLoss\.centre` outside the model")
 class BufferOfACriterion(Stepped):
     def set_up(self):
         self.criterion = CentredLoss()
@@ -82,7 +83,7 @@ class CriterionInsideTheModel(Stepped):
         return self.model(batch)
 
 
-@refused(DIFFERS)
+@refused("changed the variable `centre`")
 class RunningMeanInAVariable(Stepped):
     centre = 0.0
 
@@ -92,7 +93,7 @@ class RunningMeanInAVariable(Stepped):
         return loss
 
 
-@refused(DIFFERS)
+@refused("changed the variable `passes`")
 class CounterThatAnnealsSlowly(Stepped):
     passes = 0
 
@@ -101,7 +102,7 @@ class CounterThatAnnealsSlowly(Stepped):
         return super().loss(batch) * (1 + self.passes / 10_000)
 
 
-@refused(DIFFERS)
+@refused("changed the variable `previous`")
 class StateCarriedFromThePreviousBatch(Stepped):
     previous = 0
 
@@ -111,6 +112,21 @@ class StateCarriedFromThePreviousBatch(Stepped):
 
 
 @refused(DIFFERS)
+class IteratorOfItsOwn(Stepped):
+    def set_up(self):
+        self.factors = itertools.count(1)
+
+    def loss(self, batch):
+        return super().loss(batch) * next(self.factors)
+
+
+@refused(DIFFERS)
+class IteratorThatAnnealsSlowly(IteratorOfItsOwn):
+    def set_up(self):
+        self.factors = itertools.count(1, 1e-4)
+
+
+@refused("changed the variable `generator`")
 class GeneratorOfItsOwn(Stepped):
     def set_up(self):
         self.generator = torch.Generator(torch.get_default_device())
@@ -279,7 +295,7 @@ class EvalModeAfterAStep(Stepped):
             self.model[1].eval()
 
 
-@refused(r"changed `training`, after run\.step\(\), on this host only")
+@refused(r"changed `1\.training`, after run\.step\(\), on this host only")
 class TrainModeOnlyAfterTheFirstStep(Stepped):
     def change_model(self, model):
         model.eval()
@@ -295,7 +311,7 @@ class TrainModeOnlyAfterTheFirstStep(Stepped):
 @supported
 class EvalModeThatTheGradientDoesNotDependOn(EvalModeAfterAStep):
     def change_model(self, model):
-        model[1].p = 0
+        model[1] = nn.Tanh()
 
 
 @supported
@@ -308,7 +324,7 @@ class EvaluationJustBeforeALayerIsFrozen(Stepped):
         self.model.eval()
 
 
-@refused(r"changed a `Linear\.weight` outside the model or a `Linear\.bias`")
+@refused(r"changed a `Linear\.bias` outside the model and a `Linear\.weight`")
 class SlowTargetNetwork(Stepped):
     steps = 290
 
@@ -335,10 +351,10 @@ class TargetNetworkThatIsWrittenThroughData(SlowTargetNetwork):
 @pytest.mark.parametrize(
     ("script", "last_commit"),
     [
-        (SlowTargetNetwork, 151),
-        (TargetNetworkThatIsWrittenThroughData, 151),
-        (RateThatIsSetOnce, 3),
-        (RateThatIsSetOnlyDuringARamp, 43),
+        (SlowTargetNetwork, 150),
+        (TargetNetworkThatIsWrittenThroughData, 150),
+        (RateThatIsSetOnce, 2),
+        (RateThatIsSetOnlyDuringARamp, 1),
     ],
 )
 def test_a_change_is_refused_at_once_so_that_a_blackout_cannot_hide_it(script, last_commit: int):
@@ -489,6 +505,7 @@ def test_the_verdict_is_the_same_on_a_gpu(script):
 def test_kernels_that_are_not_deterministic_end_no_run(size, share_of_passes):
     """Large noise, as from a flipped choice of an expert, begins only once the run is training."""
     noise = torch.Generator().manual_seed(0)
+    spareline.host_local("noise")
 
     class Noisy(Stepped):
         def loss(self, batch):
@@ -553,29 +570,22 @@ def test_a_spare_does_not_train_on_without_a_change_that_was_refused(cluster: Cl
     assert "set it in every pass" in cluster.output()
 
 
-def test_a_variable_of_a_for_loop_halts_the_run_before_any_host_could_lack_it(cluster: Cluster):
-    cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, "global")
+@pytest.mark.parametrize("mistake", ["global", "global-of-one-group"])
+def test_a_variable_halts_the_run_before_any_host_could_lack_it(cluster: Cluster, mistake: str):
+    cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, mistake)
     assert cluster.launcher.wait(PATIENCE_S) != 0
     assert "halted: on h" in cluster.output()
     assert "changed the variable `offset` on this host only" in cluster.output()
-    assert max(cluster.commits()) == 30
+    assert max(cluster.commits()) == 29
 
 
-def test_a_finding_of_one_group_among_several_is_only_a_warning(cluster: Cluster):
-    cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, "global-of-one-group")
-    warning = "] warning: the loop has changed the variable `offset` on this host only"
-    cluster.until("the terminal had named it", lambda: warning in cluster.output())
-    cluster.train(groups=2)
-    cluster.stop()
-
-
-def test_the_ranks_of_a_group_test_a_late_change_together(cluster: Cluster):
-    """Only one rank has a reason for each test. The first changes are harmless."""
+def test_one_rank_of_a_group_finds_a_late_change(cluster: Cluster):
+    """Only one rank has a reason to test its gradient's edit. The first changes are harmless."""
     options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 0"
     cluster.launch(options, SCRIPT, "sharded")
     assert cluster.launcher.wait(PATIENCE_S) != 0
     assert "changed the attribute `scale` on this host only" in cluster.output()
-    assert max(cluster.commits()) == 40
+    assert max(cluster.commits()) == 39
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,6 @@
-"""The test of a changed variable never makes a correct script repeat what it does only once."""
+"""A script that changes its own values trains as in plain PyTorch, or is refused with a remedy."""
 
+import re
 import textwrap
 from pathlib import Path
 from runpy import run_path
@@ -7,13 +8,14 @@ from runpy import run_path
 import pytest
 import torch
 
-from spareline import BadInputError
+from spareline import BadInputError, host_local
+from spareline.training.checks import LoopChecks
 from test_plain_pytorch import stub_run  # noqa: F401
 
 SCRIPT = """
-import threading
+import collections, contextlib, random, threading, time
 from types import SimpleNamespace
-import torch, spareline
+import numpy as np, torch, spareline
 
 class Net(torch.nn.Linear):
     done, scale = False, 1.0
@@ -27,11 +29,16 @@ def hook(since=0):
 torch.manual_seed(0)
 model, thread, weight, done = Net(4, 2), threading.Thread(), 1.0, False
 optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+options = {{}}
 {setup}
 if kind == "plain":
-    run = SimpleNamespace(step=lambda: optimizer.step() or optimizer.zero_grad() or True)
+    def update():
+        optimizer.step(), optimizer.zero_grad()
+        options.get("on_step", id)(SimpleNamespace(step=now()))
+        return True
+    run = SimpleNamespace(step=update, is_main=True, evaluating=contextlib.nullcontext)
 else:
-    run = spareline.Run(model, optimizer)
+    run = spareline.Run(model, optimizer, **options)
 now, ones = lambda: run.current_step, lambda _: torch.ones(3, 4)
 
 def step(batch):
@@ -51,6 +58,15 @@ PASS = "(model(batch).square().mean() * weight).backward(); commit = run.step()"
 
 #: Each has its set-up and its body, in which PASS stands for the forward and backward pass.
 CORRECT = {
+    "a frozen layer beside another change": (
+        "",
+        "if now() > 10 and not done: model.bias.requires_grad_(False); done = True\n"
+        "model.scale = 0.5 if now() >= 10 else 1.0\nPASS",
+    ),
+    "a flag that a helper sets": (
+        "kept = set()\ndef mark(names): names.add('on')",
+        "if now() >= 10 and 'on' not in kept: hook(since=20)\nPASS\nif now() >= 10: mark(kept)",
+    ),
     "a flag": ("", "if now() >= 10 and not done: hook(); done = True\nPASS"),
     "a handle": ("kept = None", "kept = kept or (hook() if now() >= 10 else None)\nPASS"),
     "a flag outside its branch": (
@@ -130,15 +146,197 @@ CORRECT = {
         "if kept[0] != now() // 10: kept[0] = now() // 10; weight = 1 + now() // 10\nPASS",
     ),
 }
-REFUSED = {
-    "weight": "if now() == 10: weight = 0.5\nPASS",
-    "done": "if now() == 10: done = True\nif done: batch = batch * 2\nPASS",
-    "scale": "batch = batch.to('cpu')\nif run.current_step == 10: model.scale = 0.5\nPASS",
+METER = """
+class Meter:
+    def __init__(self): self.count = self.sum = self.value = 0; self.last = collections.deque()
+    def update(self, value, n=1):
+        self.value = value; self.sum += value * n; self.count += n; self.last.append(value)
+    @property
+    def avg(self): return self.sum / max(1, self.count)
+"""
+#: These need no remedy.
+UNCHANGED = {
+    "a counter in a log": ("kept = 0", "kept += 1\nif kept % 5 == 0: print(kept)\nPASS"),
+    "a meter that another count guards": (
+        "from tqdm import tqdm\nbar, kept, done = tqdm(), 0.0, 0",
+        "if bar.n: bar.set_postfix(loss=kept / done)\nPASS\n"
+        "if commit: kept, done = kept + 1, done + 1; bar.update()",
+    ),
+    "a meter with the names of a module's attributes": (
+        f"{METER}\nkept, model.count, model.value = Meter(), 2, 3\n"
+        "def forward(self, x): return torch.nn.Linear.forward(self, x) * self.count / self.value\n"
+        "Net.forward = forward",
+        "kept.update(batch.sum().item(), len(batch))\nprint(kept.avg)\nPASS",
+    ),
+    "meters in a dict": (
+        f"{METER}\nkept = collections.defaultdict(Meter)",
+        "for name in 'ab': kept[name].update(now())\nprint(kept['a'].avg)\nPASS",
+    ),
+    "a total beside an option": (
+        "kept = {'scale': 2.0, 'tokens': 0}",
+        "kept['tokens'] += batch.numel()\nbatch = batch * kept['scale']\nPASS",
+    ),
+    "a total in a tensor": ("kept = torch.zeros(2)", "kept[0] += 1; kept.add_(1)\nPASS"),
+    "a helper that formats": (
+        "kept = []\ndef describe(values): return f'{sum(values) / len(values):.2f}'",
+        "kept.append(now())\nline = describe(kept)\nprint(line)\nPASS",
+    ),
+    "a timer": (
+        """
+        kept = collections.Counter()
+        @contextlib.contextmanager
+        def timed(name):
+            began = time.time()
+            yield
+            kept[name] += time.time() - began
+        """,
+        "with timed('pass'): PASS",
+    ),
+    "a logger that opens late": (
+        "kept = None",
+        "if kept is None and now() > 3: kept = []\nPASS",
+    ),
+    "a fault that strikes once": (
+        "",
+        "if now() == 5 and not done: done = True; time.sleep(0)\nPASS",
+    ),
+    "an option that is off": ("is_on = False", "if is_on and now() == 10: weight = 0.5\nPASS"),
+    "a count in on_step for its log": (
+        "kept = 0\ndef count(_):\n  global kept\n  kept += 1\n  print(kept)\n"
+        "options['on_step'] = count",
+        "PASS",
+    ),
+    "a value from a step on": ("", "if run.current_step >= 10: weight = 0.5\nPASS"),
+    "a value from an epoch on": (
+        "",
+        "epoch = (run.current_step - 1) // 5\nif epoch >= 2: weight = 0.5\nPASS",
+    ),
+    "a rate for each module": (
+        "def set_scale(net, scale):\n  for each in net.modules():\n"
+        "    if isinstance(each, Net): each.scale = scale",
+        "set_scale(model, 1 + now() / 10)\nPASS",
+    ),
+    "a result that the forward pass leaves": (
+        "def forward(self, x):\n  self.size = x.sum().item() + now()\n"
+        "  return torch.nn.Linear.forward(self, x)\nNet.forward = forward",
+        "out = model(batch)\nbatch = batch / model.size\nPASS",
+    ),
+    "activations that a hook keeps": (
+        "kept = {}\ndef keep(_, __, out): kept['out'] = out.detach()\n"
+        "model.register_forward_hook(keep)",
+        "model(batch)\nbatch = batch + kept['out'].mean()\nPASS",
+    ),
+    "a generator that each pass seeds": (
+        "kept = torch.Generator()",
+        "kept.manual_seed(now())\nbatch = batch + torch.rand(4, generator=kept)\nPASS",
+    ),
 }
-NAMED = {
-    "weight": "if weight > 0: PASS\nif now() == 10: weight = 0.5",
-    "done": "if now() == 10 and not done: hook(); done = True\nPASS",
-    "scale": "model.scale *= 0.5 if now() == 10 else 1\nPASS",
+#: Each has the name of its value too, and the last step that may commit.
+REFUSED = {
+    "set once": ("", "if run.current_step == 10: weight = 0.5\nPASS", "weight", 0),
+    "set once by a helper's clock": ("", "if now() == 10: weight = 0.5\nPASS", "weight", 9),
+    "a later flag": (
+        "",
+        "if now() == 10: done = True\nif done: batch = batch * 2\nPASS",
+        "done",
+        9,
+    ),
+    "an attribute": ("", "if now() == 10: model.scale = 0.5\nPASS", "scale", 9),
+    "a factor": ("", "model.scale *= 0.5 if now() == 10 else 1\nPASS", "scale", 0),
+    "after the step": ("", "PASS\nif now() == 10: weight *= 0.5", "weight", 10),
+    "for a while": ("", "if 5 <= run.current_step < 9: weight = now()\nPASS", "weight", 0),
+    "one step late": (
+        "",
+        "model(batch).sum().backward()\nmodel.scale = now() // 10\nrun.step()",
+        "scale",
+        0,
+    ),
+    "once, before a later step": (
+        "",
+        "if run.current_step >= 20: weight = 2.0\nif now() == 10: weight = 0.5\nPASS",
+        "weight",
+        0,
+    ),
+    "a count of passes": (
+        "kept = 0",
+        "if kept > 20: batch = batch / 2\nPASS\nkept += 1",
+        "kept",
+        0,
+    ),
+    "a count of commits": ("", "PASS\nif commit: weight += 1", "weight", 0),
+    "a running mean": (
+        "model.mean = None",
+        "model.mean = batch if model.mean is None else model.mean.lerp(batch, 0.1)\n"
+        "batch = batch * model.mean\nPASS",
+        "mean",
+        0,
+    ),
+    "a queue": (
+        "def forward(self, x):\n  if now() > 5: self.bank = torch.cat([self.bank, x])\n"
+        "  return torch.nn.Linear.forward(self, x) + self.bank.sum()\n"
+        "Net.forward, model.bank = forward, torch.zeros(0, 4)",
+        "PASS",
+        "bank",
+        5,
+    ),
+    "a generator for noise": (
+        "kept = torch.Generator()",
+        "batch = batch + 1e-6 * torch.rand(4, generator=kept)\nPASS",
+        "kept",
+        0,
+    ),
+    **{
+        f"a coin from {source}": (
+            f"kept = {source}(1)",
+            "if kept.random() < 0.01: batch = batch * 2\nPASS",
+            "kept",
+            0,
+        )
+        for source in ("np.random.default_rng", "np.random.RandomState", "random.Random")
+    },
+    "a counter in a schedule": (
+        "kept = 0\noptions['state'] = {'rate': torch.optim.lr_scheduler.LambdaLR("
+        "optimizer, lambda _: 1 / (1 + kept))}",
+        "kept += 1\nPASS",
+        "kept",
+        0,
+    ),
+    "a counter in on_step": (
+        "kept = 0\ndef count(_):\n  global kept\n  kept += 1\n"
+        "  optimizer.param_groups[0]['lr'] = 0.01 / kept\noptions['on_step'] = count",
+        "PASS",
+        "kept",
+        0,
+    ),
+    "a value of the pass in a hook": (
+        "kept = 0.01\noptimizer.register_step_pre_hook("
+        "lambda *_: optimizer.param_groups[0].update(lr=kept))",
+        "kept = 0.01 / now()\nPASS",
+        "kept",
+        0,
+    ),
+    "a value in a module's hook": (
+        "kept = [1.0]\nmodel.register_forward_hook(lambda _, __, out: out * kept[0])",
+        "PASS\nif now() == 10: kept[0] = 0.5",
+        "kept",
+        10,
+    ),
+    "a parameter with its own optimizer": (
+        "kept = torch.nn.Parameter(torch.ones(()))\nother = torch.optim.SGD([kept], lr=0.1)",
+        "batch = batch * kept.detach()\nPASS\nif commit: kept.exp().backward(); other.step()",
+        "kept",
+        1,
+    ),
+    "what a state_dict leaves out": (
+        "class Schedule:\n  done = size = 1\n"
+        "  def advance(self, _): self.done += 1; self.size *= 0.9\n"
+        "  def state_dict(self): return {'done': self.done}\n"
+        "  def load_state_dict(self, saved): self.done = saved['done']\n"
+        "kept = Schedule()\noptions.update(state={'kept': kept}, on_step=kept.advance)",
+        "batch = batch * kept.size * kept.done\nPASS",
+        "size",
+        1,
+    ),
 }
 
 
@@ -155,22 +353,34 @@ def kind(request) -> str:
 
 
 @pytest.mark.parametrize("name", CORRECT)
-def test_it_trains_as_in_plain_pytorch(tmp_path, kind: str, name: str):
-    assert train(tmp_path, kind, *CORRECT[name]).equal(train(tmp_path, "plain", *CORRECT[name]))
+def test_it_trains_as_in_plain_pytorch_once_its_values_are_named(tmp_path, kind: str, name: str):
+    named: set[str] = set()
+    while True:
+        try:
+            weight = train(tmp_path, kind, *CORRECT[name])
+            break
+        except BadInputError as error:
+            names = re.findall(r'"(\w+)"', re.findall(r"host_local\((.*?)\)", str(error))[0])
+            assert named.isdisjoint(names)
+            named.update(names)
+            host_local(*names)
+    assert weight.equal(train(tmp_path, "plain", *CORRECT[name]))
+
+
+@pytest.mark.parametrize("name", UNCHANGED)
+def test_it_trains_as_in_plain_pytorch_unchanged(tmp_path, kind: str, name: str, caplog):
+    script = UNCHANGED[name]
+    assert train(tmp_path, kind, *script).equal(train(tmp_path, "plain", *script))
+    assert not caplog.text
 
 
 @pytest.mark.parametrize("name", REFUSED)
-def test_a_value_that_is_set_before_it_is_read_is_still_tested(tmp_path, kind: str, name: str):
-    with pytest.raises(BadInputError, match=f"`{name}` on this host only"):
-        train(tmp_path, kind, "kept = 0", f"kept += 1\n{REFUSED[name]}")
-
-
-def test_a_factor_of_the_loss_is_tested_even_if_it_is_read_first(tmp_path, kind: str):
-    with pytest.raises(BadInputError, match="`weight` on this host only"):
-        train(tmp_path, kind, "", "PASS\nif now() == 10: weight *= 0.5")
-
-
-@pytest.mark.parametrize("name", NAMED)
-def test_a_value_that_cannot_be_tested_is_named(tmp_path, kind: str, name: str, caplog):
-    train(tmp_path, kind, "", NAMED[name])
-    assert f"`{name}` on this host only" in caplog.text
+def test_it_is_refused_before_a_host_could_lack_its_value(tmp_path, kind, name, monkeypatch):
+    setup, body, value, last_commit = REFUSED[name]
+    commits, halts = [], []
+    monkeypatch.setattr(LoopChecks, "after_commit", lambda *_: commits.append(1))
+    monkeypatch.setattr("spareline.launcher.halt_run", halts.append)
+    with pytest.raises(BadInputError, match=f"`{value}` on this host only"):
+        train(tmp_path, kind, setup, body)
+    assert len(commits) == last_commit
+    assert len(halts) == bool(commits)

@@ -8,6 +8,7 @@ import textwrap
 import time
 import weakref
 from collections import deque
+from contextlib import nullcontext
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -165,6 +166,9 @@ def test_a_cache_and_its_length_train_as_in_plain_pytorch(train):
             cache.length, cache.table = length, torch.full((length,), 1e-4)
         return cache.table.sum()
 
+    with pytest.raises(BadInputError, match=r'host_local\("length", "table"\)'):
+        train(weigh)
+    spareline.host_local("length", "table")
     assert train(weigh)[0].equal(plain(weigh))
 
 
@@ -177,12 +181,13 @@ def test_a_cache_whose_key_comes_back_trains_as_in_plain_pytorch(train, size: in
             cache.key, cache.table = step % 2, torch.full((size,), 1.0 + step % 2)
         return cache.table.mean()
 
+    spareline.host_local("cache")
     assert train(weigh)[0].equal(plain(weigh))
 
 
 def test_a_hook_that_a_redone_step_would_double_is_refused():
     (model, run), is_hooked = build(), False
-    with pytest.raises(BadInputError, match=r"has set the variable `is_hooked` back .* twice"):
+    with pytest.raises(BadInputError, match="changes the variable `is_hooked`"):
         for batch in run.batches(ones, steps=40):
             if run.current_step >= 10 and not is_hooked:
                 model.register_forward_hook(lambda _module, _inputs, output: output * 1.001)
@@ -247,7 +252,7 @@ def test_a_local_variable_of_a_for_loop_that_is_set_once_is_refused():
                 weight = 2.0
             (model(batch).square().mean() * weight).backward()
             run.step()
-    assert weight == 2.0
+    assert run.current_step == 1
 
 
 def test_an_option_of_a_librarys_object_that_is_set_once_is_refused():
@@ -292,7 +297,7 @@ class Meter:
         self.mean = self.total / self.count
 
 
-def test_timers_meters_and_logs_before_the_step_cost_one_test_and_draw_no_warning(caplog):
+def test_timers_meters_and_logs_before_the_step_cost_no_pass_and_are_not_refused(caplog):
     (model, run), ended, waits, passes = build(), time.time(), Meter(), []
     smoothed, best = 0.0, math.inf
     for number, batch in enumerate(run.batches(ones, steps=12)):
@@ -308,8 +313,7 @@ def test_timers_meters_and_logs_before_the_step_cost_one_test_and_draw_no_warnin
         run.step()
         ended = time.time()
     assert not caplog.text
-    # `best` begins to change later than the others, and so has a test of its own.
-    assert sum(passes[passes.index(False) :]) <= 6
+    assert not any(passes[passes.index(False) :])
 
 
 def test_the_code_after_the_step_is_known_whatever_the_run_is_called(caplog):
@@ -325,7 +329,7 @@ def test_the_code_after_the_step_is_known_whatever_the_run_is_called(caplog):
 
 def test_a_dataset_in_nested_lists_is_not_read_in_every_step():
     rows = [[[1.0] * 200 for _ in range(200)] for _ in range(20)]
-    search = Search([lambda: rows], [], torch.nn.Identity(), [])
+    search = Search([lambda: rows], [], torch.nn.Identity())
     assert sum(len(each.read()) for each in search.variables[1:]) < 2500
 
 
@@ -343,28 +347,29 @@ def test_a_loop_whose_source_is_missing_is_named(caplog, loop: str, file: str):
     assert caplog.text.count("the source of the loop is not available") == 1
 
 
-def test_a_value_that_matters_only_in_some_steps_is_named(train, caplog):
+def test_a_value_that_matters_only_in_some_steps_is_refused(train):
     args = SimpleNamespace(penalty=0)
-    train(lambda n: 1 + args.penalty * (n % 16 == 0), lambda n: setattr(args, "penalty", n >= 20))
-    assert "changes the variable `penalty` on this host only" in caplog.text
+    with pytest.raises(BadInputError, match="changed the variable `penalty` on this host only"):
+        train(lambda n: 1 + args.penalty * (n % 16 == 0), lambda n: setattr(args, "penalty", n > 9))
 
 
-def test_a_tensor_that_is_too_large_to_set_back_is_named(train, caplog):
+def test_a_large_tensor_is_refused(train):
     bank = torch.ones(10_000)
-    train(lambda _: bank[0].item(), lambda n: n == 20 and bank.add_(1))
-    assert "changes the variable `bank` on this host only" in caplog.text
+    with pytest.raises(BadInputError, match="changed the variable `bank` on this host only"):
+        train(lambda _: bank[0].item(), lambda n: n == 20 and bank.add_(1))
 
 
-def test_a_count_by_enumerate_is_named_before_the_first_step(caplog):
+def test_a_count_by_enumerate_is_refused_before_the_first_step():
     model, run = build()
-    for number, batch in enumerate(run.batches(ones, steps=1)):
-        (model(batch).square().mean() * (1 + (number > 1000))).backward()
-        assert run.is_warmup_pass or "changes the variable `number`" in caplog.text
-        run.step()
+    with pytest.raises(BadInputError, match="changed the variable `number`"):
+        for number, batch in enumerate(run.batches(ones, steps=1)):
+            (model(batch).square().mean() * (1 + (number > 1000))).backward()
+            assert run.is_warmup_pass
+            run.step()
 
 
 @pytest.mark.parametrize("counts_itself", [True, False])
-def test_a_counter_that_an_optimizers_hook_reads_is_named(caplog, counts_itself: bool):
+def test_a_counter_that_an_optimizers_hook_reads_is_refused(counts_itself: bool):
     model, iteration = torch.nn.Linear(4, 2), 0
     optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
 
@@ -376,11 +381,12 @@ def test_a_counter_that_an_optimizers_hook_reads_is_named(caplog, counts_itself:
 
     optimizer.register_step_pre_hook(by_the_counter if counts_itself else by_the_step)
     run = spareline.Run(model, optimizer)
-    for batch in run.batches(ones, steps=5):
-        model(batch).square().mean().backward()
-        run.step()
-        iteration += 1
-    assert ("changes the variable `iteration`" in caplog.text) == counts_itself == bool(caplog.text)
+    refused = pytest.raises(BadInputError, match="changes the variable `iteration`")
+    with refused if counts_itself else nullcontext():
+        for batch in run.batches(ones, steps=5):
+            model(batch).square().mean().backward()
+            run.step()
+            iteration += 1
 
 
 def test_a_value_that_every_later_pass_sets_is_not_named(train, caplog):
@@ -393,6 +399,22 @@ def test_a_value_that_every_later_pass_sets_is_not_named(train, caplog):
 
     assert train(weigh)[0].equal(plain(lambda step: 1 + (step >= 10)))
     assert not caplog.text
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_a_host_starts_over_if_the_run_goes_back_past_a_change(is_named: bool):
+    (model, run), weight, is_hooked = build(), 1.0, False
+    spareline.host_local("is_hooked")
+    for batch in run.batches(ones, steps=12):
+        if is_named and run.current_step >= 10 and not is_hooked:
+            is_hooked = bool(model.register_forward_hook(lambda *_: None))
+        if not is_named and run.current_step >= 10:
+            weight = 2.0
+        (model(batch).square().mean() * weight).backward()
+        run.step()
+    run._trainer.checks.has_doubts(10, 12)
+    with pytest.raises(spareline.RestartRequired, match="went back to step 9"):
+        run._trainer.checks.has_doubts(9, 12)
 
 
 def build_run_beside(line: str, folder, monkeypatch) -> None:

@@ -119,13 +119,14 @@ class HookChecks:
     def check(self, hooks: str, *, thorough: bool = False) -> None:
         """A thorough check reads all of the state, which is too slow for every step."""
         changed = self.changed_attributes() + (self._run.find_changes() if thorough else [])
-        if changed:
-            raise refusal(
-                f"{hooks} changed `{changed[0]}`, which a host that joins later would miss",
-                _USE_AT_COMMIT,
-            )
-        if thorough:
-            self._check_no_copies()
+        with self._run._trainer.checks.halting():
+            if changed:
+                raise refusal(
+                    f"{hooks} changed `{changed[0]}`, which a host that joins later would miss",
+                    _USE_AT_COMMIT,
+                )
+            if thorough:
+                self._check_no_copies()
 
     def _check_no_copies(self) -> None:
         shapes = {p.shape for p in self._model.parameters() if p.dim() > 1}

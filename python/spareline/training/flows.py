@@ -1,0 +1,206 @@
+"""Reads from the script's source which values may reach a gradient or an update.
+
+Each statement takes what it reads to what it assigns. One that calls a library may do anything,
+unless its name says that it logs. So a value is left out only if it flows into nothing but logs and
+other such values, as a meter does.
+"""
+
+import ast
+import re
+from argparse import Namespace
+from collections.abc import Callable, Iterable, Sequence
+from types import SimpleNamespace
+
+import numpy as np
+from torch import Tensor, nn
+
+from spareline.training.scopes import Scope, Scopes, by_key, contents, is_self
+from spareline.training.syntax import blocks_of, head_of, is_run_step
+from spareline.training.variables import COLLECTIONS, OF_DICT, OF_MODULE, OF_OBJECT
+
+#: What a statement that may do anything assigns.
+_TRAINING = frozenset(["<training>"])
+# A call with one of these words in its name shows or stores something, waits, or ends the run.
+_REPORTS = re.compile(
+    r"p?print|log(s|ger|ging)?|write[rs]?|writelines|meters?|metrics?|p?bar|tqdm|progress|postfix"
+    r"|wandb|mlflow|tensorboard|scalars?|histogram|save|dump|flush|report|note|record|track(er)?"
+    r"|plot|plt|display|show|summary|warn(ings?)?|info|debug|stdout|stderr|touch|unlink|mkdir"
+    r"|makedirs|sleep|synchronize|collect|profiler|nvtx|kill|exit|abort|stop"
+)
+_ADDS_TO = re.compile(
+    r"add|append(left)?|clear|discard|extend|insert|pop(left|item)?|put|remove|reset|setdefault"
+    r"|sort|update"
+)
+_CHANGES_TRAINING = re.compile(r"backward|register_\w+|load_state_dict|requires_grad_")
+_ON_ONE_GROUP = re.compile(r"\.evaluating\(|\.is_main|\.is_global_zero|\.is_world_process_zero")
+_LITERALS = (ast.Dict, ast.List, ast.Set, ast.DictComp, ast.ListComp, ast.SetComp)
+_INERT = (ast.Assert, ast.Raise, ast.Pass, ast.Global, ast.Nonlocal, ast.Import, ast.ImportFrom)
+
+_Effect = frozenset[str]
+
+
+class Flows:
+    def __init__(
+        self, scopes: Scopes, is_state: Callable[[object], bool], of_libraries: Iterable[str]
+    ) -> None:
+        """`of_libraries` has the symbols that a library's code reads in a pass."""
+        self.scopes, self.is_state = scopes, is_state
+        #: The symbols that each statement reads, and those that it assigns.
+        self.flows: list[tuple[set[str], _Effect]] = [(set(of_libraries), _TRAINING)]
+        #: The functions that a pass or an update may call.
+        self.reached = list(filter(None, [scopes.loop, *scopes.updates, *scopes.indirect]))
+        for scope in self.reached:
+            _Reader(self, scope).read()
+        #: The symbols that training may read.
+        self.used = set(_TRAINING)
+        size = None
+        while size != (size := len(self.used)):
+            for reads, effect in self.flows:
+                if not effect.isdisjoint(self.used):
+                    self.used |= reads
+
+
+class _Reader:
+    def __init__(self, flows: Flows, scope: Scope) -> None:
+        self._flows, self._scopes, self._scope = flows, flows.scopes, scope
+        self._unknown = frozenset() if _is_report(scope.code.co_name) else _TRAINING
+        #: The variables that it gives a new collection, and those that may be others' tensors.
+        self._literals: set[str] = set()
+        self._aliases = set(scope.code.co_varnames[: scope.code.co_argcount])
+        for node in scope.nodes():
+            match node:
+                case ast.Assign([ast.Name(name)], value) if isinstance(value, _LITERALS):
+                    self._literals.add(name)
+                case ast.For(target) | ast.Assign(
+                    [target], ast.Attribute() | ast.Subscript() | ast.Name()
+                ):
+                    self._aliases |= {it.id for it in ast.walk(target) if isinstance(it, ast.Name)}
+
+    def read(self) -> None:
+        self._flows.flows.append(({_call_of(self._scope)}, self._block(self._scope.body)))
+
+    def _block(self, statements: Sequence[ast.stmt]) -> _Effect:
+        return _together(map(self._statement, filter(self._scope.is_in_pass, statements)))
+
+    def _statement(self, node: ast.stmt) -> _Effect:
+        scope, head, blocks = self._scope, head_of(node), blocks_of(node)
+        nodes = [it for each in head for it in ast.walk(each) if scope.is_in_pass(it)]
+        if blocks and any(_ON_ONE_GROUP.search(ast.unparse(each)) for each in head):
+            blocks = blocks[1:]
+        effect = _together(map(self._block, blocks)) if blocks_of(node) else self._effect(node)
+        if isinstance(node, ast.FunctionDef):
+            effect |= _TRAINING
+        calls = [it for it in nodes if isinstance(it, ast.Call)]
+        stored = (it for it in nodes if isinstance(getattr(it, "ctx", None), ast.Store | ast.Del))
+        effect |= _together(map(self._of_storing, stored))
+        effect |= _together(map(self._of_any_call, calls))
+        reached = self._flows.reached
+        for each in nodes:
+            reached += [it for it in self._scopes.named_by(each, scope) if it not in reached]
+        self._flows.flows.append((set().union(*map(scope.reads, head)), effect))
+        return effect
+
+    def _effect(self, node: ast.stmt) -> _Effect:
+        """What a simple statement does apart from assigning."""
+        scope, scopes = self._scope, self._scopes
+        match node:
+            case ast.AugAssign(target):
+                if isinstance(target, ast.Name) and target.id in self._aliases:
+                    return self._unknown
+                return frozenset(contents(scope.symbols(target)))
+            case ast.Assign() | ast.AnnAssign() | ast.Delete():
+                return frozenset()
+            case ast.Return(value) | ast.Expr(ast.Yield(value)):
+                # What follows in the function depends on it, and so does its caller.
+                effect = frozenset([_call_of(scope)])
+                if scope in scopes.indirect or scope in scopes.schedules:
+                    return effect if value is None else _TRAINING
+                families = ("", OF_MODULE, OF_OBJECT, OF_DICT)
+                effect |= {family + name for name in scope.names for family in families}
+                is_hook = scope in scopes.updates and value is not None
+                return effect | self._of_calls(node) if is_hook else effect
+            case ast.Expr():
+                return self._of_calls(node)
+        return frozenset() if isinstance(node, _INERT) else self._unknown
+
+    def _of_any_call(self, node: ast.Call) -> _Effect:
+        """What a call may do even if its result goes nowhere."""
+        name = _last_name(node.func)
+        if is_run_step(node) or _CHANGES_TRAINING.fullmatch(name):
+            return _TRAINING
+        if _is_report(ast.unparse(node.func)):
+            return frozenset()
+        return frozenset(map(_call_of, self._scopes.named_by(node.func, self._scope)))
+
+    def _of_calls(self, node: ast.AST) -> _Effect:
+        """That of the outermost calls in it, whose results nothing takes."""
+        if not isinstance(node, ast.Call):
+            return _together(map(self._of_calls, ast.iter_child_nodes(node)))
+        scope, name = self._scope, _last_name(node.func)
+        base = node.func.value if isinstance(node.func, ast.Attribute) else None
+        values = [] if base is None else self._scopes.values_of(base, scope)
+        if name == "setattr" and node.args and self._is_scripts(node.args[0]):
+            return frozenset(scope.symbols(node))
+        if base is not None and name.endswith("_"):
+            is_tensor = _are(values, Tensor) and self._is_container(base)
+            return self._of_filling(base) if is_tensor else _TRAINING
+        if base is not None and _ADDS_TO.fullmatch(name):
+            is_metric = values and not any(map(self._flows.is_state, values))
+            if is_metric or self._is_container(base):
+                return self._of_filling(base)
+        called = self._scopes.values_of(node.func, scope)
+        if _are(called, nn.Module) and all(hasattr(it, "compute") for it in called):
+            return self._of_filling(node.func)
+        is_own = name != "step" and self._scopes.named_by(node.func, scope)
+        return frozenset() if is_own or _is_report(ast.unparse(node.func)) else self._unknown
+
+    def _of_storing(self, target: ast.AST) -> _Effect:
+        symbols = frozenset(self._scope.symbols(target))
+        match target:
+            case ast.Attribute(base) if not self._is_scripts(base):
+                return symbols if _is_report(ast.unparse(base)) else symbols | self._unknown
+            case ast.Subscript(base):
+                return symbols | (self._of_filling(base) if self._is_container(base) else _TRAINING)
+        return symbols
+
+    def _of_filling(self, node: ast.expr) -> _Effect:
+        outer = self._of_filling(node.value) if isinstance(node, ast.Subscript) else frozenset()
+        return outer | contents(self._scope.symbols(node))
+
+    def _is_container(self, node: ast.expr) -> bool:
+        """Whether it is a collection or a tensor that belongs to the script alone."""
+        while isinstance(node, ast.Subscript):
+            node = node.value
+        if isinstance(node, ast.Name) and node.id in self._literals:
+            return True
+        values = self._scopes.values_of(node, self._scope)
+        is_free = not any(map(self._flows.is_state, values))
+        return is_free and _are(values, *COLLECTIONS, Tensor, np.ndarray)
+
+    def _is_scripts(self, node: ast.expr) -> bool:
+        """Whether it is an object whose attributes no library reads unnoticed."""
+        values, search = self._scopes.values_of(node, self._scope), self._scopes.search
+        is_plain = _are(values, nn.Module, Namespace, SimpleNamespace)
+        is_own = bool(values) and all(search.is_own(type(it).__module__) for it in values)
+        return is_self(node) or (by_key(node) is None and (is_plain or is_own))
+
+
+def _together(effects: Iterable[_Effect]) -> _Effect:
+    return frozenset[str]().union(*effects)
+
+
+def _are(values: Sequence[object], *kinds: type) -> bool:
+    return bool(values) and all(issubclass(type(it), kinds) for it in values)
+
+
+def _call_of(scope: Scope) -> str:
+    """The symbol that is used if a call of the function has any effect on training."""
+    return f"<call {id(scope)}>"
+
+
+def _last_name(node: ast.expr) -> str:
+    return getattr(node, "attr", getattr(node, "id", ""))
+
+
+def _is_report(name: str) -> bool:
+    return any(map(_REPORTS.fullmatch, re.split(r"[\W_]+", re.sub(r"\(.*\)", "", name).lower())))

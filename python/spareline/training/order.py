@@ -1,0 +1,312 @@
+"""Reads from the script's source which values a pass may take over from an earlier one.
+
+It walks through a pass in the order in which that runs. A value that every pass assigns before it
+reads it is the same on a new host. So is one that it assigns under a condition that never becomes
+false again, such as `if run.current_step >= 1000`, as long as nothing else assigns it.
+"""
+
+import ast
+import re
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+
+from torch import nn
+
+from spareline.training.scopes import Scope, Scopes, by_key, contents, is_self
+from spareline.training.syntax import blocks_of, head_of, is_run_step, name_of
+
+_CLOCKS = ("current_step", "global_step", "current_epoch", "step", "epoch")
+_PROGRESS = re.compile(r"current_step|current_log_step|commit|is_main.*|is_warmup_pass|batch_id")
+_OVERWRITES = re.compile(r"clear|copy_|fill_?|manual_seed|normal_|seed|set_?state|uniform_|zero_")
+_ONLY_ADDS = re.compile(r"add|append|extend")
+_LISTS_THE_MODEL = re.compile(r"(named_)?(modules|children|parameters|buffers)")
+_PURE = re.compile(
+    r"isinstance|hasattr|getattr|type|len|range|enumerate|zip|int|float|min|max|items|keys|values"
+    r"|get|startswith|endswith"
+)
+
+
+@dataclass
+class _Frame:
+    scope: Scope
+    #: The variables that are the same in every pass, and those that never fall from step to step.
+    fixed: set[str] = field(default_factory=lambda: {"self"})
+    rising: set[str] = field(default_factory=lambda: set(_CLOCKS))
+    #: What was assigned at each `return` that only some passes take.
+    exits: list[set[str]] = field(default_factory=list)
+    is_steady: bool = True
+
+
+class Order:
+    def __init__(self, scopes: Scopes, reached: Sequence[Scope]) -> None:
+        self._scopes = scopes
+        #: The symbols that a pass or an update may read before it has assigned them.
+        self.carried: set[str] = set()
+        #: Those that only the passes from some step on assign, or only with some option.
+        self.latched: set[str] = set()
+        #: Those of them that depend on the step.
+        self.from_a_step: set[str] = set()
+        #: Those that every pass has assigned when it calls the model.
+        self.before_model: set[str] = set()
+        #: Those whose new value some statement computes from their old one.
+        self.growing: set[str] = set()
+        self._loose: set[str] = set()
+        self._targets: dict[str, set[str]] = {}
+        self._stored = {it for scope in reached for it in _stored_in(scope)}
+        self._calls: dict[tuple[Scope, frozenset[str]], set[str]] = {}
+        self._calling: set[Scope] = set()
+        self._has_entered = True
+        # The order in which a library calls these is not known, so each may come first.
+        self._of_indirect = {it: self._call(it, set()) for it in scopes.indirect}
+        self._by_model = set[str]().union(*self._of_indirect.values())
+        self._early: set[str] = set()
+        self.carried, self._calls = set(), {}
+        # A host that catches up runs an update without a pass.
+        for each in scopes.updates:
+            self._loose |= self._call(each, set())
+        self._has_entered, self._calls = False, {}
+        self._enter_model(set(self._call(scopes.loop, set())) if scopes.loop else set())
+        self.carried |= self.latched & self._loose
+        self.carried.update(*(self._targets.get(each, ()) for each in self._loose))
+
+    def _call(self, scope: Scope, assigned: set[str]) -> set[str]:
+        """What is assigned after a call."""
+        key = scope, frozenset(assigned)
+        if key not in self._calls and scope not in self._calling:
+            self._calling.add(scope)
+            frame, after = _Frame(scope), set(assigned)
+            self._block(frame, scope.body, after)
+            self._calls[key] = after.intersection(*frame.exits)
+            self._loose |= after - self._calls[key]
+            self._calling.remove(scope)
+        return self._calls.get(key, assigned)
+
+    def _enter_model(self, assigned: set[str]) -> None:
+        if not self._has_entered:
+            self._has_entered, self.before_model = True, assigned | self._by_model
+            for scope in self._of_indirect:
+                others = (symbols for it, symbols in self._of_indirect.items() if it is not scope)
+                self._call(scope, assigned.union(*others))
+            assigned |= self._by_model
+
+    def _block(self, frame: _Frame, statements: Sequence[ast.stmt], assigned: set[str]) -> None:
+        for node in filter(frame.scope.is_in_pass, statements):
+            match node:
+                case ast.Assign(targets, value):
+                    self._assign(frame, targets, value, assigned)
+                case ast.AnnAssign(target, _, ast.expr() as value):
+                    self._assign(frame, [target], value, assigned)
+                case ast.AugAssign(target, _, value):
+                    symbols = frame.scope.symbols(target)
+                    self._read(symbols | contents(symbols), assigned)
+                    self._assign(frame, [target], ast.Tuple([value, target], ast.Load()), assigned)
+                case ast.If():
+                    self._if(frame, node, assigned)
+                case ast.For(target, items, body):
+                    self._visit(frame, items, assigned)
+                    is_fixed = self._is_fixed(frame, items)
+                    self._store(frame, target, inside := set(assigned))
+                    frame.fixed |= _variables(target) if is_fixed else set()
+                    self._branch(frame, body, inside, is_steady=is_fixed)
+                    self._loose |= set() if is_fixed else inside - assigned
+                    assigned |= inside if is_fixed else set()
+                case _:
+                    for each in head_of(node):
+                        self._visit(frame, each, assigned)
+                    for index, block in enumerate(blocks_of(node)):
+                        is_steady = index == 0 and isinstance(node, ast.With | ast.Try)
+                        inside = assigned if is_steady else set(assigned)
+                        self._branch(frame, block, inside, is_steady=is_steady)
+                        self._loose |= inside - assigned
+                    if isinstance(node, ast.Return) and not frame.is_steady:
+                        frame.exits.append(set(assigned))
+
+    def _branch(
+        self, frame: _Frame, block: Sequence[ast.stmt], assigned: set[str], *, is_steady: bool
+    ) -> set[str]:
+        outer, frame.is_steady = frame.is_steady, frame.is_steady and is_steady
+        self._block(frame, block, assigned)
+        frame.is_steady = outer
+        return assigned
+
+    def _if(self, frame: _Frame, node: ast.If, assigned: set[str]) -> None:
+        self._visit(frame, node.test, assigned)
+        stays = [self._stays(frame, node.test, outcome) for outcome in (True, False)]
+        branches = [
+            self._branch(frame, block, set(assigned), is_steady=any(stays))
+            for block in (node.body, node.orelse)
+        ]
+        both = set.intersection(*branches)
+        for branch, does_stay in zip(branches, stays, strict=True):
+            (self.latched if does_stay else self._loose).update(branch - both)
+            if does_stay and not all(stays):
+                self.from_a_step |= branch - both
+            assigned |= branch if does_stay else both
+
+    def _assign(
+        self, frame: _Frame, targets: Sequence[ast.expr], value: ast.expr, assigned: set[str]
+    ) -> None:
+        self._visit(frame, value, assigned)
+        is_fixed, rises = self._is_fixed(frame, value), self._rises(frame, value)
+        for target in targets:
+            self.growing |= frame.scope.symbols(target) & frame.scope.reads(value)
+            self._store(frame, target, assigned)
+            if isinstance(target, ast.Name) and frame.is_steady:
+                frame.fixed |= {target.id} if is_fixed else set()
+                frame.rising |= {target.id} if rises else set()
+
+    def _store(self, frame: _Frame, target: ast.AST, assigned: set[str]) -> None:
+        symbols = frame.scope.symbols(target)
+        match target:
+            case ast.Name(name):
+                frame.fixed.discard(name)
+                frame.rising.discard(name)
+            case ast.Attribute(base) | ast.Call(args=[base, *_]):
+                self._visit(frame, base, assigned)
+                if not is_self(base):  # Another object's attribute of that name is another value.
+                    self._targets[text := f"{ast.unparse(base)} {min(symbols)}"] = symbols
+                    assigned.add(text)
+            case ast.Subscript(base, index):
+                self._visit(frame, base, assigned, is_whole=False)
+                self._visit(frame, index, assigned)
+                if ast.unparse(index) in (":", "..."):
+                    assigned |= contents(frame.scope.symbols(base))
+            case ast.Tuple(items) | ast.List(items):
+                for each in items:
+                    self._store(frame, each, assigned)
+        self._loose |= set() if frame.is_steady else symbols & assigned & self.latched
+        assigned |= symbols | contents(symbols)
+
+    def _visit(
+        self, frame: _Frame, node: ast.AST, assigned: set[str], *, is_whole: bool = True
+    ) -> None:
+        scope = frame.scope
+        match node:
+            case _ if not scope.is_in_pass(node):
+                return
+            case ast.NamedExpr(target, value):
+                return self._assign(frame, [target], value, assigned)
+            case ast.Call():
+                return self._visit_call(frame, node, assigned)
+            case _ if isinstance(getattr(node, "ctx", None), ast.Store | ast.Del):
+                return self._store(frame, node, assigned)
+        base = keyed[0] if (keyed := by_key(node)) else None
+        # These may leave out some of their parts.
+        is_steady = not isinstance(node, ast.BoolOp | ast.IfExp | ast.Lambda)
+        inside = assigned if is_steady else set(assigned)
+        for child in ast.iter_child_nodes(node):
+            self._visit(frame, child, inside, is_whole=child is not base)
+        self._loose |= inside - assigned
+        symbols = scope.symbols(node)
+        self._read(symbols | contents(symbols) if is_whole else symbols, assigned)
+        for each in self._scopes.named_by(node, scope):  # A property, or a callback.
+            self._call(each, assigned)
+
+    def _visit_call(self, frame: _Frame, node: ast.Call, assigned: set[str]) -> None:
+        scope, function = frame.scope, node.func
+        name = name_of(function, scope.code) or ""
+        for each in (*node.args, *node.keywords):
+            self._visit(frame, each, assigned)
+        if name == "setattr":
+            return self._store(frame, node, assigned)
+        self._read(symbols := scope.symbols(node) | scope.symbols(function), assigned)
+        self._read(contents(symbols), assigned)
+        if isinstance(function, ast.Attribute):
+            writes = by_key(node) or _OVERWRITES.fullmatch(name) or _ONLY_ADDS.fullmatch(name)
+            self._visit(frame, function.value, assigned, is_whole=not writes)
+            if _OVERWRITES.fullmatch(name):
+                assigned |= contents(scope.symbols(function.value))
+        elif not isinstance(function, ast.Name):
+            self._visit(frame, function, assigned)
+        if any(isinstance(it, nn.Module) for it in self._scopes.values_of(function, scope)):
+            self.carried |= set() if self._has_entered else self._early
+            self._enter_model(assigned)
+        elif name == "backward" or is_run_step(node):
+            self._enter_model(assigned)
+        called = [] if is_run_step(node) else self._scopes.named_by(function, scope)
+        assigned.update(*[self._call(each, assigned) for each in called])
+
+    def _read(self, symbols: set[str], assigned: set[str]) -> None:
+        unassigned = symbols - assigned
+        if not self._has_entered:
+            # A library may have called the model already, as a pipeline's schedule does.
+            self._early |= unassigned & self._by_model
+            unassigned -= self._by_model
+        self.carried |= unassigned
+
+    def _stays(self, frame: _Frame, test: ast.expr, outcome: bool) -> bool:
+        """Whether a test that has had this outcome has it in all later passes."""
+        match test:
+            case ast.BoolOp(_, values):
+                return all(self._stays(frame, each, outcome) for each in values)
+            case ast.UnaryOp(ast.Not(), inner):
+                return self._stays(frame, inner, not outcome)
+            case ast.Compare(left, [ast.Gt() | ast.GtE() | ast.Lt() | ast.LtE() as sign], [right]):
+                if isinstance(sign, ast.Gt | ast.GtE) != outcome:
+                    left, right = right, left
+                return self._rises(frame, left) and self._is_fixed(frame, right)
+        return self._is_fixed(frame, test)
+
+    def _rises(self, frame: _Frame, node: ast.expr) -> bool:
+        match node:
+            case ast.Name(name) if name in frame.rising:
+                return True
+            case ast.Attribute(attr=name) if name in _CLOCKS:
+                return True
+            case ast.BinOp(left, ast.Add() | ast.Sub() | ast.Mult() | ast.Div() | ast.FloorDiv()):
+                return self._rises(frame, left) and self._is_fixed(frame, node.right)
+        return self._is_fixed(frame, node)
+
+    def _is_fixed(self, frame: _Frame, node: ast.AST) -> bool:
+        """Whether it is the same in every pass, unless a value changes that is watched itself."""
+        scope, name = frame.scope, name_of(node, frame.scope.code) or ""
+        match node:
+            case ast.Name() if name in frame.fixed:
+                return True
+            case ast.Call(ast.Attribute(attr=method)) if _LISTS_THE_MODEL.fullmatch(method):
+                return True
+            case ast.Call(function) if not _PURE.fullmatch(name_of(function, scope.code) or ""):
+                return False
+            case ast.Name() if name in scope.own_variables or name in ("run", *_CLOCKS):
+                return False
+            case ast.Attribute() if name in _CLOCKS or _PROGRESS.fullmatch(name):
+                return False
+        if scope.symbols(node) & self._stored or self._scopes.named_by(node, scope):
+            return False
+        return all(self._is_fixed(frame, each) for each in ast.iter_child_nodes(node))
+
+
+def assigned_in_time(scope: Scope) -> set[str]:
+    """The symbols that the code assigns when the run gets far enough, whatever its options are."""
+    progress = {name_of(it, scope.code) for it in _targets_in(scope)}
+
+    def comes(test: ast.expr) -> bool:
+        if isinstance(test, ast.BoolOp) and isinstance(test.op, ast.And):
+            return all(map(comes, test.values))
+        names = [name_of(it, scope.code) or "" for it in ast.walk(test)]
+        is_step = any(map(is_run_step, ast.walk(test)))
+        return is_step or any(it in progress or _PROGRESS.fullmatch(it) for it in names)
+
+    def walk(block: Sequence[ast.stmt]) -> Iterator[str]:
+        for node in block:
+            if isinstance(node, ast.With) or (isinstance(node, ast.If) and comes(node.test)):
+                for each in blocks_of(node):
+                    yield from walk(each)
+            elif not blocks_of(node):
+                for part in ast.walk(node):
+                    if isinstance(getattr(part, "ctx", None), ast.Store):
+                        yield from scope.symbols(part)
+
+    return set(walk(scope.body))
+
+
+def _targets_in(scope: Scope) -> Iterator[ast.AST]:
+    return (it for it in scope.nodes() if isinstance(getattr(it, "ctx", None), ast.Store))
+
+
+def _stored_in(scope: Scope) -> set[str]:
+    return set[str]().union(*map(scope.symbols, _targets_in(scope)))
+
+
+def _variables(target: ast.expr) -> set[str]:
+    return {it.id for it in ast.walk(target) if isinstance(it, ast.Name)}

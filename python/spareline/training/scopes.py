@@ -1,0 +1,179 @@
+"""The script's functions, and the symbols by which the analyses of its source know its values.
+
+A symbol is a name together with the kind of place that has it: a local variable of one function,
+any other variable, an attribute of a module or of another object, or a key. Two values with one
+symbol count as one, which errs towards a refusal.
+"""
+
+import ast
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+from types import CodeType, FunctionType
+
+from torch import nn
+
+from spareline.training.syntax import (
+    Loop,
+    Position,
+    body_of,
+    definitions,
+    end_of_last,
+    is_before,
+    is_run_step,
+    name_of,
+)
+from spareline.training.variables import (
+    CONTENTS,
+    OF_DICT,
+    OF_MODULE,
+    OF_OBJECT,
+    Search,
+    local_symbol,
+)
+
+#: Stands for every attribute, in code that computes an attribute's name.
+ANY_ATTRIBUTE = "*"
+# Meters have attributes that are named like these methods of a tensor or a list.
+_METHODS = ("sum", "mean", "max", "min", "std", "count", "values")
+
+
+@dataclass(eq=False)
+class Scope:
+    """A function of the script's, or the body of its loop."""
+
+    code: CodeType
+    body: list[ast.stmt]
+    #: The names by which other code may call it.
+    names: set[str] = field(default_factory=set)
+    own_variables: set[str] = field(default_factory=set)
+    #: The kinds of object that `self` may be.
+    families: tuple[str, ...] = (OF_MODULE, OF_OBJECT)
+    #: Where its last call of `run.step` ends. What follows is not part of a pass.
+    end: Position | None = None
+
+    def nodes(self) -> Iterator[ast.AST]:
+        return (it for each in self.body for it in ast.walk(each))
+
+    def is_in_pass(self, node: ast.AST) -> bool:
+        return is_before(node, self.end)
+
+    def symbols(self, node: ast.AST) -> set[str]:
+        """Those of the place that the node names, if it names one."""
+        match node:
+            case ast.Name(name):
+                return {local_symbol(name, self.code) if name in self.own_variables else name}
+            case ast.Attribute(base):
+                families = self.families if is_self(base) else (OF_MODULE, OF_OBJECT)
+                return {f"{family}{name_of(node, self.code)}" for family in families}
+            case ast.Call(ast.Name("getattr" | "hasattr" | "setattr"), [_, name, *_]):
+                if not isinstance(name, ast.Constant):
+                    return {ANY_ATTRIBUTE}
+                return {OF_MODULE + str(name.value), OF_OBJECT + str(name.value)}
+        return set() if (keyed := by_key(node)) is None else {OF_DICT + keyed[1]}
+
+    def reads(self, node: ast.AST, *, is_whole: bool = True) -> set[str]:
+        """All that an expression reads. To look up one key does not read the other items."""
+        found = self.symbols(node) if self.is_in_pass(node) else set()
+        if isinstance(getattr(node, "ctx", None), ast.Store | ast.Del):
+            found, is_whole = set(), False
+        found |= contents(found) if is_whole else set()
+        base = keyed[0] if (keyed := by_key(node)) else None
+        children = list(ast.iter_child_nodes(node))
+        match node:
+            case ast.Call(ast.Attribute(owner, method)) if base is not None or method in _METHODS:
+                children[0] = owner
+        return found.union(*(self.reads(it, is_whole=it is not base) for it in children))
+
+
+class Scopes:
+    """All of the script's code that a pass or an update may run."""
+
+    def __init__(
+        self, search: Search, loop: object, hooks: Sequence[object], schedules: Sequence[object]
+    ) -> None:
+        """Every host calls the `hooks` in a commit, and takes its rates from the `schedules`."""
+        self.search, self._by_code = search, dict[CodeType, Scope]()
+        for function in search.functions:
+            self._add(function)
+        self.loop = self._scope_of(loop)
+        if isinstance(loop, Loop):
+            self.loop = Scope(loop.frame.f_code, body_of(loop.statement))
+        self.schedules = list(filter(None, map(self._scope_of, schedules)))
+        self.updates = [*filter(None, map(self._scope_of, hooks)), *self.schedules]
+        self.all = list(dict.fromkeys(filter(None, [self.loop, *self._by_code.values()])))
+        self._by_name: dict[str, list[Scope]] = defaultdict(list)
+        for scope in self.all:
+            for name in scope.names:
+                self._by_name[name].append(scope)
+        self._find_ends()
+        named = {name_of(it, each.code) for each in self.all for it in _references(each)}
+        #: Those that a library calls, such as a module's `forward`, a hook or a trainer's callback.
+        self.indirect = [
+            it
+            for it in self.all
+            if it is not self.loop and it not in self.updates
+            if it.names & search.implicit or not it.names & named
+        ]
+
+    def named_by(self, node: ast.AST, scope: Scope) -> list[Scope]:
+        """The functions that an expression may stand for."""
+        while isinstance(node, ast.Subscript):
+            node = node.value
+        name = name_of(node, scope.code) if isinstance(node, ast.Name | ast.Attribute) else None
+        return self._by_name.get(name or "", [])
+
+    def values_of(self, node: ast.AST, scope: Scope) -> list[object]:
+        """The objects that were found under the expression's last name."""
+        name = keyed[1] if (keyed := by_key(node)) else name_of(node, scope.code)
+        return self.search.bound.get(name or "", [])
+
+    def _add(self, function: FunctionType) -> None:
+        code = function.__code__
+        if code not in self._by_code:
+            body = [it for each in definitions(code) for it in body_of(each)]
+            scope = self._by_code[code] = Scope(code, body, {code.co_name}, {*code.co_varnames})
+            scope.own_variables -= set(code.co_cellvars)
+            if kind := self.search.classes.get(code):
+                scope.families = (OF_MODULE if issubclass(kind, nn.Module) else OF_OBJECT,)
+        self._by_code[code].names |= {it.key for it in self.search.routes(id(function))}
+
+    def _scope_of(self, function: object) -> Scope | None:
+        for wrapper in ("func", "__func__", "__wrapped__"):
+            function = getattr(function, wrapper, function)
+        code = getattr(function, "__code__", None)
+        return None if code is None else self._by_code.get(code)
+
+    def _find_ends(self) -> None:
+        """A loop may leave `run.step` to a function that it calls."""
+        for scope in self.all:
+            scope.end = end_of_last(it for it in scope.nodes() if is_run_step(it))
+        stepping = {it for it in self.all if it.end is not None}
+        for scope in (it for it in self.all if it.end is None):
+            calls = (it for it in scope.nodes() if isinstance(it, ast.Call))
+            named = (it for it in calls if getattr(it.func, "attr", "") not in ("step", "train"))
+            scope.end = end_of_last(
+                it for it in named if stepping.intersection(self.named_by(it.func, scope))
+            )
+
+
+def contents(symbols: Iterable[str]) -> set[str]:
+    return {each + CONTENTS for each in symbols}
+
+
+def is_self(node: ast.AST) -> bool:
+    return isinstance(node, ast.Name) and node.id == "self"
+
+
+def by_key(node: ast.AST) -> tuple[ast.expr, str] | None:
+    """The dict and the key, if the node looks up one that the source spells out."""
+    match node:
+        case ast.Subscript(base, ast.Constant(str(key))) | ast.Call(
+            ast.Attribute(base, "get"), [ast.Constant(str(key)), *_]
+        ):
+            return base, key
+    return None
+
+
+def _references(scope: Scope) -> Iterator[ast.AST]:
+    return (it for it in scope.nodes() if isinstance(it, ast.Name | ast.Attribute))
