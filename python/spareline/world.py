@@ -44,6 +44,10 @@ def data_parallel_size(data_parallel: "DataParallel | None" = None) -> int:
     return groups * ranks
 
 
+def has_told_size() -> bool:
+    return bool(_told)
+
+
 def known_groups() -> int | None:
     """The number of groups that the run began with, if a launcher or the run has given it."""
     if (group := replica_group.current()) is not None:

@@ -35,6 +35,7 @@ def stub(monkeypatch, tmp_path):
 def two_groups(stub, monkeypatch):
     """What the launcher says. The warm-up, which comes before the host joins, relies on it."""
     monkeypatch.setenv("SPARELINE_GROUPS", "2")
+    spareline.skip_checks("world-size")  # It would read the source of all tests.
     return stub
 
 

@@ -1,0 +1,58 @@
+"""An unsharded script of several groups cannot take its world of one for the whole run."""
+
+import pytest
+import torch
+
+import spareline
+from spareline import BadInputError
+from test_plain_pytorch import stub_run  # noqa: F401
+
+SIZE = "int(os.environ['WORLD_SIZE'])"
+SHARD = "spareline.init_process_group()"
+
+
+@pytest.fixture
+def build(monkeypatch, tmp_path):
+    def build(source: str, groups: int = 2) -> None:
+        monkeypatch.setenv("SPARELINE_GROUPS", str(groups))
+        monkeypatch.setattr("spareline.script.sources", lambda: {tmp_path / "train.py": source})
+        model = torch.nn.Linear(4, 2)
+        spareline.Run(model, torch.optim.SGD(model.parameters()))
+
+    return build
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        f"rate = 0.1 * {SIZE}",
+        "args.distributed = int(os.getenv('WORLD_SIZE', 1)) > 1",
+        "args.distributed = 'WORLD_SIZE' in os.environ",
+        "def size(): return dist.get_world_size() if dist.is_initialized() else 1",
+        "rate = 0.1 * accelerator.num_processes",
+        "rate *= trainer.world_size",
+        f"size = {SIZE}\nif size > 1: {SHARD}\nrate = 0.1 * size",
+        f"if {SIZE} > 1: dist.init_process_group()",
+    ],
+)
+def test_a_read_of_the_world_size_is_refused(build, source: str):
+    with pytest.raises(BadInputError, match=r"in line 1 of .*train\.py reads the world size"):
+        build(source)
+    build(source, groups=1)
+    build(f"{source}\nrate = 0.1 * spareline.data_parallel_size()")
+    spareline.skip_checks("world-size")
+    build(source)
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        f"if {SIZE} > 1:\n  {SHARD}\n  mesh = init_device_mesh('cpu', ({SIZE},))",
+        f"is_sharded = {SIZE} > 1\nmodel = Model(is_sharded)\nif is_sharded: {SHARD}",
+        f"size = {SIZE}\nprint(size)\nif size > 1: {SHARD}; shard(model, size)",
+        "def gather(shard): return [None] * dist.get_world_size()",
+        "os.environ['WORLD_SIZE'] = '1'; os.environ.setdefault('WORLD_SIZE', '1')",
+    ],
+)
+def test_a_read_that_decides_only_whether_to_shard_is_allowed(build, source: str):
+    build(source)
