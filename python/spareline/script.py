@@ -3,6 +3,7 @@
 import sys
 import sysconfig
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 _LIBRARY_FOLDERS = {"site-packages", "dist-packages"}
@@ -17,7 +18,17 @@ def source_file(module: str | None) -> Path | None:
         return None
     path = Path(file)
     is_library = _LIBRARY_FOLDERS & set(path.parts) or path.is_relative_to(_STANDARD_LIBRARY)
-    return None if is_library else path
+    depth = (module or "").count(".") + (path.name == "__init__.py")
+    is_installed = depth < len(path.parents) and _has_installed_packages(path.parents[depth])
+    return None if is_library or is_installed else path
+
+
+@cache
+def _has_installed_packages(folder: Path) -> bool:
+    """As after `pip install --target`, unless that was the script's own folder."""
+    main = getattr(sys.modules.get("__main__"), "__file__", None)
+    has_script = isinstance(main, str) and Path(main).resolve().is_relative_to(folder.resolve())
+    return not has_script and any(folder.glob("*.dist-info"))
 
 
 def sources() -> dict[Path, str]:

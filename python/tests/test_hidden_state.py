@@ -114,7 +114,7 @@ class StateCarriedFromThePreviousBatch(Stepped):
 @refused(DIFFERS)
 class IteratorOfItsOwn(Stepped):
     def set_up(self):
-        self.factors = itertools.count(1)
+        self.factors = itertools.cycle(range(1, 99))
 
     def loss(self, batch):
         return super().loss(batch) * next(self.factors)
@@ -123,7 +123,7 @@ class IteratorOfItsOwn(Stepped):
 @refused(DIFFERS)
 class IteratorThatAnnealsSlowly(IteratorOfItsOwn):
     def set_up(self):
-        self.factors = itertools.count(1, 1e-4)
+        self.factors = itertools.cycle(np.linspace(1, 1.01, 99))
 
 
 @refused("changed the variable `generator`")
@@ -468,6 +468,27 @@ class EntriesOfTheStateThatBeginAsOneTensor(Stepped):
 class CopyOfTheWeightsForMeasuringTheUpdate(Stepped):
     def after_backward(self):
         self.before = [each.detach().clone() for each in self.model.parameters()]
+
+
+def test_a_later_warm_up_pass_leaves_the_modes_alone():
+    class Switching(Stepped):
+        """The new edit in step 3 is tested by a pass that takes itself for that step's."""
+
+        def set_up(self):
+            self.options["on_step"] = lambda commit: commit.step == 3 and self.model.train()
+
+        def loss(self, batch):
+            if self.step == 3:
+                self.model[1].eval()
+            return super().loss(batch)
+
+        def after_backward(self):
+            if self.step >= 3:
+                self.model[0].weight.grad.div_(2)
+
+    (ours := Switching()).train(STEPS)
+    (plain := Switching()).train_plainly()
+    torch.testing.assert_close(ours.result(), plain.result(), rtol=0, atol=0)
 
 
 def test_a_copy_of_the_weights_that_is_taken_now_and_then_is_no_average():

@@ -263,6 +263,14 @@ REFUSED = {
         "kept",
         0,
     ),
+    "a hook at one step": ("", "if now() == 10: hook()\nPASS", "hooks", 10),
+    "another module": (
+        "model.last = torch.nn.Tanh()",
+        "if now() == 10: model.last = torch.nn.ReLU()\nbatch = model.last(batch)\nPASS",
+        "modules",
+        10,
+    ),
+    "an iterator": ("kept = iter(range(99))", "if now() > 5: batch += next(kept)\nPASS", "kept", 5),
     "a count of commits": ("", "PASS\nif commit: weight += 1", "weight", 0),
     "a running mean": (
         "model.mean = None",

@@ -6,7 +6,9 @@ To scale or mask before averaging gives the same result. To clip or to add noise
 `Enlarged` tells the two apart in a pass that is thrown away. It makes each gradient very large as
 soon as autograd has produced it, and sets one element to zero. What scaling and masking leave is in
 proportion to that size, and what clipping leaves is not. Noise shows in the element that was zero.
-It does not matter how the loop writes to `grad`.
+It does not matter how the loop writes to `grad`. A limit that grows with the gradient is in
+proportion too, so any edit must also leave of a sum of two gradients the sum of what it leaves of
+each.
 
 An edit may begin at any step. So `EditWatch` looks in every pass for one that has not been tested.
 """
@@ -14,7 +16,7 @@ An edit may begin at any step. So `EditWatch` looks in every pass for one that h
 import math
 from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
-from functools import partial
+from functools import partial, reduce
 from itertools import compress
 
 import numpy as np
@@ -35,8 +37,9 @@ _WATCHED_ELEMENTS = 1 << 14
 class Enlarged:
     """One pass whose gradients are made large. `size` is a share of the largest safe norm."""
 
-    def __init__(self, device: torch.device, size: float) -> None:
-        self._device, self._size = device, size
+    def __init__(self, device: torch.device, size: float, seeds: Collection[int] = ()) -> None:
+        """With `seeds`, each gradient is replaced by a sum of random ones, one for each seed."""
+        self._device, self._size, self._seeds = device, size, seeds
         self._enlarged: dict[str, nn.Parameter] = {}
         self._generators = self._read_generators()
         #: The norm that the loop has left of each gradient, as a share of the largest safe norm.
@@ -62,6 +65,12 @@ class Enlarged:
     def _enlarge(self, name: str, parameter: nn.Parameter, values: Tensor) -> None:
         self._generators = self._read_generators()
         self._enlarged.pop(name, None)
+        if self._seeds:
+            size = self._size * _large_norm(parameter) / math.sqrt(values.numel())
+            parts = [_random_like(values, seed) for seed in self._seeds]
+            values.copy_(reduce(torch.add, parts) * size)
+            self._enlarged[name] = parameter
+            return
         if values.numel() > 1:
             _first(values).zero_()
         if 0 < (norm := float(_norm(values))) < math.inf:
@@ -159,6 +168,16 @@ def _values(gradient: Tensor | None) -> Tensor | None:
         return None
     values = local(gradient)
     return values if values.numel() else None
+
+
+def _random_like(values: Tensor, seed: int) -> Tensor:
+    """Its tails are long, so that a limit at some multiple of its mean is reached."""
+    generator = torch.Generator("cpu").manual_seed(seed)
+    drawn = torch.randn(
+        min(values.numel(), _WATCHED_ELEMENTS + 1), generator=generator, device="cpu"
+    )
+    repeated = drawn.pow(3).to(values.device).repeat(-(-values.numel() // len(drawn)))
+    return repeated[: values.numel()].view(values.shape)
 
 
 def _norm(values: Tensor) -> Tensor:

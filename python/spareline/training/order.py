@@ -7,15 +7,18 @@ false again, such as `if run.current_step >= 1000`, as long as nothing else assi
 
 import ast
 import re
-from collections.abc import Iterator, Sequence
+from collections import Counter
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from torch import nn
 
 from spareline.training.scopes import Scope, Scopes, by_key, contents, is_self
 from spareline.training.syntax import blocks_of, head_of, is_run_step, name_of
+from spareline.training.variables import local_symbol
 
 _CLOCKS = ("current_step", "global_step", "current_epoch", "step", "epoch")
+_SWITCHES = ("train", "eval", "requires_grad_", "requires_grad", "training")
 _PROGRESS = re.compile(r"current_step|current_log_step|commit|is_main.*|is_warmup_pass|batch_id")
 _OVERWRITES = re.compile(r"clear|copy_|fill_?|manual_seed|normal_|seed|set_?state|uniform_|zero_")
 _ONLY_ADDS = re.compile(r"add|append|extend")
@@ -50,44 +53,62 @@ class Order:
         self.before_model: set[str] = set()
         #: Those whose new value some statement computes from their old one.
         self.growing: set[str] = set()
+        #: Whether the loop may switch a mode after it has called the model.
+        self.switches_late = False
         self._loose: set[str] = set()
         self._targets: dict[str, set[str]] = {}
         self._stored = {it for scope in reached for it in _stored_in(scope)}
-        self._calls: dict[tuple[Scope, frozenset[str]], set[str]] = {}
-        self._calling: set[Scope] = set()
-        self._has_entered = True
+        #: What each function reads before it assigns it, and what it assigns.
+        self._summaries: dict[Scope, tuple[set[str], set[str]]] = {}
+        self._inlined: set[Scope] = set()
+        self._has_entered, self._is_after_model = True, False
         # The order in which a library calls these is not known, so each may come first.
-        self._of_indirect = {it: self._call(it, set()) for it in scopes.indirect}
-        self._by_model = set[str]().union(*self._of_indirect.values())
+        self._by_model = set[str]().union(*(self._summary(it)[1] for it in scopes.indirect))
         self._early: set[str] = set()
-        self.carried, self._calls = set(), {}
         # A host that catches up runs an update without a pass.
         for each in scopes.updates:
             self._loose |= self._call(each, set())
-        self._has_entered, self._calls = False, {}
-        self._enter_model(set(self._call(scopes.loop, set())) if scopes.loop else set())
+        self._has_entered = False
+        self._enter_model(self._call(scopes.loop, set()) if scopes.loop else set())
         self.carried |= self.latched & self._loose
         self.carried.update(*(self._targets.get(each, ()) for each in self._loose))
 
     def _call(self, scope: Scope, assigned: set[str]) -> set[str]:
-        """What is assigned after a call."""
-        key = scope, frozenset(assigned)
-        if key not in self._calls and scope not in self._calling:
-            self._calling.add(scope)
-            frame, after = _Frame(scope), set(assigned)
-            self._block(frame, scope.body, after)
-            self._calls[key] = after.intersection(*frame.exits)
-            self._loose |= after - self._calls[key]
-            self._calling.remove(scope)
-        return self._calls.get(key, assigned)
+        """What is assigned after a call. It enters a function that may lead to the model."""
+        if not self._has_entered and scope not in self._inlined:
+            self._inlined.add(scope)
+            return self._walk(scope, assigned)
+        reads, assigns = self._summary(scope)
+        self._read(reads, assigned)
+        return assigned | assigns
+
+    def _summary(self, scope: Scope) -> tuple[set[str], set[str]]:
+        if scope not in self._summaries:
+            self._summaries[scope] = set(), set()  # For a function that calls itself.
+            outer = self.carried, self._has_entered
+            self.carried, self._has_entered = set(), True
+            assigns = self._walk(scope, set())
+            self._summaries[scope] = self.carried, assigns
+            self.carried, self._has_entered = outer
+        return self._summaries[scope]
+
+    def _walk(self, scope: Scope, assigned: set[str]) -> set[str]:
+        frame, after = _Frame(scope), set(assigned)
+        self._block(frame, scope.body, after)
+        always = after.intersection(*frame.exits)
+        self._loose |= after - always
+        own = {local_symbol(name, scope.code) for name in scope.own_variables}
+        return always - own - contents(own)
 
     def _enter_model(self, assigned: set[str]) -> None:
         if not self._has_entered:
             self._has_entered, self.before_model = True, assigned | self._by_model
-            for scope in self._of_indirect:
-                others = (symbols for it, symbols in self._of_indirect.items() if it is not scope)
-                self._call(scope, assigned.union(*others))
+            summaries = list(map(self._summary, self._scopes.indirect))
+            writers = Counter(symbol for _, assigns in summaries for symbol in assigns)
+            for reads, assigns in summaries:
+                self._read({it for it in reads if writers[it] == (it in assigns)}, assigned)
             assigned |= self._by_model
+            self._is_after_model = True
 
     def _block(self, frame: _Frame, statements: Sequence[ast.stmt], assigned: set[str]) -> None:
         for node in filter(frame.scope.is_in_pass, statements):
@@ -156,12 +177,13 @@ class Order:
                 frame.rising |= {target.id} if rises else set()
 
     def _store(self, frame: _Frame, target: ast.AST, assigned: set[str]) -> None:
-        symbols = frame.scope.symbols(target)
+        symbols, code = frame.scope.symbols(target), frame.scope.code
         match target:
             case ast.Name(name):
                 frame.fixed.discard(name)
                 frame.rising.discard(name)
             case ast.Attribute(base) | ast.Call(args=[base, *_]):
+                self.switches_late |= self._is_after_model and name_of(target, code) in _SWITCHES
                 self._visit(frame, base, assigned)
                 if not is_self(base):  # Another object's attribute of that name is another value.
                     self._targets[text := f"{ast.unparse(base)} {min(symbols)}"] = symbols
@@ -207,6 +229,7 @@ class Order:
         name = name_of(function, scope.code) or ""
         for each in (*node.args, *node.keywords):
             self._visit(frame, each, assigned)
+        self.switches_late |= self._is_after_model and name in _SWITCHES
         if name == "setattr":
             return self._store(frame, node, assigned)
         self._read(symbols := scope.symbols(node) | scope.symbols(function), assigned)
@@ -278,34 +301,40 @@ class Order:
 
 def assigned_in_time(scope: Scope) -> set[str]:
     """The symbols that the code assigns when the run gets far enough, whatever its options are."""
-    progress = {name_of(it, scope.code) for it in _targets_in(scope)}
+    clocks: set[str | None] = set()
 
-    def comes(test: ast.expr) -> bool:
+    def follows(node: ast.AST, others: Collection[str | None] = ()) -> bool:
+        names = [name_of(it, scope.code) or "" for it in ast.walk(node)]
+        is_step = any(map(is_run_step, ast.walk(node)))
+        return is_step or any(it in {*clocks, *others} or _PROGRESS.fullmatch(it) for it in names)
+
+    def comes(test: ast.expr, flags: Collection[str | None]) -> bool:
         if isinstance(test, ast.BoolOp) and isinstance(test.op, ast.And):
-            return all(map(comes, test.values))
-        names = [name_of(it, scope.code) or "" for it in ast.walk(test)]
-        is_step = any(map(is_run_step, ast.walk(test)))
-        return is_step or any(it in progress or _PROGRESS.fullmatch(it) for it in names)
+            return all(comes(each, flags) for each in test.values)
+        return follows(test, flags)
 
     def walk(block: Sequence[ast.stmt]) -> Iterator[str]:
         for node in block:
-            if isinstance(node, ast.With) or (isinstance(node, ast.If) and comes(node.test)):
+            stores = (it for it in ast.walk(node) if _is_store(it))
+            names = {name_of(it, scope.code) for it in stores}
+            if isinstance(node, ast.Assign) and comes(node.value, ()):
+                clocks.update(names)
+            if isinstance(node, ast.With) or (isinstance(node, ast.If) and comes(node.test, names)):
                 for each in blocks_of(node):
                     yield from walk(each)
             elif not blocks_of(node):
-                for part in ast.walk(node):
-                    if isinstance(getattr(part, "ctx", None), ast.Store):
-                        yield from scope.symbols(part)
+                for part in filter(_is_store, ast.walk(node)):
+                    yield from scope.symbols(part)
 
     return set(walk(scope.body))
 
 
-def _targets_in(scope: Scope) -> Iterator[ast.AST]:
-    return (it for it in scope.nodes() if isinstance(getattr(it, "ctx", None), ast.Store))
+def _is_store(node: ast.AST) -> bool:
+    return isinstance(getattr(node, "ctx", None), ast.Store)
 
 
 def _stored_in(scope: Scope) -> set[str]:
-    return set[str]().union(*map(scope.symbols, _targets_in(scope)))
+    return set[str]().union(*map(scope.symbols, filter(_is_store, scope.nodes())))
 
 
 def _variables(target: ast.expr) -> set[str]:

@@ -20,7 +20,7 @@ class Schedulers:
     """Many libraries' schedulers are no `LRScheduler`, so they are recognized by their shape.
 
     A scheduler is an entry of `state` that has a `step` method, and that refers to one of the
-    optimizers or is called a scheduler.
+    optimizers or its groups, or is called a scheduler.
     """
 
     def __init__(
@@ -40,16 +40,19 @@ class Schedulers:
         ]
         if chosen is not None:
             stepped = {_name_in(state, each): each for each in chosen}
-        elif has_on_step:
-            stepped = {name: state[name] for name in self.names}
-            # This one needs a metric, which only `on_step` can give it.
-            stepped = {k: v for k, v in stepped.items() if not isinstance(v, ReduceLROnPlateau)}
         else:
-            # Without `on_step`, nothing else could step the entries that were not recognized.
-            stepped = {
-                k: v for k, v in steppable.items() if k in self.names or not _needs_argument(v)
-            }
-        if chosen is None and not self.names and not stepped:
+            # One that needs an argument, as an EMA's does, is plainly the script's to step.
+            for name in (k for k, v in steppable.items() if not _needs_argument(v)):
+                if name not in self.names:
+                    raise refusal(
+                        f"state[{name!r}] has a step() method, but may or may not be a scheduler",
+                        "list all that Spareline must step after each update in "
+                        "Run(schedulers=[...]), which may be empty",
+                    )
+            stepped = {name: state[name] for name in self.names}
+            if has_on_step:  # This one needs a metric, which only `on_step` can give it.
+                stepped = {k: v for k, v in stepped.items() if not isinstance(v, ReduceLROnPlateau)}
+        if chosen is None and not self.names:
             for optimizer in optimizers:
                 _check_has_no_scheduler(optimizer, has_on_step=has_on_step)
         self._stepped = _outermost(stepped)
@@ -109,7 +112,8 @@ def _check_has_no_scheduler(optimizer: Optimizer, *, has_on_step: bool) -> None:
 def _is_scheduler(name: str, value: object, optimizers: Sequence[Optimizer]) -> bool:
     if isinstance(value, LRScheduler) or "schedul" in f"{name} {type(value).__name__}".lower():
         return True
-    return any(_refers_to(value, target) for o in optimizers for target in (o, o.param_groups))
+    targets = (it for each in optimizers for it in (each, each.param_groups, *each.param_groups))
+    return any(_refers_to(value, target) for target in targets)
 
 
 def _refers_to(holder: object, target: object, depth: int = _SEARCH_DEPTH) -> bool:

@@ -1,0 +1,16 @@
+# A discarded pass kept its switches
+
+Ids: scripts-5.
+
+**How it showed.** A sharded group's new rank ran its warm-up pass as step 1, so `if run.current_step == 1: dropout.eval()` fired again, and the next commit
+spread that to all groups. A layer that was frozen after `backward()` made every check of that step differ.
+
+**Cause.** A pass's changes to buffers were undone, but not its switches of `train()`, `eval()` and `requires_grad`.
+
+**Fix.** Once a host has joined, the modes are put back after each warm-up pass. If the loop's source switches a mode after it has called the model, a pass that is
+repeated for a step begins with the modes that the first one began with. That is left out in a step that changed a value named in `host_local`, because a switch behind
+a flag would not be made again. The trainers' hooks at the start of an epoch are not repeated either, which is why the modes are not reset for every loop.
+
+**Tests.** `test_a_later_warm_up_pass_leaves_the_modes_alone`, and `FrozenAfterTheBackwardPass` in `test_plain_pytorch.py`.
+
+**Cost.** None. A late switch in a trainer's hook, or behind a named flag, still makes a repeated pass differ.
