@@ -7,10 +7,12 @@ that of the job that had been killed before it.
 
 **Cause.** Only `resume` cleared either of them.
 
-**Fix.** `spareline run` and the Slurm script announce their job before its hosts start, which takes back a stop and nothing else. A paused run drops its
+**Fix.** `spareline run` and the Slurm script announce their job before its hosts start, which takes back a stop and nothing else. A stop that SIGTERM has caused is
+taken back by any job that is younger than the request. A paused run drops its
 last step once its live hosts have built their models and none names one.
 
-**Tests.** `an_announced_job_takes_back_a_stop_that_was_cut_short`, `a_job_without_a_last_step_does_not_end_at_that_of_the_killed_one` and
+**Tests.** `an_announced_job_takes_back_a_stop_that_was_cut_short`, `a_job_that_is_killed_in_its_last_save_does_not_stop_the_next`,
+`a_job_without_a_last_step_does_not_end_at_that_of_the_killed_one` and
 `test_the_same_command_takes_back_a_stop_that_was_cut_short`.
 
 **Cost.** A new command and two new entries.

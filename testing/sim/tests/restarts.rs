@@ -162,6 +162,23 @@ fn an_announced_job_takes_back_a_stop_that_was_cut_short() {
     assert!(trains_with(&mut world, &job(0, 1, 1)));
 }
 
+/// The next job's hosts come at once, or only after the leader has given up on the save.
+#[test]
+fn a_job_that_is_killed_in_its_last_save_does_not_stop_the_next() {
+    for start_up_s in [0, 60] {
+        let mut world = training(Shape::plain(2, 1));
+        world.host_nodes().for_each(|node| world.inflict(Fault::Terminate(node), secs(0)));
+        assert_eq!(world.run_until(secs(9), |world| phase(world) == Phase::Stopping), Ok(true));
+        let before = world.committed();
+        for node in world.host_nodes() {
+            world.set_job(node, job(start_up_s, 1, 1));
+            let kill = Fault::Crash { node, disk: Disk::Kept, loses_power: false };
+            world.inflict(kill, secs(start_up_s + 1));
+        }
+        assert_eq!(world.run_until(secs(99), |world| world.committed().0 > before.0 + 1), Ok(true));
+    }
+}
+
 #[test]
 fn a_finish_and_a_halt_last_until_the_script_changes_or_an_operator_resumes() {
     for end in [halted, || finished(Shape::plain(2, 1))] {

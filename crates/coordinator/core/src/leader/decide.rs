@@ -80,6 +80,7 @@ impl Leader {
         self.fence(now, run_state, &mut suspicions)
             .or_else(|| self.transfers.decide(self.sessions.view(now, run_state)))
             .or_else(|| review::check_early(self.sessions.view(now, run_state)))
+            .or_else(|| self.take_back_stop(now, run_state))
             .or_else(|| self.log_script(now, run_state))
             .or_else(|| self.admit(now, run_state))
             .or_else(|| self.review_sums(now, run_state))

@@ -35,10 +35,15 @@ impl RunState {
         Entry::Hold { after: after.unwrap_or(soon), then_stop }
     }
 
-    /// The entry after which a job must have started in order to be new, if the run has ended and no
-    /// job has been announced since.
+    /// The entry after which a job must have started in order to be new, if the run has ended or its
+    /// job is ending, and no job has been announced since.
     pub fn ended_by(&self) -> Option<LogId> {
-        self.endings.ended_by.filter(|_| self.ending.is_some())
+        self.endings.ended_by.filter(|_| self.ending.is_some() || self.is_job_ending())
+    }
+
+    /// Whether a stop is under way only because the hosts were told to leave.
+    pub fn is_job_ending(&self) -> bool {
+        self.endings.stop_after.is_some() && !self.endings.is_operators_stop
     }
 
     /// What the hosts run, as far as any has said.
@@ -136,13 +141,20 @@ impl RunState {
         match self.ending {
             // The hosts of a job that is still starting must not undo this stop either.
             Some(_) => self.endings.ended_by = Some(self.log_id),
-            None => self.endings.stop_after = Some(step),
+            // A scheduler may start the next job before its stop is over, or kill this one first.
+            None if self.endings.stop_after.replace(step).is_none() => {
+                self.endings.ended_by = Some(self.log_id);
+            }
+            None => {}
         }
     }
 
     pub(super) fn note_ending(&mut self) {
         self.endings.has_finished = self.has_finished();
-        (self.endings.stop_after, self.endings.ended_by) = (None, Some(self.log_id));
+        if !self.is_job_ending() || !matches!(self.ending, Some(Ending::Stopped(_))) {
+            self.endings.ended_by = Some(self.log_id);
+        }
+        self.endings.stop_after = None;
     }
 
     pub(super) fn announce_job(&mut self) {
