@@ -155,7 +155,7 @@ impl World {
                 self.checker.last_mentioned = self.named(&self.host_name(by, host));
             }
             Change::Ended(ref ending) => self.check_end(ending),
-            Change::Resumed => self.checker.is_halted = false,
+            Change::Resumed => (self.checker.is_halted, self.checker.finished_at) = (false, None),
             Change::Reopened if self.checker.is_halted && !self.checker.log.was_over_budget() => {
                 self.breach(Rule::Restart, "a halted run goes on by itself".into());
             }

@@ -161,7 +161,9 @@ impl World {
         let is_asked = self.checker.asked_stops.first().is_some_and(|&it| it <= last);
         self.checker.asked_stops.retain(|&it| it > last);
         self.checker.last_step_allowed = None;
-        if !is_asked || last != self.committed() {
+        // A run that was only reopened, and not resumed, ends at the same step again.
+        let is_again = self.checker.finished_at.replace(last) == Some(last);
+        if !(is_asked || is_again) || last != self.committed() {
             self.breach(Rule::Stop, format!("no script asked to finish at step {last}"));
         }
         self.checker.stops_outdated_until = last;

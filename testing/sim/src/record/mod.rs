@@ -77,6 +77,8 @@ pub struct Checker {
     pub stops_outdated_until: Step,
     /// The steps in which some script has called `run.stop()`.
     pub asked_stops: BTreeSet<Step>,
+    /// The step at which the run has finished, until an operator resumes it.
+    pub finished_at: Option<Step>,
     /// The last step that may commit, now that such a call has returned.
     pub last_step_allowed: Option<Step>,
     /// Set if the trainer is not deterministic.
