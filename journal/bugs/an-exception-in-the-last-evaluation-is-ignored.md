@@ -7,7 +7,8 @@ Ids: DATA-14.
 **Cause.** The leader took an exception for a lasting one only after two reports.
 
 **Fix.** Once training has finished, one exception stands if it followed the last step, or if its `run.evaluating()` block has not worked
-since. The same command then runs the code after the loop again.
+since. The same command then runs the code after the loop again. A process that has reported such an exception is not killed as a straggler,
+however slowly it exits.
 
 **Tests.** `one_exception_stands_if_training_finishes_before_its_code_has_worked`, and the moment `evaluation` in `test_ending.py`.
 

@@ -46,6 +46,9 @@ def by_hand() -> tuple[spareline.Run, nn.Module]:
             evaluate(run)
             if kind == "early" and run.current_step == steps:
                 run.stop()
+            if kind == "raise" and run.is_main and run.current_step == 5:
+                with run.evaluating():
+                    raise KeyError("my bug")
             if kind == "exit" and run.is_main and run.current_step == 5:
                 sys.exit(0)
 

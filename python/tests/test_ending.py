@@ -133,15 +133,18 @@ def test_a_script_that_leaves_its_loop_by_itself_halts_the_run(cluster: Cluster,
     assert "hint: call run.stop()" in cluster.output()
 
 
-def test_a_script_that_has_left_its_loop_counts_although_the_run_finishes_first(cluster: Cluster):
+@pytest.mark.parametrize(("kind", "sign"), [("break", "call run.stop()"), ("raise", "my bug")])
+def test_a_script_that_has_left_its_loop_counts_although_the_run_finishes_first(
+    cluster: Cluster, kind: str, sign: str
+):
     (linger := cluster.out / "linger.0").touch()
-    cluster.launch("--groups 2 --min-groups 2 --spares 1", SCRIPT, cluster.out, "break", "9")
+    cluster.launch("--groups 2 --min-groups 2 --spares 1", SCRIPT, cluster.out, kind, "9")
     cluster.until("the others had saved", lambda: cluster.status().get("is_success"))
     with pytest.raises(subprocess.TimeoutExpired):
         cluster.launcher.wait(5)
     linger.unlink()
     cluster.finish(1)
-    assert "hint: call run.stop()" in cluster.output()
+    assert sign in cluster.output()
 
 
 def test_a_terminal_that_is_full_ends_nothing(cluster: Cluster):

@@ -219,8 +219,9 @@ fn end_if_useless(host: &mut Node, status: &Status, since_end: Duration) {
     let has_failed = group.is_some_and(|it| {
         end.broken.contains(&it) || Some(it) == end.main_group && end.failure.is_some()
     });
-    // Only its own status can tell whether a script that has left its loop has deserted the run.
-    let is_behind = group.is_none() && end.is_behind(name) && !host.life.has_left;
+    // A script that has left its loop, or has raised there, is judged when it exits.
+    let has_raised = host.life.last_error.as_ref().is_some_and(|it| it.follows_a_step());
+    let is_behind = group.is_none() && end.is_behind(name) && !(host.life.has_left || has_raised);
     let is_straggler = is_behind && since_end > STRAGGLER_GRACE;
     // The leader may only have missed this launcher's news, which is now on its way.
     host.life.doomed_ticks = if has_failed { host.life.doomed_ticks + 1 } else { 0 };
