@@ -242,6 +242,29 @@ def test_the_scripts_callbacks_see_no_half_copied_model(tmp_path, partial_update
     assert calls == ["hook", "on_step"] * (1 + partial_updates)
 
 
+def test_a_second_resync_in_chunks_runs_the_callbacks_until_they_reach_for_a_weight(tmp_path):
+    def build(seen: list) -> Host:
+        def on_step(_) -> None:
+            host.extras["scheduler"].step()
+            host.optimizer.param_groups[0]["lr"] *= 0.9
+            seen.append(host.model.wide.sum().item())
+
+        host = Host(tmp_path, on_step=on_step, schedulers=[])
+        host.optimizer.register_step_post_hook(lambda *_: seen.append(host.model.state_dict()))
+        return host
+
+    def resync(first_step: int) -> bool:
+        for step, index in enumerate(range(3), first_step):
+            joiner.trainer.serve(Task.Install([source.state.snapshot(index, 3).bytes]))
+            joiner.apply(step, done := source.compute(step), whole=False)
+            expected = source.apply(step, done)
+        return joiner.trainer.serve(Task.Digest()).digest == expected
+
+    source, joiner = build([]), build(seen := [])
+    assert [resync(1), resync(4)] == [False, True]
+    assert not seen
+
+
 def test_a_frozen_parameter_that_on_step_changes_is_in_the_digest(tmp_path):
     host = Host(tmp_path, on_step=lambda _: host.model.frozen.data.mul_(0.9))
     after = host.apply(1, host.compute(1))
