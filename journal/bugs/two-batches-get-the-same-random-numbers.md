@@ -16,3 +16,7 @@ keeps the old ones, so it still replays, and so does the warm-up batch.
 
 **Cost.** A new run has other random numbers than an older one with the same `--seed`. A run that was begun before keeps its
 collisions.
+
+**Attack.** The test fails without the fix. `StreamShard.seed` was distinct only within an epoch, so a shard that draws its samples could repeat
+a whole epoch of another. The position now counts the epochs too (`test_no_shard_gets_the_seed_that_one_had_in_another_epoch`). The two changed tests are
+as strict as before. One still pins the old seed, and those that know a bad batch by its seed's high bits still demand exactly those skips.

@@ -5,9 +5,10 @@ import torch
 from torch.utils.data import DataLoader, Dataset, DistributedSampler, WeightedRandomSampler
 
 import workload
-from spareline import BatchId, SparelineError, StreamShard
+from spareline import BatchId, Run, SparelineError, Stream, StreamShard
 from spareline.data.loader import BatchFunction, BatchLoader
 from spareline.integrations.batches import TrainingData
+from stub_host import StubRun
 
 
 @pytest.mark.parametrize("samples", [1, 2, 5, 64, 211])
@@ -38,6 +39,13 @@ def test_no_two_batches_or_shards_get_the_same_random_numbers():
     assert len({StreamShard(index, len(parts), 0, 0).seed for index in range(len(parts))}) == len(
         parts
     )
+
+
+def test_no_shard_gets_the_seed_that_one_had_in_another_epoch():
+    seeds = [
+        StreamShard(index, 3000, epoch, 0).seed for index in range(3000) for epoch in range(70)
+    ]
+    assert len(set(seeds)) == len(seeds)
 
 
 def test_workers_give_the_same_batches_in_any_order_of_asking():
@@ -94,3 +102,29 @@ def test_a_bad_sample_does_not_keep_a_host_from_warming_up(kind: type):
     assert batch == damaged.warmup_batch(first) != damaged.warmup_batch(first.following())
     with pytest.raises(OSError, match="sample 0 is"):
         source(*range(100)).probe(first)
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_a_step_that_raises_on_the_warmups_batch_does_not_prevent_the_start(
+    monkeypatch, tmp_path, is_stream: bool
+):
+    def train(raises_always: bool) -> None:
+        model, seen = torch.nn.Linear(2, 1), []
+        run = Run(model, torch.optim.SGD(model.parameters()))
+
+        def step(batch: torch.Tensor) -> None:
+            seen.append(batch)
+            model(batch).sum().backward()
+            if raises_always or (run.is_warmup_pass and torch.equal(batch, seen[0])):
+                raise IndexError("a label is out of range")
+            run.step()
+
+        stream = Stream(lambda shard: (torch.tensor([shard.index, n / 9]) for n in range(99)))
+        run.train(step, stream if is_stream else lambda _: torch.randn(2), steps=3)
+
+    monkeypatch.setenv("SPARELINE_DIR", str(tmp_path))
+    monkeypatch.setattr("spareline.run.Connection", (stub := StubRun()).connect)
+    with pytest.raises(IndexError):
+        train(raises_always=True)
+    train(raises_always=False)
+    assert stub.step == 3

@@ -30,6 +30,7 @@ class Source(ABC):
 
     #: Whether a warm-up pass has got another batch than it has on hosts that can read theirs.
     has_replaced_warmup_batch = False
+    _first_try = 0
 
     @abstractmethod
     def __call__(self, batch_id: BatchId) -> Any: ...
@@ -48,10 +49,15 @@ class Source(ABC):
         """
         return self._first_readable(batch_id)[1]
 
+    def replace_warmup_batch(self) -> None:
+        """The loop's body has raised on that batch, so all later warm-up passes get another."""
+        self.has_replaced_warmup_batch = True
+        self._first_try += _WARMUP_TRIES_MAX
+
     def _first_readable(self, batch_id: BatchId) -> tuple[BatchId, Any]:
         """The run would skip a bad batch, so one must not keep a host from warming up either."""
         errors: list[Exception] = []
-        for nth in range(_WARMUP_TRIES_MAX):
+        for nth in range(self._first_try, self._first_try + _WARMUP_TRIES_MAX):
             # A batch and its `following` one must stay different.
             other = replace(batch_id, batch=batch_id.batch + 2 * nth)
             try:

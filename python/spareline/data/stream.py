@@ -42,7 +42,7 @@ class StreamShard:
     def seed(self) -> int:
         """Differs between shards and between epochs, and fits in 32 bits."""
         if self.has_distinct_seeds:
-            return made_distinct(0, self.index, self.run_seed, self.epoch, "shard")
+            return made_distinct(0, self.epoch * self.count + self.index, self.run_seed, "shard")
         return derive_seed(self.run_seed, self.index, self.epoch, "shard") % (1 << 32)
 
 

@@ -118,6 +118,10 @@ class StreamSource(Source):
     def warmup_batch(self, batch_id: BatchId) -> Any:
         return copy.deepcopy(self._warmup_batches[batch_id.batch])
 
+    def replace_warmup_batch(self) -> None:
+        super().replace_warmup_batch()
+        self._warmup_batches.reverse()
+
     def __call__(self, batch_id: BatchId) -> Any:
         try:
             return self._load(batch_id)
