@@ -10,9 +10,12 @@ used up. They stayed skipped after the dataset had been repaired.
 **Fix.** A host says that the exception came from a stream. The leader checks and retries the batch as before, so a bad machine or a
 passing error still costs nothing. Where it would have skipped the batch, it halts the run. We do not read on after an exception. A
 generator that has raised looks like one that has ended, and with loader workers the others would go on, so the rest of that worker's
-samples would be lost unseen.  The original case, `stream-with-a-bad-sample`, accepts only a run that reads on. It is right, and as
-strict, if it fails on any skipped batch but the bad one, and on any status but 0 and 3.
+samples would be lost unseen. The case `stream-with-a-bad-sample` accepted only a run that reads on, so it was replaced. It now
+accepts a run that skips one batch and exits 0, or one that skips none and exits 3.
 
 **Tests.** `test_a_stream_that_keeps_raising_halts_the_run_and_loses_no_batch`.
 
 **Cost.** An outage of a stream's storage that outlasts `step_retry_s` halts the run. Before, it skipped batches.
+
+**Attack.** The new case passes, and fails at 51cc3b88 with 20 skipped batches. It accepted a halt for any reason, and now demands that the
+halt names the stream's exception. A stream whose batch raises in the step, and not in the loader, still has only that batch skipped.

@@ -15,3 +15,6 @@ kinds of stream, the start now reads one shard in the middle of another, and ref
 **Tests.** `test_a_check_leaves_a_hosts_own_hugging_face_stream_alone` and `test_shards_that_share_a_position_are_refused`.
 
 **Cost.** The start opens the loader once more.
+
+**Attack.** Two checks in the middle of a host's own stream changed neither its batches nor its resume point, with `shuffle`, `filter`, `skip` and
+`take`, `repeat`, a weighted mixture, a concatenation of columns, a batched `map` and `with_format`. The original case passes.

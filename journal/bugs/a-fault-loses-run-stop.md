@@ -17,3 +17,6 @@ demands in every seed that no step commits after that. Its scenario again lets o
 a test of this fix. `python/tests/test_stop.py` kills a real caller.
 
 **Cost.** The call takes one round of the log, and waits while there is no leader. The protocol and the log's format change.
+
+**Attack.** We read the change to the simulator's checker, which accepts a finish on a request where it demanded a vote. It is as strict. A
+finish still needs a request from that step or an earlier one. Each request now counts only once, and no step may commit after one has returned.

@@ -14,3 +14,5 @@ that overrides dispatch is refused in the warm-up.
 **Tests.** `test_a_gradient_may_be_the_result_of_a_functional_collective`.
 
 **Cost.** Such a gradient does not leave during the backward pass.
+
+**Attack.** The test fails without the fix. We only read the fix otherwise.

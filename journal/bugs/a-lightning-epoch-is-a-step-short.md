@@ -13,3 +13,5 @@ length was right.
 **Tests.** `test_a_trainers_epoch_is_as_long_as_under_ddp`.
 
 **Cost.** A Lightning run of such a size that was begun before has longer epochs when it resumes.
+
+**Attack.** Two of the test's cases fail without the fix. We only read the fix otherwise.

@@ -13,3 +13,5 @@ ones. Every rank then reported a norm of 0.
 **Tests.** `test_a_sharded_replay_clips_although_the_new_settings_do_not`.
 
 **Cost.** A sharded model without `clip_norm` reads its sum once more in each step, beside the exchange.
+
+**Attack.** We only read this fix. `Commit.grad_norm` stays `None` without `clip_norm`, although the norm is now measured.

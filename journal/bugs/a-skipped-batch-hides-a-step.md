@@ -15,3 +15,8 @@ before its vote, because a check may already have confirmed the first gradient.
 **Tests.** `test_the_main_process_sees_a_step_in_which_its_check_has_raised`.
 
 **Cost.** One more pass after a step in which a check has raised, for which the other groups wait.
+
+**Attack.** A model with BatchNorm ran in three groups with five bad batches, three of them in one step. With a batch function, with a
+stream and on the fake GPU, the main process logged each step once, and nobody was evicted. The fake GPU's weights had the sums of the CPU's.
+Two FSDP2 groups with unreadable batches logged each step once too.
+If the repeated pass raises too, the step is still applied without the body, as it is when the main process dies.

@@ -21,3 +21,6 @@ identity of those methods, so that would change correct scripts.
 **Cost.** Evaluations, exports and the set-up no longer overlap their collectives with the CPU's work. In a pass, each collective that the
 script calls outside any module waits for the GPU, as `.item()` does. Each wait in a pass also looks at the caller's stack, which takes
 about a microsecond. We have not measured any of this on a real GPU.
+
+**Attack.** The guard against a peer that aborts first now has a case in `aborted_calls_script.py`, which fails without it. Two ways to
+read garbage remain, and [are open](garbage-from-a-collective-that-nobody-waits-for.md).

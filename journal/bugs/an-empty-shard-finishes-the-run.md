@@ -11,3 +11,5 @@ Ids: DATA-13.
 **Tests.** `test_a_shard_without_data_for_a_step_does_not_finish_the_run`.
 
 **Cost.** None.
+
+**Attack.** The original case passes. We only read the fix otherwise.

@@ -13,3 +13,6 @@ machines, and it draws a dead NIC only on the fake GPU. It still demands equal b
 **Tests.** The two checks themselves, which need a real GPU.
 
 **Cost.** None.
+
+**Attack.** We read the changes, and ran nothing on a GPU. The audit still compares bits. On the fake GPU it draws the same faults and replays
+on the CPU as before. A real GPU never obeyed the file that kills a NIC, so leaving that fault out there loses nothing.

@@ -1,10 +1,12 @@
 """Rank 0 makes each kind of call, which rank 1 never joins, and aborts it after its launch."""
 
 import os
+import sys
 import threading
 import time
+from functools import partial
 from itertools import count
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import torch
 import torch.distributed as dist
@@ -58,7 +60,7 @@ CALLS = {
 }
 
 
-def has_raised(call) -> bool:
+def has_raised(call, *, peer_joins: bool = False) -> bool:
     peer = Peer("127.0.0.1", server.port)
     router.connect([peer, peer], next(versions))
     [ours] = router.connections.communicators(subgroup)
@@ -74,7 +76,13 @@ def has_raised(call) -> bool:
     dist.all_reduce(tensor := torch.ones(4, device="cuda"))
     dist.recv(tensor, 1)
     thread.join()
-    (timer := threading.Timer(0.5, router.abort, ["a rank is lost"])).start()
+
+    def join_late() -> None:
+        with torch.cuda.device(1), theirs.use() as group:
+            theirs.wait(group.allreduce([torch.full([4], torch.nan, device="cuda")]))
+
+    abort = partial(router.abort, "a rank is lost")
+    (timer := threading.Timer(0.5, join_late if peer_joins else abort)).start()
     try:
         call(tensor)
     except (GroupBroken, UnavailableError):
@@ -85,12 +93,28 @@ def has_raised(call) -> bool:
     return False
 
 
+def raises_after_the_leaders_word() -> bool:
+    """The kernel of a peer that has aborted passes garbage on, and this rank's ends as usual."""
+
+    def call(tensor: torch.Tensor) -> None:
+        with patch.object(router, "_why_unwanted", return_value="the step was called off"):
+            dist.all_reduce(tensor)
+
+    return has_raised(call, peer_joins=True)
+
+
+if sys.argv[1:] == ["unawaited"]:
+    is_safe = has_raised(lambda it: (dist.all_reduce(it, async_op=True), torch.cuda.synchronize()))
+    print("it raised" if is_safe else "it raised nothing", flush=True)
+    os._exit(0)
+
 silent = [name for name, call in CALLS.items() if not has_raised(call)]
 router.overlap.begin_pass(CALLS["module"])
 # Only the model's own pass must not wait.
 silent += [f"{it} in a pass" for it in ("synchronous", "module") if not has_raised(CALLS[it])]
 CALLS["module"].eval()
 silent += [] if has_raised(CALLS["module"]) else ["module in eval mode"]
+silent += [] if raises_after_the_leaders_word() else ["aborted first by a peer"]
 router.close()
 silent += [] if has_raised(dist.all_reduce) else ["after the loop"]
 print("these raised nothing:", silent, flush=True)

@@ -29,8 +29,15 @@ def add_up(step: int) -> None:
         print(total.item(), file=file)
 
 
+class Adding(torch.nn.Module):
+    def forward(self, step: int) -> None:
+        add_up(step)
+
+
 def train_step(batch: torch.Tensor) -> None:
     model(batch.cuda()).sum().backward()
+    if where == "module":
+        Adding()(run.current_step)
     if where == "pass":
         add_up(run.current_step)
     if (commit := run.step()) and where == "evaluation":

@@ -5,14 +5,17 @@ The fix moves its test to the file of its subject. `testing/bugs/` has the other
 
 import ctypes
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 import torch
 from torch.utils.data import DataLoader
 
+import test_gpu_aborts
 from cluster import PATIENCE_S, Cluster
-from spareline import SparelineError
+from spareline import BatchId, SparelineError
+from spareline.data.loader import BatchFunction
 from test_fork_lock import profiler_mutex
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
@@ -102,3 +105,36 @@ def test_a_run_does_not_go_on_without_its_evaluations(cluster: Cluster):
     assert (cluster.out / "evaluated-5").exists()
     if max(cluster.commits()) == 26 and not (cluster.out / "evaluated-25").exists():
         raise BugShows("the other group never evaluated")
+
+
+@test_gpu_aborts.pytestmark
+@open_bug("data-a1")
+def test_a_gpu_collective_that_is_aborted_inside_a_forward_pass_shows_no_garbage(cluster: Cluster):
+    options = f"--groups 1 --hosts-per-group 2 {test_gpu_aborts.OPTIONS}"
+    cluster.launch(options, test_gpu_aborts.SCRIPT, cluster.out, "module")
+    cluster.finish()
+    if (sums := set((cluster.out / "sums").read_text().split())) != {"2.0"}:
+        raise BugShows(f"the script read the sums {sums}")
+
+
+@test_gpu_aborts.pytestmark
+@open_bug("data-a2")
+def test_an_aborted_gpu_collective_raises_if_the_script_waits_for_the_whole_device():
+    command = [sys.executable, SCRIPT.with_name("aborted_calls_script.py"), "unawaited"]
+    done = subprocess.run(command, timeout=PATIENCE_S, capture_output=True, text=True, check=True)
+    if "it raised nothing" in done.stdout:
+        raise BugShows("torch.cuda.synchronize() returned")
+
+
+@open_bug("data-a3")
+def test_a_host_may_join_although_the_first_batch_of_a_function_has_become_unreadable():
+    def facts(*bad: int) -> list[tuple[str, str]]:
+        def load(batch_id: BatchId) -> torch.Tensor:
+            if batch_id.batch in bad:
+                raise OSError("the file is damaged")
+            return torch.zeros(8, 100 + batch_id.batch)
+
+        return BatchFunction(load).probe(BatchId(0, 0, 0, 1, 1, 0))[1]
+
+    if facts() != facts(0):
+        raise BugShows("the run would refuse this host for another batch size")

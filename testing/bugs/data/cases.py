@@ -436,6 +436,8 @@ def stream_with_a_bad_sample(lab: Lab):
     skipped = {(it["group"], it["batch"]) for it in events if it["event"] == "skipped"}
     if (status, len(skipped)) not in [(0, 1), (3, 0)]:
         return f"exit {status} after step {len(lab.steps())}, with {len(skipped)} batches skipped"
+    if status and "keeps raising" not in lab.output():
+        return f"the run halted for another reason: {lab.tail()}"
 
 
 @case

@@ -357,6 +357,30 @@ mod tests {
         assert_eq!(scheduler.health(host, cluster.slot(host), ms(1000)), Health::Healthy);
     }
 
+    /// This bug is open. The host waits for its own restart, and so keeps the slot from a spare.
+    #[test]
+    #[should_panic(expected = "known-42")]
+    fn a_blamed_host_that_announces_a_restart_makes_way_for_a_spare() {
+        let mut cluster = Cluster::new();
+        cluster.evict(&[7], Some(("g7r0", Cause::Unreachable)));
+        let health = |cluster: &Cluster| {
+            let host = cluster.host("g7r0");
+            let scheduler = Scheduler {
+                view: cluster.leader.view(NOW, &cluster.run_state),
+                suspicions: &[],
+                leavers: &cluster.leader.leavers,
+                starting_up: false,
+                expects_returns: false,
+            };
+            scheduler.health(host, cluster.slot(host), ms(1000))
+        };
+        cluster.session("g7r0").quarantine = (NOW + ms(1000), 1);
+        assert_eq!(health(&cluster), Health::Failed);
+        let session = cluster.session("g7r0");
+        (session.closed, session.report.restarting) = (true, true);
+        assert_eq!(health(&cluster), Health::Failed, "known-42");
+    }
+
     /// Otherwise its group would need two spares for one vacant slot, and the run would wait.
     #[test]
     fn an_unfit_host_that_no_spare_has_replaced_counts_as_healthy_once_the_run_is_paused() {
