@@ -2,10 +2,13 @@
 
 import os
 import re
+import signal
+import socket
+import ssl
 import subprocess
 import sys
 import time
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -82,6 +85,111 @@ def test_a_launcher_refuses_a_folder_of_another_user(secured: SecuredCluster, th
     assert "belongs to another user" in done.stderr
 
 
+def launch(secured: SecuredCluster, *words: object) -> subprocess.Popen:
+    secured.launcher = secured._spawn("m", SPARELINE, "launch", "--machine=m", *words)
+    return secured.launcher
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder to another user")
+def test_a_folder_that_is_swapped_later_gives_another_user_nothing(secured: SecuredCluster):
+    secured._spawn("c0", SPARELINE, "coordinator", "--set=hosts_per_group=2")
+    secured.command("init")
+    (public := secured.out / "public").mkdir()
+    public.chmod(0o777)
+    (script := secured.out / "wait.py").write_text(
+        "import os, signal, subprocess, sys\n"
+        "signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])\n"
+        f"os.symlink(str(os.getpid()), {str(pid := secured.out / 'pid')!r})\n"
+        "signal.sigwait([signal.SIGUSR1])\n"
+        "subprocess.run([sys.executable, '-c', ''], check=True)\n"
+        "os.kill(os.getpid(), signal.SIGKILL)\n"
+    )
+    launcher = launch(secured, "--dir", public / "node", "--python", sys.executable, script)
+    secured.until("the script runs", pid.is_symlink)
+
+    (public / "node").rename(public / "old")
+    for name in (".python", "logs", "history"):
+        (public / "node" / name).mkdir(parents=True)
+    marker = secured.out / "ran"
+    (public / "node/.python/sitecustomize.py").write_text(f"open({str(marker)!r}, 'w')")
+    os.chown(public / "node", 4242, -1)
+    os.kill(int(os.readlink(pid)), signal.SIGUSR1)
+    secured.until("it is over", lambda: marker.exists() or "another user" in secured.output())
+    assert not marker.exists()
+    assert launcher.wait(PATIENCE_S) == 2
+
+
+def port_of(secured: SecuredCluster) -> int:
+    return int(secured.access["SPARELINE_COORDINATORS"].rpartition(":")[2])
+
+
+def test_strangers_leave_a_node_most_of_its_descriptors(secured: SecuredCluster):
+    limited = ("sh", "-c", 'ulimit -n 400 && exec "$0" coordinator --groups=2', SPARELINE)
+    node = secured.launcher = secured._spawn("c0", *limited)
+    secured.command("init")
+    with ExitStack() as stack:
+        for _ in range(450):
+            stack.enter_context(socket.create_connection(("127.0.0.1", port_of(secured))))
+        # This caller is accepted after all the others.
+        line, most = [SPARELINE, "status"], 0
+        with subprocess.Popen(line, env=os.environ | secured.access) as status:
+            while status.poll() is None:
+                most = max(most, len(os.listdir(f"/proc/{node.pid}/fd")))
+                time.sleep(0.01)
+    assert most < 200
+
+
+def test_a_flood_spares_a_reader_of_the_page_who_has_not_asked_yet(secured: SecuredCluster):
+    options = "--groups=2", "--http=127.0.0.1:0"
+    secured.launcher = secured._spawn("c0", SPARELINE, "coordinator", *options)
+    found = secured.until("it listens", lambda: re.search(r"http=[\d.]+:(\d+)", secured.output()))
+    keys = secured.out / "keys"
+    tls = ssl.create_default_context(cafile=keys / "ca.pem")
+    tls.load_cert_chain(keys / "operator.pem")
+    with ExitStack() as stack:
+
+        def connect() -> socket.socket:
+            return stack.enter_context(socket.create_connection(("127.0.0.1", int(found[1]))))
+
+        def operator() -> socket.socket:
+            return stack.enter_context(tls.wrap_socket(connect(), server_hostname="localhost"))
+
+        def is_served(reader: socket.socket) -> bool:
+            reader.sendall(b"HEAD /style.css HTTP/1.1\r\nHost: localhost\r\n\r\n")
+            return b" 200 " in reader.recv(4096)
+
+        first = operator()
+        assert is_served(operator())
+        for _ in range(300):
+            connect()
+        assert is_served(operator())
+        assert is_served(first)
+
+
+def test_a_launcher_that_is_told_to_listen_on_loopback_keeps_gloo_there(secured, monkeypatch):
+    monkeypatch.delenv("GLOO_SOCKET_IFNAME", raising=False)
+    secured._spawn("c0", SPARELINE, "coordinator", "--groups=2")
+    secured.command("init")
+    line = "echo Gloo is at $GLOO_SOCKET_IFNAME.; exec sleep 600"
+    launch(secured, "--listen=127.0.0.1:0", "--no-python", "sh", "-c", line)
+    log = secured.dir / "nodes/m/logs/m-0.out"
+    assert "at lo." in secured.until("it starts", lambda: log.exists() and log.read_text())
+
+
+@pytest.mark.parametrize("command", ["demo", "drill missing.toml --dir=out", "bench missing.toml"])
+def test_a_command_that_cannot_use_credentials_refuses_them(secured: SecuredCluster, command):
+    done = subprocess.run(
+        [SPARELINE, *command.split()],
+        env=os.environ | secured.access,
+        cwd=secured.out,
+        capture_output=True,
+        text=True,
+        timeout=PATIENCE_S,
+    )
+    assert done.returncode == 2
+    assert "cannot use credentials" in done.stderr
+
+
 def listeners(pid: int) -> set[str]:
     """The local addresses of a process's listening sockets, as the kernel writes them."""
     sockets = set()
@@ -124,6 +232,11 @@ def test_a_run_on_one_machine_is_closed_to_strangers(cluster: Cluster, monkeypat
     assert cluster.dir.stat().st_mode & 0o777 == 0o700
 
     cluster.command("checkpoint", "save")
+    modes = set()
+    for path in cluster.dir.glob("nodes/h*/s*/*/step-*"):
+        with suppress(FileNotFoundError):
+            modes.add(path.stat().st_mode & 0o777)
+    assert modes == {0o600}
     export = [SPARELINE, "checkpoint", "export", file := cluster.out / "export.safetensors"]
     subprocess.run(export, env=os.environ | cluster.access, umask=0o077, check=True)
     assert file.stat().st_mode & 0o777 == 0o600
@@ -161,3 +274,13 @@ def test_credentials_alone_do_not_open_torch_distributed(secured, monkeypatch, c
         monkeypatch.setenv(name, value)
     with pytest.raises(OSError if consent else spareline.BadInputError, match=r"192\.0\.2\.1"):
         Connection(0, [], None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="security-a6")
+def test_a_group_that_is_made_before_the_import_stays_on_loopback(cluster: Cluster):
+    early = "import torch\ntorch.distributed.init_process_group('gloo')\n"
+    (script := cluster.out / "train.py").write_text(early + OWN_GROUP.replace("(2)", "(0)"))
+    cluster.launch("--groups 1 --coordinators 1", script)
+    cluster.until("it trains", lambda: cluster.status().get("step", 0) > 0)
+    addresses = {it for pid in cluster.pids().values() for it in listeners(pid)}
+    assert {it.partition(":")[0] for it in addresses} == {"0100007F"}

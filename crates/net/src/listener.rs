@@ -28,7 +28,7 @@ const BACKLOG: u32 = 1 << 15;
 /// port but a listener cannot, so thousands of hosts on one machine may leave none for a host that
 /// restarts.
 const SPARE_PORTS: std::ops::RangeInclusive<u16> = 61_000..=u16::MAX;
-const PENDING_MAX: usize = 1024;
+const PENDING_MAX: u64 = 1024;
 /// When too many handshakes are pending, those older than this are aborted. Idle connections
 /// therefore cannot block the listener, and a burst of real ones do not abort each other.
 const PENDING_GRACE: Duration = Duration::from_millis(500);
@@ -54,6 +54,7 @@ struct Gate {
     handshakes: JoinSet<(u64, io::Result<Connection>)>,
     /// The handshakes in progress, in order of arrival.
     pending: BTreeMap<u64, (Instant, AbortHandle)>,
+    pending_max: usize,
     arrivals: u64,
     retry_at: Option<Instant>,
 }
@@ -145,7 +146,10 @@ impl Listener {
 
 impl Gate {
     fn new(socket: TcpListener, acceptor: Acceptor) -> Self {
+        // Strangers must leave the node the descriptors for its log, its shards and its peers.
+        let share = spareline_node::open_files_limit().map_or(u64::MAX, |limit| limit / 4);
         Self {
+            pending_max: share.min(PENDING_MAX) as usize,
             socket,
             acceptor: Arc::new(acceptor),
             handshakes: JoinSet::new(),
@@ -157,6 +161,11 @@ impl Gate {
 
     async fn accept(&mut self) -> Connection {
         loop {
+            // An aborted handshake counts too, because it keeps its socket until it has had a turn.
+            if self.handshakes.len() >= self.pending_max && self.retry_at.is_none() {
+                self.abort_stale_handshakes();
+                self.retry_at = Some(Instant::now() + ACCEPT_RETRY);
+            }
             tokio::select! {
                 biased;
                 Some(finished) = self.handshakes.join_next() => {
@@ -191,12 +200,6 @@ impl Gate {
             (arrival, result.unwrap_or_else(|elapsed| Err(elapsed.into())))
         });
         self.pending.insert(arrival, (Instant::now(), task));
-        if self.pending.len() >= PENDING_MAX {
-            self.abort_stale_handshakes();
-        }
-        if self.pending.len() >= PENDING_MAX {
-            self.retry_at = Some(Instant::now() + ACCEPT_RETRY);
-        }
     }
 
     fn abort_stale_handshakes(&mut self) {

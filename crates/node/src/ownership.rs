@@ -8,8 +8,12 @@
 use std::{
     fs::{self, DirBuilder, File, Metadata, Permissions},
     io,
-    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
+    os::{
+        fd::{AsRawFd, IntoRawFd},
+        unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
+    },
     path::{self, Component, Path, PathBuf},
+    process,
 };
 
 use rustix::{io::Errno, process::geteuid};
@@ -74,6 +78,36 @@ pub fn private_folder(path: &Path) -> Result<PathBuf, Refusal> {
     let folder = own_folder(path)?;
     close(&folder).map_err(|failure| failure.at(path))?;
     Ok(folder)
+}
+
+/// Like [`private_folder`], for one from which code is loaded. The result leads to this very folder
+/// for as long as this process lives, even if the users of a trusted parent put another in its place.
+pub fn pinned_folder(path: &Path) -> Result<PathBuf, Refusal> {
+    let folder = private_folder(path)?;
+    pin(&folder).map_err(|failure| failure.at(path))
+}
+
+fn pin(folder: &Path) -> Result<PathBuf, Failure> {
+    let is_safe = |it: Metadata| {
+        (is_roots(&it) || it.uid() == geteuid().as_raw())
+            && (it.mode() & STICKY != 0 || it.mode() & (GROUP_WRITES | ALL_WRITE) == 0)
+    };
+    // A list of paths would split at a colon, and its first part may be anybody's.
+    if folder.ancestors().all(|it| it.metadata().is_ok_and(is_safe))
+        && !folder.to_string_lossy().contains(':')
+    {
+        // Unlike a descriptor's, this name also holds inside a container that a host runs in.
+        return Ok(folder.into());
+    }
+    let open = File::open(folder)?;
+    let pinned = PathBuf::from(format!("/proc/{}/fd/{}", process::id(), open.as_raw_fd()));
+    // It may have been swapped between the checks and now.
+    if pinned.read_link()? != folder {
+        return Err(io::Error::other("it has just been moved").into());
+    }
+    check_owner(&pinned, &open.metadata()?)?;
+    let _ = open.into_raw_fd();
+    Ok(pinned)
 }
 
 fn close(folder: &Path) -> Result<(), Failure> {
@@ -234,6 +268,20 @@ mod tests {
 
         symlink("circle", temp.path().join("circle")).unwrap();
         assert!(make_folder(&temp.path().join("circle")).is_err());
+    }
+
+    #[test]
+    fn a_pinned_folder_cannot_be_swapped() {
+        for parent_mode in [0o777, 0o775] {
+            let temp = tempfile::tempdir().unwrap();
+            let parent = folder(temp.path().join("parent"), parent_mode);
+            fs::set_permissions(temp.path(), Permissions::from_mode(PRIVATE)).unwrap();
+            let pinned = pinned_folder(&parent.join("run/code")).unwrap();
+            fs::write(pinned.join("module"), "ours").unwrap();
+            fs::rename(parent.join("run"), parent.join("old")).unwrap();
+            fs::write(folder(parent.join("run/code"), 0o755).join("module"), "theirs").unwrap();
+            assert_eq!(fs::read_to_string(pinned.join("module")).unwrap(), "ours");
+        }
     }
 
     #[test]

@@ -12,7 +12,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::mpsc,
 };
@@ -197,7 +197,9 @@ impl Disk {
             let why = "they would leave too little disk space for checkpoints";
             return Err(io::Error::new(io::ErrorKind::StorageFull, why));
         }
-        let file = File::create(self.path(name))?;
+        // Another user may have put a folder at this path, with a file or a link under this name.
+        let _ = fs::remove_file(self.path(name));
+        let file = File::options().write(true).create_new(true).mode(0o600).open(self.path(name))?;
         self.sizes.insert(name, size_bytes);
         self.used_bytes += size_bytes;
         self.open = Some(OpenFile {

@@ -214,8 +214,11 @@ impl Args {
         let is_local = |address: &String| {
             address.to_socket_addrs().is_ok_and(|mut all| all.all(|it| it.ip().is_loopback()))
         };
-        let has_address = self.listen.is_some() || env::var_os("SPARELINE_ADVERTISE").is_some();
-        if !has_address && coordinators.iter().all(is_local) {
+        let is_on_loopback = match self.listen {
+            Some(address) => address.ip().is_loopback(),
+            None => coordinators.iter().all(is_local),
+        };
+        if is_on_loopback && env::var_os("SPARELINE_ADVERTISE").is_none() {
             more.extend(loopback_interfaces());
         }
         more.push(("SPARELINE_MACHINE_HOSTS".into(), self.hosts.to_string().into()));

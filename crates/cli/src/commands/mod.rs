@@ -17,6 +17,11 @@ mod run;
 mod status;
 mod steer;
 
+use std::env;
+
+use anyhow::bail;
+use spareline_protocol::Refusal;
+
 use crate::exit::Exit;
 
 #[derive(clap::Subcommand)]
@@ -43,6 +48,15 @@ pub enum Command {
 impl Command {
     /// Runs the subcommand. `grammar` builds the whole command line, for shell completions.
     pub fn run(self, grammar: fn() -> clap::Command) -> anyhow::Result<Exit> {
+        if matches!(self, Self::Demo(_) | Self::Drill(_) | Self::Bench(_))
+            && env::var_os("SPARELINE_CREDENTIALS").is_some_and(|it| !it.is_empty())
+        {
+            bail!(Refusal::new(
+                "SPARELINE_CREDENTIALS is set, but this command's own cluster cannot use \
+                 credentials, and is open to every user of the machine",
+                "if you accept that, put `env -u SPARELINE_CREDENTIALS` before the command",
+            ));
+        }
         match self {
             Self::Demo(args) => demo::run(args),
             Self::Coordinator(args) => coordinator::run(args),

@@ -96,7 +96,7 @@ pub(super) fn set_rank(command: &mut Command, rank: u32) {
 
 /// Writes the module to `folder`, and returns a `PYTHONPATH` that begins with that.
 fn with_sitecustomize(folder: &Path) -> anyhow::Result<OsString> {
-    let folder = spareline_node::private_folder(folder)?;
+    let folder = spareline_node::pinned_folder(folder)?;
     let file = folder.join("sitecustomize.py");
     if !fs::read_to_string(&file).is_ok_and(|text| text == SITECUSTOMIZE) {
         fs::write(file, SITECUSTOMIZE)?;

@@ -129,6 +129,8 @@ impl Node {
         if !matches!(self.state, ProcessState::Due(at) if at <= Instant::now()) {
             return Ok(false);
         }
+        // Another user may have swapped a folder since, and left links in the place of its files.
+        spareline_node::check_path(&self.stderr.path)?;
         if self.is_host() {
             self.command.stdout(self.stdout.open_for_process()?);
         }

@@ -1,9 +1,8 @@
 //! A shard's file while it is written, be it this host's own, a second copy or a download.
 
 use std::{
-    fs::{self, File, Permissions},
+    fs::{self, File},
     io::{self, Write},
-    os::unix::fs::PermissionsExt,
     path::Path,
 };
 
@@ -52,10 +51,8 @@ impl ShardStore {
 
     pub(super) fn create_partial(&self) -> io::Result<Partial> {
         self.prepare_folder()?;
-        let mut builder = tempfile::Builder::new();
-        // As for any other file, the umask decides.
-        builder.suffix(".partial").permissions(Permissions::from_mode(0o666));
-        let file = Some(builder.tempfile_in(&self.0.folder)?);
+        // Only this user can read it, even if another has put a folder of theirs at this path.
+        let file = Some(NamedTempFile::with_suffix_in(".partial", &self.0.folder)?);
         Ok(Partial { file, hasher: blake3::Hasher::new() })
     }
 }

@@ -34,7 +34,7 @@ const IDLE_MAX: Duration = Duration::from_secs(20);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 pub async fn serve(socket: TcpListener, tls: Option<TlsAcceptor>, router: Router) {
-    // Each connection in order of arrival, and whether it has made a request.
+    // Each connection in order of arrival, and whether it has shown a certificate or made a request.
     let mut connections = Vec::<(JoinHandle<_>, Arc<AtomicBool>)>::new();
     loop {
         let Ok((stream, _)) = socket.accept().await else {
@@ -45,14 +45,14 @@ pub async fn serve(socket: TcpListener, tls: Option<TlsAcceptor>, router: Router
         // The oldest of the larger kind is closed. So idle connections cannot lock out a health
         // probe, and those who cannot pass the handshake cannot close more than their own.
         if connections.len() == CONNECTIONS_MAX {
-            let have_asked: Vec<_> = connections.iter().map(|it| it.1.load(Relaxed)).collect();
-            let larger = 2 * have_asked.iter().filter(|&&it| it).count() > CONNECTIONS_MAX;
-            let oldest = have_asked.iter().position(|&it| it == larger).unwrap_or(0);
+            let are_known: Vec<_> = connections.iter().map(|it| it.1.load(Relaxed)).collect();
+            let larger = 2 * are_known.iter().filter(|&&it| it).count() > CONNECTIONS_MAX;
+            let oldest = are_known.iter().position(|&it| it == larger).unwrap_or(0);
             connections.remove(oldest).0.abort();
         }
-        let has_asked = Arc::<AtomicBool>::default();
-        let task = tokio::spawn(admit(stream, tls.clone(), router.clone(), has_asked.clone()));
-        connections.push((task, has_asked));
+        let is_known = Arc::<AtomicBool>::default();
+        let task = tokio::spawn(admit(stream, tls.clone(), router.clone(), is_known.clone()));
+        connections.push((task, is_known));
         // Or a flood would push out connections that have had no turn yet.
         tokio::task::yield_now().await;
     }
@@ -62,25 +62,27 @@ async fn admit(
     stream: TcpStream,
     tls: Option<TlsAcceptor>,
     router: Router,
-    has_asked: Arc<AtomicBool>,
+    is_known: Arc<AtomicBool>,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
     match tls {
         Some(tls) => {
-            converse(timeout(IDLE_MAX, tls.accept(stream)).await??, router, &has_asked).await
+            let stream = timeout(IDLE_MAX, tls.accept(stream)).await??;
+            is_known.store(true, Relaxed);
+            converse(stream, router, &is_known).await
         }
-        None => converse(stream, router, &has_asked).await,
+        None => converse(stream, router, &is_known).await,
     }
 }
 
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     router: Router,
-    has_asked: &AtomicBool,
+    is_known: &AtomicBool,
 ) -> io::Result<()> {
     let service = TowerToHyperService::new(router);
     let service = service_fn(|request| {
-        has_asked.store(true, Relaxed);
+        is_known.store(true, Relaxed);
         service.call(request)
     });
     http1::Builder::new()
