@@ -276,6 +276,16 @@ def test_a_dataset_that_splits_itself_by_rank_is_refused():
         ranks[0].source.check_ranks(lambda _: [rank.facts[0][1] for rank in ranks])
 
 
+@pytest.mark.parametrize(("batches", "words"), [(0, "has no batch"), (1, "has only 2")])
+def test_a_shard_without_data_for_a_step_does_not_finish_the_run(batches: int, words: str):
+    def build(shard: StreamShard):
+        return (torch.tensor([shard.index, n]) for n in range(batches if shard.index == 2 else 99))
+
+    host = Host(Stream(build, epochs=2, microbatches=3), groups=3)
+    with closing(host), pytest.raises(BadInputError, match=words):
+        host.load(2, 0)
+
+
 def test_microbatches_cross_epochs_until_the_stream_ends():
     stream = Stream(lambda shard: range(shard.index, 8, shard.count), epochs=2, microbatches=3)
     host = Host(stream, 2)
@@ -336,6 +346,35 @@ def test_a_skipped_batch_moves_the_position_and_a_check_does_not(cluster: Cluste
     assert checks["recomputed"] > 2 and checks["inconclusive"] == checks["caught"] == 0
     build = streams.shuffled_in_blocks(cluster.out, workers=2)
     check(cluster, 2, 1, lambda index, epoch: build(StreamShard(index, 2, epoch, 0)))
+
+
+_DAMAGED = """
+import sys, torch, spareline
+
+def build(shard):
+    for number in range(99):
+        if (shard.index, number) == (1, 12) and sys.argv[1] == "damaged":
+            raise OSError("the sample cannot be read")
+        yield torch.tensor([shard.index, number / 99])
+
+torch.manual_seed(0)
+model = torch.nn.Linear(2, 1)
+run = spareline.Run(model, torch.optim.SGD(model.parameters()))
+
+def train_step(batch):
+    model(batch).sum().backward()
+    run.step()
+
+run.train(train_step, spareline.Stream(build), steps=30)
+"""
+
+
+def test_a_stream_that_keeps_raising_halts_the_run_and_loses_no_batch(cluster: Cluster):
+    (script := cluster.out / "script.py").write_text(_DAMAGED)
+    cluster.launch("--groups 2 --min-groups 1", script, "damaged")
+    cluster.finish(3)
+    assert "the stream of g1 keeps raising" in cluster.output()
+    assert not cluster.skipped()
 
 
 def test_a_sharded_run_ends_with_its_stream_and_says_what_is_left(cluster: Cluster):

@@ -9,12 +9,14 @@ from types import SimpleNamespace
 import pytest
 import torch
 from torch import nn
+from torch.distributed._functional_collectives import AsyncCollectiveTensor
 from torch.optim.swa_utils import AveragedModel
+from torch.testing._internal.two_tensor import TwoTensor
 
 import spareline
 import workload
 from conftest import NEEDS_GPU
-from spareline import SparelineError
+from spareline import BadInputError, SparelineError
 from spareline._native import Bytes, Task
 from spareline.background import in_background
 from spareline.data.batch import seed_everything
@@ -224,6 +226,22 @@ def test_an_average_of_the_weights_is_resynced_in_one_piece(tmp_path):
     assert host.trainer.serve(Task.Prepare(0, 1, 1, 0, None, 0)).chunks_max == 1
 
 
+@pytest.mark.parametrize("partial_updates", [False, True])
+def test_the_scripts_callbacks_see_no_half_copied_model(tmp_path, partial_updates: bool):
+    calls = []
+    host = Host(
+        tmp_path, on_step=lambda _: calls.append("on_step"), partial_updates=partial_updates
+    )
+    host.optimizer.register_step_post_hook(lambda *_: calls.append("hook"))
+    done = host.compute(1)
+    host.trainer.serve(Task.Install([host.state.snapshot(0, 5).bytes]))
+    host.apply(1, done, whole=False)
+    assert calls == ["hook", "on_step"] * partial_updates
+    host.trainer.serve(Task.Digest())
+    host.apply(2, host.compute(2))
+    assert calls == ["hook", "on_step"] * (1 + partial_updates)
+
+
 def test_a_frozen_parameter_that_on_step_changes_is_in_the_digest(tmp_path):
     host = Host(tmp_path, on_step=lambda _: host.model.frozen.data.mul_(0.9))
     after = host.apply(1, host.compute(1))
@@ -308,3 +326,20 @@ class TestMistakes:
     def test_a_script_that_is_started_by_itself(self):
         with pytest.raises(SparelineError, match="spareline run"):
             self.loop()
+
+
+def test_a_gradient_may_be_the_result_of_a_functional_collective(tmp_path):
+    def total(wrap) -> bytes:
+        host = Host(tmp_path)
+        host.trainer.begin_pass()
+        seed_everything(1)
+        loss = workload.backward(host.model, torch.randn(8, 7), torch.randint(3, (8,)))
+        host.model.wide.grad = wrap(host.model.wide.grad)
+        host.trainer.finish(Metrics(loss))
+        found = bytearray(host.trainer.gradients.layout.size_bytes)
+        host.trainer.gradients.sum_alone().copy_into(found, 0)
+        return found
+
+    assert total(AsyncCollectiveTensor) == total(lambda it: it)
+    with pytest.raises(BadInputError, match="a gradient is a TwoTensor"):
+        total(lambda it: TwoTensor(it, it))
