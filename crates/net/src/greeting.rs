@@ -81,7 +81,7 @@ pub struct Introduction {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
-    Welcome { name: String },
+    Welcome { name: String, run: Option<RunId> },
     Incompatible(Refusal),
     Refused(Refusal),
     Busy(Duration),

@@ -253,11 +253,14 @@ impl Acceptor {
             Ok(greeting) => greeting,
             Err(answer) => return Err(reject(writer, answer).await),
         };
-        let connection = Connection { peer_name, purpose, reader, writer };
+        let connection = Connection { peer_name, peer_run: None, purpose, reader, writer };
         let mut connection = connection.establish(self.network.hooks()).await;
         connection
             .writer
-            .send_urgently(&Answer::Welcome { name: self.network.name().into() })
+            .send_urgently(&Answer::Welcome {
+                name: self.network.name().into(),
+                run: self.network.run(),
+            })
             .await?;
         Ok(connection)
     }

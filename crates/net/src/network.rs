@@ -10,7 +10,7 @@ use std::{
 
 use rustls::CertificateError;
 use spareline_node::Hooks;
-use spareline_protocol::Refusal;
+use spareline_protocol::{Refusal, RunId};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
@@ -90,6 +90,8 @@ impl Security {
 pub struct Connection {
     /// The name of the node at the other end.
     pub peer_name: String,
+    /// The run of the node that was dialled, if it has [told](Network::tell_run) one.
+    pub peer_run: Option<RunId>,
     /// What the connection is for, as the greeting said.
     pub purpose: Purpose,
     /// The receiving half.
@@ -124,6 +126,7 @@ struct Shared {
     security: Security,
     pacer: Arc<Pacer>,
     hooks: OnceLock<Hooks>,
+    run: OnceLock<Arc<OnceLock<RunId>>>,
     pages: PagesBudget,
     /// Runs the TLS handshakes of the connections that this node dials.
     dialling_thread: OnceLock<IoThreads>,
@@ -138,6 +141,7 @@ impl Network {
             security,
             pacer,
             hooks,
+            run: OnceLock::new(),
             pages: PagesBudget::new(),
             dialling_thread: OnceLock::new(),
         }))
@@ -146,6 +150,15 @@ impl Network {
     /// The name that this node gives in its greetings.
     pub fn name(&self) -> &str {
         &self.0.name
+    }
+
+    /// Tells each caller this run, from when it is known.
+    pub fn tell_run(&self, run: Arc<OnceLock<RunId>>) {
+        let _ = self.0.run.set(run);
+    }
+
+    pub(crate) fn run(&self) -> Option<RunId> {
+        self.0.run.get()?.get().copied()
     }
 
     /// Who may talk to this node.
@@ -233,13 +246,15 @@ impl Network {
             cause: format!("{address} refused: {}", refusal.cause),
             ..refusal
         };
-        let peer_name = match reader.recv().await.map_err(explain)? {
-            Answer::Welcome { name } => name,
+        let (peer_name, peer_run) = match reader.recv().await.map_err(explain)? {
+            Answer::Welcome { name, run } => (name, run),
             Answer::Refused(refusal) => return Err(DialError::Refused(at(refusal))),
             Answer::Busy(wait) => return Err(DialError::Busy(wait)),
             Answer::Incompatible(refusal) => return Err(DialError::Incompatible(at(refusal))),
         };
-        Ok(Connection { peer_name, purpose, reader, writer }.establish(self.hooks()).await)
+        Ok(Connection { peer_name, peer_run, purpose, reader, writer }
+            .establish(self.hooks())
+            .await)
     }
 
     /// Anybody may answer at an address, so the handshake stays off the caller's thread.

@@ -199,7 +199,8 @@ impl Disk {
         }
         // Another user may have put a folder at this path, with a file or a link under this name.
         let _ = fs::remove_file(self.path(name));
-        let file = File::options().write(true).create_new(true).mode(0o600).open(self.path(name))?;
+        let file =
+            File::options().write(true).create_new(true).mode(0o600).open(self.path(name))?;
         self.sizes.insert(name, size_bytes);
         self.used_bytes += size_bytes;
         self.open = Some(OpenFile {

@@ -235,3 +235,53 @@ fn strangers_at_the_addresses_of_dead_coordinators_cost_no_host() {
     cluster.start(&["c0", "c1", "c2"]);
     cluster.until_whole();
 }
+
+/// Puts the only coordinator of a new run at the address of the dead c2, and raises its term.
+fn another_run_at_c2(cluster: &Cluster) -> Cluster {
+    let mut other = Cluster::new();
+    let config =
+        format!("[run]\nname = 'test'\ngroups = 1\n[coordinators]\nc2 = '{}:7402'\n", cluster.ip);
+    fs::write(other.path("run.toml"), config).unwrap();
+    other.start(&["c2"]);
+    other.run("init");
+    other
+}
+
+#[test]
+fn another_runs_leader_at_a_dead_coordinators_address_costs_no_host() {
+    let mut cluster = Cluster::training();
+    cluster.kill(&["c2"]);
+    let mut other = another_run_at_c2(&cluster);
+    let ours = |status: &Status| status.groups == 3 && status.current;
+    // Hosts follow the highest term.
+    let term = cluster.until("our leader answers", ours).term;
+    while other.until("the other run has a leader", |status| status.current).term <= term + 1 {
+        other.kill(&["c2"]);
+        other.start(&["c2"]);
+    }
+    cluster.kill(&["h0"]);
+    fs::remove_file(cluster.path("h0.log")).unwrap();
+    cluster.start(&["h0"]);
+    eventually("h0 shuns it and joins", || {
+        let log = cluster.log_of("h0");
+        assert!(!log.contains("error: "), "{log}");
+        (log.contains("another run is there") && log.contains("joined the run")).then_some(())
+    });
+    drop(other);
+    cluster.start(&["c2"]);
+    cluster.until_whole();
+}
+
+#[test]
+#[should_panic(expected = "security-a5")]
+fn a_new_host_never_joins_another_run_at_one_of_its_addresses() {
+    let cluster = &mut Cluster::new();
+    let _other = another_run_at_c2(cluster);
+    cluster.start(&["h0"]);
+    let has_joined = eventually("h0 joins, or gives up on that address", || {
+        let log = cluster.log_of("h0");
+        let has_joined = log.contains("joined the run");
+        (has_joined || log.contains("another run is there")).then_some(has_joined)
+    });
+    assert!(!has_joined, "security-a5");
+}

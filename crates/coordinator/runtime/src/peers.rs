@@ -46,7 +46,7 @@ pub struct Peers {
     pub me: usize,
     pub names: Vec<String>,
     /// Set once the log on this disk has begun.
-    pub run: OnceLock<RunId>,
+    pub run: Arc<OnceLock<RunId>>,
     run_name: String,
     addresses: Vec<watch::Sender<String>>,
     /// By peer, ends the wait before the next dial when that peer has dialled us.
@@ -58,7 +58,7 @@ impl Peers {
         let called = coordinators.iter().map(|_| Notify::new()).collect();
         let watched = |(name, address)| (name, watch::Sender::new(address));
         let (names, addresses) = coordinators.into_iter().map(watched).unzip();
-        Self { me, names, run: OnceLock::new(), run_name, addresses, called }
+        Self { me, names, run: Arc::default(), run_name, addresses, called }
     }
 
     pub fn addresses(&self) -> Vec<String> {

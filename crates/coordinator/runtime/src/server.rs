@@ -84,6 +84,7 @@ impl Server {
         let (inbox, inputs) = mpsc::channel(INBOX_MAX);
         let peers = Arc::new(config.peers()?);
         let network = Network::new(&config.name, config.security.clone());
+        network.tell_run(peers.run.clone());
         let listen =
             config.listen.map_or_else(|| resolve(&config.coordinators[&config.name]), Ok)?;
         let folder = Folder::open(&config.dir, spareline_node::Owner::Coordinator(&config.name))?;

@@ -4,6 +4,7 @@ mod context;
 mod driver;
 mod inbound;
 mod log_id_file;
+mod other_runs;
 mod peers;
 mod records;
 mod routes;
@@ -139,7 +140,7 @@ impl Runtime {
                 context.clone(),
                 coordinators,
                 arrival,
-                log_id_file.remembered().is_some(),
+                log_id_file.remembered().map(|(run, _)| run),
             ),
             peers: Peers::new(context.clone(), options.lane_threads),
             inbound: Inbound::new(context.clone()),

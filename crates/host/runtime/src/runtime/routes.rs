@@ -1,13 +1,20 @@
 //! Connections towards the leader: one to each coordinator, or one to the relay.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
 use spareline_host_core::{Event, Route};
 use spareline_net::{Connection, DialError, Frame, Introduction, Outbox, Purpose, Redial};
-use spareline_protocol::{Peer, Refusal, Up};
+use spareline_protocol::{Down, Peer, Refusal, RunId, Up};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::context::{Context, Input, RouteEvent};
+use super::{
+    context::{Context, Input, RouteEvent},
+    other_runs::OtherRuns,
+};
 
 const OUTBOX_BYTES_MAX: usize = 4 << 20;
 
@@ -31,6 +38,9 @@ pub(super) struct Routes {
     was_accepted: bool,
     /// The routes at which somebody incompatible has answered.
     incompatible: BTreeSet<Route>,
+    /// The run that this host's folder is from.
+    remembered: Option<RunId>,
+    other_runs: Arc<OtherRuns>,
 }
 
 struct Dialler {
@@ -45,13 +55,16 @@ impl Routes {
         context: Context,
         coordinators: Vec<String>,
         arrival: Purpose,
-        has_joined_before: bool,
+        remembered: Option<RunId>,
     ) -> Self {
         // Without credentials, an incompatible answer is most likely one of another release.
-        let was_accepted = has_joined_before && context.network.security().credentials().is_some();
+        let was_accepted =
+            remembered.is_some() && context.network.security().credentials().is_some();
         Self {
             arrival,
             context,
+            remembered,
+            other_runs: Arc::new(OtherRuns::new(coordinators.len())),
             given: coordinators.len(),
             coordinators: coordinators.into_iter().map(Some).collect(),
             aliases: BTreeSet::new(),
@@ -170,7 +183,13 @@ impl Routes {
         for (route, (address, purpose)) in wanted {
             self.diallers.entry(route).or_insert_with(|| {
                 self.serials += 1;
-                let call = DialTask { context: self.context.clone(), route, serial: self.serials };
+                let call = DialTask {
+                    context: self.context.clone(),
+                    route,
+                    serial: self.serials,
+                    remembered: self.remembered,
+                    other_runs: self.other_runs.clone(),
+                };
                 let task = AbortOnDropHandle::new(tokio::spawn(call.keep_open(address, purpose)));
                 Dialler { serial: self.serials, purpose, open: None, _task: task }
             });
@@ -184,6 +203,8 @@ struct DialTask {
     context: Context,
     route: Route,
     serial: u64,
+    remembered: Option<RunId>,
+    other_runs: Arc<OtherRuns>,
 }
 
 impl DialTask {
@@ -191,7 +212,7 @@ impl DialTask {
         let mut redial = Redial::default();
         let mut has_warned = false;
         loop {
-            match self.context.network.dial(&address, purpose).await {
+            match self.dial(&address, purpose).await {
                 Ok(connection) => {
                     let opened = tokio::time::Instant::now();
                     self.carry(connection).await;
@@ -211,10 +232,40 @@ impl DialTask {
         }
     }
 
+    async fn dial(&self, address: &str, purpose: Purpose) -> Result<Connection, DialError> {
+        let dialled = self.context.network.dial(address, purpose).await;
+        if self.shuns(dialled.as_ref().ok().and_then(|it| it.peer_run)) {
+            return Err(io::Error::other("a coordinator of another run is there").into());
+        }
+        dialled
+    }
+
+    fn own_run(&self) -> Option<RunId> {
+        self.context.run.get().copied().or(self.remembered)
+    }
+
+    fn shuns(&self, run: Option<RunId>) -> bool {
+        let is_other = run.zip(self.own_run()).is_some_and(|(theirs, ours)| theirs != ours);
+        self.other_runs.shuns(self.route, is_other)
+    }
+
     async fn carry(&self, connection: Connection) {
-        let Connection { peer_name: name, mut reader, writer, .. } = connection;
+        let Connection { peer_name: name, peer_run, mut reader, writer, .. } = connection;
+        // A coordinator without a run has lost its log, or is about to begin another run. It is
+        // dialled again as soon as the difference matters.
+        let is_in_doubt = matches!(self.route, Route::Coordinator(_))
+            && peer_run.is_none()
+            && self.own_run().is_some();
         self.tell(RouteEvent::Opened { name, outbox: writer.spawn(OUTBOX_BYTES_MAX) }).await;
-        while let Ok(down) = reader.recv().await {
+        loop {
+            let down = tokio::select! {
+                down = reader.recv() => down,
+                () = self.other_runs.found.notified(), if is_in_doubt => break,
+            };
+            let Ok(down) = down else { break };
+            if matches!(down, Down::NewLeader { .. }) && (is_in_doubt || self.shuns(peer_run)) {
+                break;
+            }
             self.tell(RouteEvent::Down(down)).await;
         }
         self.tell(RouteEvent::Closed).await;

@@ -1,0 +1,15 @@
+# Another run's leader ends a host
+
+Ids: security-a5 (open for new hosts).
+
+**How it showed.** One coordinator of three was dead, and the leader of another run had its address. Neither run had credentials, or both had the same. Hosts that restarted followed that leader, were refused, and ended for good: 3 of 6 in each set-up. A new host joined the other run.
+
+**Cause.** A host follows the highest term that any of its addresses announces, and only the hello showed whose run that was.
+
+**Fix.** A coordinator names its run when it accepts a connection. A host that is in a run, or whose folder is from one, treats a coordinator of another as absent, unless most of its given coordinators are. One that had no run yet is dialled again before it is followed.
+
+**Still open.** A host with an empty folder, a launcher and a command know at most the run's name, and believe the first leader that answers. Credentials of its own for each run prevent that.
+
+**Tests.** `another_runs_leader_at_a_dead_coordinators_address_costs_no_host`. `a_new_host_never_joins_another_run_at_one_of_its_addresses` is expected to fail.
+
+**Cost.** The answer to a greeting has one more field. When a coordinator that has lost its log first leads again, hosts reconnect to it once.
