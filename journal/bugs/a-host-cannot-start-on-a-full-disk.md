@@ -11,3 +11,5 @@ Ids: storage-19.
 **Tests.** `test_a_full_disk_does_not_keep_a_host_from_starting`.
 
 **Cost.** Such a host holds one more copy of its initial state in memory.
+
+**Attack.** In `full-disk` the hosts restore and train to the end. The status is 1 because the disks are still full, so that the last step cannot be saved, and the error says so. That is right.

@@ -11,3 +11,5 @@ Ids: storage-18.
 **Tests.** `what_a_network_file_system_shows_of_a_deleted_file_is_not_foreign`.
 
 **Cost.** None.
+
+**Attack.** The original case passes, and the test fails without the fix. Nothing else was tried.

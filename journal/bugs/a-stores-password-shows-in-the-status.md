@@ -11,3 +11,5 @@ Ids: security-12.
 **Tests.** `no_error_can_quote_a_password`.
 
 **Cost.** None.
+
+**Attack.** The original case passes, and the test fails without the fix. Nothing else was tried.

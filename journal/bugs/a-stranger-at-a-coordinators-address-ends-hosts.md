@@ -10,4 +10,6 @@ Ids: security-4.
 
 **Tests.** `strangers_at_the_addresses_of_dead_coordinators_cost_no_host`.
 
-**Cost.** A host that is started by hand on its old folder with the wrong credentials, or with credentials and the wrong release, warns and keeps trying. Without credentials, another run's leader at such an address is still believed.
+**Cost.** A host that is started by hand on its old folder with the wrong credentials, or with credentials and the wrong release, warns and keeps trying.
+
+**Attack.** The original case passes. [Another run's leader](another-runs-leader-ends-a-host.md) still ended hosts, without credentials or with shared ones. That is fixed for hosts that have been in the run, and open for new ones.

@@ -11,3 +11,5 @@ Ids: security-2.
 **Tests.** `a_callers_intermediates_are_never_searched`, `a_listeners_intermediates_are_never_searched`, `strangers_are_turned_away_while_the_nodes_thread_is_blocked`.
 
 **Cost.** Two threads in each node that has credentials.
+
+**Attack.** Floods of idle connections, hellos, half records and garbage at a leader's port, and of the first two at its page, stalled no commit for more than 0.2 s, and caused no election. The page's probe kept passing. A flood of hellos did keep new callers from the leader. Strangers could [use up a node's descriptors](strangers-use-up-a-nodes-descriptors.md), which is fixed. Idle callers are closed after 10 s, and by the page after 20 s.

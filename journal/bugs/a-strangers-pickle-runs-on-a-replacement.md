@@ -11,3 +11,5 @@ Ids: security-1.
 **Tests.** `test_a_record_that_a_stranger_has_touched_is_absent`, `test_the_package_unpickles_nothing`, `a_seal_opens_only_with_the_same_credentials_at_the_same_place`.
 
 **Cost.** One pass of the cipher over a record for each holder and reader. A stranger can still delete a record, and the group then runs set-up together. A script's live object collectives are as open as the rest of torch.distributed.
+
+**Attack.** On a live sharded run with credentials, a stranger could not open a record's chunks under the key that needs no secret, overwrote them with a pickle, and killed the rank. Nothing was unpickled, and the run trained on. Both original cases pass. Without credentials the same forgery ran, since the status gives the incarnation away. That remains: such a stranger may also join as a rank and send a live pickle, so only credentials can keep it out.

@@ -11,3 +11,5 @@ Ids: security-8.
 **Tests.** `a_tiny_share_neither_overflows_nor_outlasts_its_correction`.
 
 **Cost.** None.
+
+**Attack.** The original case passes, and the test fails without the fix. Nothing else was tried.

@@ -11,3 +11,5 @@ Ids: security-11, storage-14.
 **Tests.** `test_a_run_on_one_machine_is_closed_to_strangers`.
 
 **Cost.** None.
+
+**Attack.** The original case passes, and the test fails without the fix. Nothing else was tried.

@@ -11,3 +11,5 @@ Ids: security-3.
 **Tests.** The tests of `ownership.rs`, `a_folder_is_closed_to_other_users`, `test_a_launcher_refuses_a_folder_of_another_user`.
 
 **Cost.** Colleagues cannot read a run's folder, or a store that Spareline has made. A user who takes the name of the Slurm script's local folder keeps hosts off that node until `SPARELINE_LOCAL_DIR` names another. Parents that an administrator has given to other users are trusted, or no project folder could hold a run.
+
+**Attack.** Both original cases pass, and the tests fail without the checks. [A folder that was swapped during the run](another-user-swaps-a-hosts-folder.md) gave away shards and ran a module, which is fixed. A user who is not root, with umask 002, could run below a sticky public folder, in a colleague's project folder, in a volume of mode 2777, and with credentials laid out like a Kubernetes secret. A colleague's folder below a public one is refused. Missing parents get mode 0700 too, so a team must make a common `runs` folder itself.

@@ -11,3 +11,5 @@ Ids: known-33, security-14.
 **Tests.** `test_credentials_alone_do_not_open_torch_distributed`.
 
 **Cost.** Such runs need one more flag. The NetworkPolicy has only been checked against its schema.
+
+**Attack.** On an interface beyond loopback, a sharded script with credentials was refused with the remedy, and trained with `--trusted-network`. One experiment's command line lacked the flag, and has it now.

@@ -11,3 +11,5 @@ Ids: security-7.
 **Tests.** `test_a_run_on_one_machine_is_closed_to_strangers`.
 
 **Cost.** With the variable set, the status page needs an operator's certificate.
+
+**Attack.** The original case passes. Without the fix the test never gets a status, and waits in vain. `demo`, `drill` and `bench` still ignored the variable (security-a7), and now refuse it: `test_a_command_that_cannot_use_credentials_refuses_them`.
