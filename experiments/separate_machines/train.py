@@ -1,6 +1,6 @@
 """Trains one GPT on CPUs, under Spareline with FSDP2 in each group, or as plain PyTorch's HSDP.
 
-spareline launch --config run.toml --credentials keys --trusted-network --dir data --hosts 2 train.py
+spareline launch --config run.toml --credentials keys --trusted-network --dir d --hosts 2 train.py
 torchrun --nnodes 40 --nproc-per-node 2 ... train.py --plain-ranks 8
 
 It needs examples/ in PYTHONPATH.
