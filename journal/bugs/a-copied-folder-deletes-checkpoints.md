@@ -18,3 +18,15 @@ copied from. A new location that has the run is logged before the coordinator ac
 `store` in a file used to be relative to the working directory; a stopped run that relied on that is refused until its file names the place.
 A copy at the same path on another machine is not noticed. Nor is a copy of coordinators' folders that were started by hand, and only ever by 51cc3b88,
 unless it names another store.
+
+**Attack.** Copies and moves were tried on real processes, and five things broke. Each is fixed, and has a test.
+
+- storage-a1: [a copy made of hard links](a-copy-made-of-hard-links-shares-the-log.md) shared the original's log.
+- storage-a2: a copy without `place.json` wrote to the original's store, if the run had ever moved its store. The coordinator knew only the first store, and now reads the latest from its log.
+  It also kept the original's store if it was restarted with no `store`, or an unreadable one, before its first election. That was found by reading.
+- storage-a3: a folder that was moved, with a link left at its old path, was refused as a copy of itself.
+- storage-a4: under `spareline run`, removing `place.json` as the refusal advises did not help, because the launcher wrote it again. It now does that only for a folder of the first release.
+- storage-a5, found by reading: a copy kept the original's ports, so `unpin` or `export` with the original's file would have acted on the copy. `spareline run` now gives it others.
+
+The new tests are `a_folder_that_has_left_a_link_behind_is_no_copy` and `test_a_folder_from_another_file_system_keeps_its_store_on_an_operators_word`, and the earlier ones have new steps.
+A copy at the same path, and one that only 51cc3b88 has served, have nothing that tells them from a backup or from the original, so they stay as they are. S3, Slurm and Kubernetes were only read.

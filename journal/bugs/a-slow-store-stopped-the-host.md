@@ -8,6 +8,8 @@ Ids: storage-15, storage-16.
 
 **Fix.** Every job that needs the store runs on a runtime of its own, and goes back to the host's for the local disk and the link's rate limit.
 
-**Tests.** `a_store_that_hangs_takes_no_thread_of_the_local_disk`. Only the cases `sluggish-store` and `slow-store` show the heartbeats.
+**Tests.** `a_store_that_hangs_takes_no_thread_of_the_local_disk`.
 
 **Cost.** A host that has used the store keeps one more thread, and has up to three more while it works there.
+
+**Attack.** The code was read, and nothing was found. `an_upload_begins_without_the_hosts_own_thread` now tests storage-15, and fails if uploads run on the host's thread.

@@ -18,3 +18,9 @@ checks machines, and no longer counts a drained copy.
 **Cost.** A new log entry, and a new field in a lane. With two machines in one domain, checkpoints now wait up to a minute while one is down. With two domains, they are in one
 domain after that minute, where they used to wait for ever. A lane that is wholly on one machine still keeps its sums there. After `accept-loss`, a log can
 still list a checkpoint whose files the lost commits had removed: the entry was true when it was proposed, and a restore passes that checkpoint over.
+
+**Attack.** One of two machines was paused under real processes. Checkpoints waited for it, then completed on two hosts of the other. When it came back, the two newest and a pinned one
+each got a copy there. In the rig, a checkpoint waits while the other machine has only a spare that still holds the state of the writer's rank. An older test demands that,
+and the spare drops its state at the next commit, so it stays. Resizes of real processes did not reach that state.
+The simulator believed the log's list of hosts that are gone, and now fails if that names a host which has long run undisturbed. 3,000 seeds and 255 with long steps pass with that. The rig judges absence by its own clock, and the simulator is right
+not to bind ranks to domains that no host has named. The audit's excuse now has a test, `copies_share_a_domain_only_once_every_other_has_long_been_away`. It allows 29 s for a host with a slot too, for which only the rig checks the full minute.

@@ -161,6 +161,9 @@ def test_a_copy_of_the_folder_leaves_the_originals_store_alone(cluster: Cluster)
     assert "is a copy of" in cluster.output()
     cluster.start("")
     cluster.train(groups=2)
+    # With the same run id, only other addresses keep the original's file from steering the copy.
+    files = [(folder / "run.toml").read_text() for folder in (store.parent, cluster.dir)]
+    assert len({text.partition("[coordinators]")[2] for text in files}) == 2
     cluster.stop()
     cluster.dir = cluster.dir.rename(cluster.out / "moved")
     cluster.start("")
@@ -168,6 +171,20 @@ def test_a_copy_of_the_folder_leaves_the_originals_store_alone(cluster: Cluster)
     cluster.stop()
     assert sorted(store.rglob("*")) == before
     assert list(cluster.dir.glob(f"store/*/step-{len(cluster.log()):012}/manifest.json"))
+
+
+def test_a_folder_from_another_file_system_keeps_its_store_on_an_operators_word(cluster: Cluster):
+    cluster.start(f"--groups 2 --coordinators 1 --store {cluster.out / 'store'}")
+    cluster.train(groups=2)
+    cluster.stop()
+    cluster.dir = Path(shutil.copytree(cluster.dir, cluster.out / "moved"))
+    cluster.start("")
+    cluster.finish(2)
+    assert "remove place.json" in cluster.output()
+    (cluster.dir / "nodes/c0/place.json").unlink()
+    cluster.start("")
+    cluster.train(groups=2)
+    cluster.stop()
 
 
 def test_a_run_begins_only_in_a_new_folder_and_only_once(cluster: Cluster):

@@ -4,6 +4,7 @@ use std::{
     collections::BTreeSet,
     fs::{self, File},
     io::{self, Write},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -75,7 +76,7 @@ impl Folder {
             Owner::Host => "host".to_owned(),
         };
         match folder.claim(&ours).map_err(unusable)? {
-            owner if owner == ours => Ok(folder),
+            owner if owner == ours => folder.unshare().map(|()| folder).map_err(unusable),
             owner => Err(Refusal::new(
                 format!(
                     "the data folder {} belongs to a {}, and this is a {}",
@@ -105,6 +106,20 @@ impl Folder {
         }
         folder.lock = Some(file);
         Ok(Some(folder))
+    }
+
+    /// Gives the folder its own copy of each file that has other hard links, as after `cp -al`. The
+    /// log is changed in place, so a copy of the folder would otherwise write to the original's.
+    fn unshare(&self) -> io::Result<()> {
+        // Closing the lock's file would release the lock.
+        for name in file_names(&self.path)?.into_iter().filter(|name| name != LOCK) {
+            let path = self.path.join(&name);
+            let is_shared = path.symlink_metadata().is_ok_and(|it| it.is_file() && it.nlink() > 1);
+            if is_shared && !name.starts_with(OWNER_PREFIX) {
+                write_atomically(&path, &fs::read(&path)?)?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the folder's owner, which is `claimant` if it had none.

@@ -4,11 +4,11 @@ use std::time::{Duration, Instant};
 
 use spareline_coordinator::{
     admin::{Client, Error},
-    status::{Checkpoints, Condition, Detail, HostStatus, State, Status},
+    status::{Checkpoints, Condition, Detail, State, Status},
 };
 use spareline_protocol::{PlanChange, Refusal, Step};
 
-use super::checkpoint::verify_without_hosts;
+use super::checkpoint::{confirm_store, has_no_live_host, verify_without_hosts};
 use crate::{exit::Exit, options::Cluster, runtime};
 
 const POLL_GAP: Duration = Duration::from_millis(200);
@@ -117,7 +117,7 @@ pub struct Options {
 }
 
 pub fn run(command: Command) -> anyhow::Result<Exit> {
-    use spareline_protocol::Command::{Hold, NewJob, Plan, Resume, Stop};
+    use spareline_protocol::Command::{Hold, NewJob, Plan, Resume};
 
     runtime::block_on(async {
         match command {
@@ -129,9 +129,7 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
             }
             Command::Rewind { to, unverified, options } => {
                 let status = options.cluster.client()?.current_status(Detail::Hosts).await?;
-                let is_gone =
-                    |it: &HostStatus| matches!(it.condition, Condition::Down | Condition::Left);
-                if !unverified && status.hosts.iter().all(is_gone) {
+                if !unverified && has_no_live_host(&status) {
                     verify_without_hosts(&options.cluster, to, None).await?;
                 }
                 // A run that has ended loads the checkpoint only when it resumes.
@@ -143,7 +141,7 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                         State::Training | State::Reduced | State::Held | State::Stopped
                     ),
                 };
-                options.wait_until(is_loaded, |_| Ok(())).await
+                options.wait_until(is_loaded).await
             }
             Command::Resize { groups, options } => {
                 let is_whole =
@@ -162,10 +160,7 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                     |status: &Status| matches!(status.state, State::Training | State::Reduced);
                 options.send(Resume, "the run may go on", trains).await
             }
-            Command::Stop(options) => {
-                let has_stopped = |status: &Status| status.state == State::Stopped;
-                options.send(Stop, "the run will save and stop", has_stopped).await
-            }
+            Command::Stop(options) => stop(&options).await,
             Command::AcceptLoss { yes, cluster } => accept_loss(&cluster.client()?, yes).await,
         }
     })?;
@@ -179,23 +174,17 @@ impl Options {
         message: &str,
         has_taken_effect: impl Fn(&Status) -> bool,
     ) -> anyhow::Result<()> {
-        let is_stop = command == spareline_protocol::Command::Stop;
         self.cluster.client()?.command(command).await?;
         eprintln!("{message}");
-        self.wait_until(has_taken_effect, if is_stop { check_saved } else { |_| Ok(()) }).await
+        self.wait_until(has_taken_effect).await
     }
 
-    /// Does nothing without `--wait`. `check` says whether the outcome is the one that was wanted.
-    async fn wait_until(
-        &self,
-        has_taken_effect: impl Fn(&Status) -> bool,
-        check: fn(&Status) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
+    /// Does nothing without `--wait`.
+    async fn wait_until(&self, has_taken_effect: impl Fn(&Status) -> bool) -> anyhow::Result<()> {
         if !self.wait {
             return Ok(());
         }
         let status = self.watch(has_taken_effect).await?;
-        check(&status)?;
         eprintln!("{}: {}", status.state, status.summary);
         Ok(())
     }
@@ -217,6 +206,22 @@ impl Options {
             tokio::time::sleep(POLL_GAP).await;
         }
     }
+}
+
+async fn stop(options: &Options) -> anyhow::Result<()> {
+    let client = options.cluster.client()?;
+    let must_look = options.wait && has_no_live_host(&client.status(Detail::Hosts).await?);
+    client.command(spareline_protocol::Command::Stop).await?;
+    eprintln!("the run will save and stop");
+    if options.wait {
+        let status = options.watch(|status| status.state == State::Stopped).await?;
+        check_saved(&status)?;
+        if must_look {
+            confirm_store(&options.cluster, &status).await?;
+        }
+        eprintln!("{}: {}", status.state, status.summary);
+    }
+    Ok(())
 }
 
 /// With `--wait` the drain is repeated until it is accepted for a host that has left. A restart of

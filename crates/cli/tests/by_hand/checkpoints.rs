@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
-    process::{Child, Command},
+    process::{Child, Command, Stdio},
 };
 
 use serde_json::Value;
@@ -266,6 +266,11 @@ fn a_copied_run_and_a_moved_one_each_use_their_own_store() {
     fs::rename(&original, &moved).unwrap();
     Run::start(&moved, 1, "", "--steps 5").finish();
     assert_eq!([&moved, &copy].map(|dir| newest_in_store(dir)), [5, 9]);
+    // Without its record, a copy still leaves the store that its log names, which is not the first.
+    copy_folder(&moved, &temp.path().join("bare"));
+    fs::remove_file(temp.path().join("bare/c0/place.json")).unwrap();
+    Run::start(&temp.path().join("bare"), 1, "", "--steps 7").finish();
+    assert_eq!([&moved, &temp.path().join("bare")].map(|dir| newest_in_store(dir)), [5, 7]);
     // The file's relative store is beside the file, wherever a command is run.
     output(temp.path(), "checkpoint export out --config moved/run.toml --step 5", 0);
 }
@@ -362,4 +367,66 @@ fn flags_that_ask_for_another_origin_are_refused() {
     cluster.start_with("c0", &format!("--from-store {}", parent.join("store").display()));
     cluster.start(&["c1", "c2"]);
     assert!(cluster.refusal("init").contains("c1 has no --from-store"));
+}
+
+#[test]
+fn a_copy_made_of_hard_links_leaves_the_originals_log_alone() {
+    let temp = tempdir().unwrap();
+    let [original, copy] = ["original", "copy"].map(|name| temp.path().join(name));
+    Run::start(&original, 1, "", "--steps 3").finish();
+    assert!(Command::new("cp").arg("-al").args([&original, &copy]).status().unwrap().success());
+    Run::start(&copy, 1, "", "--steps 9").finish();
+    Run::start(&original, 1, "", "--steps 5").finish();
+    assert_eq!([&original, &copy].map(|dir| newest_in_store(dir)), [5, 9]);
+}
+
+#[test]
+fn without_a_live_host_the_command_itself_looks_at_the_store() {
+    let temp = tempdir().unwrap();
+    let dir = temp.path();
+    let (mut run, saved) = held_and_saved(dir);
+    run.hosts.iter_mut().for_each(|host| host.kill().unwrap());
+    eventually("the hosts are down", || {
+        let status = spareline(dir, "status --config run.toml --hosts --json").output().unwrap();
+        let status: Value = serde_json::from_slice(&status.stdout).ok()?;
+        status["hosts"].as_array()?.iter().all(|it| it["condition"] == "down").then_some(())
+    });
+    fs::rename(&saved, dir.join("lost")).unwrap();
+    for command in ["checkpoint save --durable", "stop --wait"] {
+        let said = output(dir, &format!("{command} --config run.toml"), 1);
+        assert!(said.contains("does not find it there"), "{said}");
+    }
+    fs::rename(dir.join("lost"), &saved).unwrap();
+    output(dir, "stop --config run.toml --wait", 0);
+}
+
+#[test]
+fn a_checkpoint_that_leaves_the_disks_during_a_verify_is_still_judged_in_the_store() {
+    let temp = tempdir().unwrap();
+    let dir = temp.path();
+    let (run, saved) = held_and_saved(dir);
+    let step = newest_in_store(dir);
+    output(dir, &format!("checkpoint pin {step} --config run.toml"), 0);
+    // The command reads a copy of the store, whose manifest is a pipe that holds it up.
+    let view = dir.join("view");
+    fs::create_dir(&view).unwrap();
+    fs::copy(dir.join("run.toml"), view.join("run.toml")).unwrap();
+    copy_folder(&dir.join("store"), &view.join("store"));
+    let manifest = view.join(saved.strip_prefix(dir).unwrap()).join("manifest.json");
+    fs::remove_file(&manifest).unwrap();
+    assert!(Command::new("mkfifo").arg(&manifest).status().unwrap().success());
+    let mut verify = spareline(&view, "checkpoint verify --config run.toml");
+    let mut verify = verify.stdout(Stdio::null()).spawn().unwrap();
+
+    eventually("it leaves the disks", || {
+        let step = run.steps_of("committed").pop();
+        output(dir, "resume --config run.toml", 0);
+        eventually("a later step", || (run.steps_of("committed").pop() > step).then_some(()));
+        output(dir, "hold --config run.toml --wait", 0);
+        output(dir, "checkpoint save --config run.toml --durable", 0);
+        let listed = output(dir, "checkpoint list --config run.toml --json", 0);
+        (listed.parse::<Value>().unwrap()[0]["tiers"][0] == "store").then_some(())
+    });
+    let _writer = File::options().read(true).write(true).open(&manifest).unwrap();
+    assert_eq!(verify.wait().unwrap().code(), Some(1));
 }

@@ -39,19 +39,19 @@ struct Place {
 }
 
 /// Refuses a folder that would use another's store, and a new location that lacks the run. Returns
-/// the stores that the run has left for the `configured` one.
+/// the stores that the run has left, each with the one that it has now.
 ///
-/// `labelled` is the run of the folder's log, if it has one, with the store that it began with.
+/// `labelled` is the run of the folder's log, if it has one, with the store that the log names.
 pub(crate) async fn settle(
     folder: &Path,
     configured: Option<&str>,
     labelled: Option<(RunId, Option<String>)>,
-) -> Result<BTreeSet<String>, Refusal> {
+) -> Result<BTreeMap<String, String>, Refusal> {
     let saved = read(folder)?;
     let mut place = saved.clone().unwrap_or_else(|| Place::new(folder));
-    let (run, first_store) = labelled.unzip();
-    let first_store = first_store.flatten();
-    let before = place.store.clone().or(first_store.clone());
+    let (run, logged_store) = labelled.unzip();
+    let logged_store = logged_store.flatten();
+    let before = place.store.clone().or(logged_store.clone());
     let is_untouched = saved.is_some() && place.folder == folder && place.inode == inode_of(folder);
     let mut store = configured.map(str::to_owned).or(before.clone());
     place.arrive(folder, before.as_deref(), store.as_deref())?;
@@ -59,7 +59,7 @@ pub(crate) async fn settle(
         && before != wanted
     {
         match find(run, wanted).await {
-            Ok(true) => place.former_stores.extend(first_store.into_iter().chain([before])),
+            Ok(true) => place.former_stores.extend(logged_store.into_iter().chain([before])),
             // Only the hosts need to see the store, and they take its location from the log.
             Err(_) if is_untouched => store = Some(before),
             Ok(false) => return Err(lacks_the_run(&before, wanted, "it does not have this run")),
@@ -74,7 +74,11 @@ pub(crate) async fn settle(
     {
         tracing::warn!("cannot write {}: {error}", folder.join(FILE).display());
     }
-    Ok(if place.store.as_deref() == configured { place.former_stores } else { BTreeSet::new() })
+    // A store that is not configured may be out of date, but is better than an original's.
+    let is_configured = place.store.as_deref() == configured;
+    let left = place.former_stores.into_iter();
+    let left = left.filter(|it| is_configured || place.originals.values().any(|its| its == it));
+    Ok(left.filter_map(|it| Some((it, place.store.clone()?))).collect())
 }
 
 /// Refuses what a coordinator in this folder would refuse as the use of another folder's store, as
@@ -113,7 +117,9 @@ impl Place {
         store: Option<&str>,
     ) -> Result<(), Refusal> {
         let inode = inode_of(folder);
-        let is_renamed = self.inode == inode && !self.folder.join(FILE).exists();
+        // A folder that was moved may have left a link behind.
+        let is_linked = self.folder.canonicalize().is_ok_and(|former| former == folder);
+        let is_renamed = is_linked || self.inode == inode && !self.folder.join(FILE).exists();
         if let Some(before) = before.filter(|_| self.folder != folder && !is_renamed) {
             self.originals.insert(self.folder.clone(), before.into());
         }
@@ -222,7 +228,10 @@ mod tests {
             assert!(rig.start("b", store).await.unwrap_err().contains("cannot move"), "{store}");
         }
         assert_eq!(rig.start("b", "t").await, Ok(1));
-        assert_eq!(rig.start("b", "t").await, Ok(1));
+        // Its log may still name the original's store, if nobody was elected meanwhile.
+        for store in ["t", "", "missing"] {
+            assert_eq!(rig.start("b", store).await, Ok(1), "{store}");
+        }
         rig.copy("b", "c");
         for (folder, store) in [("b", "s"), ("c", "s"), ("c", "t")] {
             assert!(rig.start(folder, store).await.unwrap_err().contains("is a copy of"));
@@ -239,6 +248,20 @@ mod tests {
         assert!(rig.start("copy", "s").await.is_err());
         fs::remove_file(rig.path("copy").join(FILE)).unwrap();
         assert_eq!(rig.start("copy", "s").await, Ok(0));
+    }
+
+    #[tokio::test]
+    async fn a_folder_that_has_left_a_link_behind_is_no_copy() {
+        let rig = Rig::new().await;
+        fs::rename(rig.path("a"), rig.path("renamed")).unwrap();
+        // A move to another file system gives it another inode.
+        rig.copy("renamed", "moved");
+        for name in ["renamed", "moved"] {
+            std::os::unix::fs::symlink(rig.path(name), rig.path("a")).unwrap();
+            assert_eq!(rig.start(name, "s").await, Ok(0), "{name}");
+            fs::remove_file(rig.path("a")).unwrap();
+            assert_eq!(rig.start(name, "s").await, Ok(0), "{name}");
+        }
     }
 
     #[tokio::test]

@@ -107,7 +107,7 @@ impl Server {
             history,
             hooks.clone(),
         )?;
-        let labelled = peers.run.get().map(|&run| (run, driver.first_store()));
+        let labelled = peers.run.get().map(|&run| (run, driver.logged_store()));
         driver.leave_stores(place::settle(folder.path(), spec.store.as_deref(), labelled).await?);
         let store = StoreWatch::start(spec, peers.clone(), hooks, inbox.clone()).await?;
 

@@ -410,3 +410,51 @@ fn parts(size_bytes: u64, part_bytes: u64) -> impl Iterator<Item = Range<u64>> {
     let starts = (0..size_bytes).step_by(part_bytes as usize);
     starts.map(move |start| start..size_bytes.min(start + part_bytes))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{pin::pin, time::Duration};
+
+    use futures_util::FutureExt;
+    use object_store::{
+        memory::InMemory,
+        throttle::{ThrottleConfig, ThrottledStore},
+    };
+    use spareline_protocol::{Chunk, Digest, Rank, ShardId};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_manifest_that_lands_after_its_shards_were_swept_is_taken_back() {
+        let (run, step) = (RunId(1), Step(5));
+        let id = ShardId { step, rank: Rank(0), chunk: Chunk { index: 0, of: 1 } };
+        let shard =
+            Shard { id, start: 0, stop: 1, size_bytes: 1, digest: Digest(1), checksum: [0; 32] };
+        let manifest = Manifest {
+            run,
+            run_name: "test".into(),
+            origin: None,
+            log_id: LogId::default(),
+            step,
+            saved_in_term: 1,
+            seed: 0,
+            groups: 1,
+            ranks: 1,
+            parameters: 1,
+            shards: vec![shard],
+            step_log: Vec::new(),
+        };
+        let objects = Arc::new(InMemory::new());
+        objects.put(&object(run, &shard), vec![0].into()).await.unwrap();
+        let delay = ThrottleConfig { wait_put_per_call: Duration::from_secs(1), ..<_>::default() };
+        let slow = Arc::new(ThrottledStore::new(objects.clone(), delay));
+        let store = Store { objects: slow, folder: None, hooks: Hooks::default() };
+
+        // The write is the first thing that it has to wait for.
+        let mut publish = pin!(store.publish(&manifest, &[], None));
+        assert!(publish.as_mut().now_or_never().is_none());
+        objects.delete(&object(run, &shard)).await.unwrap();
+        assert!(matches!(publish.await, Err(StoreError::Missing(_))));
+        assert!(!store.is_published(run, step).await.unwrap());
+    }
+}

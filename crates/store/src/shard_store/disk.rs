@@ -257,9 +257,15 @@ impl ShardStore {
     }
 
     pub(super) async fn watch_disk(self) {
-        self.verify_existing().await;
+        let mut is_listed = self.verify_existing().await;
+        if let Err(error) = &is_listed {
+            tracing::warn!(%error, "cannot list the checkpoint shards on this disk");
+        }
         loop {
             sleep(SCRUB_INTERVAL).await;
+            if is_listed.is_err() {
+                is_listed = self.list_existing().await;
+            }
             if self.0.state.lock().disk_trouble.is_some() {
                 self.run_locked(&self.0.writing, Self::try_writing).await;
             }
@@ -280,34 +286,40 @@ impl ShardStore {
         }
     }
 
-    async fn verify_existing(&self) {
+    async fn verify_existing(&self) -> io::Result<()> {
         let began = Instant::now();
+        let listed = self.list_existing().await;
+        let trusted_until = Some(Instant::now() + began.elapsed());
+        self.change(|state| {
+            (state.has_verified_existing, state.trusted_until) = (true, trusted_until)
+        });
+        listed
+    }
+
+    /// Adds the files that an earlier process has left to the inventory, and reads them back.
+    async fn list_existing(&self) -> io::Result<()> {
         let found = self.run_locked(&self.0.writing, |shard_store| {
             drop(shard_store.remove_partials_once());
-            let found = scan(&shard_store.0.folder).unwrap_or_else(|error| {
-                tracing::warn!(%error, "cannot list the checkpoint shards on this disk");
-                Vec::new()
+            let mut found = scan(&shard_store.0.folder)?;
+            shard_store.change(|state| {
+                found.retain(|shard| !state.damaged.contains(shard) && state.shards.insert(*shard));
             });
-            shard_store.change(|state| state.shards.extend(&found));
-            found
+            io::Result::Ok(found)
         });
-        for shard in found.await {
+        for shard in found.await? {
             // The previous process may have died between the rename and its line in the history.
             if self.check(shard, CheckMode::Start).await {
                 self.record_stored(&shard);
             }
         }
-        let trusted_until = Some(Instant::now() + began.elapsed());
-        self.change(|state| {
-            (state.has_verified_existing, state.trusted_until) = (true, trusted_until)
-        });
+        Ok(())
     }
 }
 
 /// Lists the shards in a folder. Other files are left alone.
 fn scan(folder: &Path) -> io::Result<Vec<Shard>> {
     let mut shards = Vec::new();
-    if !folder.exists() {
+    if !folder.try_exists()? {
         return Ok(shards);
     }
     for entry in fs::read_dir(folder)? {

@@ -1,7 +1,7 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -460,4 +460,36 @@ fn a_store_that_hangs_takes_no_thread_of_the_local_disk() {
         };
         timeout(Duration::from_secs(60), saves).await.expect("the saves wait for the store");
     });
+}
+
+/// The start of an upload in parts blocks its thread for as long as the folder takes to answer.
+#[tokio::test]
+async fn an_upload_begins_without_the_hosts_own_thread() {
+    let [dir, store] = [(); 2].map(|()| tempdir().unwrap());
+    let mut host = Host::start(dir.path(), Some(store.path()));
+    let (shard, _) = host.save(5, 3_000_000).await;
+    assert_eq!(host.run(record(true)).await, Outcome::Done);
+    let jobs = vec![(JobId::default(), Job::Upload { shard, bytes_per_s: 0 })];
+    host.shard_store.storage_task(StorageTask::Jobs { jobs, in_store: vec![], store: host.store });
+    // Tasks run in the order of their creation, so the job has been handed on after this one.
+    tokio::spawn(async {}).await.unwrap();
+    let (folder, began) = (store.path().join(format!("{RUN}/step-000000000005")), Instant::now());
+    while !folder.exists() {
+        assert!(began.elapsed() < Duration::from_secs(60), "the upload waits for this thread");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[tokio::test]
+async fn shards_that_cannot_be_listed_at_the_start_are_found_later() {
+    let [before, dir] = [(); 2].map(|()| tempdir().unwrap());
+    let (shard, _) = Host::start(before.path(), None).save(5, 1000).await;
+    let shards = dir.path().join("shards");
+    fs::write(&shards, "").unwrap();
+    let mut host = Host::start(dir.path(), None);
+    assert!(host.until(|_| true).await.shards.is_empty());
+    let link = dir.path().join("link");
+    std::os::unix::fs::symlink(before.path().join("shards"), &link).unwrap();
+    fs::rename(link, shards).unwrap();
+    host.until(|inventory| inventory.shards.contains(&shard)).await;
 }

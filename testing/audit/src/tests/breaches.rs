@@ -101,6 +101,34 @@ fn copies_that_one_fault_could_take() {
 }
 
 #[test]
+fn copies_share_a_domain_only_once_every_other_has_long_been_away() {
+    let is_found = |faults: &[serde_json::Value]| {
+        let mut fixture = Fixture::new();
+        for node in fixture.nodes.iter_mut().filter(|node| node["role"] == "host") {
+            let is_apart = node["name"] == "h30" || node["name"] == "h31";
+            node["domain"] = json!(if is_apart { "far" } else { "near" });
+        }
+        fixture.forge("checkpoint", 4, |event| {
+            let shards = event["shards"].as_array_mut().unwrap().iter_mut();
+            shards.for_each(|shard| shard["nodes"] = json!(["h00", "h11"]));
+        });
+        fixture.faults.splice(..0, faults.iter().cloned());
+        let checks = fixture.audit().promises.into_iter().flat_map(|promise| promise.checks);
+        let mut breaches = checks.flat_map(|check| check.first_breaches);
+        breaches.any(|it| it.contains("in one domain"))
+    };
+    let fault = |t: f64, action, nodes: &[&str]| json!({"t": t, "do": action, "nodes": nodes});
+    let both = ["h30", "h31"];
+    assert!(!is_found(&[fault(940.0, "kill", &both)]));
+    assert!(!is_found(&[fault(1000.0, "drain", &both)]));
+    assert!(is_found(&[fault(980.0, "kill", &both)]));
+    assert!(is_found(&[fault(940.0, "kill", &both[1..])]));
+    assert!(is_found(&[fault(1005.0, "drain", &both)]));
+    let back = json!({"t": 990.0, "do": "kill", "nodes": both, "undo": true});
+    assert!(is_found(&[fault(940.0, "kill", &both), back]));
+}
+
+#[test]
 fn a_restore_of_an_incomplete_checkpoint() {
     breaks("checkpoints", "had no complete checkpoint", |fixture| {
         fixture.forge("checkpoint", 4, |event| event["event"] = json!("erased"));

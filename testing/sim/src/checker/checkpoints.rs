@@ -11,6 +11,7 @@ use crate::{
         verdict::Rule,
     },
     state::node::Node,
+    time::Time,
     world::World,
 };
 
@@ -83,8 +84,19 @@ impl World {
             [a, b] => !are_apart(run_state, [a, b]),
             _ => false,
         };
-        if let Some(PlacedShard { shard, .. }) = shards.iter().find(is_together) {
-            let what = format!("both copies of {:?} are in one rank, machine or domain", shard.id);
+        let together = shards.iter().find(is_together).map(|PlacedShard { shard, .. }| {
+            format!("both copies of {:?} are in one rank, machine or domain", shard.id)
+        });
+        // The log's list of hosts that are gone excuses such copies, so it must be true.
+        let decided_at = self.checker.log.proposals.get(&log_id).map_or(Time::ZERO, |it| it.at);
+        let present = run_state.assignments().hosts().map(|(_, record)| record).find(|it| {
+            it.role != Role::Dismissed
+                && run_state.catalog().gone().contains(&it.peer.incarnation)
+                && self.is_running(it.peer)
+                && self.was_known_at(Self::node_of(it.peer), decided_at)
+        });
+        let present = present.map(|it| format!("{} counts as gone, but has long run", it.name));
+        if let Some(what) = together.or(present) {
             self.breach(Rule::Checkpoint, what);
         }
     }

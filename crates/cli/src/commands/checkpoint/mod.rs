@@ -1,3 +1,4 @@
+mod confirm;
 mod export;
 mod forget_store;
 mod list;
@@ -8,7 +9,11 @@ mod progress_bar;
 mod save;
 mod verify;
 
-pub use self::{origin::FromStore, verify::verify_without_hosts};
+pub use self::{
+    confirm::{confirm_store, has_no_live_host},
+    origin::FromStore,
+    verify::verify_without_hosts,
+};
 use crate::{exit::Exit, runtime};
 
 /// List, verify, save, pin or export checkpoints

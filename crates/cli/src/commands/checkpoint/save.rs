@@ -12,6 +12,7 @@ use spareline_coordinator::{
 use spareline_protocol::{Command, Refusal, Step};
 use tokio::time::{Instant, sleep};
 
+use super::{confirm_store, has_no_live_host};
 use crate::{exit::Exit, options};
 
 const POLL_GAP: Duration = Duration::from_millis(100);
@@ -35,7 +36,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let client = args.cluster.client()?;
-    let status = client.status(Detail::Summary).await?;
+    let status = client.status(Detail::Hosts).await?;
     if args.durable && status.checkpoints.store.is_none() {
         bail!(Refusal::new("the run has no store", "leave out --durable"));
     }
@@ -49,7 +50,11 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let spinner = ProgressBar::new_spinner();
     let saved = wait(&client, &args, status.step, &spinner).await;
     spinner.finish_and_clear();
-    writeln!(io::stdout(), "{}", saved?)?;
+    let saved = saved?;
+    if args.durable && has_no_live_host(&status) {
+        confirm_store(&args.cluster, &client.status(Detail::Summary).await?).await?;
+    }
+    writeln!(io::stdout(), "{saved}")?;
     Ok(Exit::Success)
 }
 

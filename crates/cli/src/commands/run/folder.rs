@@ -28,6 +28,9 @@ const CONFIG: &str = "run.toml";
 /// A marker file that exists from the folder's creation until its run has begun. No host starts
 /// while it exists.
 const UNINITIALIZED: &str = "uninitialized";
+/// A marker file that the first release did not write. Where it exists, a coordinator lacks the
+/// record of its place only because an operator has removed that.
+const PLACED: &str = "placed";
 
 pub struct RunFolder {
     path: PathBuf,
@@ -83,11 +86,10 @@ impl RunFolder {
         if let Some(inside) = spec.store.as_ref().and_then(|it| inside(it, &given)) {
             spec.store = Some(path.join(inside).display().to_string());
         }
-        for (former, name) in
-            former.iter().flat_map(|it| before.coordinators.keys().map(move |name| (it, name)))
-        {
-            let node = Path::new("nodes").join(name);
-            assume_former_place(&path.join(&node), &former.join(&node))?;
+        if let Some(former) = former.as_ref().filter(|_| !path.join(PLACED).exists()) {
+            for node in before.coordinators.keys().map(|name| Path::new("nodes").join(name)) {
+                assume_former_place(&path.join(&node), &former.join(&node))?;
+            }
         }
         for name in before.coordinators.keys().filter(|_| before.run.is_some()) {
             check_place(&path.join("nodes").join(name), spec.store.as_deref())?;
@@ -100,7 +102,10 @@ impl RunFolder {
         }
         let mut ports = Vec::new();
         for address in coordinators.values_mut() {
-            let port = address.parse().ok().and_then(Port::at).map_or_else(Port::reserve, Ok)?;
+            // A copy has the original's run id. At the same addresses, it would also obey the
+            // commands that are given with the original's file.
+            let kept = address.parse().ok().filter(|_| former.is_none());
+            let port = kept.and_then(Port::at).map_or_else(Port::reserve, Ok)?;
             *address = port.address().to_string();
             ports.push(port);
         }
@@ -124,6 +129,7 @@ impl RunFolder {
         for part in ["nodes", "history", "logs"] {
             fs::create_dir_all(self.path.join(part))?;
         }
+        File::create(self.path.join(PLACED))?;
         let spec = &self.spec;
         // A store inside the folder is copied and moved with it.
         let relative = spec.store.as_ref().and_then(|store| inside(store, &self.path));

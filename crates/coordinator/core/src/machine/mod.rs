@@ -9,10 +9,10 @@ mod links;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use spareline_consensus::{CommitEvidence, Output, Replica, ReplicaId};
+use spareline_consensus::{CommitEvidence, Image, Output, Replica, ReplicaId};
 use spareline_protocol::{
     Down, Hello, Incarnation, LastSeen, LogId, Notice, Now, Refusal, RefusalKind, Request, RunId,
     Timeouts, Up,
@@ -54,6 +54,20 @@ impl ReplicatedState {
     }
 }
 
+/// The store that a saved log names last, whether or not that entry has committed.
+pub fn logged_store(image: &Image) -> Option<String> {
+    let latest = image.entries.iter().rev().find_map(|it| {
+        match postcard::from_bytes::<StampedEntry>(&it.data).ok()?.entry {
+            Entry::Begin { spec, .. } | Entry::Amend(spec) => spec.store,
+            _ => None,
+        }
+    });
+    latest.or_else(|| {
+        let state: ReplicatedState = postcard::from_bytes(&image.snapshot.data).ok()?;
+        state.run_state?.spec().store.clone()
+    })
+}
+
 struct Leadership {
     term: u64,
     since: Now,
@@ -69,7 +83,7 @@ struct Leadership {
 /// out the [`Effect`]s that it returns.
 pub struct Coordinator {
     config: Config,
-    former_stores: BTreeSet<String>,
+    former_stores: BTreeMap<String, String>,
     replica: Replica,
     state: ReplicatedState,
     /// The end of the log when this process first caught up with it. Later entries were logged
@@ -90,7 +104,7 @@ impl Coordinator {
         Self {
             ending_age: EndingAge::new(config.known_ending),
             config,
-            former_stores: BTreeSet::new(),
+            former_stores: BTreeMap::new(),
             replica,
             state: ReplicatedState::default(),
             started_after_index: None,
@@ -436,15 +450,15 @@ impl Coordinator {
         let logged = run_state.spec();
         let mut wanted = if is_newer { spec.clone() } else { logged.clone() };
         // A copy of a run must not act as the leader while its log names the original's store.
-        let has_left = logged.store.as_ref().is_some_and(|it| self.former_stores.contains(it));
-        wanted.store = spec.store.filter(|_| has_left).or(logged.store.clone());
+        wanted.store =
+            logged.store.as_ref().map(|it| self.former_stores.get(it).unwrap_or(it).clone());
         (wanted.store != logged.store || logged.amended(&wanted) != *logged)
             .then_some(Entry::Amend(wanted))
     }
 
-    /// Has the log take the configured store, if it names one of the `former` ones when this
-    /// coordinator is elected. Call this before the first event.
-    pub fn leave_stores(&mut self, former: BTreeSet<String>) {
+    /// If the log names one of the `former` stores when this coordinator is elected, has it take the
+    /// store that that one maps to. Call this before the first event.
+    pub fn leave_stores(&mut self, former: BTreeMap<String, String>) {
         self.former_stores = former;
     }
 

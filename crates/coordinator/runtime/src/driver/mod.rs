@@ -11,7 +11,7 @@ mod run_record;
 mod start;
 mod startup;
 
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 use spareline_consensus::{Replica, ReplicaId};
 use spareline_coordinator_core::machine::{self, Coordinator, Event};
@@ -45,10 +45,10 @@ pub struct Driver {
     spec: RunSpec,
     run_name_in_file: Option<String>,
     dir: PathBuf,
-    /// The store that the disk's label names.
-    first_store: Option<String>,
-    /// The stores that the run has left for the one in `spec`.
-    former_stores: BTreeSet<String>,
+    /// The store that the log named when it was opened.
+    logged_store: Option<String>,
+    /// The stores that the run has left, each with the one that it has now.
+    former_stores: BTreeMap<String, String>,
     hooks: Hooks,
     peers: Arc<Peers>,
     /// By peer, the connection to it, or its refusal if it sent one.
@@ -105,8 +105,8 @@ impl Driver {
             spec,
             run_name_in_file,
             dir,
-            first_store: None,
-            former_stores: BTreeSet::new(),
+            logged_store: None,
+            former_stores: BTreeMap::new(),
             hooks,
             peer_links: peers.names.iter().map(|_| Err(None)).collect(),
             peers,
@@ -125,12 +125,12 @@ impl Driver {
         Ok(driver)
     }
 
-    pub fn first_store(&self) -> Option<String> {
-        self.first_store.clone()
+    pub fn logged_store(&self) -> Option<String> {
+        self.logged_store.clone()
     }
 
     /// See [`Coordinator::leave_stores`].
-    pub fn leave_stores(&mut self, former: BTreeSet<String>) {
+    pub fn leave_stores(&mut self, former: BTreeMap<String, String>) {
         self.instance.iter_mut().for_each(|it| it.coordinator.leave_stores(former.clone()));
         self.former_stores = former;
     }
@@ -328,7 +328,7 @@ impl Driver {
         if let Some(label) = label {
             label.check(&self.spec, &self.peers.names, &self.dir)?;
             let _ = self.peers.run.set(label.run);
-            self.first_store = label.spec.store;
+            self.logged_store = machine::logged_store(&image);
         }
         tracing::info!(entries = image.last().index, "opened the log");
         self.recorder.begin(image.state.commit);

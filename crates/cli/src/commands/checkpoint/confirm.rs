@@ -1,0 +1,47 @@
+//! Looks at the store for a run that has no live host, and so can only repeat what its log lists.
+
+use std::time::Duration;
+
+use anyhow::bail;
+use spareline_coordinator::status::{Condition, Status};
+use spareline_protocol::RunId;
+use spareline_store::{Store, StoreError};
+use tokio::time::timeout;
+
+use crate::options::Cluster;
+
+const LOOK_MAX: Duration = Duration::from_secs(60);
+
+/// The status must list the hosts.
+pub fn has_no_live_host(status: &Status) -> bool {
+    status.hosts.iter().all(|it| matches!(it.condition, Condition::Down | Condition::Left))
+}
+
+/// Fails if this process can read the store, and does not find the status's newest checkpoint there.
+pub async fn confirm_store(cluster: &Cluster, status: &Status) -> anyhow::Result<()> {
+    let in_file = cluster.resolve()?.run.and_then(|spec| spec.store);
+    let location = in_file.or(status.checkpoints.store_location.clone());
+    let run = status.run_id.as_deref().and_then(|id| u64::from_str_radix(id, 16).ok());
+    let step = status.checkpoints.store.and_then(|tier| tier.step);
+    let (Some(location), Some(run), Some(step)) = (location, run.map(RunId), step) else {
+        return Ok(());
+    };
+    let look = async {
+        let store = Store::open(&location).map_err(|why| StoreError::Unavailable(why.cause))?;
+        store.check_shards(&store.manifest(run, step).await?).await
+    };
+    let silent = |_| Err(StoreError::Unavailable("it does not answer".into()));
+    match timeout(LOOK_MAX, look).await.unwrap_or_else(silent) {
+        Ok(()) => {}
+        // Only the hosts need to be able to reach the store.
+        Err(StoreError::Unavailable(why)) => {
+            eprintln!("warning: neither a host nor this command can look at the store: {why}");
+        }
+        Err(error) => bail!(
+            "the log lists step {step} in the store, but this command does not find it there: \
+             {error}\n\nhint: keep the hosts' folders; mount the store here, or start the hosts \
+             and run `spareline checkpoint save --durable`"
+        ),
+    }
+    Ok(())
+}
