@@ -84,7 +84,7 @@ fn one_holder_is_enough() {
 
 /// An open bug: both copies of a stripe are in its own lane.
 #[test]
-#[should_panic(expected = "the lane's sums are lost")]
+#[should_panic(expected = "known-34")]
 fn the_loss_of_one_lanes_disks_leaves_a_copy_of_each_sum() {
     let mut world = trained(shape(), 10);
     let slots = ["g0r0", "g1r0", "g2r0", "g3r0"];
@@ -93,11 +93,7 @@ fn the_loss_of_one_lanes_disks_leaves_a_copy_of_each_sum() {
         (if lane.contains(&node) { Disk::Empty } else { Disk::Kept }, SECOND)
     });
     let has_resumed = world.run_until(LIMIT, |world| world.committed() >= Step(12));
-    assert_eq!(
-        (has_resumed, world.counts().loaded_steps),
-        (Ok(true), 10),
-        "the lane's sums are lost"
-    );
+    assert_eq!((has_resumed, world.counts().loaded_steps), (Ok(true), 10), "known-34");
 }
 
 #[test]
