@@ -8,6 +8,7 @@
 #
 # RUN_DIR is on a file system that all nodes share, and holds run.toml with its [run] table. Hosts
 # beyond the run's slots are its spares. To resume a run, submit it again with the same RUN_DIR.
+# To end a hold or a halt, or to go on after run.stop(), put --resume right after RUN_DIR.
 # Only the first job begins a run. It leaves the file RUN_DIR/initialized, and no later job does.
 #
 #SBATCH --job-name=spareline
@@ -32,6 +33,12 @@ if (($# < 1)) || [[ ! -f $1/run.toml ]]; then
 fi
 run_dir=$(realpath "$1")
 shift
+resume=(--if-stopped --before-this-job)
+if [[ ${1:-} == --resume ]]; then
+    shift
+    # A requeue is not an operator's word.
+    ((${SLURM_RESTART_COUNT:-0} > 0)) || resume=()
+fi
 (($# > 0)) || set -- examples/gpt.py
 # Runs that share a node must not share a folder on it.
 local_dir=$SPARELINE_LOCAL_DIR/$(sha256sum <<<"$run_dir" | cut -c1-12)
@@ -131,8 +138,8 @@ while [[ ! $found =~ \"(current|has_no_log)\":true ]] && ((SECONDS < 60)) &&
     found=$(spareline status --json 2>/dev/null || echo none)
 done
 last_end=$(end_of "$found")
-# This undoes the last job's stop, even if its time ran out first, but no hold and no halt.
-[[ $found != *'"current":true'* ]] || spareline resume --if-stopped || true
+# This undoes the last job's stop, even if its time ran out first. Only --resume undoes more.
+[[ $found != *'"current":true'* ]] || spareline resume "${resume[@]}" || true
 
 srun "${survive[@]}" --job-name hosts --output "$run_dir/logs/%N.log" \
     bash -c 'machine "$@"' machine "$@" &

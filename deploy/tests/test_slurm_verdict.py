@@ -1,5 +1,6 @@
 """The batch script's exit status, with stand-ins for Slurm's commands and one node."""
 
+import json
 import os
 import signal
 import socket
@@ -40,12 +41,13 @@ def job(spareline, tmp_path):
         "SPARELINE_PYTHON": sys.executable,
     }
 
-    def submit(host: str) -> int:
+    def submit(host: str, *flags: str, **more: str) -> int:
         ports = {"SPARELINE_PORT": free_port(), "SPARELINE_HTTP_PORT": free_port()}
         line = [
             "bash",
             SCRIPT,
             run,
+            *flags,
             "--hosts",
             "2",
             "--no-python",
@@ -54,7 +56,7 @@ def job(spareline, tmp_path):
             f"touch ran; {host}",
         ]
         options = {"cwd": run, "stdout": subprocess.PIPE, "start_new_session": True}
-        batch = subprocess.Popen(line, env=env | ports, **options)
+        batch = subprocess.Popen(line, env=env | ports | more, **options)
         try:
             status = batch.wait(180)
             (run / "ran").unlink()
@@ -80,3 +82,31 @@ def test_a_job_that_cannot_start_does_not_inherit_the_last_ones_success(job):
 
 def test_a_job_fails_if_its_last_step_has_not_reached_the_store(job):
     assert job(f"rm -rf store; touch store; {HOST} --steps 5") == 1
+
+
+def steps_logged(folder: Path) -> int:
+    lines = (folder / "run/history/c0.jsonl").read_text().splitlines()
+    events = map(json.loads, lines)
+    return max((it["step"] for it in events if it["event"] == "committed"), default=0)
+
+
+def test_only_a_job_that_is_submitted_with_resume_ends_a_hold(job, tmp_path):
+    """No coordinator runs between two jobs, so there is nobody to give `spareline resume` to."""
+    is_held = "spareline status | grep -q 'operator holds'"
+    stop = f'[ "$LOCAL_RANK" = 1 ] || {{ until {is_held}; do sleep 0.1; done; spareline stop; }}'
+    held = f"({stop}) & {HOST} --steps 9"
+    assert job(f"spareline hold --after 3; {held}") == 0
+    assert job(held) == 0
+    assert job(held, "--resume", SLURM_RESTART_COUNT="1") == 0
+    assert steps_logged(tmp_path) == 3
+    assert job(f"{HOST} --steps 9", "--resume") == 0
+    assert steps_logged(tmp_path) == 9
+
+
+def test_a_job_does_not_undo_a_stop_that_was_given_while_it_started(job, spareline, tmp_path):
+    assert job(f"{HOST} --steps 5") == 0
+    stop_first = f'[ "$1" != resume ] || {spareline} stop --wait'
+    (tmp_path / "spareline").write_text(f'#!/bin/bash\n{stop_first}\nexec {spareline} "$@"\n')
+    (tmp_path / "spareline").chmod(0o755)
+    assert job(f"{HOST} --steps 9") == 0
+    assert steps_logged(tmp_path) == 5

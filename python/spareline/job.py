@@ -6,6 +6,7 @@ halt only with a changed script. It also refuses a host whose code is not that o
 
 import ast
 import hashlib
+import json
 import os
 import sys
 import time
@@ -13,10 +14,13 @@ from contextlib import suppress
 from pathlib import Path
 
 from spareline import script
-from spareline.heuristics import Check
+from spareline._native import UnavailableError
+from spareline.heuristics import Check, host_locals
 
 # These belong to the machine, or are another name of the main module.
 _NOT_THE_SCRIPTS = ("sitecustomize", "usercustomize", "__mp_main__")
+_LAUNCH = "SPARELINE_LAUNCHED_AT"
+_RANK_OPTIONS = ("--local-rank=", "--local_rank=")
 _CONFIGURATION_SUFFIXES = (".toml", ".yaml", ".yml")
 
 _imported_at = time.monotonic()
@@ -26,15 +30,55 @@ _command_line = sys.argv[1:]
 _sources: dict[str, tuple[Path, bytes]] = {}
 
 
-def describe() -> tuple[float, list[tuple[str, int]], int]:
-    """The age of this process in seconds, a digest of each module, and one of the arguments."""
+def describe() -> tuple[float, list[tuple[str, int]], list[int]]:
+    """The age of this process in seconds, a digest of each module, and one of each `Trait`."""
     read_modules()
     _read_later_imports()
-    modules = [(name, _digest(source)) for name, (_, source) in sorted(_sources.items())]
-    arguments = [*_arguments(), [check.value for check in Check if not check.is_on]]
+    modules = _modules()
+    skipped = [check.value for check in Check if not check.is_on]
+    code: list[object] = [skipped, sorted(host_locals)]
     if not Check.SAME_SCRIPT.is_on:
-        modules, arguments = [], [*arguments, modules]
-    return _age_s(), modules, _digest(repr(arguments).encode())
+        modules, code = [], [*code, modules]
+    _refuse_edits_since_launch(modules)
+    arguments = [it for it in _command_line if not it.startswith(_RANK_OPTIONS)]
+    return _age_s(), modules, [_digest(repr(it).encode()) for it in (code, arguments, _files())]
+
+
+def note_warm() -> None:
+    """Records the code with which this launcher's hosts train, for those that it starts later."""
+    if (record := _launch_record()) and not _modules_at_launch():
+        with suppress(OSError):
+            record.write_text(json.dumps({os.environ[_LAUNCH]: dict(_modules())}))
+
+
+def _refuse_edits_since_launch(modules: list[tuple[str, int]]) -> None:
+    """The leader takes new code once all hosts have gone, but a crash of all is no new job."""
+    first = _modules_at_launch()
+    for name, digest in modules:
+        if first.get(name, digest) != digest:
+            raise UnavailableError(
+                f"the script's module `{name}` is not the same as when this job began\n\n"
+                "hint: put the file back as it was; or, to train on with the new code, stop the "
+                "run and start the job again; if the module does not affect training, call "
+                'spareline.skip_checks("same-script")'
+            )
+
+
+def _launch_record() -> Path | None:
+    reports, machine = map(os.environ.get, ("SPARELINE_REPORTS", "SPARELINE_MACHINE"))
+    has_launcher = reports and machine and _LAUNCH in os.environ
+    return Path(str(reports)).with_name(f"{machine}.script") if has_launcher else None
+
+
+def _modules_at_launch() -> dict[str, int]:
+    if record := _launch_record():
+        with suppress(OSError, ValueError, KeyError):
+            return dict(json.loads(record.read_text())[os.environ[_LAUNCH]])
+    return {}
+
+
+def _modules() -> list[tuple[str, int]]:
+    return [(name, _digest(source)) for name, (_, source) in sorted(_sources.items())]
 
 
 def read_modules() -> None:
@@ -76,16 +120,14 @@ def _imports(source: bytes) -> list[str]:
     return names
 
 
-def _arguments() -> list[object]:
-    """A file of settings that an argument names counts with its contents."""
-    arguments: list[object] = []
+def _files() -> list[bytes]:
+    """The contents of the files of settings that the arguments name."""
+    contents = []
     for argument in _command_line:
-        if not argument.startswith(("--local-rank=", "--local_rank=")):
-            arguments.append(argument)
         if argument.endswith(_CONFIGURATION_SUFFIXES):
             with suppress(OSError, ValueError):
-                arguments.append(Path(argument.rpartition("=")[2]).read_bytes())
-    return arguments
+                contents.append(Path(argument.rpartition("=")[2]).read_bytes())
+    return contents
 
 
 def _age_s() -> float:

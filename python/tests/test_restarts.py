@@ -40,9 +40,11 @@ def machines(tmp_path):
 
 
 def test_the_same_command_does_not_reopen_a_finished_run(cluster: Cluster):
-    script = write_script(cluster, steps=6, at_step_3="run.stop()")
+    """That holds although the script writes a file that an argument names."""
+    stop = "run.stop(); open(sys.argv[1], 'w').write('loss: 1')"
+    script = write_script(cluster, steps=6, at_step_3=stop)
     for options, steps in ("", 3), ("", 3), ("--resume", 6):
-        cluster.launch(f"--coordinators 1 {options}", script)
+        cluster.launch(f"--coordinators 1 {options}", script, cluster.out / "results.yaml")
         cluster.finish()
         assert len(cluster.log()) == steps
 
@@ -64,7 +66,7 @@ def test_a_halt_lasts_until_the_script_has_changed(cluster: Cluster):
     cluster.launch("--coordinators 1", script)
     cluster.finish(3)
     last = max(cluster.commits())
-    cluster.launch("", script)
+    cluster.launch("", script, "--job-id=2")
     cluster.finish(3)
     assert max(cluster.commits()) == last
     assert "--resume" in cluster.output()
@@ -119,6 +121,18 @@ def test_a_restarted_host_does_not_train_an_edited_script(cluster: Cluster):
     script.write_text(script.read_text().replace(".sum()", ".sum().mul(2)"))
     cluster.send(SIGKILL, "h1")
     cluster.until("it was refused", lambda: "`__main__` is not the same" in cluster.output())
+    cluster.train(groups=1)
+    write_script(cluster)
+    cluster.train(groups=2)
+
+
+def test_a_crash_of_all_hosts_does_not_bring_in_an_edited_script(cluster: Cluster):
+    cluster.launch("--coordinators 1 --groups 1 --spares 0", script := write_script(cluster))
+    cluster.train(groups=1)
+    script.write_text(script.read_text() + "# An edit.")
+    cluster.send(SIGKILL, "h0")
+    cluster.until("it was refused", lambda: "`__main__` is not the same" in cluster.output())
+    write_script(cluster)
     cluster.train(groups=1)
 
 

@@ -34,7 +34,7 @@ impl Command {
             // Reading a rewind's target may take minutes, and a hold must not start that over.
             (Self::Plan(PlanChange::Rewind { .. }), Self::Hold { .. } | Self::Stop) => false,
             // A script that fails halts the run even if it is to hold or stop at a later step.
-            (Self::ScriptFailed(_), Self::Hold { .. } | Self::Stop) => false,
+            (Self::ScriptFailed(_), Self::Hold { .. } | Self::Stop | Self::StopNow) => false,
             // A new job leaves a hold as it is.
             (Self::Hold { .. }, Self::NewJob) | (Self::NewJob, Self::Hold { .. }) => false,
             _ => self.subject().is_some() && self.subject() == later.subject(),

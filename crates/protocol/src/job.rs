@@ -24,8 +24,20 @@ pub struct HostJob {
 pub struct Script {
     /// The digest of the source of each of its own modules, by name.
     pub modules: BTreeMap<String, Digest>,
-    /// The digest of its arguments. A run may have several, because they can differ among hosts.
-    pub arguments: BTreeSet<Digest>,
+    /// What else it is known by. A run may have several of a kind, because hosts can differ in them.
+    pub traits: BTreeSet<(Trait, Digest)>,
+}
+
+/// What a digest in [`Script::traits`] covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Trait {
+    /// The checks that the script skips, the values that it calls harmless, and its modules if
+    /// those may differ among hosts.
+    Code,
+    /// Its arguments. A scheduler may change them, as with a job's id.
+    Arguments,
+    /// The files of settings that its arguments name. The script itself may write those.
+    Files,
 }
 
 impl Script {
@@ -37,21 +49,30 @@ impl Script {
         self.modules.iter().find(differs).map(|(name, _)| name.as_str())
     }
 
-    /// Whether this has other code or arguments than `known`. Nothing differs from an unknown script.
-    pub fn is_changed_from(&self, known: &Self) -> bool {
-        self.edited_module(known).is_some()
-            || !known.arguments.is_empty() && !self.arguments.is_subset(&known.arguments)
+    /// Whether no host of `known` is like this one in that. Nothing differs from an unknown script.
+    pub fn differs_in(&self, kind: Trait, known: &Self) -> bool {
+        !known.traits.is_empty() && self.traits.difference(&known.traits).any(|it| it.0 == kind)
     }
 
-    /// Whether this has every module and argument of `other`.
+    /// Whether this has other code than `known`.
+    pub fn has_other_code(&self, known: &Self) -> bool {
+        self.edited_module(known).is_some() || self.differs_in(Trait::Code, known)
+    }
+
+    /// Whether this has other code or arguments than `known`.
+    pub fn is_changed_from(&self, known: &Self) -> bool {
+        self.has_other_code(known) || self.differs_in(Trait::Arguments, known)
+    }
+
+    /// Whether this has every module and trait of `other`.
     pub fn includes(&self, other: &Self) -> bool {
-        other.arguments.is_subset(&self.arguments)
+        other.traits.is_subset(&self.traits)
             && other.modules.iter().all(|(name, digest)| self.modules.get(name) == Some(digest))
     }
 
-    /// Takes in the modules and arguments of `other`.
+    /// Takes in the modules and traits of `other`.
     pub fn merge(&mut self, other: Self) {
         self.modules.extend(other.modules);
-        self.arguments.extend(other.arguments);
+        self.traits.extend(other.traits);
     }
 }

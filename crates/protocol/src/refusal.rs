@@ -40,6 +40,8 @@ pub enum RefusalKind {
     Overtaken,
     /// The leader answers only the latest of several requests for one rewind, and this is not it.
     Superseded,
+    /// The run has halted for a fault of its script, so a changed script ends the halt.
+    BadScript,
 }
 
 /// What a caller can do about a refusal. Exit codes and Python's exception classes follow from it.
@@ -60,7 +62,9 @@ impl RefusalKind {
     pub fn class(self) -> ErrorClass {
         match self {
             Self::BadInput | Self::OtherRun => ErrorClass::BadInput,
-            Self::Halted | Self::BadData | Self::LogBehind => ErrorClass::RunHalted,
+            Self::Halted | Self::BadData | Self::BadScript | Self::LogBehind => {
+                ErrorClass::RunHalted
+            }
             Self::Unavailable
             | Self::NotLeader
             | Self::Replaced
@@ -80,6 +84,11 @@ impl Refusal {
     /// A reason for halting the run.
     pub fn halted(cause: impl Into<String>, hint: impl Into<String>) -> Self {
         Self::new(cause, hint).of_kind(RefusalKind::Halted)
+    }
+
+    /// A reason for halting the run that a change of the script can remove.
+    pub fn bad_script(cause: impl Into<String>, hint: impl Into<String>) -> Self {
+        Self::new(cause, hint).of_kind(RefusalKind::BadScript)
     }
 
     /// A failure that may pass, so that trying again is worthwhile.

@@ -24,6 +24,13 @@ pub struct ScriptError {
     pub machine: String,
 }
 
+impl ScriptError {
+    /// Whether one of the library's checks has refused the script.
+    pub fn is_refusal(&self) -> bool {
+        self.during == ScriptActivity::Refused && self.origin == "refusal"
+    }
+}
+
 /// What a training script was doing when it raised an exception.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

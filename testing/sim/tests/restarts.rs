@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Phase;
 use spareline_protocol::{
-    Command, Digest, Ending, HostJob, Script, ScriptActivity, ScriptError, Step,
+    Command, Digest, Ending, HostJob, Script, ScriptActivity, ScriptError, Step, StoredSumsMode,
+    Trait,
 };
-use spareline_sim::{Disk, Fault, Node, Shape, World};
+use spareline_sim::{Determinism, Disk, Fault, Node, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 
 const fn secs(seconds: u64) -> Duration {
@@ -17,7 +18,8 @@ const fn secs(seconds: u64) -> Duration {
 
 fn job(age_s: u64, code: u64, arguments: u64) -> HostJob {
     let modules = [("__main__".into(), Digest(code))].into();
-    HostJob { age: secs(age_s), script: Script { modules, arguments: [Digest(arguments)].into() } }
+    let traits = [(Trait::Arguments, Digest(arguments))].into();
+    HostJob { age: secs(age_s), script: Script { modules, traits } }
 }
 
 fn restart(world: &mut World, node: Node) {
@@ -73,6 +75,12 @@ fn finished(shape: Shape) -> World {
 
 fn halted() -> World {
     let mut world = training(Shape::plain(2, 1));
+    refuse_script(&mut world);
+    until_ended(&mut world);
+    world
+}
+
+fn refuse_script(world: &mut World) {
     world.expect_halt();
     world.command(Command::ScriptFailed(ScriptError {
         origin: "refusal".into(),
@@ -83,8 +91,6 @@ fn halted() -> World {
         host: "h0".into(),
         machine: "m0".into(),
     }));
-    until_ended(&mut world);
-    world
 }
 
 #[test]
@@ -181,18 +187,57 @@ fn a_job_that_is_killed_in_its_last_save_does_not_stop_the_next() {
 
 #[test]
 fn a_finish_and_a_halt_last_until_the_script_changes_or_an_operator_resumes() {
-    for end in [halted, || finished(Shape::plain(2, 1))] {
+    for is_halt in [true, false] {
         for next in [job(0, 2, 1), job(0, 1, 2), job(0, 1, 1)] {
-            let mut world = end();
+            let mut world = if is_halt { halted() } else { finished(Shape::plain(2, 1)) };
             assert!(!trains_with(&mut world, &job(3600, 2, 2)), "that job is an old one");
             restart_coordinators(&mut world);
             command(&mut world, Command::NewJob);
             assert!(!trains_with(&mut world, &job(0, 1, 1)));
-            if next == job(0, 1, 1) {
+            if next == job(0, 1, 1) || is_halt && next == job(0, 1, 2) {
+                assert!(!trains_with(&mut world, &next));
                 command(&mut world, Command::Resume);
             }
             assert!(trains_with(&mut world, &next));
         }
+    }
+}
+
+#[test]
+fn no_change_of_the_script_ends_a_halt_for_a_replay_that_differs() {
+    let mut shape = Shape { determinism: Determinism::Never, ..Shape::plain(2, 1) };
+    shape.spec.stored_sums = StoredSumsMode::Off;
+    let mut world = at_step(shape, 0, 1);
+    world.expect_halt();
+    world.host_nodes().for_each(|node| world.set_job(node, job(0, 1, 1)));
+    assert_eq!(world.run_for(secs(3)), Ok(()));
+    assert!(!trains_with(&mut world, &job(0, 1, 1)));
+    assert!(matches!(phase(&world), Phase::Ended(Ending::Failed(_))));
+    assert!(!trains_with(&mut world, &job(0, 2, 2)));
+    assert_eq!(world.counts().halts, 1);
+}
+
+#[test]
+fn a_refusal_halts_a_run_that_is_held_or_stopped_in_the_same_step() {
+    for word in [Command::Hold { after: None }, Command::Stop] {
+        let mut world = training(Shape::plain(2, 1));
+        command(&mut world, word);
+        refuse_script(&mut world);
+        assert_eq!(world.run_for(secs(9)), Ok(()));
+        assert!(matches!(phase(&world), Phase::Ended(Ending::Failed(_))));
+        assert!(!trains_with(&mut world, &job(0, 1, 1)));
+    }
+}
+
+#[test]
+fn other_files_of_settings_reopen_a_finished_run_only_for_more_steps() {
+    let (last_step, needs_group) = (Some(Step(1000)), Some(Default::default()));
+    let mut world = finished(Shape { last_step, needs_group, ..Shape::plain(2, 1) });
+    for (last, trains) in [(1000, false), (1001, true)] {
+        let mut next = job(0, 1, 1);
+        next.script.traits.insert((Trait::Files, Digest(last)));
+        world.set_last_step(Some(Step(last)));
+        assert_eq!(trains_with(&mut world, &next), trains);
     }
 }
 

@@ -54,6 +54,10 @@ pub enum Command {
         /// is for a job script that a scheduler may start again
         #[arg(long, conflicts_with_all = ["new_settings", "wait"])]
         if_stopped: bool,
+        /// With --if-stopped, for a job that has started the coordinators itself: a stop that was
+        /// given since then stands
+        #[arg(long, requires = "if_stopped")]
+        before_this_job: bool,
         #[command(flatten)]
         options: Options,
     },
@@ -150,6 +154,9 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                     |status: &Status| status.groups == groups && status.state == State::Training;
                 let message = format!("the run will have {groups} groups after its next step");
                 options.send(Plan(PlanChange::Resize(groups)), &message, is_whole).await
+            }
+            Command::Resume { before_this_job: true, options, .. } => {
+                Ok(options.cluster.client()?.announce_job().await?)
             }
             Command::Resume { if_stopped: true, options, .. } => {
                 options.send(NewJob, "the next hosts may go on after a stop", |_| true).await

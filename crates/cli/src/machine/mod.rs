@@ -278,7 +278,7 @@ fn check_not_halted(status: &Status) -> anyhow::Result<()> {
     let cause = format!("the run has halted: {}", status.summary);
     let hint = format!(
         "{}\nhint: the run stays halted until `spareline resume` or `spareline run --resume`, or \
-         until a script that is at fault has changed",
+         until the code of a script that is at fault has changed; other arguments do not end a halt",
         status.hint.as_deref().unwrap_or_default()
     );
     Err(Refusal::halted(cause, hint).into())

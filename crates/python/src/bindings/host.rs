@@ -8,6 +8,7 @@ use pyo3::{exceptions::PyValueError, prelude::*};
 use spareline_host::{self as host, Cancel, Next, Progress, Rosters, ScriptPhase, Snapshotter};
 use spareline_protocol::{
     Chunk, Digest, Ending, Generation, HostJob, Model, Peer, PlacementHint, Refusal, Script, Step,
+    Trait,
 };
 use spareline_store::snapshot::{Label, Sink};
 
@@ -130,14 +131,15 @@ impl Host {
         facts: Vec<(String, String)>,
         last_step: Option<u64>,
         trainer_port: u16,
-        job: (f64, Vec<(String, u64)>, u64),
+        job: (f64, Vec<(String, u64)>, [u64; 3]),
     ) -> PyResult<Self> {
         spareline_cli::log_by_environment().map_err(failure)?;
-        let (age_s, modules, arguments) = job;
+        let (age_s, modules, traits) = job;
+        let kinds = [Trait::Code, Trait::Arguments, Trait::Files];
         let modules = modules.into_iter().map(|(name, digest)| (name, Digest(digest))).collect();
         let job = HostJob {
             age: Duration::try_from_secs_f64(age_s).unwrap_or_default(),
-            script: Script { modules, arguments: [Digest(arguments)].into() },
+            script: Script { modules, traits: kinds.into_iter().zip(traits.map(Digest)).collect() },
         };
         let options = host::Options {
             last_step: last_step.map(Step),

@@ -65,7 +65,7 @@ impl World {
                     && self.checker.expect == Expect::Anything
             }
             // The halt itself was checked when it was logged.
-            RefusalKind::Halted => self.checker.counts.halts > 0,
+            RefusalKind::Halted | RefusalKind::BadScript => self.checker.counts.halts > 0,
             RefusalKind::OtherRun => self.hosts[node.0].is_stray,
             // The host then exits, so the leader is right to find its connection closed.
             RefusalKind::LogBehind | RefusalKind::Replaced => {

@@ -172,7 +172,9 @@ impl World {
         match ending {
             Ending::Finished(last) => self.check_finish(*last),
             Ending::Failed(_) if self.checker.expects_halt => self.checker.counts.halts += 1,
-            Ending::Failed(refusal) if refusal.kind == RefusalKind::Halted => {
+            Ending::Failed(refusal)
+                if matches!(refusal.kind, RefusalKind::Halted | RefusalKind::BadScript) =>
+            {
                 self.checker.counts.halts += 1;
                 self.checker.is_halted = true;
                 // No replay can help with a step whose update itself goes wrong.

@@ -197,11 +197,19 @@ impl<'a> Supervisor<'a> {
         }
         let is_accepted =
             self.status.state == State::Halted && self.folder.newly_accepts_divergence;
-        let command =
-            if self.args.resume || is_accepted { Command::Resume } else { Command::NewJob };
+        let outcome = if self.args.resume || is_accepted {
+            self.client.command(Command::Resume).await
+        } else {
+            if self.status.state == State::Stopped && self.status.is_finished {
+                eprintln!(
+                    "the run has finished; it trains on only with more steps, a changed script, \
+                     other arguments or --resume"
+                );
+            }
+            self.client.announce_job().await
+        };
         // A refusal means that an operator has just steered the run, which stands.
-        self.is_announced =
-            !matches!(self.client.command(command).await, Err(Error::Unavailable(_)));
+        self.is_announced = !matches!(outcome, Err(Error::Unavailable(_)));
     }
 
     /// Stops the run cleanly after Ctrl-C. Returns `None` once nothing is to be gained by waiting.

@@ -407,7 +407,7 @@ fn outvote(view: View, hosts: Vec<(HostId, Digest)>) -> Entry {
         let is_again =
             matches!(record.evidence, Evidence::Outvoted { step: last, .. } if last == step);
         if is_again && record.failure_count >= LOST_VOTES_MAX {
-            return Entry::End(Ending::Failed(Refusal::halted(
+            return Entry::End(Ending::Failed(Refusal::bad_script(
                 format!(
                     "the groups' states differ after step {step}, however often it is replayed"
                 ),

@@ -187,11 +187,15 @@ impl Leader {
             Command::Stop => Ok(run_state.hold_entry(None, true)),
             Command::StopNow => Ok(run_state.hold_entry(Some(run_state.committed()), true)),
             Command::ScriptFailed(error) => {
+                // An exception comes again if the run goes on, so a run that is being saved or has
+                // ended needs no halt for it. But new hosts would not see what a check has seen.
+                let needs_halt = if error.is_refusal() {
+                    !run_state.is_finished() && run_state.ending().is_none_or(Ending::is_clean)
+                } else {
+                    !run_state.is_held() && run_state.ending().is_none()
+                };
                 match self.script_errors.note(self.now(), run_state, error) {
-                    // A run that is being saved or has ended needs no halt.
-                    Some(why) if !run_state.is_held() && run_state.ending().is_none() => {
-                        Ok(Entry::End(Ending::Failed(why)))
-                    }
+                    Some(why) if needs_halt => Ok(Entry::End(Ending::Failed(why))),
                     _ => return self.actions.push(Action::Answer(id, Ok(()))),
                 }
             }

@@ -56,7 +56,7 @@ impl ScriptErrors {
             ScriptActivity::After(step) => (step, None),
             ScriptActivity::Refused => {
                 let (cause, hint) = error.message.split_once("\n\nhint: ")?;
-                return Some(Refusal::halted(format!("on {}, {cause}", error.host), hint));
+                return Some(Refusal::bad_script(format!("on {}, {cause}", error.host), hint));
             }
         };
         let key = (error.origin.clone(), batch.is_some());
@@ -89,7 +89,7 @@ impl ScriptErrors {
         (series.has_lasted(now, run_state) && series.is_the_scripts(run_state)).then(|| {
             let hint = "its traceback is in that host's log and in its launcher's output; fix the \
                         script, and start the run again on the same folders";
-            Refusal::halted(series.describe(), hint)
+            Refusal::bad_script(series.describe(), hint)
         })
     }
 

@@ -59,8 +59,9 @@ pub(super) fn is_logged(run_state: &RunState, join: &PendingJoin) -> bool {
     join.hello.job.as_ref().is_none_or(|job| run_state.script().includes(&job.script))
 }
 
+/// A launcher keeps starting such a host, which so returns once the file has been put back.
 fn edited(module: &str, other: &str) -> Refusal {
-    Refusal::new(
+    Refusal::unavailable(
         format!("the script's module `{module}` is not the same on this host as on {other}"),
         "put the file back as it was; or, to train on with the new code, stop the run and start \
          all hosts again; if it is meant to differ among hosts, call \

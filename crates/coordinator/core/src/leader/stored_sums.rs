@@ -335,7 +335,7 @@ pub(super) fn check_replay_is_verifiable(run_state: &RunState) -> Result<(), Ref
         "step {} cannot be replayed exactly: no live host has its stored sum, and {BACKEND_VARIES}",
         step.0
     );
-    let hint = format!("start the run again with all hosts and their `sums` folders, or {ACCEPT}");
+    let hint = format!("resume the run with all hosts and their `sums` folders, or {ACCEPT}");
     Err(Refusal::halted(cause, hint))
 }
 
@@ -365,7 +365,7 @@ fn divergence(view: View, rank: Rank) -> Refusal {
                 format!("put back the `sums` folders of the hosts that ran that step, or {ACCEPT}")
             }
             away => format!(
-                "start the run again together with the missing hosts and their folders ({}), or \
+                "resume the run together with the missing hosts and their folders ({}), or \
                  {ACCEPT}",
                 away.join(", ")
             ),

@@ -7,11 +7,11 @@
 //! | The run | A new job makes it go on |
 //! |---|---|
 //! | was stopped | yes; after an operator's stop only with `new_hosts_resume`, or if announced |
-//! | has finished | if it has more steps or a changed script, or the run has been rewound |
-//! | has halted | if it has a changed script, unless the data was at fault |
+//! | has finished | if it has more steps, other code or other arguments, or the run has been rewound |
+//! | has halted | if it has other code, and the script was at fault |
 //! | is held | no |
 
-use spareline_protocol::{Ending, Hello, HostId, LogId, Model, RefusalKind, Script, Step};
+use spareline_protocol::{Ending, Hello, HostId, LogId, Model, RefusalKind, Script, Step, Trait};
 
 use super::{Change, Entry, Hold, Phase, RunState};
 
@@ -68,13 +68,13 @@ impl RunState {
         if !(is_announced || may_undo && began_after == self.ended_by()) {
             return false;
         }
-        let is_changed =
-            hello.job.as_ref().is_some_and(|job| job.script.is_changed_from(self.script()));
+        let known = self.script();
+        let script = hello.job.as_ref().map_or(known, |job| &job.script);
         if let Some(Ending::Failed(why)) = &self.ending {
-            return is_changed && why.kind == RefusalKind::Halted;
+            return why.kind == RefusalKind::BadScript && script.has_other_code(known);
         }
-        // A host that has not built its model does not know its last step yet. An announced job gets
-        // to find that out, and any other is taken to have the same as before.
+        // A host that has not built its model does not know its last step yet. A job that is
+        // announced or has other files gets to find that out. Any other has the same as before.
         let is_pending = hello.model.as_ref().is_some_and(Model::is_pending);
         let last = if is_pending { self.last_step } else { hello.identity.last_step };
         let has_steps_left = if self.has_finished() {
@@ -82,7 +82,8 @@ impl RunState {
         } else {
             last.is_none_or(|last| self.step_of_update(last) > self.committed())
         };
-        is_changed || has_steps_left || is_pending && is_announced
+        let may_have_more = is_pending && (is_announced || script.differs_in(Trait::Files, known));
+        script.is_changed_from(known) || has_steps_left || may_have_more
     }
 
     fn has_finished(&self) -> bool {

@@ -34,7 +34,7 @@ impl RunState {
             let hint = "correct the script and start the run again, with --new-settings if a \
                         hyperparameter or a schedule changes; or go back to a checkpoint with \
                         `spareline rewind --to STEP` or `spareline run --rewind-to STEP`";
-            self.end(Ending::Failed(Refusal::halted(cause, hint)), out);
+            self.end(Ending::Failed(Refusal::bad_script(cause, hint)), out);
         }
     }
 }

@@ -147,6 +147,22 @@ impl Client {
         }
     }
 
+    /// Announces a job that has started the coordinators itself. A stop that the present leader has
+    /// logged is younger than that job, so it stands.
+    pub async fn announce_job(&self) -> Result<(), Error> {
+        let request = |status: &Status| {
+            let seen = LogId { term: status.term, index: 0 };
+            (
+                self.run.clone(),
+                AdminRequest::Command(IssuedCommand { command: Command::NewJob, seen }),
+            )
+        };
+        match self.ask_leader_for(request).await {
+            Err(Error::Refused(it)) if it.kind == RefusalKind::Overtaken => Ok(()),
+            outcome => outcome.map(drop),
+        }
+    }
+
     /// Sends copies of the command, all with the same place in the log, until one is answered.
     ///
     /// The leader answers a rewind only when hosts have read its target, which may take minutes. So
