@@ -139,7 +139,10 @@ while [[ ! $found =~ \"(current|has_no_log)\":true ]] && ((SECONDS < 60)) &&
 done
 last_end=$(end_of "$found")
 # This undoes the last job's stop, even if its time ran out first. Only --resume undoes more.
-[[ $found != *'"current":true'* ]] || spareline resume "${resume[@]}" || true
+if [[ $found == *'"current":true'* ]] && spareline resume "${resume[@]}"; then
+    # The launchers then undo no stop, not even one that is given before they have started.
+    export SPARELINE_ANNOUNCED=1
+fi
 
 srun "${survive[@]}" --job-name hosts --output "$run_dir/logs/%N.log" \
     bash -c 'machine "$@"' machine "$@" &

@@ -17,3 +17,6 @@ demands in every seed that no step commits after that. Its scenario again lets o
 a test of this fix. `python/tests/test_stop.py` kills a real caller.
 
 **Cost.** The call takes one round of the log, and waits while there is no leader. The protocol and the log's format change.
+
+**Attack.** The original cases pass beside the rules for restarts. Reading the request's path through a hold, a halt, a stop during a replay and a second try of the code after the loop
+found no loss. But the same command trained on past the stop if the script wrote a YAML file that an argument named, which is [fixed](a-requeue-ends-a-halt.md).

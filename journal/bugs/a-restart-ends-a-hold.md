@@ -11,3 +11,6 @@ Ids: promises-5, CONTROL-2.
 **Tests.** `a_hold_outlasts_a_stop_and_a_new_job`.
 
 **Cost.** After `hold` and `stop`, the next job waits for `resume`. A hold no longer cancels a stop that is under way.
+
+**Attack.** A hold outlasted a stop, a new Slurm job and a requeue, with the real batch script. But nothing could end it between two jobs, and a refusal
+of the script was dropped while the run was held. See [the page on halts](a-requeue-ends-a-halt.md). `a_stop_saves_again_if_the_checkpoint_that_was_just_loaded_is_damaged` rightly sends `Resume`: it holds the run first, and what it asserts is unchanged.

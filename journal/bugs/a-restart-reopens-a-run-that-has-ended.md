@@ -16,3 +16,8 @@ seeds now also end with restarts after a stop, a finish or a hold; `python/tests
 
 **Cost.** New messages and entries. After a halt whose cause lay outside the script, such as a missing file, the same command needs `--resume`.
 The hosts of `spareline run` on an existing run start only once a leader is elected.
+
+**Attack.** Changed arguments and files ended halts and finishes that they must not, which is [fixed](a-requeue-ends-a-halt.md). The deleted test asserted the rule that was the bug.
+`only_a_job_that_is_younger_than_a_stop_undoes_it` asserts the opposite. The checker's second end at one step is as strict as
+before for any other step and after a resume, and a commit between the two ends changes the step. A finished sharded run is still reopened by the same command, to learn its steps: it commits nothing, but
+the code after its loop runs again.

@@ -13,3 +13,8 @@ the same modules. Once all are gone a job may bring new code, and a host that wa
 `python/tests/test_restarts.py`.
 
 **Cost.** After any edit, even of a comment, the run cannot replace a host until the file is put back or the job is started again. The refusal takes 8 s.
+
+**Attack.** Two things broke. If all hosts crashed, or the only one, the launcher's new processes passed for a new job and trained the edited script. And a launcher
+never started a refused host again, so putting the file back healed nothing. A machine's first warm host now records its modules for the life of its launcher, and later processes
+must match them. The refusal is one that launchers retry. `test_a_crash_of_all_hosts_does_not_bring_in_an_edited_script` and the end of
+`test_a_restarted_host_does_not_train_an_edited_script` show both. The cost is that new code always needs a new launcher.

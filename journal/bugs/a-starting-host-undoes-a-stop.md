@@ -14,3 +14,7 @@ Kubernetes every process is new, so its manifests turn `new_hosts_resume` off, w
 `where_everything_is_restarted_only_an_operator_undoes_an_operators_stop` in the simulator; `test_a_host_that_was_still_starting_does_not_undo_a_stop`.
 
 **Cost.** A coordinator that never saw the ending counts from 2 s before its own start. If it leads, a job that is older is sent home, and must be started again.
+
+**Attack.** A job's announcement undid a stop that was confirmed after its coordinators had started, and under Slurm so did launchers that started after such a stop.
+The announcement now yields to any stop that the present leader has logged, and the launchers of an announced Slurm job undo nothing.
+`test_a_job_does_not_undo_a_stop_that_was_given_while_it_started` shows it with the batch script; `spareline run` makes the same call.

@@ -16,3 +16,5 @@ last step once its live hosts have built their models and none names one.
 `test_the_same_command_takes_back_a_stop_that_was_cut_short`.
 
 **Cost.** A new command and two new entries.
+
+**Attack.** The original cases pass, and the batch script's announcement has now been run with stand-ins for Slurm. It [undid too much](a-starting-host-undoes-a-stop.md), which is fixed.

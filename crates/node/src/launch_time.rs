@@ -7,6 +7,10 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// A reading of the machine's monotonic clock, in milliseconds.
 const VARIABLE: &str = "SPARELINE_LAUNCHED_AT";
+/// Set by a job script that has announced its job. That job began before its launchers did.
+const ANNOUNCED: &str = "SPARELINE_ANNOUNCED";
+/// Older than any ending that the announcement has not undone.
+const ANNOUNCED_AGE: Duration = Duration::from_secs(10 * 365 * 86_400);
 
 fn machine_clock() -> Duration {
     clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default()
@@ -19,6 +23,9 @@ pub fn launch_time() -> (&'static str, String) {
 
 /// How long ago this process's launcher started, if it has one.
 pub fn launcher_age() -> Option<Duration> {
+    if env::var_os(ANNOUNCED).is_some() {
+        return Some(ANNOUNCED_AGE);
+    }
     let at = Duration::from_millis(env::var(VARIABLE).ok()?.parse().ok()?);
     Some(machine_clock().saturating_sub(at))
 }
