@@ -111,3 +111,17 @@ def test_wrong_gradients_an_unfit_spare_and_an_outage_cost_no_batch(cluster: Clu
     cluster.stop()
     assert not cluster.skipped()
     check(cluster, groups=3)
+
+
+def test_a_spare_shows_which_of_two_groups_is_wrong(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --spares 1 --coordinators 1 --set checks.sample_share=1"
+    cluster.launch(options, SCRIPT, cluster.out)
+    cluster.train(groups=2)
+    cluster.until("every host had joined", lambda: len(cluster.status()["hosts"]) == 3)
+    wrong = cluster.holder(1)
+    (cluster.out / f"{wrong}.subtle").touch()
+    assert cluster.until("it was caught", lambda: blamed_for_results(cluster)) == [wrong]
+    cluster.train(groups=2)
+    cluster.stop()
+    assert not cluster.skipped()
+    check(cluster, groups=2)

@@ -723,3 +723,34 @@ fn one_rank_whose_gradient_has_vanished_is_caught_at_once() {
         assert_eq!((skips(&commit(&mut world, 4)), caught(&world)), (vec![], vec![node]));
     }
 }
+
+/// Every host's passes are noisier than the tolerance.
+fn noisy(groups: u32, seed: u64, sample_share: f64) -> World {
+    let mut shape = all_needed(groups);
+    shape.spec.checks.sample_share = sample_share;
+    let mut world = World::new(shape, seed, Detail::Summary);
+    world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
+    commit(&mut world, 3);
+    world
+}
+
+#[test]
+fn noise_convicts_nobody_although_two_results_agree_by_chance() {
+    for (groups, seed) in [2, 3, 4].into_iter().flat_map(|it| (0..3).map(move |seed| (it, seed))) {
+        let mut world = noisy(groups, seed, 1.0);
+        (0..10).for_each(|_| assert_eq!(skips(&commit(&mut world, 10)), []));
+        assert_eq!(caught(&world), [], "{groups} groups, seed {seed}");
+    }
+}
+
+#[test]
+fn noise_gets_no_real_outlier_skipped() {
+    for flaw in [Flaw::Outlier, Flaw::FirstOfOutliers] {
+        for (groups, sample_share) in [(2, 0.0), (2, 1.0), (3, 0.0), (4, 0.0)] {
+            let mut world = noisy(groups, 0, sample_share);
+            world.inflict(Fault::BadBatch(GroupId(0), flaw), Duration::ZERO);
+            let skipped = Vec::from_iter((0..5).flat_map(|_| skips(&commit(&mut world, 4))));
+            assert_eq!((skipped, caught(&world)), (vec![], vec![]), "{flaw:?}, {groups} groups");
+        }
+    }
+}
