@@ -4,7 +4,7 @@ import shutil
 import subprocess
 import sys
 from contextlib import closing
-from signal import SIGINT, SIGKILL, SIGSTOP
+from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP
 
 import pytest
 
@@ -83,6 +83,20 @@ def test_the_same_command_takes_back_a_stop_that_was_cut_short(cluster: Cluster)
     cluster.train(groups=2)
     cluster.launcher.send_signal(SIGINT)
     cluster.finish(130)
+
+
+def test_a_job_does_not_take_back_a_stop_that_came_while_it_started(cluster: Cluster):
+    cluster.launch("", script := write_script(cluster))
+    cluster.train(groups=2)
+    cluster.stop()
+    (nodes := cluster.dir / "nodes.json").unlink()
+    cluster.launch("", script)
+    cluster.until("the coordinators ran", lambda: nodes.exists() and len(cluster.pids()) >= 3)
+    cluster.launcher.send_signal(SIGSTOP)
+    cluster.leader()
+    cluster.command("stop")
+    cluster.launcher.send_signal(SIGCONT)
+    cluster.finish()
 
 
 @pytest.mark.parametrize("has_launcher", [False, True])

@@ -13,7 +13,7 @@ use spareline_coordinator::{
 };
 use spareline_net::{Network, Role, Security};
 use spareline_node::{StopSignals, local::Port};
-use spareline_protocol::{Command, PlanChange, Refusal, RunSpec};
+use spareline_protocol::{Command, LogId, PlanChange, Refusal, RunSpec};
 
 use super::{
     args::Args,
@@ -48,6 +48,8 @@ pub struct Supervisor<'a> {
     has_trained: bool,
     /// Whether the log knows that the next hosts are a new job. None starts before that.
     is_announced: bool,
+    /// The beginning of the first term in which this job has seen its coordinators lead.
+    began_at: Option<LogId>,
 }
 
 /// How far Ctrl-C has got.
@@ -87,6 +89,7 @@ impl<'a> Supervisor<'a> {
             machine: Machine::new(nodes, client.clone(), false),
             script,
             is_announced: folder.is_new(),
+            began_at: None,
             folder,
             client,
             status: Status::default(),
@@ -197,11 +200,14 @@ impl<'a> Supervisor<'a> {
         }
         let is_accepted =
             self.status.state == State::Halted && self.folder.newly_accepts_divergence;
-        let command =
-            if self.args.resume || is_accepted { Command::Resume } else { Command::NewJob };
-        // A refusal means that an operator has just steered the run, which stands.
-        self.is_announced =
-            !matches!(self.client.command(command).await, Err(Error::Unavailable(_)));
+        let began_at = *self.began_at.get_or_insert(LogId { term: self.status.term, index: 0 });
+        let answer = if self.args.resume || is_accepted {
+            self.client.command(Command::Resume).await
+        } else {
+            // A refusal means that an operator has steered the run since this job began, which stands.
+            self.client.command_as_of(Command::NewJob, began_at).await
+        };
+        self.is_announced = !matches!(answer, Err(Error::Unavailable(_)));
     }
 
     /// Stops the run cleanly after Ctrl-C. Returns `None` once nothing is to be gained by waiting.

@@ -140,24 +140,30 @@ impl Client {
         let mut tries_left = if is_report { 1 } else { OVERTAKEN_MAX };
         loop {
             tries_left -= 1;
-            match self.issue(&command).await {
+            match self.issue(&command, None).await {
                 Err(Error::Refused(it)) if it.kind == RefusalKind::Overtaken && tries_left > 0 => {}
                 outcome => return outcome,
             }
         }
     }
 
+    /// Like [`Self::command`], for a command that counts as given at this place in the log. It is
+    /// refused if it has been overtaken since, and takes effect once however often this is called.
+    pub async fn command_as_of(&self, command: Command, seen: LogId) -> Result<(), Error> {
+        self.issue(&command, Some(seen)).await
+    }
+
     /// Sends copies of the command, all with the same place in the log, until one is answered.
     ///
     /// The leader answers a rewind only when hosts have read its target, which may take minutes. So
     /// that command is repeated for as long as there is a leader.
-    async fn issue(&self, command: &Command) -> Result<(), Error> {
+    async fn issue(&self, command: &Command, seen: Option<LogId>) -> Result<(), Error> {
         let is_rewind = matches!(command, Command::Plan(PlanChange::Rewind { .. }));
         let mut first = None;
         loop {
             let request = |status: &Status| {
-                let place =
-                    || (status.run_id.clone(), LogId { term: status.term, index: status.index });
+                let seen = seen.unwrap_or(LogId { term: status.term, index: status.index });
+                let place = || (status.run_id.clone(), seen);
                 let (id, seen) = first.get_or_insert_with(place).clone();
                 let issued = IssuedCommand { command: command.clone(), seen };
                 (Addressee { id, ..self.run.clone() }, AdminRequest::Command(issued))
