@@ -31,8 +31,8 @@ impl Command {
     /// Whether this command, were it to arrive after `later`, could undo it.
     pub fn is_overtaken_by(&self, later: &Self) -> bool {
         match (self, later) {
-            // Reading a rewind's target may take minutes, and a hold must not start that over.
-            (Self::Plan(PlanChange::Rewind { .. }), Self::Hold { .. } | Self::Stop) => false,
+            // The checkpoint that was pinned or chosen may be only in the store.
+            (Self::ForgetStore, Self::Plan(PlanChange::Pin(_) | PlanChange::Rewind { .. })) => true,
             // A script that fails halts the run even if it is to hold or stop at a later step.
             (Self::ScriptFailed(_), Self::Hold { .. } | Self::Stop) => false,
             // A new job leaves a hold as it is.

@@ -89,6 +89,7 @@ fn a_late_or_repeated_command_does_not_undo_a_later_one() {
         (hold, Command::Resume),
         (Command::Stop, Command::Resume),
         (rewind(10), Command::Resume),
+        (rewind(10), Command::Hold { after: Some(Step(1000)) }),
     ];
     let outcome = |world: &World| {
         let run = world.run_state().unwrap();

@@ -1,6 +1,6 @@
 use spareline_protocol::{Command, IssuedCommand, PlanChange, RefusalKind};
 
-use super::*;
+use super::{plan::save, *};
 
 fn issue(run_state: &RunState, command: Command) -> IssuedCommand {
     IssuedCommand { command, seen: run_state.log_id() }
@@ -33,6 +33,37 @@ fn a_late_resume_does_not_undo_an_ending_that_its_sender_had_not_seen() {
     append(&mut run_state, Entry::End(Ending::Stopped(Step(0))));
     assert_eq!(log(&mut run_state, &resume, Entry::Resume), Some(RefusalKind::Overtaken));
     assert!(run_state.ending().is_some());
+}
+
+#[test]
+fn a_late_command_does_not_discard_what_a_later_one_has_kept() {
+    let (rewind, pin) = (PlanChange::Rewind { to: Step(1) }, PlanChange::Pin(Step(1)));
+    for (earlier, later, entry) in [
+        (Command::Plan(rewind), Command::Stop, Entry::Hold { after: Step(2), then_stop: true }),
+        (Command::ForgetStore, Command::Plan(pin), Entry::Plan(pin)),
+    ] {
+        let mut run_state = training(false);
+        step(&mut run_state, 0);
+        save(&mut run_state);
+        let (earlier, later) = (issue(&run_state, earlier), issue(&run_state, later));
+        assert_eq!(log(&mut run_state, &later, entry), None);
+        let answer = run_state.settled_answer(&earlier).map(|it| it.map_err(|why| why.kind));
+        assert_eq!(answer, Some(Err(RefusalKind::Overtaken)), "{earlier:?}");
+    }
+}
+
+#[test]
+fn a_rewind_is_made_once_and_not_after_another_that_its_sender_had_not_seen() {
+    let mut run_state = training(false);
+    for _ in 0..2 {
+        step(&mut run_state, 0);
+        save(&mut run_state);
+    }
+    let copies = [1, 1, 2].map(|to| PlanChange::Rewind { to: Step(to) });
+    let copies = copies.map(|it| (issue(&run_state, Command::Plan(it)), Entry::Plan(it)));
+    let answers = copies.map(|(issued, entry)| log(&mut run_state, &issued, entry));
+    assert_eq!(answers, [None, None, Some(RefusalKind::Overtaken)]);
+    assert_eq!(run_state.steps().rewinds().0.len(), 1);
 }
 
 #[test]

@@ -116,7 +116,7 @@ fn the_stores_record_is_out_of_date_until_it_has_the_latest_rewind() {
 }
 
 #[test]
-fn a_rewind_is_refused_if_another_or_the_end_of_the_script_has_come_first() {
+fn a_rewind_is_refused_if_the_end_of_the_script_has_come_first() {
     let mut run_state = training(false);
     for _ in 0..2 {
         step(&mut run_state, 0);
