@@ -14,3 +14,7 @@ its successor agrees with the other side, so a script whose gradient depends on 
 
 **Cost.** A dispute takes two passes for each try, and at least two more tries and a resync if it needs a spare. With long steps that is over 30 s. A run of two groups without a spare now halts where it trained on. So does one whose machines
 each repeat themselves exactly, but differ by more than `checks.tolerance`. A noisy script pays for one retry. The log's format changes.
+
+**Attack.** Real runs of two groups with a check in every step trained on with bfloat16, BatchNorm, dropout, spectral normalization, a buffer that feeds the loss, and unseeded noise.
+A spare convicted the right one of two real hosts, whichever was wrong; one of those runs is now `test_a_spare_shows_which_of_two_groups_is_wrong`. With three groups, [noise convicted healthy hosts](noise-costs-hosts-and-batches.md), which is fixed.
+The row of `compare.rs` that now expects `Noise` is as strict: it still convicts nobody, and an outlier still does not commit on that finding alone. No sharded script was tried.

@@ -17,3 +17,6 @@ share of its norm is a hundred times below the step's mean for that rank.
 **Tests.** `a_machine_that_is_wrong_from_the_first_step_is_caught_and_no_other`, `one_rank_whose_gradient_has_vanished_is_caught_at_once`, `a_gross_error_soon_after_a_real_outlier_is_caught` and `outliers_widen_the_range_only_as_far_as_they_last`.
 
 **Cost.** Every real outlier now costs a pass, and not only the first. A lasting change of all norms by a factor of 1,000 is checked in seven steps, and not in one. A majority of machines that are wrong alike from step 1 still outvotes the rest.
+
+**Attack.** Real runs with heavy-tailed norms, and with gradients that are zero at first and in a fifth of the batches, lost nothing. With noise as well, [real outliers were skipped](noise-costs-hosts-and-batches.md), which is fixed.
+The audit's eleven `bad-batch` and `miscompute` cases passed three times each.

@@ -18,3 +18,8 @@ In every seed the simulator now delivers stray copies of answered commands and o
 accepts either order of a pin and an unpin that wait together.
 
 **Cost.** The protocol and the log's format change. A refusal takes a log entry. A command that races with a contrary one takes another round trip.
+
+**Attack.** Every passing refusal was traced, and no other is logged. A command that is given anew cannot take effect twice, since an equal command is looked for first. It can undo one that was confirmed while its client still waited, as
+either order is then right. That was wrong for a launcher's announcement, which [took back a stop](a-starting-job-takes-back-a-stop.md). A late rewind still took effect after a confirmed `hold` or `stop`, and a late `forget-store` after a pin (commands-a2).
+Both are now refused, and `a_late_command_does_not_discard_what_a_later_one_has_kept` failed before. The assertions about repeated rewinds are back, in `a_rewind_is_made_once_and_not_after_another_that_its_sender_had_not_seen`.
+The changed order in `refusals.rs` has the same three answers, of which one now waits for its log entry. `accept-loss` was only read, and is still not fenced.

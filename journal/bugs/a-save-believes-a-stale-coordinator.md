@@ -11,3 +11,5 @@ Ids: CONTROL-7.
 **Tests.** `only_a_leader_can_say_that_an_earlier_checkpoint_has_the_latest_state`.
 
 **Cost.** None.
+
+**Attack.** The original case was run again, and nothing else was tried.

@@ -10,4 +10,7 @@ Ids: CONTROL-5.
 
 **Tests.** `one_machine_that_trips_a_limit_on_spikes_gets_no_batch_skipped`.
 
-**Cost.** A real spike takes one more pass. Checks compare gradients, so a machine that gets only its loss wrong is not found.
+**Cost.** A real spike takes one more pass.
+
+**Attack.** A machine that got only its loss wrong still had every batch skipped (checks-a3). Hosts now report the loss of each pass, which changes the protocol, and after the checks each batch counts with its lower loss.
+`one_machine_whose_loss_is_wrong_gets_no_batch_skipped` fails without that. Such a machine is not evicted, since its gradients are confirmed. Its steps each take a check, and the logged loss includes its figure.

@@ -13,3 +13,5 @@ A command also carries the ID from the status that preceded it, so a late copy c
 **Tests.** `the_file_of_another_run_neither_reads_nor_changes_this_one`.
 
 **Cost.** The protocol changes. Two files written by hand with the same name, the same addresses and no `run_id` still mean whichever run is there.
+
+**Attack.** The code was read, and the original case was run again. Nothing new was found.

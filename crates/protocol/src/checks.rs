@@ -154,6 +154,8 @@ pub struct Passes {
     pub checks: Vec<(GroupId, PassOutcome)>,
     /// The groups whose streams have raised. No later batch of those could be read after a skip.
     pub unskippable: Vec<GroupId>,
+    /// The loss of each pass that has one, by the group whose batch it was. NaN counts as infinite.
+    pub losses: Vec<(GroupId, f32)>,
 }
 
 impl Passes {

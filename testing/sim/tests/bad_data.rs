@@ -754,3 +754,14 @@ fn noise_gets_no_real_outlier_skipped() {
         }
     }
 }
+
+#[test]
+fn one_machine_whose_loss_is_wrong_gets_no_batch_skipped() {
+    for groups in [2, 4] {
+        let mut world = start(all_needed(groups));
+        world.inflict(Fault::WrongLoss(holder(&world, "g1r0")), FOR_GOOD);
+        assert_eq!(skips(&commit(&mut world, 6)), []);
+        world.inflict(Fault::BadBatch(GroupId(0), Flaw::LossSpike), Duration::ZERO);
+        assert_eq!(skips(&commit(&mut world, 3)).len(), groups as usize);
+    }
+}

@@ -509,6 +509,8 @@ impl World {
             _ => 1.0,
         };
         let draw = crate::model::mix(self.now.as_nanos() as u64 ^ node.0 as u64) % 1000;
+        let is_spike =
+            flaw == Some(Flaw::LossSpike) || self.has(|it| *it == Fault::WrongLoss(node));
         let is_noisy = self.has(|it| *it == Fault::Noisy(node));
         let scale = if is_noisy { scale * (0.95 + draw as f64 / 1e4) } else { scale };
         let floats = floats.iter().map(|&word| f64::from(f32::from_bits(word)) * scale);
@@ -521,7 +523,7 @@ impl World {
             gradient: pack(&words, self.shape.ballast_bytes),
             summary,
             digest: slice.digest(),
-            loss: Some(if flaw == Some(Flaw::LossSpike) { 1e3 } else { 1.0 }),
+            loss: Some(if is_spike { 1e3 } else { 1.0 }),
             stop_asked_in,
         }
     }

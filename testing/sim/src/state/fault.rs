@@ -97,6 +97,8 @@ pub enum Fault {
     Scale(Node, i32),
     /// What the host reports of each pass is off by up to 5%, as with kernels that are very noisy.
     Noisy(Node),
+    /// The host's losses are far too large, and its gradients are right.
+    WrongLoss(Node),
     /// The group's next batch has this flaw for good.
     BadBatch(GroupId, Flaw),
     /// A shard on the node's disk goes bad.
@@ -164,6 +166,7 @@ impl Fault {
             | Self::MiscomputeAlike(node)
             | Self::Scale(node, _)
             | Self::Noisy(node)
+            | Self::WrongLoss(node)
             | Self::WrongSign(node)
             | Self::Rot(node)
             | Self::DiskFull(node)

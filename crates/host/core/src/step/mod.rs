@@ -197,6 +197,12 @@ impl CurrentStep {
         self.gradients.iter_mut().for_each(|it| it.note_outcome(group, purpose, outcome));
     }
 
+    pub fn on_loss(&mut self, group: GroupId, loss: f32) {
+        // Reports are compared, and a NaN would make each look new.
+        let loss = if loss.is_nan() { f32::INFINITY } else { loss };
+        self.gradients.iter_mut().for_each(|it| it.passes.losses.push((group, loss)));
+    }
+
     pub fn on_unskippable(&mut self, group: GroupId, purpose: Purpose) {
         self.on_outcome(group, purpose, PassOutcome::Raised);
         self.gradients.iter_mut().for_each(|it| it.passes.unskippable.push(group));

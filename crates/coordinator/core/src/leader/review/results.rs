@@ -165,6 +165,25 @@ pub fn checked(view: View, Check { of, by }: Check) -> Option<GroupResult> {
     result(view, by, |passes| passes.check_outcome(of))
 }
 
+/// The step's loss if each batch counts with the lowest that any group has got from it, so that one
+/// machine cannot raise it. It is `None` until every group has checked a batch.
+pub fn checked_loss(view: View) -> Option<f64> {
+    let mut lowest = BTreeMap::new();
+    for group in view.run_state.participants().iter() {
+        let mut has_checked = false;
+        for (rank, host) in view.members(group).enumerate() {
+            for &(of, loss) in &view.passes(host)?.losses {
+                has_checked |= of != group;
+                let known = lowest.entry((of, rank)).or_insert(loss);
+                *known = loss.min(*known);
+            }
+        }
+        has_checked.then_some(())?;
+    }
+    let sum: f64 = lowest.values().copied().map(f64::from).sum();
+    Some(sum / lowest.len() as f64)
+}
+
 /// What a group has made of a pass, once each of its ranks has reported it.
 fn result(
     view: View,
