@@ -17,4 +17,4 @@ each repeat themselves exactly, but differ by more than `checks.tolerance`. A no
 
 **Attack.** Real runs of two groups with a check in every step trained on with bfloat16, BatchNorm, dropout, spectral normalization, a buffer that feeds the loss, and unseeded noise.
 A spare convicted the right one of two real hosts, whichever was wrong; one of those runs is now `test_a_spare_shows_which_of_two_groups_is_wrong`. With three groups, [noise convicted healthy hosts](noise-costs-hosts-and-batches.md), which is fixed.
-The row of `compare.rs` that now expects `Noise` is as strict: it still convicts nobody, and an outlier still does not commit on that finding alone. No sharded script was tried.
+The row of `compare.rs` that now expects `Noise` is as strict: it still convicts nobody, and an outlier still does not commit on that finding alone.

@@ -18,5 +18,5 @@ share of its norm is a hundred times below the step's mean for that rank.
 
 **Cost.** Every real outlier now costs a pass, and not only the first. A lasting change of all norms by a factor of 1,000 is checked in seven steps, and not in one. A majority of machines that are wrong alike from step 1 still outvotes the rest.
 
-**Attack.** Real runs with heavy-tailed norms, and with gradients that are zero at first and in a fifth of the batches, lost nothing. With noise as well, [real outliers were skipped](noise-costs-hosts-and-batches.md), which is fixed.
+**Attack.** Real runs with heavy-tailed norms, and with gradients that are zero at first and in a fifth of the batches, lost nothing. Nor did a noisy FSDP2 run in which half of the batches give one rank no gradient. With noise as well, [real outliers were skipped](noise-costs-hosts-and-batches.md), which is fixed.
 The audit's eleven `bad-batch` and `miscompute` cases passed three times each.
