@@ -6,7 +6,7 @@ use spareline_coordinator::{
     admin::{Client, Error},
     status::{Checkpoints, Condition, Detail, State, Status},
 };
-use spareline_protocol::{PlanChange, Refusal, Step};
+use spareline_protocol::{LogId, PlanChange, Refusal, RefusalKind, Step};
 
 use super::checkpoint::{confirm_store, has_no_live_host, verify_without_hosts};
 use crate::{exit::Exit, options::Cluster, runtime};
@@ -54,6 +54,10 @@ pub enum Command {
         /// is for a job script that a scheduler may start again
         #[arg(long, conflicts_with_all = ["new_settings", "wait"])]
         if_stopped: bool,
+        /// With --if-stopped, for a job that has started the coordinators itself: a stop that was
+        /// given since then stands
+        #[arg(long, requires = "if_stopped")]
+        before_this_job: bool,
         #[command(flatten)]
         options: Options,
     },
@@ -149,6 +153,9 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                 let message = format!("the run will have {groups} groups after its next step");
                 options.send(Plan(PlanChange::Resize(groups)), &message, is_whole).await
             }
+            Command::Resume { before_this_job: true, options, .. } => {
+                announce_job(&options.cluster.client()?).await
+            }
             Command::Resume { if_stopped: true, options, .. } => {
                 options.send(NewJob, "the next hosts may go on after a stop", |_| true).await
             }
@@ -205,6 +212,16 @@ impl Options {
             }
             tokio::time::sleep(POLL_GAP).await;
         }
+    }
+}
+
+/// The job has started the coordinators, so a stop in the leader's term is younger, and stands.
+async fn announce_job(client: &Client) -> anyhow::Result<()> {
+    let term = client.current_status(Detail::Summary).await?.term;
+    match client.command_as_of(spareline_protocol::Command::NewJob, LogId { term, index: 0 }).await
+    {
+        Err(Error::Refused(why)) if why.kind == RefusalKind::Overtaken => Ok(()),
+        answer => Ok(answer?),
     }
 }
 
