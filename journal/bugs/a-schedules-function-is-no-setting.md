@@ -18,3 +18,8 @@ hyperparameters, and resets the trainers' counters. torchtitan's base rates foll
 **Cost.** A schedule that depends on the number of steps now needs `--new-settings` when that changes. So does, once, an earlier run that has a `LambdaLR`.
 The function is called about 2,300 times at the start. A replay across a change of the function's own code still differs and halts, after a warning that names the schedule.
 A recovery from the store with an unchanged recipe starts the schedule anew, since the new run has all of its steps before it.
+
+**Attack.** A function's [side effects](comparing-a-schedule-runs-its-side-effects.md) were run ahead of time. A replay could not rebuild a function whose length was a numpy integer or a keyword-only default.
+A run from the store went on with a `CosineAnnealingLR` that had ended, and could not tell another function from that of an earlier version's checkpoint. All are fixed.
+A run with a `LambdaLR` that 51cc3b88 had stopped was refused, and went on at the right rates with `--new-settings`. That flag stays: the earlier log cannot show whether the function is the same.
+In `a-restarted-host-has-another-schedule` only one host is left, so the last save waits out `final_save_s`, as CHECKPOINTS.md says. The case stops waiting before that.

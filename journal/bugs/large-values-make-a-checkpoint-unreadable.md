@@ -11,3 +11,5 @@ Ids: storage-5.
 **Tests.** `ValuesThatFitInNoHeader` in `python/tests/test_state.py`.
 
 **Cost.** None. Earlier shards load as before.
+
+**Attack.** The code was read and the original case was run again. Nothing broke.

@@ -16,5 +16,6 @@ into its own first tensor either. Replacing every buffer at the start was no opt
 **Tests.** The scripts with tables in `python/tests/test_state.py`, `OneTensorRegisteredTwice` and `RateInATensor`.
 
 **Cost.** A buffer that the script assigns to costs a comparison and a copy in each step. An earlier run of a model with one tensor under two
-names in one module is refused, and goes on by `--from-store`. One gap is left: a host that applies a step which it has not computed does not
-learn that the pass assigned to a buffer for the first time, and writes into the buffer's first tensor. That matters only if the script reads this very tensor again.
+names in one module is refused, and goes on by `--from-store`.
+
+**Attack.** A table that `on_step` leaves and returns to held. A replay of the first assignment, and a frozen parameter with `data` from a table, gave wrong weights, and [are fixed](a-restore-separates-what-shared-memory.md).

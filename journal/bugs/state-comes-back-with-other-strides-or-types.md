@@ -12,3 +12,5 @@ buffers that the script assigns to, and parameters that an update has given new 
 **Tests.** `ColumnMajorTensors` and `NumpyScalars` in `python/tests/test_state.py`.
 
 **Cost.** An earlier run whose `state` or `param_groups` begin with a numpy scalar needs `--new-settings` once, which changes no value. A tensor whose elements share memory, as after `expand`, comes back dense.
+
+**Attack.** Tensors that [shared memory](a-restore-separates-what-shared-memory.md) came back apart, and a named tuple as a plain one. Both are fixed, the second where the host has such a tuple in that place. [A `defaultdict`](a-defaultdict-comes-back-as-a-dict.md) is open.

@@ -10,4 +10,6 @@ Ids: scripts-7.
 
 **Tests.** `RateInATensor`, `OptimizerWithAPrivateFlag` and `test_an_optimizer_that_keeps_a_list_is_refused` in `python/tests/test_state.py`.
 
-**Cost.** An optimizer that fills a cache of numbers in its first step needs `skip_checks("optimizer-tensors")`. An object in `state` still loads itself, so if its `load_state_dict` replaces a tensor, other names for that tensor go stale.
+**Cost.** An optimizer that fills a cache of numbers in its first step needs `skip_checks("optimizer-tensors")`.
+
+**Attack.** An optimizer that counts [on its parameters or in a helper](more-of-an-updates-changes-were-not-saved.md) kept the trial's count, and [`load_state_dict` cut the script's aliases](a-restore-separates-what-shared-memory.md). Both are fixed.

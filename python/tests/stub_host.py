@@ -5,7 +5,7 @@ from collections.abc import Generator
 from queue import SimpleQueue
 from types import SimpleNamespace
 
-from spareline._native import Done, GroupMembers, Peer, Roster, Sum, Task
+from spareline._native import Bytes, Done, GroupMembers, Peer, Roster, Sum, Task
 from spareline.tcp_store import StoreServer
 
 
@@ -23,6 +23,8 @@ class StubRun:
         self.digest: int | None = None
         #: If not, the run ends as an operator's stop would end it.
         self.may_finish = True
+        #: If this is a list, it gets the sums, and the next host replays them from the start.
+        self.sums: list[Bytes] | None = None
 
     def connect(self, parameters, facts, steps, **_) -> SimpleNamespace:
         """Takes the place of `Connection`."""
@@ -70,7 +72,10 @@ class _Host:
 
     def _work(self, run: StubRun, steps: int) -> Generator[Task, Done, None]:
         yield Task.Prepare(0, 1, 1, 0, None, 0)
-        yield Task.Install(run.shards) if run.shards else Task.Seed()
+        yield Task.Install(run.shards) if run.shards and not run.sums else Task.Seed()
+        for step, total in enumerate(run.sums or [], 1):
+            yield Task.Digest()
+            yield Task.Apply(step, Sum([total], 1), 0.0, True, False, False)
         digest = (yield Task.Digest()).digest
         assert run.digest in (None, digest), "the state was not put together as it was saved"
         members, is_finished = GroupMembers(0, 0, []), False
@@ -84,6 +89,8 @@ class _Host:
                 steps, is_finished = step - 1, True
                 break
             done = yield Task.Exchange(alone(step))
+            if run.sums is not None:
+                run.sums.append(Bytes(bytes(memoryview(done.total))))
             applied = yield Task.Apply(step, Sum([done.total], 1), 0.0, True, True, True)
             assert applied.before == digest
             digest = applied.after

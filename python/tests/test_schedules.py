@@ -4,9 +4,10 @@ from functools import partial
 from itertools import count
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 import torch
-from torch.optim.lr_scheduler import LambdaLR
+from torch.optim.lr_scheduler import CosineAnnealingLR, LambdaLR
 
 import spareline
 from trainer_faults import change_settings, start_from_store, use_stub
@@ -46,12 +47,24 @@ def method(length: int):
     return module.factor
 
 
-def train(function, steps: int, *, by_hand: bool = False) -> SimpleNamespace:
+def numpy_integer(length: int):
+    return closure(np.int64(length))
+
+
+def keyword_only_default(length: int):
+    return lambda step, *, length=length: linear(step, length)
+
+
+def that_prints(length: int):
+    return lambda step: print(step) or linear(step, length)
+
+
+def train(function, steps: int, *, by_hand: bool = False, kind=LambdaLR) -> SimpleNamespace:
     """Gives the run, and the rates of the updates that this host has made."""
     model, rates = torch.nn.Linear(1, 1, bias=False), []
     torch.nn.init.zeros_(model.weight)
     optimizer = torch.optim.SGD(model.parameters(), 1.0)
-    scheduler = LambdaLR(optimizer, function)
+    scheduler = kind(optimizer, function)
     options = {"schedulers": [], "on_step": lambda _: scheduler.step()} if by_hand else {}
     run = spareline.Run(model, optimizer, state={"scheduler": scheduler}, **options)
     for _ in run.batches(lambda _: torch.randn(1), steps=steps):
@@ -62,14 +75,26 @@ def train(function, steps: int, *, by_hand: bool = False) -> SimpleNamespace:
     return SimpleNamespace(run=run, rates=rates)
 
 
-def test_a_resume_with_another_function_is_refused(stub):
-    train(closure(8), 2)
+@pytest.mark.parametrize("make", [closure, that_prints])
+def test_a_resume_with_another_function_is_refused(stub, make):
+    train(make(8), 2)
     with pytest.raises(spareline.BadInputError, match="the schedule of scheduler"):
-        train(closure(16), 4)
+        train(make(16), 4)
 
 
 @pytest.mark.parametrize("by_hand", [False, True])
-@pytest.mark.parametrize("make", [closure, keyword, attribute_of_a_global, method])
+@pytest.mark.parametrize(
+    "make",
+    [
+        closure,
+        keyword,
+        attribute_of_a_global,
+        method,
+        numpy_integer,
+        keyword_only_default,
+        that_prints,
+    ],
+)
 def test_a_replay_has_the_function_that_its_steps_had(stub, monkeypatch, make, by_hand: bool):
     change_settings(monkeypatch, train(make(8), 2, by_hand=by_hand).run, after=4)
     assert train(make(16), 6, by_hand=by_hand).rates == [6 / 8, 5 / 8, 12 / 16, 11 / 16]
@@ -84,6 +109,24 @@ def test_a_run_from_the_store(stub, monkeypatch, first_steps, length, steps, fir
     train(closure(8), first_steps)
     start_from_store(monkeypatch, stub)
     assert train(closure(length), steps).rates == [first_rate - n / length for n in range(steps)]
+
+
+@pytest.mark.parametrize(("length", "first_rate"), [(8, 6 / 8), (16, 1)])
+def test_a_run_from_a_store_that_has_no_record_of_the_function(
+    stub, monkeypatch, length, first_rate
+):
+    with monkeypatch.context() as patch:
+        patch.setattr("spareline.state.schedules.Schedules.describe", lambda _: [])
+        train(closure(8), 2)
+    start_from_store(monkeypatch, stub)
+    assert train(closure(length), 2).rates == [first_rate, first_rate - 1 / length]
+
+
+def test_a_run_from_the_store_does_not_climb_a_cosine_that_has_ended(stub, monkeypatch):
+    cosine = partial(CosineAnnealingLR, eta_min=0.25)
+    first = train(4, 4, kind=cosine).rates
+    start_from_store(monkeypatch, stub)
+    assert train(4, 4, kind=cosine).rates == pytest.approx(first, rel=1e-5)
 
 
 def test_a_function_that_counts_its_calls_is_refused(stub):

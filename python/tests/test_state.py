@@ -1,12 +1,17 @@
 """The state comes back as it was, and Spareline writes into nothing else of the script's."""
 
+from types import SimpleNamespace
+from typing import NamedTuple
+
 import numpy as np
 import pytest
 import torch
 from torch import nn
-from torch.nn.utils import prune
+from torch.nn.utils import parametrizations, prune
+from torch.optim.lr_scheduler import LambdaLR
 
 from spareline import BadInputError
+from stub_host import StubRun
 from test_plain_pytorch import STEPS, Script, stub_run  # noqa: F401
 
 SCRIPTS: list[type[Script]] = []
@@ -72,6 +77,29 @@ class BufferAssignedInAnEvaluation(BufferAssignedFromATable):
     def after_step(self, commit):
         with self.run.evaluating():
             self.assign(commit.step + 1)
+
+
+@supported
+class BufferFirstAssignedInTheSecondStep(BufferAssignedFromATable):
+    def assign(self, step):
+        if step > 1:
+            self.model.temperature = self.table[step % 3 - 1]
+
+
+@supported
+class FrozenParameterAssignedFromATable(Script):
+    def change_model(self, model):
+        self.table = torch.linspace(2, 0.5, 3)
+        model.scale = nn.Parameter(self.table[0], requires_grad=False)
+
+    def set_up(self):
+        self.options["on_step"] = self.on_step
+
+    def on_step(self, commit):
+        self.model.scale.data = self.table[commit.step % 2]
+
+    def loss(self, batch):
+        return super().loss(batch * self.model.scale)
 
 
 @supported
@@ -232,8 +260,205 @@ class OptimizerWithAPrivateFlag(Script):
         self.optimizer = self.Cautious(self.model.parameters(), lr=0.05)
 
 
+class WithOnStep(Script):
+    def set_up(self):
+        self.kept = {}
+        self.options |= {"state": {"kept": self.kept}, "on_step": self.on_step}
+
+    def on_step(self, commit) -> None: ...
+
+
+@supported
+class ScheduleThatSetsADropoutRate(Script):
+    def set_up(self):
+        self.scheduler = LambdaLR(self.optimizer, self.factor)
+        self.options["state"] = {"scheduler": self.scheduler}
+
+    def factor(self, step):
+        self.model[1].p = min(0.5, step / 10)
+        return 1.0
+
+    def step_schedulers(self, step):
+        self.scheduler.step()
+
+
+@supported
+class ScheduleThatFillsABuffer(ScheduleThatSetsADropoutRate):
+    def change_model(self, model):
+        model.register_buffer("temperature", torch.ones(()))
+
+    def factor(self, step):
+        self.model.temperature.fill_(1 + step)
+        return 1.0
+
+
+@supported
+class ScheduleThatNotesItsCalls(ScheduleThatSetsADropoutRate):
+    def change_model(self, model):
+        self.calls = []
+
+    def factor(self, step):
+        self.calls.append(step)
+        return 1.0
+
+    def result(self):
+        return super().result(), max(self.calls)
+
+
+@supported
+class ConfigUpdatedInOnStep(WithOnStep):
+    def change_model(self, model):
+        model.config = SimpleNamespace(scale=1.0)
+
+    def on_step(self, commit):
+        if commit.step == 2:
+            vars(self.model.config).update(scale=2.0)
+
+    def result(self):
+        return vars(self.model.config)
+
+
+@supported
+class ScalesOfALibrarysModuleInTheState(WithOnStep):
+    def set_up(self):
+        super().set_up()
+        self.kept["scales"] = self.model[0].scales = [1.0]
+
+    def on_step(self, commit):
+        self.kept["scales"][0] *= 0.9
+
+    def result(self):
+        return self.model[0].scales
+
+
+@supported
+class OptimizerThatCountsOnTheParameters(Script):
+    def set_up(self):
+        self.optimizer = Descent(self.model, self.direction)
+
+    def direction(self, parameter, _):
+        parameter.updates = getattr(parameter, "updates", 0) + 1
+        return parameter.grad / parameter.updates
+
+
+@supported
+class OptimizerThatChangesItsDefaults(OptimizerThatCountsOnTheParameters):
+    def direction(self, parameter, _):
+        self.optimizer.defaults["lr"] *= 0.99
+        return parameter.grad * self.optimizer.defaults["lr"]
+
+
+@supported
+class OptimizerWithOneCountForAllParameters(OptimizerThatCountsOnTheParameters):
+    def direction(self, parameter, state):
+        if parameter is (first := self.model[0].weight):
+            state.setdefault("count", torch.zeros(())).add_(1)
+        return parameter.grad / state.setdefault("count", self.optimizer.state[first]["count"])
+
+
+@supported
+class OptimizerThatKeepsTheGradientAsAnArray(OptimizerThatCountsOnTheParameters):
+    def direction(self, parameter, state):
+        before = torch.from_numpy(state.get("previous", parameter.grad.numpy()))
+        state["previous"] = parameter.grad.numpy()
+        return 2 * parameter.grad - before
+
+
+@supported
+class ModuleInTheStateThatKeepsTheGradient(Script):
+    def set_up(self):
+        self.kept = nn.Module()
+        self.kept.register_buffer("gradient", torch.zeros(4))
+        self.options["state"] = {"kept": self.kept}
+        self.optimizer.register_step_pre_hook(self.keep)
+
+    def keep(self, *_):
+        self.model[0].bias.grad.add_(self.kept.gradient)
+        self.kept.gradient = self.model[2].bias.grad
+
+
+@supported
+class ViewsThatOnStepMakes(WithOnStep):
+    def change_model(self, model):
+        model.register_buffer("shift", torch.ones(2))
+
+    def on_step(self, commit):
+        if commit.step == 1:
+            whole = self.kept["whole"] = torch.arange(4.0)
+            self.kept["odd"], self.model.shift = whole[1::2], whole[2:]
+        self.kept["whole"].mul_(0.9)
+
+    def result(self):
+        return super().result(), self.kept
+
+
+@supported
+class ObjectThatLoadsByAssigning(WithOnStep):
+    class Decay:
+        def __init__(self) -> None:
+            self.scale, self.shifts = torch.ones(()), [1.0]
+
+        def state_dict(self):
+            return {"scale": self.scale, "shifts": self.shifts}
+
+        def load_state_dict(self, saved):
+            self.scale, self.shifts = saved["scale"].clone(), saved["shifts"]
+
+    def set_up(self):
+        super().set_up()
+        decay = self.decay = self.options["state"]["decay"] = self.Decay()
+        self.shifts = decay.shifts
+        self.model.register_buffer("scale", decay.scale)
+
+    def on_step(self, commit):
+        self.decay.scale.mul_(0.9)
+        self.decay.shifts[0] *= 0.9
+
+    def loss(self, batch):
+        return super().loss(batch * self.model.scale + self.shifts[0])
+
+
+@supported
+class NamedTupleInTheState(WithOnStep):
+    class Range(NamedTuple):
+        low: float
+        high: float
+
+    def set_up(self):
+        super().set_up()
+        self.kept["range"] = self.Range(1.0, 2.0)
+
+    def on_step(self, commit):
+        self.kept["range"] = self.Range(0.9 * self.kept["range"].low, 2.0)
+
+    def result(self):
+        return self.kept
+
+
+@supported
+class RecurrentLayerThatRunsInOnStep(WithOnStep):
+    def change_model(self, model):
+        model[1].recurrent = parametrizations.weight_norm(nn.LSTM(4, 4), "weight_hh_l0")
+
+    def on_step(self, commit):
+        with torch.no_grad():
+            self.model[1].recurrent(torch.ones(2, 4))
+
+    def loss(self, batch):
+        return super().loss(self.model[1].recurrent(batch)[0])
+
+
 @pytest.mark.parametrize("script", SCRIPTS)
 def test_it_trains_as_in_plain_pytorch_across_a_change_of_host(script):
+    script.check_across_a_change_of_host()
+
+
+@pytest.mark.parametrize(
+    "script", [BufferFirstAssignedInTheSecondStep, ObjectThatLoadsByAssigning, ViewsThatOnStepMakes]
+)
+def test_it_trains_as_in_plain_pytorch_across_a_replay(script, monkeypatch):
+    (stub := StubRun()).sums = []
+    monkeypatch.setattr("spareline.run.Connection", stub.connect)
     script.check_across_a_change_of_host()
 
 
@@ -246,10 +471,14 @@ def test_it_trains_as_in_plain_pytorch_across_a_change_of_host(script):
         (lambda model: setattr(model, "activation", torch.tanh), "`activation` to a builtin"),
         (lambda model: setattr(model, "rows", [1, 2]), "`rows` to a list"),
         (lambda model: setattr(model, "mask", torch.ones(4)), "`mask` to a Tensor"),
+        (lambda model: model[0].weight.register_hook(torch.neg), "the hooks of a parameter"),
+        (lambda model: setattr(model[0].bias, "mean", torch.ones(4)), "`0.bias.mean` to a Tensor"),
+        (lambda model: model[0].scales.update(default=2.0), "what is in `0.scales`"),
     ],
 )
 def test_a_change_in_on_step_that_cannot_be_saved_is_refused(change, cause: str):
     script = Script()
+    script.model[0].scales = {"default": 1.0}
     script.options["on_step"] = lambda commit: commit.step == 2 and change(script.model)
     with pytest.raises(BadInputError, match=cause):
         script.train(STEPS)
@@ -260,4 +489,18 @@ def test_an_optimizer_that_keeps_a_list_is_refused():
     script.optimizer.norms = []
     script.optimizer.register_step_post_hook(lambda optimizer, *_: optimizer.norms.append(1.0))
     with pytest.raises(BadInputError, match=r"the values in `SGD\.norms`"):
+        script.train(STEPS)
+
+
+@pytest.mark.parametrize("first_step", [1, 3])
+def test_an_optimizer_that_counts_in_a_helper_is_refused(first_step: int):
+    def direction(parameter, state):
+        state["step"] = state.get("step", 0) + 1
+        script.optimizer.helper.count += state["step"] >= first_step
+        return parameter.grad
+
+    script = Script()
+    script.optimizer = Descent(script.model, direction)
+    script.optimizer.helper = SimpleNamespace(count=0)
+    with pytest.raises(BadInputError, match=r"the values in `Descent\.helper`"):
         script.train(STEPS)

@@ -7,7 +7,8 @@ The modes are the modules' `training` and the parameters' `requires_grad`.
 The metrics are there only if the loop has any. The first of them is the gradient's divisor. If the
 data is a stream, they end with room for its resume points.
 A flag is 1 where the backward pass reached the parameter. One that no group reached keeps
-`grad = None`, so that the optimizer skips it as it would in plain PyTorch.
+`grad = None`, so that the optimizer skips it as it would in plain PyTorch. It is
+`FLAG_WITH_NEWS` in place of 1 if the pass has assigned to a buffer, which a replay could not tell.
 
 The layout follows from the parameters' shapes alone, so every host of a lane has the same.
 """
@@ -20,6 +21,8 @@ from torch import Tensor, nn
 
 from spareline.tensors import local
 
+# Its mean over any number of groups is above 1.
+FLAG_WITH_NEWS = 1 << 20
 # CUDA kernels add in another order when a tensor is not aligned as a fresh one would be.
 _ALIGNMENT_FLOATS = 64
 _BUCKETS_WANTED = 32

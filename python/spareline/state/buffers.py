@@ -1,6 +1,6 @@
 """Buffers, such as a batch norm's statistics, which a forward pass changes before any commit."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import NamedTuple
 
@@ -39,7 +39,10 @@ class Buffers:
         self.committed: dict[str, Tensor] = {}
         #: The buffers that the script has assigned to, with the strides of the latest tensor.
         self.assigned: dict[str, Sequence[int]] = {}
+        #: Those that the warm-up pass has changed. Each host has seen how the script changes them.
+        self.busy: Collection[str] = ()
         self._own: dict[str, _Own] = {}
+        self._before_pass: dict[str, _Own] = {}
         for name, place in buffer_places(model).items():
             self.add(name, place, getattr(*place), getattr(*place))
 
@@ -69,11 +72,19 @@ class Buffers:
                 carried.split(self._sizes()), [as_bytes(now) for now in live]
             )
 
-    def commit(self, carried: Tensor) -> None:
-        """Takes the values that some host packed."""
+    def has_news(self) -> bool:
+        """Whether this pass has assigned to a buffer that the warm-up pass left alone."""
+        before = self._before_pass.items()
+        return not all(each.is_(getattr(*self.places[name])) for name, each in before)
+
+    def commit(self, carried: Tensor, *, has_news: bool = False) -> None:
+        """Takes the values that some host packed, after a pass that this one may not have run."""
         if self.committed:
             targets = [as_bytes(value) for value in self._committed()]
             torch_compat.foreach_copy_(targets, carried.split(self._sizes()))
+            for name in self.changed() if has_news else ():
+                if name not in self.busy and name not in self.assigned:
+                    self._own.pop(name, None)
             self.reset()
 
     def commit_live(self) -> None:
@@ -85,6 +96,8 @@ class Buffers:
     def reset(self) -> None:
         """Sets the live values to the committed ones."""
         self._write(self._committed())
+        quiet = ((k, getattr(*place)) for k, place in self.places.items() if k not in self.busy)
+        self._before_pass = {name: _Own(each, local(each)) for name, each in quiet}
 
     def changed(self) -> list[str]:
         """The names of the buffers whose live value is not the committed one."""

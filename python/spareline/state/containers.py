@@ -43,7 +43,35 @@ class Containers:
             loader.refill(mapping, content)
 
     def _objects(self) -> dict[str, Any]:
-        return dict(chain(*(_objects(each, str(i)) for i, each in enumerate(self._read()))))
+        return dict(chain(*(objects_in(each, str(i)) for i, each in enumerate(self._read()))))
+
+
+class OwnAttributes(Containers):
+    """Those attributes of an object in `state` that its `state_dict` has.
+
+    Its `load_state_dict` may assign others to them. But a script that is never interrupted does not
+    call that, and may know the first ones by other names.
+    """
+
+    def __init__(self, owner: Any, model: nn.Module) -> None:
+        saved = owner.state_dict()
+        parts = objects_in(saved, "") if isinstance(saved, Mapping | list | tuple) else ()
+        addresses = {_address(saved), *(_address(each) for _, each in parts)}
+        table = self._table = vars(owner)
+        self._keys = [key for key, value in table.items() if _address(value) in addresses]
+        self._load = owner.load_state_dict
+        super().__init__(lambda: [{key: table.get(key) for key in self._keys}], model)
+
+    def load_object(self, saved: Any) -> None:
+        self.note_assignments()
+        # A buffer of the model that is one of them too has the same content.
+        writable = {id(each) for each, _ in self._first.values()}
+        loader = _Loader(writable, set(map(_address, self._model.parameters())))
+        (before,) = self._read()
+        self._load(saved)
+        for key in self._keys:
+            if key in self._table:
+                self._table[key] = loader.overwrite(before[key], self._table[key])
 
 
 class _Loader:
@@ -53,15 +81,17 @@ class _Loader:
         self._taken = taken
 
     def refill(self, mapping: MutableMapping[Any, Any], saved: Mapping[Any, Any]) -> None:
-        items = [(key, self._overwrite(mapping.get(key), value)) for key, value in saved.items()]
+        items = [(key, self.overwrite(mapping.get(key), value)) for key, value in saved.items()]
         mapping.clear()
         for key, value in items:
             mapping[key] = value
 
-    def _overwrite(self, old: Any, new: Any) -> Any:
+    def overwrite(self, old: Any, new: Any) -> Any:
         """`old` with the content of `new` if that is possible, and otherwise `new`."""
         if isinstance(old, tuple) and isinstance(new, tuple):
-            return tuple(self._overwrite_items(old, new))
+            items = self._overwrite_items(old, new)
+            is_named = hasattr(old, "_make") and len(old) == len(new)
+            return old._make(items) if is_named else tuple(items)  # type: ignore[attr-defined]
         if old is new or id(old) not in self._writable:
             return new
         is_taken = _address(old) in self._taken
@@ -87,16 +117,16 @@ class _Loader:
         return old
 
     def _overwrite_items(self, old: Sequence[Any], new: Sequence[Any]) -> list[Any]:
-        return list(map(self._overwrite, chain(old, repeat(None)), new))
+        return list(map(self.overwrite, chain(old, repeat(None)), new))
 
 
-def _objects(holder: Any, path: str) -> Iterator[tuple[str, Any]]:
+def objects_in(holder: Any, path: str) -> Iterator[tuple[str, Any]]:
     """All that can be changed in place inside `holder`."""
     for key, value in holder.items() if isinstance(holder, Mapping) else enumerate(holder):
         if isinstance(value, Tensor | np.ndarray | list | dict):
             yield f"{path}[{key!r}]", value
         if isinstance(value, list | tuple | dict):
-            yield from _objects(value, f"{path}[{key!r}]")
+            yield from objects_in(value, f"{path}[{key!r}]")
 
 
 def _address(value: Any) -> int:

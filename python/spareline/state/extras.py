@@ -2,7 +2,7 @@
 
 import json
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Collection, Mapping, MutableMapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, MutableMapping, Sequence
 from typing import Any, NamedTuple
 
 import torch
@@ -12,8 +12,9 @@ from torch.optim import Optimizer
 from spareline import tree
 from spareline.errors import refusal
 from spareline.state.attributes import Attributes
-from spareline.state.containers import Containers
+from spareline.state.containers import Containers, OwnAttributes, objects_in
 from spareline.state.model import modules
+from spareline.state.optimizers import tensors_in
 from spareline.state.shard import Content, Shard
 from spareline.tensors import is_sharded
 
@@ -43,7 +44,6 @@ class Counters(dict[str, Any], CountsSteps):
 class _Holder(NamedTuple):
     save: Callable[[], object]
     load: Callable[[Any], object]
-    #: `None` for an object that loads itself.
     containers: Containers | None = None
 
 
@@ -57,6 +57,7 @@ class Extras:
     ) -> None:
         self._holders = {name: _holder(name, value, model) for name, value in state.items()}
         self._holders[ATTRIBUTES] = _holder(ATTRIBUTES, attributes, model)
+        self._objects = list(state.values())
         self._counting = [each for each in state.values() if isinstance(each, CountsSteps)]
         self.param_groups = [f"optimizer[{index}].param_groups" for index in range(len(optimizers))]
         for name, optimizer in zip(self.param_groups, optimizers, strict=True):
@@ -82,6 +83,19 @@ class Extras:
                 content.notes[path] = holder.containers.assigned
             contents[name] = content
         return contents
+
+    def holds(self, value: object) -> bool:
+        """Whether this very list or dict is in an entry."""
+        saved = [holder.save() for holder in self._holders.values()]
+        return any(each is value for _, each in objects_in(saved, ""))
+
+    def held_tensors(self) -> Iterator[Tensor]:
+        """Those of the entries. A `state_dict` may have only views or copies of an object's own."""
+        for content in self.read().values():
+            yield from content.tensors.values()
+        for each in self._objects:
+            own = list(each.buffers()) if isinstance(each, nn.Module) else []
+            yield from tensors_in([own, getattr(each, "__dict__", None)], depth=4)
 
     def can_change(self, name: str, content: Content) -> bool:
         """Whether an entry's initial values count as settings. Large ones are data instead."""
@@ -171,7 +185,11 @@ def _holder(name: str, value: Any, model: nn.Module) -> _Holder:
             "pass all optimizers as a list, as in Run(model, [first, second])",
         )
     if hasattr(value, "state_dict") and hasattr(value, "load_state_dict"):
-        return _Holder(value.state_dict, value.load_state_dict)
+        is_known = type(value).__module__.startswith(("torch.", "spareline."))
+        if is_known or not hasattr(value, "__dict__"):
+            return _Holder(value.state_dict, value.load_state_dict)
+        own = OwnAttributes(value, model)
+        return _Holder(value.state_dict, own.load_object, own)
     if isinstance(value, MutableMapping):
         containers = Containers(lambda: [value], model)
         return _Holder(lambda: value, lambda saved: containers.load([value], [saved]), containers)

@@ -223,6 +223,9 @@ class Inheritance:
                 nodes.append({"dict": kept | ours})
                 tensors |= found[1].tensors
             state.extras.load(name, Content(tensors, {path: nodes}), state.device)
+        # An earlier version has recorded no function.
+        if digests_in(named) and not theirs and not state.schedules.give_the_present_rates():
+            return "the schedule's function differs from the earlier run's"
         rates = [group.get("lr", 1) for it in self._heir.optimizers for group in it.param_groups]
         has_ended = self._heir.schedulers and all(it is not None and it <= 0 for it in rates)
         if has_ended or state.schedules.run_out(self._heir.last_step or 1):

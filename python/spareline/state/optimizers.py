@@ -2,6 +2,8 @@
 
 from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
+from functools import cache
+from types import SimpleNamespace
 
 import numpy as np
 import torch
@@ -9,6 +11,8 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from spareline.errors import refusal
+from spareline.heuristics import host_locals
+from spareline.script import is_scripts_own
 from spareline.state import digest
 from spareline.tensors import DTYPE_NAMES, storage_address
 
@@ -29,6 +33,8 @@ def unsaved_tensors(optimizer: Optimizer) -> dict[str, int]:
         attributes = {k: v for k, v in vars(each).items() if k not in _SAVED_ATTRIBUTES}
         if each.state is not optimizer.state:
             attributes["state"] = each.state
+        held = (vars(p).values() for group in each.param_groups for p in group["params"])
+        attributes["params"] = [it for values in held for it in values if type(it) is Tensor]
         for key, value in attributes.items():
             tensors = [t for t in tensors_in(value) if storage_address(t) not in trained]
             if tensors:
@@ -38,15 +44,27 @@ def unsaved_tensors(optimizer: Optimizer) -> dict[str, int]:
 
 
 def unsaved_values(optimizer: Optimizer) -> dict[str, str]:
-    """The same for the numbers in its lists, dicts and arrays."""
+    """The same for the numbers in its lists, dicts, arrays and helper objects."""
     return {
         f"{type(each).__name__}.{key}": repr(numbers)
         for each in with_wrapped(optimizer)
         for key, value in vars(each).items()
-        if key not in _SAVED_ATTRIBUTES
-        and isinstance(value, list | dict | set | deque | np.ndarray)
-        if value is not optimizer.param_groups and (numbers := list(_numbers_in(value)))
+        if key not in _SAVED_ATTRIBUTES and key not in host_locals
+        if value is not optimizer.param_groups and (numbers := list(_numbers_in(_inside(value))))
     }
+
+
+def _inside(value: object) -> object:
+    if isinstance(value, list | dict | set | deque | np.ndarray):
+        return value
+    kind: type = type(value)
+    return getattr(value, "__dict__", None) if _is_helper(kind) else None
+
+
+@cache
+def _is_helper(kind: type) -> bool:
+    is_own = kind is SimpleNamespace or is_scripts_own(kind.__module__)
+    return is_own and not hasattr(kind, "state_dict")
 
 
 def _numbers_in(value: object, depth: int = 3) -> Iterator[object]:

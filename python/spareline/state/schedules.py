@@ -6,6 +6,7 @@ to, such as the number of steps. With those, a replay can compute the rates of a
 """
 
 import json
+import math
 import random
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -20,7 +21,9 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import (
+    CosineAnnealingLR,
     LambdaLR,
+    LinearLR,
     MultiplicativeLR,
     OneCycleLR,
     PolynomialLR,
@@ -30,6 +33,7 @@ from torch.optim.lr_scheduler import (
 from spareline import torch_compat
 from spareline.heuristics import Check, unless_unreadable
 from spareline.state.digest import of_text
+from spareline.state.effects import HasEffectsError, without_effects
 from spareline.state.settings import Facts
 
 _Function = Callable[[int], Any]
@@ -39,6 +43,8 @@ _SAMPLED_STEPS = [*range(1000), *(int(1000 * 1.05**power) for power in range(143
 _SEARCH_DEPTH = 4
 _ARGUMENT_CHARACTERS_MAX = 1000
 _SETTING = "the schedule of "
+# The digest of a function that cannot be called ahead of time.
+_NO_VALUES = f"{of_text(''):016x}"
 
 
 class _Slot(NamedTuple):
@@ -56,6 +62,8 @@ class Schedules:
         self._slots: dict[str, list[_Slot]] = {}
         self._own: dict[str, str] = {}
         self._followed: dict[str, str] = {}
+        #: Whether a function may change more than the rate. `describe` finds that out.
+        self.have_effects = False
 
     def describe(self) -> Facts:
         """The settings of this script."""
@@ -67,6 +75,7 @@ class Schedules:
                 name = names.setdefault(text, f"{_SETTING}{entry}[{len(names)}]")
                 self._slots.setdefault(name, []).append(slot)
                 self._own[name] = self._followed[name] = text
+                self.have_effects |= json.loads(text)["digest"] == _NO_VALUES
         return list(self._own.items())
 
     def follow(self, named: Mapping[str, str]) -> None:
@@ -76,7 +85,8 @@ class Schedules:
             if text == self._followed[name]:
                 continue
             self._followed[name] = text
-            earlier = None if text == self._own[name] else _rebuild(slots[0].own, name, text)
+            ours = self._own[name]
+            earlier = None if text == ours else _rebuild(slots[0].own, name, text, ours)
             for scheduler, position, own in slots:
                 scheduler.lr_lambdas[position] = earlier or own
 
@@ -94,6 +104,18 @@ class Schedules:
                         _set_rate(group, base * function(scheduler.last_epoch))
                     torch_compat.note_last_rates(scheduler)
 
+    def give_the_present_rates(self) -> bool:
+        """Whether this script's functions can be those that have led to the present state."""
+        holders = (holder for _, holder in self._entries)
+        found = (each for it in holders for each in _schedulers(it, set(), into_chains=False))
+        for it in (each for each in found if isinstance(each, LambdaLR)):
+            for group, function in zip(it.optimizer.param_groups, it.lr_lambdas, strict=True):
+                for factor in [] if _has_state(function) else _values(function, [it.last_epoch]):
+                    rate = float(group["initial_lr"]) * factor if isinstance(factor, float) else -1
+                    if not math.isclose(rate, float(group["lr"]), rel_tol=1e-6):
+                        return False
+        return True
+
     def run_out(self, steps: int) -> bool:
         """Whether a schedule would end within this many more updates, and a new one would not."""
         holders = (holder for _, holder in self._entries)
@@ -103,7 +125,8 @@ class Schedules:
 
 def digests_in(named: Mapping[str, str]) -> set[str]:
     """Tells the schedules of two runs apart, however their optimizers divide the parameters."""
-    return {json.loads(text)["digest"] for k, text in named.items() if k.startswith(_SETTING)}
+    texts = (text for name, text in named.items() if name.startswith(_SETTING))
+    return {it if (digest := json.loads(it)["digest"]) == _NO_VALUES else digest for it in texts}
 
 
 def _set_rate(group: dict[str, Any], rate: Any) -> None:
@@ -118,8 +141,7 @@ def _runs_out(scheduler: Any, count: int, steps: int, start: int) -> bool:
     if isinstance(scheduler, SequentialLR):
         last, milestone = torch_compat.last_of_sequence(scheduler)
         return _runs_out(last, count, steps, start + milestone)
-    if isinstance(scheduler, OneCycleLR | PolynomialLR):
-        end = scheduler.total_steps if isinstance(scheduler, OneCycleLR) else scheduler.total_iters
+    if (end := _last_update(scheduler)) is not None:
         return steps <= start + end < count + steps
     if not isinstance(scheduler, LambdaLR) or not Check.SCHEDULE.is_on:
         return False
@@ -131,9 +153,18 @@ def _runs_out(scheduler: Any, count: int, steps: int, start: int) -> bool:
         updates = range(max(first - start, 1), first + steps - start)
         return any(not isinstance(it, float) or it <= 0 for it in _values(function, updates))
 
-    with _leaving_no_trace():
-        functions = [each for each in scheduler.lr_lambdas if not _has_state(each)]
-        return any(ends(each, count) and not ends(each, 0) for each in functions)
+    functions = [each for each in scheduler.lr_lambdas if not _has_state(each)]
+    return any(ends(each, count) and not ends(each, 0) for each in functions)
+
+
+def _last_update(scheduler: Any) -> int | None:
+    """Beyond it, one of PyTorch's schedules raises, stays at the rate 0, or rises again."""
+    if isinstance(scheduler, OneCycleLR):
+        return int(scheduler.total_steps)
+    if isinstance(scheduler, CosineAnnealingLR):
+        return int(scheduler.T_max)
+    falls_to_zero = isinstance(scheduler, LinearLR) and scheduler.end_factor == 0
+    return scheduler.total_iters if falls_to_zero or isinstance(scheduler, PolynomialLR) else None
 
 
 def _length(function: _Function) -> int | None:
@@ -195,19 +226,26 @@ def _describe(function: _Function, entry: str) -> str:
 
 
 def _digest(function: _Function) -> str:
-    with _leaving_no_trace():
-        values = _values(function, _SAMPLED_STEPS)
-        # The last bits of a cosine may depend on the machine's libraries.
-        texts = [f"{each:.7g}" if isinstance(each, float) else each for each in values]
+    values = _values(function, _SAMPLED_STEPS)
+    # The last bits of a cosine may depend on the machine's libraries.
+    texts = [f"{each:.7g}" if isinstance(each, float) else each for each in values]
     return f"{of_text(' '.join(texts)):016x}"
 
 
-def _values(function: _Function, steps: Iterable[int]) -> Iterator[float | str]:
-    for step in steps:
+def _values(function: _Function, steps: Iterable[int]) -> list[float | str]:
+    """There are none if the function changes something, as one does that sets a dropout rate."""
+
+    def value(step: int) -> float | str:
         try:
-            yield float(function(step))
+            return float(function(step))
         except Exception as error:  # A table of rates has an end.
-            yield type(error).__name__
+            return type(error).__name__
+
+    try:
+        with _leaving_no_trace():
+            return without_effects(lambda: list(map(value, steps)))
+    except HasEffectsError:
+        return []
 
 
 @contextmanager
@@ -226,7 +264,7 @@ def _leaving_no_trace() -> Iterator[None]:
             np.random.set_state(numpy)
 
 
-def _rebuild(own: _Function, name: str, text: str) -> _Function | None:
+def _rebuild(own: _Function, name: str, text: str, own_text: str) -> _Function | None:
     """A copy of this script's function with an earlier version's arguments, if that is the same."""
     earlier, callee = json.loads(text), _callee(own)
     wanted = earlier["function"]
@@ -237,8 +275,14 @@ def _rebuild(own: _Function, name: str, text: str) -> _Function | None:
             keywords = {k: v for k, v in earlier["arguments"].items() if "." not in k}
             function: _Function = partial(callee.__globals__[wanted], **keywords)
         else:
-            function = _with_arguments(own, earlier["arguments"], set())
-        if _digest(function) == earlier["digest"]:
+            # The others may be entries of the state, which have changed since and will again.
+            ours = json.loads(own_text)["arguments"]
+            other = {k: v for k, v in earlier["arguments"].items() if repr(ours.get(k)) != repr(v)}
+            function = _with_arguments(own, other, set())
+        as_it_began = (
+            function if is_hugging_faces else _with_arguments(own, earlier["arguments"], set())
+        )
+        if _digest(as_it_began) == earlier["digest"]:
             return function
     Check.SCHEDULE.warn(
         f"{name} had other code in the run's earlier steps, so a replay of those may differ",
@@ -255,7 +299,7 @@ def _arguments(holder: Any, names: set[str], depth: int) -> Iterator[tuple[str, 
     """The plain values that a function refers to, by their paths."""
     names = names | _names_in(holder)
     for key, value in _parts(holder, names).items():
-        if _is_plain(value):
+        if _is_plain(value := value.item() if isinstance(value, np.generic) else value):
             if len(json.dumps(value)) <= _ARGUMENT_CHARACTERS_MAX:
                 yield key, value
         elif depth > 1:
@@ -293,6 +337,7 @@ def _parts(holder: Any, names: set[str]) -> dict[str, Any]:
                 {name: holder.__globals__[name] for name in own}
                 | {name: cell.cell_contents for name, cell in cells}
                 | {str(index): each for index, each in enumerate(holder.__defaults__ or ())}
+                | (holder.__kwdefaults__ or {})
             )
         if not isinstance(holder, type | ModuleType | Tensor):
             table = holder if isinstance(holder, dict) else vars(holder)
@@ -306,7 +351,9 @@ def _with_arguments(holder: Any, arguments: Mapping[str, Any], names: set[str]) 
     parts, changed = _parts(holder, names), {}
     for key, value in parts.items():
         inner = {k.partition(".")[2]: v for k, v in arguments.items() if k.startswith(f"{key}.")}
-        if key in arguments and json.dumps(value, default=repr) != json.dumps(arguments[key]):
+        if key in arguments and isinstance(value, np.number):
+            changed[key] = type(value)(arguments[key])
+        elif key in arguments and json.dumps(value, default=repr) != json.dumps(arguments[key]):
             changed[key] = arguments[key]
         elif inner and (other := _with_arguments(value, inner, names)) is not value:
             changed[key] = other
@@ -322,7 +369,7 @@ def _with_arguments(holder: Any, arguments: Mapping[str, Any], names: set[str]) 
         code = holder.__code__
         cells = tuple(CellType(parts[name]) for name in code.co_freevars)
         function = FunctionType(code, holder.__globals__ | changed, None, positional, cells)
-        function.__kwdefaults__ = holder.__kwdefaults__
+        function.__kwdefaults__ = {name: parts[name] for name in holder.__kwdefaults__ or ()}
         return function
     other = copy(holder)
     (other if isinstance(other, dict) else vars(other)).update(changed)
