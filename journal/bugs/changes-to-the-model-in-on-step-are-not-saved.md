@@ -14,5 +14,5 @@ and so is a change of a module's submodules, parameters, hooks or names of buffe
 **Cost.** The refusal comes in the update, so that step has committed, and the run halts there. A harmless change, such as a hook that only logs, needs `skip_checks("model-changes")`.
 The comparison takes 5 ms for 500 modules, where it took 2 ms, in each update that runs the script's code.
 
-**Attack.** A plain assignment to a `config` is refused by the watch on variables. Six other changes gave wrong weights, and [are now saved or refused](more-of-an-updates-changes-were-not-saved.md).
+**Attack.** Six other kinds of change gave wrong weights, and [are now saved or refused](more-of-an-updates-changes-were-not-saved.md).
 A forward pass in `on_step` through an LSTM with weight norm was refused for PyTorch's own list of weights, and now trains as in plain PyTorch.

@@ -314,8 +314,8 @@ class ConfigUpdatedInOnStep(WithOnStep):
         if commit.step == 2:
             vars(self.model.config).update(scale=2.0)
 
-    def result(self):
-        return vars(self.model.config)
+    def loss(self, batch):
+        return super().loss(batch * self.model.config.scale)
 
 
 @supported

@@ -42,7 +42,8 @@ def export(lab, *where):
     if status != 0:
         return status, {}, {}
     with safe_open(path, "np") as file:
-        return 0, file.metadata(), {name: file.get_tensor(name) for name in file}
+        names = file.keys()
+        return 0, file.metadata(), {name: file.get_tensor(name) for name in names}
 
 
 def distance(a, b):
