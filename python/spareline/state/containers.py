@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping, MutableMapping, Sequence
+from inspect import isfunction
 from itertools import chain, repeat
 from typing import Any
 
@@ -90,8 +91,9 @@ class _Loader:
         """`old` with the content of `new` if that is possible, and otherwise `new`."""
         if isinstance(old, tuple) and isinstance(new, tuple):
             items = self._overwrite_items(old, new)
-            is_named = hasattr(old, "_make") and len(old) == len(new)
-            return old._make(items) if is_named else tuple(items)  # type: ignore[attr-defined]
+            fields = getattr(old, "__match_args__", ())
+            is_named = isfunction(type(old).__new__) and len(fields) == len(new) > 0
+            return type(old)(*items) if is_named else tuple(items)
         if old is new or id(old) not in self._writable:
             return new
         is_taken = _address(old) in self._taken

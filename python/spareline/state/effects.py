@@ -1,11 +1,12 @@
 """Calls a function of the script's only as far as that changes nothing."""
 
 import dis
+import operator
 import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache
-from types import CodeType, FrameType, ModuleType
+from types import CodeType, FrameType
 from typing import Any, TypeVar
 
 from torch import nn
@@ -53,9 +54,9 @@ def _stop_before_an_effect(frame: FrameType, event: str, callee: Any) -> None:
         if has_effects:
             raise HasEffectsError
     elif event == "c_call" and not _is_trusted(frame):
-        name, owner = callee.__name__, callee.__self__
+        name = callee.__name__
         is_in_place = name.endswith("_") and not name.endswith("__")
-        is_arithmetic = isinstance(owner, ModuleType) and owner.__name__ == "_operator"
+        is_arithmetic = callee is getattr(operator, name, None)
         if (name in _WRITERS or is_in_place) and not is_arithmetic:
             raise HasEffectsError
 
