@@ -29,6 +29,20 @@ GroupFactory(router)
 dist.init_process_group("nccl", store=dist.HashStore(), rank=0, world_size=2)
 mesh = DeviceMesh.from_group(dist.group.WORLD, "cuda")
 [subgroup] = router.subgroups()
+launched = threading.Event()
+
+
+def noting_launch(method):
+    def noted(*args):
+        result = method(*args)
+        launched.set()
+        return result
+
+    return noted
+
+
+# A call that blocks asks the second of these first, and any other returns.
+router.call, router._must_confirm = map(noting_launch, (router.call, router._must_confirm))
 
 
 def polled(work: dist.Work) -> None:
@@ -82,12 +96,20 @@ def has_raised(call, *, peer_joins: bool = False) -> bool:
             theirs.wait(group.allreduce([torch.full([4], torch.nan, device="cuda")]))
 
     abort = partial(router.abort, "a rank is lost")
-    (timer := threading.Timer(0.5, join_late if peer_joins else abort)).start()
+
+    def after_launch() -> None:
+        launched.wait()
+        time.sleep(0.5)
+        (join_late if peer_joins else abort)()
+
+    launched.clear()
+    (timer := threading.Thread(target=after_launch)).start()
     try:
         call(tensor)
     except (GroupBroken, UnavailableError):
         return True
     finally:
+        launched.set()
         timer.join()
         theirs.abort("the call is over")
     return False

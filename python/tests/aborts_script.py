@@ -3,6 +3,7 @@
 import os
 import signal
 import sys
+import time
 from pathlib import Path
 
 import torch
@@ -22,9 +23,13 @@ def add_up(step: int) -> None:
     total = torch.ones(1, device="cuda")
     if step == 3 and dist.get_rank() == 1 and not (out / "died").exists():
         torch.cuda.synchronize()
+        while where == "module" and not (out / "launched").exists():
+            time.sleep(0.01)
         (out / "died").touch()
         os.kill(os.getpid(), signal.SIGKILL)
     dist.all_reduce(total)
+    if step == 3:
+        (out / "launched").touch()
     with open(out / "sums", "a") as file:
         print(total.item(), file=file)
 
