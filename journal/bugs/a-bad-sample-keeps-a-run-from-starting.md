@@ -9,7 +9,7 @@ been skipped.
 
 **Fix.** A dataset or a batch function that raises there is asked for up to seven other batches. A host that has taken another batch
 leaves out the comparison of its warm-up gradient with other hosts'. If the step of `run.train` raises in the first warm-up pass of an
-unsharded model, it gets one other batch. A mistake in the script raises there too, and ends the process.
+unsharded model, and again on the same batch, it gets one other batch. A mistake in the script raises there too, or only once, and ends the process.
 
 **Tests.** `test_a_bad_sample_does_not_keep_a_host_from_warming_up`.
 

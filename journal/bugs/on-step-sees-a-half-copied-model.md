@@ -19,7 +19,7 @@ arrive within three steps or more, depending on its size. On a link that is too 
 state by what it reads from the weights, the group then returns only by a state transfer or with `partial_updates=True`, and a warning says so.
 
 **Attack.** The test fails without the fix. But the fix kept out a group whose `on_step` only steps a scheduler, as the documents offer.
-With 12 MB of state and large packets limited to 7 Mbit/s, the chunks always failed their digest, and the one piece was always too late.
+With 12 MB of state and large packets limited to 7 Mbit/s, the chunks always failed their digest, and the one piece was always too late. The group was still out after 170 s.
 Now a further attempt in chunks runs the callbacks, and ends each call where it first uses a weight or an optimizer's state
 (`training/half_copied.py`). That group was back after 43 s. `test_a_second_resync_in_chunks_runs_the_callbacks_until_they_reach_for_a_weight`
 fails without this. An optimizer's own `step` still runs on the partial model, because a resync in chunks cannot do without it.

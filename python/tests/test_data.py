@@ -108,14 +108,15 @@ def test_a_bad_sample_does_not_keep_a_host_from_warming_up(kind: type):
 def test_a_step_that_raises_on_the_warmups_batch_does_not_prevent_the_start(
     monkeypatch, tmp_path, is_stream: bool
 ):
-    def train(raises_always: bool) -> None:
+    def train(raises: str) -> None:
         model, seen = torch.nn.Linear(2, 1), []
         run = Run(model, torch.optim.SGD(model.parameters()))
 
         def step(batch: torch.Tensor) -> None:
             seen.append(batch)
             model(batch).sum().backward()
-            if raises_always or (run.is_warmup_pass and torch.equal(batch, seen[0])):
+            is_bad = run.is_warmup_pass and torch.equal(batch, seen[0])
+            if {"always": True, "once": len(seen) == 1, "on the first batch": is_bad}[raises]:
                 raise IndexError("a label is out of range")
             run.step()
 
@@ -124,7 +125,8 @@ def test_a_step_that_raises_on_the_warmups_batch_does_not_prevent_the_start(
 
     monkeypatch.setenv("SPARELINE_DIR", str(tmp_path))
     monkeypatch.setattr("spareline.run.Connection", (stub := StubRun()).connect)
-    with pytest.raises(IndexError):
-        train(raises_always=True)
-    train(raises_always=False)
+    for mistake in "always", "once":
+        with pytest.raises(IndexError):
+            train(mistake)
+    train("on the first batch")
     assert stub.step == 3
