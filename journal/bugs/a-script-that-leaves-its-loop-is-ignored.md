@@ -9,9 +9,12 @@ Ids: DATA-28, known-8.
 
 **Fix.** A host reports when it is told to go, and when its script closes the loop or handles a SIGTERM. If a host that has trained exits 0
 without any of that, its launcher has the run halted with the remedy. If the run has trained to its end meanwhile, the status is 1.
-One case is left: if the script is still in its own code after the `break` when the others finish, it cannot be told from a hung host. It is
-killed, and the job saves the model of the last step.
 
 **Tests.** `test_a_script_that_leaves_its_loop_by_itself_halts_the_run`, and the test after it.
 
 **Cost.** A script whose own SIGTERM handler is set only inside the loop, and exits 0 on a signal that its launcher has not had, halts the run.
+
+**Attack.** A script that was still in its own code after the `break` when the others finished was taken for a hung host. It was killed,
+possibly while it wrote the model, and the status was 0. Now a thread reports while the script is outside every loop that its latest batch came in
+(`training/whereabouts.py`). Its launcher then waits for it, for up to `user_code_s`, and the job fails. That needs the loop's source, and
+misses a script whose code after the `break` is inside a further loop. The failure is logged, so the same command writes the final model over the abandoned one.

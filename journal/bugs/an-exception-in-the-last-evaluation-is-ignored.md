@@ -13,3 +13,7 @@ however slowly it exits.
 **Tests.** `one_exception_stands_if_training_finishes_before_its_code_has_worked`, and the moment `evaluation` in `test_ending.py`.
 
 **Cost.** A passing outage in the last run of an evaluation's block fails the job.
+
+**Attack.** Only the leader's memory had the exception (ENDING-a1). After a restart of the coordinator during the save, both launchers exited 0.
+And after a status of 1, the same `spareline run` exited 0 without running anything. Launchers now put a standing exception into the log,
+with `EpilogueNews::Raised`, and remember their own for a new leader. See `test_an_exception_after_the_last_step_outlives_the_leader`.

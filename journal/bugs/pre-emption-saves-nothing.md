@@ -15,3 +15,8 @@ may exit 0 after a script that was killed in its save.
 
 **Cost.** Behind a wrapper, a script that ends by `os._exit(0)` counts as killed. A wrapper that gives the script another PID namespace, as
 a container does, must pass on signals and the status itself.
+
+**Attack.** SIGTERM was sent during the code after the loop. The launcher passed it on, and so killed a save that would have finished (ENDING-a2);
+it no longer does. A script whose own handler called `sys.exit(0)` in the save counted as done, so the job exited 0 with a torn model
+(ENDING-a3). A host now reports when that handler begins and returns, and an exit in between counts as a kill. Each has a test in
+`test_ending.py`. A handler that is set after the loop, or that only sets a flag on which the script exits 0, is not seen.

@@ -27,3 +27,9 @@ A launcher that falls silent is not replaced automatically, because its hosts ma
 **Cost.** The protocol and the log have changed. A trainer's takeover needs a restart and a restore, where it took seconds, and after the
 loss of the main group's whole machine it needs the command again. All machines stay until the save has ended. Each launcher asks for the
 status once a second, and less often beyond 500 hosts. A launcher that hears no leader for 60 s after its hosts have ended exits 1.
+
+**Attack.** A sharded main group was spread over two launchers, of which one was frozen. When the other rank was killed, the run was reopened
+although the first was still saving (ENDING-a4). The leader now allows another try only once every host of the main group is known to have ended.
+When the saver was killed and its mate's failed collective was reported first, the status was 1 in place of a retry (ENDING-a5). Such an error no longer
+counts as the script's, and is held back for 10 s so that the cause can arrive. Both tests in `test_ending.py` failed before.
+`spareline run` now gives up after 60 s without a leader once its hosts have ended, as `launch` does; that has no test.

@@ -113,14 +113,15 @@ def _is_on(name: str) -> bool:
 
 
 def watch_own_sigterm() -> None:
-    """A script that exits from its own handler has been pre-empted, and has not given up."""
+    """A script that exits from its own handler has been pre-empted, and is not done."""
     handler = signal.getsignal(signal.SIGTERM)
     is_ours = isinstance(getattr(handler, "__self__", None), Connection)
     if launcher.is_present() and _on_main_thread() and callable(handler) and not is_ours:
 
         def report_and_handle(number: int, frame: FrameType | None) -> None:
-            launcher.report("released")
+            launcher.report({"in_handler": True})
             handler(number, frame)
+            launcher.report({"in_handler": False})
 
         signal.signal(signal.SIGTERM, report_and_handle)
 

@@ -15,7 +15,7 @@ import sys
 import threading
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import cache
 from typing import Any
@@ -32,6 +32,8 @@ _DEVICE_FAULTS = re.compile(
     r"^(CUDA|HIP|cuDNN) (driver )?error(?!.*(device-side assert|out of memory))"
     r"|\b(NCCL|ECC|Xid|NVLink)\b|killed by signal|exited unexpectedly"
 )
+#: How an error begins that may only mean that another rank has gone.
+LATE_COLLECTIVE = "a collective failed after the loop had ended"
 _MESSAGE_CHARACTERS_MAX = 300
 # A trainer may enter a block in every step.
 _EVALUATED_EVERY_S = 10.0
@@ -104,6 +106,7 @@ def report_error(
         "during": None if _is_not_the_scripts(error) else during,
         "is_caught": is_caught,
         "block": block,
+        "is_from_a_peer": any(LATE_COLLECTIVE in str(it) for it in _causes(error)),
     }
     report({"error": fields})
 
@@ -143,11 +146,18 @@ class CrashReporter:
             report_error(error, during, is_caught=False, block=self.failed_block)
 
 
-def _is_not_the_scripts(error: BaseException | None) -> bool:
-    """Whether a device, a disk, a peer or Spareline has caused it. Libraries wrap exceptions."""
+def _causes(error: BaseException | None) -> Iterator[BaseException]:
+    """The error itself comes first. Libraries wrap exceptions."""
     seen = set()
     while error is not None and id(error) not in seen:
         seen.add(id(error))
+        yield error
+        error = error.__cause__ or error.__context__
+
+
+def _is_not_the_scripts(outermost: BaseException) -> bool:
+    """Whether a device, a disk, a peer or Spareline has caused it."""
+    for error in _causes(outermost):
         is_from_a_peer = type(error).__module__ == "torch.distributed"
         is_device_fault = isinstance(error, RuntimeError) and _DEVICE_FAULTS.search(str(error))
         is_disk_fault = isinstance(error, OSError) and error.errno in _DISK_FAULTS
@@ -155,7 +165,6 @@ def _is_not_the_scripts(error: BaseException | None) -> bool:
             return True
         if isinstance(error, SparelineError | SystemExit):
             return True
-        error = error.__cause__ or error.__context__
     return False
 
 

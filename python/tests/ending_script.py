@@ -2,6 +2,7 @@
 
 import atexit
 import os
+import signal
 import sys
 import time
 from pathlib import Path
@@ -15,6 +16,9 @@ from strikes import begin_save, strike
 out, kind, steps = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])
 if (out / f"broken.{os.environ['LOCAL_RANK']}").exists():
     raise RuntimeError("CUDA error: uncorrectable ECC error encountered")
+
+if kind == "handler":
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
 
 
 @atexit.register
@@ -66,6 +70,7 @@ def by_hand() -> tuple[spareline.Run, nn.Module]:
             step(batch)
             if run.is_main and run.current_step == 5:
                 break
+        linger()
     else:
         run.train(step, lambda _: torch.randn(8, 4), steps=None if kind == "early" else steps)
     return run, model

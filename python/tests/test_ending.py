@@ -17,12 +17,12 @@ from test_launchers import FOREVER, Machines, machines  # noqa: F401
 SCRIPT = Path(__file__).with_name("ending_script.py")
 KINDS = ("plain", "early", "fsdp", "huggingface", "lightning")
 STRIKES = [(kind, *it) for kind in KINDS for it in strikes.ALL]
-if "FULL_FAULTS" not in os.environ:
+IS_FULL = "FULL_FAULTS" in os.environ
+only_in_full = pytest.mark.skipif(not IS_FULL, reason="`make test-ending` runs it")
+if not IS_FULL:
     STRIKES = [
-        ("plain", "evaluation", "exception"),
         ("plain", "evaluation", "pause"),
         ("early", "in_save", "exception"),
-        ("fsdp", "in_save", "kill"),
         ("huggingface", "evaluation", "kill"),
         ("lightning", "evaluation", "kill"),
     ]
@@ -47,6 +47,7 @@ def test_the_saved_model_is_the_final_one(cluster: Cluster, kind: str, moment: s
     assert kind not in own or list(cluster.out.glob(own[kind])), "the trainer's last checkpoint"
 
 
+@only_in_full
 def test_a_job_that_is_lost_in_its_save_saves_when_it_is_started_again(cluster: Cluster):
     (slow := cluster.out / "slow").touch()
     cluster.launch("--groups 2 --coordinators 1", SCRIPT, cluster.out, "early", "6")
@@ -59,6 +60,7 @@ def test_a_job_that_is_lost_in_its_save_saves_when_it_is_started_again(cluster: 
     assert_final(cluster)
 
 
+@only_in_full
 def test_a_trainer_saves_again_after_a_rewind_to_the_same_last_step(cluster: Cluster):
     for steps, options in ("3", "--keep-last 9"), ("6", ""), ("6", "--rewind-to 3"):
         options += " --groups 2 --coordinators 1"
@@ -84,16 +86,23 @@ def test_a_run_without_an_end_fails_if_its_save_after_a_stop_is_killed(cluster: 
     assert "the code after the loop has not finished" in cluster.output()
 
 
-def begin_save(machines: Machines, *sizes: int) -> dict[str, subprocess.Popen]:  # noqa: F811
+def begin_save(
+    machines: Machines,  # noqa: F811
+    *sizes: int,
+    kind: str = "plain",
+    outage_s: int = 60,
+) -> dict[str, subprocess.Popen]:
     """Returns the launchers, once a host is in a save that lasts as long as the file `slow`."""
     (machines.out / "slow").touch()
-    machines.begin("groups=2", "min_groups=2", "timeouts.outage_s=3")
-    script = SCRIPT, machines.out, "plain", "6"
+    shape = ("groups=1", "hosts_per_group=2") if kind == "fsdp" else ("groups=2", "min_groups=2")
+    machines.begin(*shape, f"timeouts.outage_s={outage_s}")
+    script = SCRIPT, machines.out, kind, "6"
     launchers = {name: machines.add(name, size, *script) for name, size in zip("ab", sizes)}  # noqa: B905
     machines.until("it was saving", (machines.out / "model.pt").exists)
     return launchers
 
 
+@only_in_full
 def test_every_machine_stays_for_a_save_that_is_killed(machines: Machines):  # noqa: F811
     launchers = begin_save(machines, 1, 1)
     os.kill(int((machines.out / "savers").read_text()), SIGKILL)
@@ -102,11 +111,69 @@ def test_every_machine_stays_for_a_save_that_is_killed(machines: Machines):  # n
     assert torch.load(machines.out / "model.pt")
 
 
+@only_in_full
 def test_no_machine_succeeds_if_the_one_that_saves_is_lost(machines: Machines):  # noqa: F811
-    launchers = begin_save(machines, 1, 1)
+    launchers = begin_save(machines, 1, 1, outage_s=3)
     launchers.pop(machines.status()["end"]["awaited"][0].removesuffix("-0")).kill()
     assert [it.wait(PATIENCE_S) for it in launchers.values()] == [1], machines.output()
     assert "no launcher answers" in machines.output()
+
+
+def saver_and_mate(machines: Machines) -> list[str]:  # noqa: F811
+    saver = int((machines.out / "savers").read_text())
+    return sorted("ab", key=lambda it: saver not in machines.processes(it))
+
+
+def test_no_second_save_begins_while_the_first_may_go_on(machines: Machines):  # noqa: F811
+    launchers = begin_save(machines, 1, 1, kind="fsdp", outage_s=3)
+    saver, mate = saver_and_mate(machines)
+    machines.send(SIGSTOP, saver)
+    os.kill(*machines.processes(mate), SIGKILL)
+    machines.until(
+        "it had decided", lambda: launchers[mate].poll() or machines.status()["end"]["is_redone"]
+    )
+    assert launchers[mate].poll() == 1, machines.output()
+
+
+def test_a_rank_that_only_misses_its_mate_has_not_raised(machines: Machines):  # noqa: F811
+    launchers = begin_save(machines, 1, 1, kind="fsdp")
+    saver, _ = saver_and_mate(machines)
+    machines.send(SIGSTOP, saver)
+    os.kill(*machines.processes(saver), SIGKILL)
+    machines.until("its news had come first", lambda: machines.status()["end"]["failure"])
+    (machines.out / "slow").unlink()
+    machines.send(SIGCONT, saver)
+    assert [it.wait(PATIENCE_S) for it in launchers.values()] == [0, 0], machines.output()
+    assert torch.load(machines.out / "model.pt")
+
+
+def test_an_exception_after_the_last_step_outlives_the_leader(machines: Machines):  # noqa: F811
+    (machines.out / "exception.evaluation").touch()
+    launchers = begin_save(machines, 1, 1)
+    machines.launcher.kill()
+    machines.launcher.wait()
+    machines.launcher = machines._spawn("c0", *machines.launcher.args)
+    machines.until("the log had it", lambda: machines.status().get("end", {}).get("error"))
+    (machines.out / "slow").unlink()
+    assert [it.wait(PATIENCE_S) for it in launchers.values()] == [1, 1], machines.output()
+
+
+def test_a_launcher_that_is_told_to_go_lets_the_save_finish(machines: Machines):  # noqa: F811
+    (launcher,) = begin_save(machines, 2).values()
+    launcher.terminate()
+    machines.until("it had heard", lambda: "a second signal" in machines.output())
+    (machines.out / "slow").unlink()
+    assert launcher.wait(PATIENCE_S) == 0, machines.output()
+    assert torch.load(machines.out / "model.pt")
+
+
+def test_a_save_that_a_signal_handler_ends_has_not_finished(machines: Machines):  # noqa: F811
+    (launcher,) = begin_save(machines, 2, kind="handler").values()
+    os.kill(saver := int((machines.out / "savers").read_text()), SIGTERM)
+    machines.until("it had exited", lambda: not _is_running(saver))
+    (machines.out / "slow").unlink()
+    assert launcher.wait(PATIENCE_S) == 0, machines.output()
+    assert torch.load(machines.out / "model.pt")
 
 
 def test_nothing_else_on_its_machine_ends_a_save(machines: Machines):  # noqa: F811
@@ -126,25 +193,37 @@ def test_nothing_else_on_its_machine_ends_a_save(machines: Machines):  # noqa: F
     assert (machines.out / "savers").read_text() == str(saver)
 
 
-@pytest.mark.parametrize("how", ["exit", "break"])
+@pytest.mark.parametrize("how", ["exit", pytest.param("break", marks=only_in_full)])
 def test_a_script_that_leaves_its_loop_by_itself_halts_the_run(cluster: Cluster, how: str):
     cluster.launch("--groups 1 --spares 1 --coordinators 1", SCRIPT, cluster.out, how, FOREVER)
     cluster.finish(3)
     assert "hint: call run.stop()" in cluster.output()
 
 
-@pytest.mark.parametrize(("kind", "sign"), [("break", "call run.stop()"), ("raise", "my bug")])
+@pytest.mark.parametrize(
+    ("kind", "sign"),
+    [("break", "call run.stop()"), pytest.param("raise", "my bug", marks=only_in_full)],
+)
 def test_a_script_that_has_left_its_loop_counts_although_the_run_finishes_first(
     cluster: Cluster, kind: str, sign: str
 ):
     (linger := cluster.out / "linger.0").touch()
     cluster.launch("--groups 2 --min-groups 2 --spares 1", SCRIPT, cluster.out, kind, "9")
-    cluster.until("the others had saved", lambda: cluster.status().get("is_success"))
+
+    def have_saved() -> bool:
+        end = cluster.status().get("end", {})
+        return end.get("is_finished") and not end["awaited"]
+
+    cluster.until("the others had saved", have_saved)
     with pytest.raises(subprocess.TimeoutExpired):
         cluster.launcher.wait(5)
     linger.unlink()
     cluster.finish(1)
     assert sign in cluster.output()
+    (cluster.out / "model.pt").unlink()
+    cluster.launch("", SCRIPT, cluster.out, kind, "9")
+    cluster.finish()
+    assert_final(cluster)
 
 
 def test_a_terminal_that_is_full_ends_nothing(cluster: Cluster):

@@ -13,7 +13,7 @@ pub enum EpilogueNews {
     /// These hosts of the main group are still at work.
     Running(Vec<String>),
     /// These hosts of the main group have left their loops with the final weights, and have exited
-    /// with status 0.
+    /// with status 0. Once the log has that group as broken, any end of theirs counts.
     Done(Vec<String>),
     /// A host of this group has ended in any other way.
     Failed {
@@ -29,6 +29,8 @@ pub enum EpilogueNews {
         /// Whether a launcher asks that has seen the epilogue fail. If not, it has just started.
         is_retry: bool,
     },
+    /// The script has failed in its loop, or has left it, and that stands. This says how.
+    Raised(String),
 }
 
 /// The latest clean end of a run. It stays as it is when the run is resumed.
@@ -43,7 +45,7 @@ pub struct RunEnd {
     pub behind: Option<BTreeSet<String>>,
     /// The group whose epilogue counts.
     pub main_group: Option<GroupId>,
-    /// The hosts of that group that have not got through it.
+    /// The hosts of that group that may still be in it.
     pub awaited: BTreeSet<String>,
     /// The groups that have lost a host since. Their other ranks would wait for it for ever.
     pub broken: BTreeSet<GroupId>,
@@ -51,7 +53,7 @@ pub struct RunEnd {
     pub failure: Option<String>,
     /// Whether launchers are to try again after that failure.
     pub may_retry: bool,
-    /// How an epilogue has failed that is not awaited, such as another group's.
+    /// How else the script has failed, as in another group's epilogue or in the last evaluation.
     pub error: Option<String>,
     /// Whether the run has been reopened to run the epilogue again.
     pub is_redone: bool,

@@ -22,15 +22,14 @@ use tokio::sync::mpsc;
 use crate::{
     exit::Exit,
     machine::{
-        HOSTS_MAX, HostPlace, Machine, Node, Script, TICK, loopback_interfaces, machine_name,
+        HOSTS_MAX, HostPlace, Machine, Node, SILENCE_MAX, Script, TICK, loopback_interfaces,
+        machine_name, no_verdict,
     },
     options::Cluster,
     runtime::block_on,
 };
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a launcher whose hosts have ended waits for a leader. That is enough for a restart.
-const SILENCE_MAX: Duration = Duration::from_secs(60);
 
 /// Start this machine's hosts of a run, and restart each one that ends
 ///
@@ -132,17 +131,19 @@ async fn supervise(
     let mut polls = poll(client.clone());
     loop {
         machine.start_due(|_| true)?;
-        tokio::select! {
-            () = tokio::time::sleep(TICK) => {}
-            () = signals.next() => {
-                if std::mem::replace(&mut is_draining, true) {
-                    return Ok(Exit::Interrupted);
-                }
-                eprintln!("the hosts hand over their slots; a second signal kills them");
-                machine.drain();
-            }
-        }
+        let is_signalled = tokio::select! {
+            () = tokio::time::sleep(TICK) => false,
+            () = signals.next() => true,
+        };
+        // This comes first, because it learns which hosts have begun to save.
         let exits = machine.reap();
+        if is_signalled {
+            if std::mem::replace(&mut is_draining, true) {
+                return Ok(Exit::Interrupted);
+            }
+            machine.drain();
+            eprintln!("the hosts hand over their slots; a second signal kills them");
+        }
         // Only a status from after an exit can explain it.
         let is_fresh = !exits.is_empty() || machine.is_done();
         if is_fresh {
@@ -162,10 +163,7 @@ async fn supervise(
         } else if status.current || !machine.hosts().all(Node::has_ended) {
             heard_at = Instant::now();
         } else if heard_at.elapsed() > if is_draining { STATUS_TIMEOUT } else { SILENCE_MAX } {
-            bail!(
-                "the hosts have ended, but no leader says whether the run is saved\n\n\
-                 hint: start the coordinators, and look at `spareline status`"
-            );
+            return Err(no_verdict());
         }
     }
     if machine.has_run_stopped() {

@@ -8,13 +8,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{anyhow, bail};
+use anyhow::bail;
 use spareline_coordinator::status::{State, Status};
-use spareline_protocol::{Command, EpilogueNews, RunEnd, Timeouts};
+use spareline_protocol::{Command, EpilogueNews, RunEnd, Step, Timeouts};
 
 use super::{
     process::{Node, TICK},
-    report::ToLeader,
+    report::{Exception, ToLeader},
 };
 
 /// How long a host without the last step has to exit after the run has stopped. It may be hung, so
@@ -43,8 +43,10 @@ pub(super) struct Ending {
     is_pending: bool,
     /// The launcher has been told to go, and starts no more processes.
     pub is_draining: bool,
-    /// A host's script has failed in its loop after the run had stopped.
-    pub crash: Option<anyhow::Error>,
+    /// How a host's script has failed in its loop, or has left it, as the run was ending.
+    crash: Option<String>,
+    /// The latest exception between two steps, which a new leader does not know of.
+    raised_after: Option<(Step, String)>,
     /// A host whose script has ended by itself, for which the run has yet to halt.
     pub deserter: Option<String>,
 }
@@ -57,6 +59,16 @@ impl Ending {
     /// Whether the log has all of this machine's news, and the epilogue's outcome.
     pub fn is_settled(&self) -> bool {
         self.news.is_empty() && !self.is_pending && self.deserter.is_none()
+    }
+
+    pub fn note_crash(&mut self, host: &str, error: &Exception) {
+        let Some(step) = error.after() else { return };
+        let why = format!("the script has raised `{}` on {host} after step {step}", error.message);
+        if self.is_met() {
+            self.crash.get_or_insert(why);
+        } else {
+            self.raised_after = self.raised_after.take().max(Some((step, why)));
+        }
     }
 
     /// Takes in the leader's status. Call this before acting on the exits that it explains.
@@ -86,7 +98,7 @@ impl Ending {
         let is_own = self.found.replace(end.id).is_some_and(|found| found != end.id);
         (self.met, self.stopped) = (None, None);
         if let Some(why) = end.trouble().filter(|_| is_new) {
-            eprintln!("the code after the loop did not finish, and is run again: {why}");
+            eprintln!("the code after the loop is run again, because {why}");
         }
         for host in hosts.iter_mut().filter(|host| !host.is_leaving) {
             if is_new && is_own {
@@ -105,7 +117,13 @@ impl Ending {
     pub fn advance(&mut self, hosts: &mut [&mut Node], status: &Status, leader: &ToLeader) {
         let end = &status.end;
         if let Some((_, at)) = self.met {
-            hosts.iter_mut().for_each(|host| end_if_useless(host, status, at.elapsed()));
+            for host in hosts.iter_mut() {
+                let is_overdue = at.elapsed().as_secs_f64() > status.user_code_s;
+                if is_overdue && host.listing.alive && host.life.is_astray() {
+                    self.deserter.get_or_insert(host.name().into());
+                }
+                end_if_useless(host, status, at.elapsed());
+            }
         } else if status.is_finished {
             // The last save may need its disk.
             for host in hosts.iter_mut() {
@@ -119,13 +137,21 @@ impl Ending {
             self.deserter.take_if(|_| self.met.is_some() || status.is_finished && end.is_redone)
             && end.is_behind(&host)
         {
-            self.crash = Some(anyhow!(
-                "the script on {host} ended by itself, and the run has trained on\n\n\
-                 hint: call run.stop() in place of `break` or `sys.exit(0)`"
+            self.crash = Some(format!(
+                "the script on {host} left its loop by itself, and the run has trained on; \
+                 call run.stop() in place of `break` or `sys.exit(0)`"
             ));
         }
         let is_open = self.is_met() || status.state == State::Stopped;
         let mut news = if is_open { self.news_of(hosts, end) } else { Vec::new() };
+        // Only the log outlasts a leader, and tells the other launchers and the next job.
+        if self.is_met() && end.error.is_none() {
+            let last =
+                self.raised_after.as_ref().filter(|it| end.is_finished && it.0 == status.step);
+            let error = self.crash.as_ref().or(last.map(|it| &it.1));
+            let recurring = self.stopped.as_ref().and_then(|it| it.script_error.as_ref());
+            news.extend(recurring.or(error).cloned().map(EpilogueNews::Raised));
+        }
         let is_first_try = self.found == Some(end.id) && !status.is_success;
         let may_redo = status.state == State::Stopped && end.is_finished && status.is_finished;
         if is_open && may_redo && !end.is_pending() && !self.is_draining {
@@ -149,13 +175,15 @@ impl Ending {
             let own_group =
                 host.life.finished_in.filter(|&it| !end.is_finished || Some(it) != end.main_group);
             let group = if is_main { end.main_group } else { own_group };
-            let Some(group) = group.filter(|it| !end.broken.contains(it)) else { continue };
+            let Some(group) = group else { continue };
             let outcome = if self.found == Some(end.id) && !host.life.is_warm {
                 Some(Err((false, "ended with the job before this one".into())))
             } else {
                 host.epilogue_outcome()
             };
-            match outcome {
+            // Of a broken group the leader only needs to know who is gone.
+            let is_gone = host.has_ended() || outcome.is_some();
+            match if end.broken.contains(&group) { is_gone.then_some(Ok(())) } else { outcome } {
                 None if is_main => running.push(name),
                 Some(Ok(())) if is_main => done.push(name),
                 None | Some(Ok(())) => {}
@@ -178,26 +206,26 @@ impl Ending {
     /// Fails unless the run has stopped with its last step saved and, if it has finished, with its
     /// epilogue done and no exception standing.
     pub fn verdict(
-        &mut self,
+        &self,
         status: &Status,
         check_saved: fn(&Status) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         if let Some(stopped) = &self.stopped {
             check_saved(stopped)?;
         }
-        if let Some(why) = status.end.trouble() {
+        if let Some(why) = &status.end.failure {
             bail!(
                 "the run has ended, but the code after the loop has not finished: {why}\n\n\
                  hint: the steps are saved; fix the cause, and the same command gets to that code again"
             );
         }
-        if let Some(error) = self.stopped.as_ref().and_then(|it| it.script_error.as_ref()) {
-            return Err(anyhow!(
+        if let Some(error) = &status.end.error {
+            bail!(
                 "the run has stopped, but {error}\n\n\
                  hint: the steps are saved, but the code that raised never finished; fix it"
-            ));
+            );
         }
-        self.crash.take().map_or(Ok(()), Err)
+        Ok(())
     }
 }
 
@@ -220,7 +248,7 @@ fn end_if_useless(host: &mut Node, status: &Status, since_end: Duration) {
         end.broken.contains(&it) || Some(it) == end.main_group && end.failure.is_some()
     });
     // A script that has left its loop, or has raised there, is judged when it exits.
-    let has_raised = host.life.last_error.as_ref().is_some_and(|it| it.follows_a_step());
+    let has_raised = host.life.last_error.as_ref().is_some_and(|it| it.after().is_some());
     let is_behind = group.is_none() && end.is_behind(name) && !(host.life.has_left || has_raised);
     let is_straggler = is_behind && since_end > STRAGGLER_GRACE;
     // The leader may only have missed this launcher's news, which is now on its way.

@@ -39,6 +39,8 @@ pub use self::{
 
 /// Far more than one machine can hold, but a typo must not start a million interpreters.
 pub const HOSTS_MAX: u64 = 1024;
+/// How long a launcher whose hosts have ended waits for a leader. That is enough for a restart.
+pub const SILENCE_MAX: Duration = Duration::from_secs(60);
 const RESTART_AFTER_CRASH: Duration = Duration::from_millis(500);
 
 pub struct Machine {
@@ -163,9 +165,7 @@ impl Machine {
         }
         self.terminal.show_crash(node, exit);
         if let Some(error) = node.life.last_error.clone() {
-            if self.ending.is_met() && error.follows_a_step() {
-                self.ending.crash.get_or_insert(give_up(&name, exit));
-            }
+            self.ending.note_crash(&name, &error);
             if !node.is_leaving || self.ending.is_met() {
                 self.leader.tell(node.name(), &node.machine, node.has_joined_later(), error);
             }
@@ -242,7 +242,7 @@ impl Machine {
 
     /// Once the run has stopped and this machine is done, fails unless the job is a success.
     pub fn verdict(
-        &mut self,
+        &self,
         status: &Status,
         check_saved: fn(&Status) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
@@ -268,6 +268,14 @@ pub fn give_up(node: &str, exit: ExitStatus) -> anyhow::Error {
     anyhow!(
         "{node} has failed ({exit}), and restarting it would not help\n\n\
          hint: fix the error above; the same command then resumes the run"
+    )
+}
+
+/// The error with which a launcher ends after [`SILENCE_MAX`].
+pub fn no_verdict() -> anyhow::Error {
+    anyhow!(
+        "the hosts have ended, but no leader says whether the run is saved\n\n\
+         hint: start the coordinators, and look at `spareline status`"
     )
 }
 

@@ -28,6 +28,8 @@ use crate::exit::Exit;
 pub const TICK: Duration = Duration::from_millis(100);
 /// The exit status of `spareline.RestartRequired`: a healthy process must start over.
 pub(super) const RESTART_REQUIRED: i32 = 75;
+/// How long a rank whose collective has failed lets its mate's launcher report the cause.
+const MATE_GRACE: Duration = Duration::from_secs(10);
 
 pub struct Node {
     pub listing: Listing,
@@ -61,6 +63,7 @@ pub(super) struct Life {
     pub is_released: bool,
     pub has_left: bool,
     is_dismissed: bool,
+    is_in_handler: bool,
     /// The script's process, if the node's own is only a wrapper.
     script: Option<Pid>,
     has_exited_itself: bool,
@@ -68,6 +71,14 @@ pub(super) struct Life {
     pub doomed_ticks: u32,
     frozen_ticks: u32,
     exit: Option<ExitStatus>,
+    ended_at: Option<Instant>,
+}
+
+impl Life {
+    /// Whether the script is outside its loop, although nobody has told it to go.
+    pub fn is_astray(&self) -> bool {
+        self.has_left && !(self.is_released || self.is_dismissed)
+    }
 }
 
 enum ProcessState {
@@ -199,10 +210,16 @@ impl Node {
             match report {
                 Report::Warm => (self.life.is_warm, self.failing_since) = (true, None),
                 Report::Rank(rank) => set_rank(&mut self.command, rank),
-                Report::Finished(group) => self.life.finished_in = Some(group),
+                Report::Finished(group) => {
+                    (self.life.finished_in, self.life.is_in_handler) = (Some(group), false);
+                }
                 Report::Dismissed => self.life.is_dismissed = true,
                 Report::Wrapped(pid) => self.life.script = Pid::from_raw(pid.max(0)),
                 Report::Left => self.life.has_left = true,
+                Report::Returned => self.life.has_left = false,
+                Report::InHandler(is_in) => {
+                    (self.life.is_in_handler, self.life.is_released) = (is_in, true);
+                }
                 Report::Exiting => self.life.has_exited_itself = true,
                 Report::Released => self.life.is_released = true,
                 Report::Restart(reason) => self.life.restart_reason = Some(reason),
@@ -218,9 +235,11 @@ impl Node {
     }
 
     /// Asks the node to leave, and does not start it again. A host hands over its slot first.
+    /// One that is in the code after its loop is leaving already, and may be saving.
     pub fn retire(&mut self) {
         self.is_leaving = true;
         match self.trainer() {
+            Some(_) if self.life.finished_in.is_some() => {}
             // It fails only for a process that is gone already.
             Some(pid) => _ = kill_process(pid, Signal::TERM),
             None => self.state = ProcessState::Ended,
@@ -238,10 +257,16 @@ impl Node {
     /// How the script's code after its loop has ended, or `None` while the process runs. The error
     /// says whether the script failed by itself, and what became of the process.
     pub(super) fn epilogue_outcome(&self) -> Option<Result<(), (bool, String)>> {
-        let Life { exit, last_error, finished_in, .. } = &self.life;
+        let Life { exit, last_error, finished_in, is_in_handler, ended_at, .. } = &self.life;
         Some(match (exit, last_error) {
             _ if !self.has_ended() => return None,
-            (_, Some(error)) => Err((true, format!("has raised `{}`", error.message))),
+            _ if *is_in_handler => Err((false, "has ended in its handler of SIGTERM".into())),
+            (_, Some(error)) => {
+                if error.is_from_a_peer && ended_at.is_some_and(|at| at.elapsed() < MATE_GRACE) {
+                    return None;
+                }
+                Err((!error.is_from_a_peer, format!("has raised `{}`", error.message)))
+            }
             (Some(exit), _) if !exit.success() => {
                 let has_raised = exit.code().is_some_and(|code| code != RESTART_REQUIRED);
                 Err((has_raised, format!("has ended ({exit})")))
@@ -293,7 +318,7 @@ impl Node {
         self.listing.alive = false;
         // Both fail only for processes that are gone already.
         let _ = (kill_process_group(Pid::from_child(&child), Signal::KILL), child.kill());
-        self.life.exit = child.wait().ok();
+        (self.life.exit, self.life.ended_at) = (child.wait().ok(), Some(Instant::now()));
         self.life.exit
     }
 }

@@ -4,7 +4,7 @@ use std::{env, fs::File, io::Write};
 
 use serde::Deserialize;
 use spareline_coordinator::admin::Client;
-use spareline_protocol::{Command, GroupId, ScriptActivity, ScriptError};
+use spareline_protocol::{Command, GroupId, ScriptActivity, ScriptError, Step};
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -30,8 +30,12 @@ pub enum Report {
     Wrapped(i32),
     /// The script's interpreter is ending by itself.
     Exiting,
-    /// The script has ended between two steps without an exception. Its status is still to come.
+    /// The script is outside its loop between two steps. Its status is still to come.
     Left,
+    /// It has gone into that loop again.
+    Returned,
+    /// The script's own handler of SIGTERM begins, or has returned.
+    InHandler(bool),
 }
 
 /// See [`ScriptError`] for the fields.
@@ -46,11 +50,15 @@ pub struct Exception {
     block: Option<String>,
     /// Whether the process goes on.
     pub is_caught: bool,
+    /// Whether a collective has failed, as it does when another rank has gone.
+    #[serde(default)]
+    pub is_from_a_peer: bool,
 }
 
 impl Exception {
-    pub fn follows_a_step(&self) -> bool {
-        matches!(self.during, Some(ScriptActivity::After(_)))
+    /// The step that it follows, if it was raised between two.
+    pub fn after(&self) -> Option<Step> {
+        if let Some(ScriptActivity::After(step)) = self.during { Some(step) } else { None }
     }
 }
 

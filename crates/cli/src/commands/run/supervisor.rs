@@ -24,7 +24,7 @@ use super::{
 use crate::{
     commands::{checkpoint::verify_without_hosts, init, steer},
     exit::Exit,
-    machine::{HOSTS_MAX, Machine, Node, Script, TICK, give_up},
+    machine::{HOSTS_MAX, Machine, Node, SILENCE_MAX, Script, TICK, give_up, no_verdict},
     options::Cluster,
 };
 
@@ -166,7 +166,7 @@ impl<'a> Supervisor<'a> {
 
     async fn supervise(&mut self) -> anyhow::Result<Exit> {
         let mut signals = StopSignals::listen()?;
-        let mut stop = Stop::NotAsked;
+        let (mut stop, mut heard_at) = (Stop::NotAsked, Instant::now());
         while !(self.machine.is_done() && self.is_status_fresh) {
             self.start_due(if self.is_announced { |_| true } else { |node| !node.is_host() })?;
             let is_signalled = tokio::select! {
@@ -179,6 +179,11 @@ impl<'a> Supervisor<'a> {
             }
             self.poll().await?;
             self.announce().await;
+            if self.is_status_fresh || !self.machine.hosts().all(Node::has_ended) {
+                heard_at = Instant::now();
+            } else if heard_at.elapsed() > SILENCE_MAX {
+                return Err(no_verdict());
+            }
         }
         if !self.machine.has_run_stopped() {
             return Err(anyhow!(

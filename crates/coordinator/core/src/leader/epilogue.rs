@@ -23,13 +23,15 @@ impl EpilogueWatch {
     /// The log's record of the latest end, and what follows from the launchers' silence.
     pub fn run_end(&self, now: Now, run_state: &RunState) -> RunEnd {
         let mut end = run_state.run_end().clone();
-        let is_silent = |host: &&String| {
-            now > *self.heard_at.get(*host).unwrap_or(&self.since) + silence_max(run_state)
-        };
-        if let Some(host) = end.awaited.iter().find(is_silent) {
+        if let Some(host) = end.awaited.iter().find(|it| self.is_silent(now, run_state, it)) {
             end.failure.get_or_insert(format!("no launcher answers for {host}"));
+            end.may_retry = false;
         }
         end
+    }
+
+    fn is_silent(&self, now: Now, run_state: &RunState, host: &str) -> bool {
+        now > *self.heard_at.get(host).unwrap_or(&self.since) + silence_max(run_state)
     }
 
     /// The entry that logs the news, if the log lacks it.
@@ -46,9 +48,12 @@ impl EpilogueWatch {
                 let hosts = hosts.iter().filter(|&it| record.awaited.contains(it));
                 self.heard_at.extend(hosts.map(|it| (it.clone(), now)));
             }
-            // The epilogue runs in one place at a time.
-            EpilogueNews::Redo { .. } if self.run_end(now, run_state).is_pending() => {
-                return None;
+            // The epilogue runs in one place at a time. A rank may go on with it after its mate's end.
+            EpilogueNews::Redo { is_retry } => {
+                let may_go_on = |it: &String| *is_retry || !self.is_silent(now, run_state, it);
+                if record.awaited.iter().any(may_go_on) {
+                    return None;
+                }
             }
             _ => {}
         }

@@ -66,9 +66,11 @@ impl RunState {
                 if is_main && record.is_finished {
                     self.fail_epilogue(why, has_raised);
                 } else if is_main || has_raised {
-                    record.error.get_or_insert(why);
+                    let error = format!("the code after the loop has not finished: {why}");
+                    record.error.get_or_insert(error);
                 }
             }
+            EpilogueNews::Raised(why) => record.error = Some(why),
             EpilogueNews::Redo { is_retry } => {
                 record.retries = if is_retry { record.retries + 1 } else { 0 };
                 // The last step and a script's request to stop both stand, so no step can commit.
@@ -84,6 +86,7 @@ impl RunState {
         let record = &self.run_end;
         let is_news = match news {
             EpilogueNews::Running(_) => false,
+            EpilogueNews::Raised(_) => record.error.is_none(),
             EpilogueNews::Done(hosts) => hosts.iter().any(|it| record.awaited.contains(it)),
             // The other ranks of a group fail for the first one's sake.
             EpilogueNews::Failed { group, .. } => {
