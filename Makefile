@@ -29,7 +29,8 @@ CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 .PHONY: test test-rust test-python test-fakegpu test-mesh test-ending test-random test-torchtitan \
 	test-torchtitan-full test-deploy test-outside test-seeds test-model fuzz build extension wheel \
 	test-outside-pytorch test-fakegpu-full test-fakegpu-soak test-older-torch \
-	test-open-bugs test-fixed-bugs test-promises test-older-torch-short docs check lint licenses advisories format golden
+	test-open-bugs test-fixed-bugs test-promises test-promises-short test-older-torch-short \
+	docs check lint licenses advisories format golden
 
 test: build extension $(TORCHTITAN)/.ready
 	$(CARGO_TEST) --no-fail-fast
@@ -124,8 +125,14 @@ test-fixed-bugs: extension $(TORCHTITAN)/.ready
 PROMISE_SEEDS ?= 0..20
 test-promises: extension
 	cargo build --release --locked
-	SPARELINE_PROGRAM=$(TARGET)/release/spareline python testing/promises/check.py \
-		--seeds $(PROMISE_SEEDS) --jobs $$((($$(nproc) + 1) / 2))
+	status=0; for family in '' --family=machines --family=run --family=launch; do \
+		SPARELINE_PROGRAM=$(TARGET)/release/spareline python testing/promises/check.py $$family \
+			--seeds $(PROMISE_SEEDS) --jobs $$((($$(nproc) + 1) / 2)) || status=1; done; exit $$status
+
+# Four seeds with simulated hosts, in which only the bugs that are still open may break a promise.
+test-promises-short: $(VENV)/.ready
+	cargo build --release --locked
+	SPARELINE_PROGRAM=$(TARGET)/release/spareline python testing/promises/short.py
 
 # The audit from outside for PyTorch runs, on CPUs and on the fake GPU. Each run takes a few minutes.
 test-outside-pytorch: extension

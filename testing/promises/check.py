@@ -27,7 +27,7 @@ def seeds_of(text):
     return [seed for r in ranges for seed in (range(*r) if len(r) == 2 else r)]
 
 
-def run_seed(seed, folder, seconds, changes):
+def run_seed(seed, folder, seconds, changes, family):
     """Drives one seed in namespaces of its own. Returns None if the checker itself failed."""
     try:
         done = subprocess.run(
@@ -43,6 +43,7 @@ def run_seed(seed, folder, seconds, changes):
                     seconds,
                     "--plan",
                     changes,
+                    *(["--family", family] if family else []),
                 ]
             ),
             capture_output=True,
@@ -185,6 +186,11 @@ def main():
     parser.add_argument(
         "--seeds", default="0..20", help="as in 0..20,33; the last digit chooses the family"
     )
+    parser.add_argument(
+        "--family",
+        choices=sorted({*drive.FAMILIES, *drive.OTHER_FAMILIES}),
+        help="in place of the last digit's",
+    )
     parser.add_argument("--minutes", type=float, default=30, help="no seed begins after this time")
     parser.add_argument("--seconds", type=float, default=60, help="of faults in each seed")
     parser.add_argument(
@@ -206,7 +212,8 @@ def main():
     args = parser.parse_args()
     if args.inside:
         drive.drive(
-            args.inside, drive.plan_of(int(args.seeds), args.seconds) | json.loads(args.plan)
+            args.inside,
+            drive.plan_of(int(args.seeds), args.seconds, args.family) | json.loads(args.plan),
         )
         (args.inside / "verdict.json").write_text(
             json.dumps(judge.Judge(judge.load(args.inside)).run())
@@ -225,9 +232,9 @@ def main():
                 return
             folder = (args.keep.resolve() if args.keep else Path(temporary)) / str(seed)
             shutil.rmtree(folder, ignore_errors=True)
-            if verdict := run_seed(seed, folder, args.seconds, args.plan):
+            if verdict := run_seed(seed, folder, args.seconds, args.plan, args.family):
                 verdicts[seed] = verdict
-                show(f"seed {seed} ({drive.plan_of(seed, 0)['family']})", verdict)
+                show(f"seed {seed} ({drive.plan_of(seed, 0, args.family)['family']})", verdict)
             else:
                 failures.append(seed)
             for name in ("data", "old", "store") if args.keep else (".",):

@@ -46,6 +46,11 @@ def isolate(command):
     ]
 
 
+def machine_of(plan, host):
+    """Hosts have a machine each, unless the plan puts neighbours together."""
+    return f"m{int(host[1:]) // plan.get('machine_hosts', 1)}"
+
+
 def read_export(path):
     """The step that an exported file names, and a hash of its tensors."""
     data = Path(path).read_bytes()
@@ -318,6 +323,11 @@ class Cluster:
                 int(plan["step_s"] * 1000),
                 "--listen",
                 f"{self.ip[name]}:{HOST_PORT}",
+                *(
+                    ["--domain", "rack", "--machine", machine_of(plan, name)]
+                    if "machine_hosts" in plan
+                    else []
+                ),
             ], {}
         env = {
             "SPARELINE_NAME": name,

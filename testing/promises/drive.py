@@ -12,7 +12,9 @@ import sys
 import threading
 import time
 
-from cluster import HOST_PORT, HTTP_PORT, PORT, PROGRAM, Cluster, Relay, now
+import jobs
+
+from cluster import HOST_PORT, HTTP_PORT, PORT, PROGRAM, Cluster, Relay, machine_of, now
 
 FAMILIES = [
     "operators",
@@ -38,8 +40,14 @@ ORDERED = [
 ]
 
 
-def plan_of(seed, seconds):
-    rng, family = random.Random(seed), FAMILIES[seed % len(FAMILIES)]
+# These are drawn only when asked for, so that every seed keeps its family.
+OTHER_FAMILIES = ["machines", "run", "launch"]
+
+
+def plan_of(seed, seconds, family=None):
+    if family in ("run", "launch"):
+        return jobs.plan_of(seed, family)
+    rng, family = random.Random(seed), family or FAMILIES[seed % len(FAMILIES)]
     is_torch = family in ("pytorch", "pytorch-ends", "sharded") or (
         family in ("narrow", "long-steps") and rng.random() < 0.5
     )
@@ -119,6 +127,8 @@ def plan_of(seed, seconds):
         run["checkpoint_every_steps"] = 2
     if family == "operators" and rng.random() < 0.2:
         run |= {"pin_checkpoint_every_steps": 60, "checkpoint_every_steps": 20}
+    if family == "machines":
+        plan |= {"hosts": 4 * ranks + 2, "machine_hosts": 2, "store": rng.random() < 0.4}
     return plan
 
 
@@ -175,7 +185,7 @@ class Driver:
             "stop": 0.2 * slow,
             "bad": 0.5,
         }
-        weights = reads if self.calm.is_set() else reads | writes
+        weights = reads if self.calm.is_set() or self.plan.get("only_reads") else reads | writes
         verb = rng.choices(list(weights), list(weights.values()))[0]
         if how["only"] not in (None, c.leader()):
             how["limit"] = min(how["limit"], 1)  # A follower passes on nothing but the status.
@@ -449,6 +459,7 @@ class Driver:
             rng.sample(c.coordinators, len(c.coordinators) // 2 + 1),
             rng.choice(["kill", "pause", "cut"]),
         )
+        how = self.plan.get("majority_fault", how)
         for name in gone:
             c.cut([name]) if how == "cut" else getattr(c, how)(name)
         began, restores = now(), c.latest["restores"]
@@ -684,7 +695,7 @@ class Driver:
         c.restart_after = 2
 
     def one_disk_is_lost(self):
-        """Once every checkpoint on the disks has two copies again, any one disk may go, also without a store."""
+        """Once every checkpoint on the disks has two copies again, any one machine's disks may go, also without a store."""
         c = self.c
         if not self.settle() or self.plan["noisy"]:
             return
@@ -695,7 +706,8 @@ class Driver:
                 step: holders
                 for step in steps
                 if not (holders := c.copies_of(step)["holders"])
-                or min(map(len, holders.values())) < 2
+                or min(len({machine_of(self.plan, h) for h in hosts}) for hosts in holders.values())
+                < 2
             }
             return {
                 step: holders
@@ -704,8 +716,14 @@ class Driver:
             }
 
         if c.until(lambda: not short_of_copies(), 60, 1):
-            c.swap_disk(victim := self.rng.choice(c.hosts), self.rng.choice(["empty", "old"]))
-            c.start(victim)
+            machine, kind = (
+                machine_of(self.plan, self.rng.choice(c.hosts)),
+                self.rng.choice(["empty", "old"]),
+            )
+            c.kill(*(victims := [h for h in c.hosts if machine_of(self.plan, h) == machine]))
+            for victim in victims:
+                c.swap_disk(victim, kind)
+            c.start(*victims)
             self.settle()
             c.until(lambda: not short_of_copies(), 60, 1)
         c.note("copies", short=short_of_copies(), status=c.latest)
@@ -943,6 +961,7 @@ class Driver:
             time.sleep(max(0, c.last_death + 16 - now()))
             c.terminate(*c.hosts)
         elif ending != "steps":
+            c.until(c.is_whole, self.patience)  # The status of a held run names no worker.
             c.order(caller := self.rng.choice(c.workers()), ending[4:])
             if ending.endswith("freeze"):
                 time.sleep(10)
@@ -1109,11 +1128,12 @@ class Driver:
         rounds |= {
             self.held_amid_faults: 2,
             self.stop_amid_faults: 2.5,
-            self.one_disk_is_lost: 1 if plan["store"] else 5,
+            self.one_disk_is_lost: 1 if plan["store"] and plan["family"] != "machines" else 5,
             self.evaluation: 0.5,
         }
         end = now() + plan["seconds"]
-        while now() < end:
+        listed = [getattr(self, name) for name in plan.get("rounds", [])]
+        while listed or now() < end:
             c.heal()
             self.calm.clear()
             time.sleep(rng.uniform(0.5, 6 if self.is_torch else 3))
@@ -1123,7 +1143,9 @@ class Driver:
                 and c.latest["roles"].get(self.bad_disk) in ("follower", "leader")
             ):
                 self.bad_disk = None
-            chosen = rng.choices(list(rounds), list(rounds.values()))[0]
+            chosen = (
+                listed.pop(0) if listed else rng.choices(list(rounds), list(rounds.values()))[0]
+            )
             c.note("round", name=chosen.__name__)
             chosen()
         c.heal()
@@ -1131,7 +1153,7 @@ class Driver:
 
 
 def drive(folder, plan):
-    driver = Driver(folder, plan)
+    driver = (jobs.Scheduler if plan.get("launcher") else Driver)(folder, plan)
     try:
         driver.run()
     finally:

@@ -10,6 +10,8 @@ from pathlib import Path
 
 import replay
 
+from cluster import machine_of
+
 IDS = [f"B{i}" for i in range(1, 19)] + [f"D{i}" for i in range(1, 76)]
 
 
@@ -386,12 +388,14 @@ class Judge:
                 whole = Counter(
                     (name.split(".")[0], name.split("-of-")[1])
                     for name, hosts in holders.items()
-                    if len(hosts) >= 2
+                    if len({machine_of(self.plan, host) for host in hosts}) >= 2
                 )
                 ranks = {rank for (rank, chunks), count in whole.items() if count == int(chunks)}
                 self.check(
                     "B4",
-                    len(ranks) == self.plan["run"]["hosts_per_group"],
+                    len(ranks) == self.plan["run"]["hosts_per_group"]
+                    # A save that meets a rewind returns its target, which retention may have left to the store.
+                    or (step < floor and is_same_state and step in e["value"]["in_store"]),
                     e,
                     f"step {step} has {holders}",
                 )
@@ -883,7 +887,10 @@ class Judge:
         garbage = " D71" * bool(self.kinds["garbage"])
         for e in self.kinds["closed"]:
             self.check("D15" + garbage, not e["crashes"], e, str(e["crashes"][:2]))
+        # `jobs` asks more of a launcher's status.
         for e in self.kinds["exit"]:
+            if e["node"][0] == "h" and self.plan.get("launcher"):
+                continue
             self.check(
                 "D15",
                 e["code"] in ((0, 1, 75, -9, -15) if e["node"][0] == "h" else (0, -15)),
@@ -952,6 +959,62 @@ class Judge:
                 )
             if e["how"] == "steps":
                 self.check("D56", self.updates == self.plan["steps"], e, f"{self.updates} updates")
+
+    def jobs(self):
+        """What docs/PYTORCH.md says under "The end of a job"."""
+        for e in self.kinds["job"]:
+            what, codes = e["what"], e["codes"]
+            is_trained = self.committed.before(e["t"]) >= self.plan["steps"]
+            model = {int(rank): "".join(text.split()) for rank, text in e["model"].items()}
+            final = {
+                rank: it for (step, rank), it in self.slices.items() if step == self.plan["steps"]
+            }
+            if 0 in codes and (is_trained or what not in ("terminate", "stop")):
+                self.check(
+                    "D68 B18",
+                    final and model == final,
+                    e,
+                    f"after {what} the statuses are {codes}, and the saved model is {model}, not {final}",
+                )
+            # An order may stay unused, as when the other group lacks the final weights.
+            has_failed = what in ("three kills", "an exception", "an exit") and not e["unused"]
+            is_interrupted = what == "terminate" and self.plan["launcher"] == "run"
+            wanted = 130 if is_interrupted else int(has_failed)
+            if what not in ("kill", "a kill of the launchers"):
+                self.check(
+                    "D68",
+                    set(codes) == {wanted},
+                    e,
+                    f"after {what} the statuses are {codes}",
+                )
+        if self.kinds["job"]:
+            self.check(
+                "D55 D56",
+                self.is_final and self.updates == self.plan["steps"],
+                self.kinds["job"][-1],
+                f"{self.updates} updates",
+            )
+            exported = [e["value"][0] for e in self.done("export")]
+            self.check(
+                "D56 B18",
+                exported == [self.plan["steps"]],
+                self.kinds["job"][-1],
+                f"the store exports the steps {exported}",
+            )
+        for e in self.kinds["copy"]:
+            self.check(
+                "D21 B18",
+                not e["changed"],
+                e,
+                f"a copy of the run's folder changed {e['changed']} in the original's store",
+            )
+            # A copy that names the original's store is refused as bad input.
+            self.check(
+                "D68",
+                e["code"] == (0 if self.plan["is_store_inside"] else 2),
+                e,
+                f"the copy ended with status {e['code']}",
+            )
 
     def epilogue(self):
         for e in self.beyond:
@@ -1027,6 +1090,7 @@ class Judge:
         self.exports(self.training())
         self.rounds()
         self.the_end()
+        self.jobs()
         self.epilogue()
         figures = {
             "steps": len(self.log),

@@ -35,9 +35,9 @@ def note(kind, **fields):
     )
 
 
-def is_ordered(what):
+def is_ordered(what, who=NAME):
     try:
-        os.unlink(f"{FOLDER}/orders/{NAME}.{what}")
+        os.unlink(f"{FOLDER}/orders/{who}.{what}")
     except FileNotFoundError:
         return False
     return True
@@ -133,6 +133,28 @@ def train_step(batch):
                     os.kill(os.getpid(), then)
 
 
+def strike(who):
+    if any(is_ordered(what, who) for what in ("die", "die-again", "die-once-more")):
+        os.kill(os.getpid(), signal.SIGKILL)
+    if is_ordered("freeze", who):
+        os.kill(os.getpid(), signal.SIGSTOP)
+    if is_ordered("raise", who):
+        raise ValueError("the save has failed")
+    if is_ordered("exit", who):
+        sys.exit(7)
+    if is_ordered("linger", who):
+        time.sleep(8)
+
+
+def save():
+    """Each rank of the main group writes its weights' hash in two halves. The last rank may be struck between them."""
+    with open(f"{FOLDER}/model.{RANK}", "w", buffering=1) as file:
+        file.write(weights()[:8] + "\n")
+        if RANK == RANKS - 1:
+            strike("main")
+        file.write(weights()[8:] + "\n")
+
+
 def shard(model):
     from torch.distributed.device_mesh import init_device_mesh
     from torch.distributed.fsdp import fully_shard
@@ -170,3 +192,5 @@ except spareline.RunExit as leaving:
     note("run-exit", reason=str(leaving.reason))
     raise
 note("finished", weights=weights(), is_main=run.is_main)
+if PLAN.get("launcher"):
+    save() if run.is_main_group else strike("other")
