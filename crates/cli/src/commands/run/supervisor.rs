@@ -204,6 +204,12 @@ impl<'a> Supervisor<'a> {
         let answer = if self.args.resume || is_accepted {
             self.client.command(Command::Resume).await
         } else {
+            if self.status.state == State::Stopped && self.status.is_finished {
+                eprintln!(
+                    "the run has finished; it trains on only with more steps, a changed script, \
+                     other arguments or --resume"
+                );
+            }
             // A refusal means that an operator has steered the run since this job began, which stands.
             self.client.command_as_of(Command::NewJob, began_at).await
         };
