@@ -130,7 +130,7 @@ impl Director {
         stage: &mut Stage,
         mut decide: impl FnMut(&mut Pending, &Stage) -> Verdict,
     ) -> anyhow::Result<()> {
-        let mut armed = BTreeSet::new();
+        let (mut armed, mut between_steps) = (BTreeSet::new(), false);
         let mut nth = 0;
         while let Some(pending) = self.pending.get_mut(nth).filter(|it| it.scheduled.due <= now) {
             let (verdict, fault) = (decide(pending, stage), Rc::clone(&pending.scheduled.fault));
@@ -139,6 +139,8 @@ impl Director {
                 Verdict::Wait => {
                     let watchers = pending.watchers.iter();
                     armed.extend(watchers.filter_map(|&node| Some((node, fault.moment()?))));
+                    between_steps |= fault.moment() == Some(Moment::Commit)
+                        && matches!(fault.action, Action::Nan | Action::Miscompute);
                     nth += 1;
                     continue;
                 }
@@ -157,7 +159,7 @@ impl Director {
             self.pending.remove(nth);
             self.note_draw(&fault, has_aimed);
         }
-        stage.arm(armed);
+        stage.arm(armed, between_steps);
         Ok(())
     }
 
@@ -211,7 +213,7 @@ impl Director {
 
     /// Stops injecting faults. Returns a failure for each fault that never struck.
     pub fn close(&mut self, now: Duration, stage: &mut Stage) -> Vec<String> {
-        stage.arm(BTreeSet::new());
+        stage.arm(BTreeSet::new(), false);
         let mut failures = Vec::new();
         for Pending { scheduled: ScheduledFault { fault, due, .. }, has_aimed, .. } in
             std::mem::take(&mut self.pending)

@@ -50,6 +50,7 @@ pub struct Stage {
     nodes: Vec<Node>,
     bad_batches: Vec<BadBatch>,
     armed: BTreeSet<(NodeId, Moment)>,
+    between_steps: bool,
     armed_from_t: BTreeMap<Moment, f64>,
     time_up_t: Option<f64>,
     to_start: VecDeque<NodeId>,
@@ -117,6 +118,7 @@ impl Stage {
             nodes,
             bad_batches: Vec::new(),
             armed,
+            between_steps: false,
             armed_from_t: BTreeMap::new(),
             time_up_t,
             to_start,
@@ -200,10 +202,13 @@ impl Stage {
         self.nodes[node.0].was_emptied
     }
 
-    /// From now on exactly these nodes report these moments.
-    pub fn arm(&mut self, armed: BTreeSet<(NodeId, Moment)>) {
+    /// From now on exactly these nodes report these moments. See [`Switches::between_steps`].
+    pub fn arm(&mut self, armed: BTreeSet<(NodeId, Moment)>, between_steps: bool) {
         let before = std::mem::replace(&mut self.armed, armed);
-        let changed: Vec<_> = before.symmetric_difference(&self.armed).map(|it| it.0).collect();
+        let mut changed: Vec<_> = before.symmetric_difference(&self.armed).map(|it| it.0).collect();
+        if std::mem::replace(&mut self.between_steps, between_steps) != between_steps {
+            changed.extend(self.layout.coordinators());
+        }
         changed.into_iter().for_each(|node| self.settle(node));
     }
 
@@ -260,10 +265,10 @@ impl Stage {
         let own = self.armed.range((node, Moment::Exchange)..).take_while(|it| it.0 == node);
         let armed = own.map(|&(_, moment)| moment).collect();
         let (armed_from_t, time_up_t) = (self.armed_from_t.clone(), self.time_up_t);
-        let bad_batches = self.bad_batches.clone();
+        let (bad_batches, between_steps) = (self.bad_batches.clone(), self.between_steps);
         self.hook_server.set(
             node,
-            Switches { armed, armed_from_t, time_up_t, bad_batches, ..state.switches() },
+            Switches { armed, armed_from_t, time_up_t, bad_batches, between_steps, ..state.switches() },
         );
         if self.fleet.is_alive(node) {
             self.fleet.set_stopped(node, state.greeted && state.has(Action::Pause));

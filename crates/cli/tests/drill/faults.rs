@@ -274,6 +274,21 @@ fn a_limit_on_the_gradient_norm_skips_a_step_whose_outlier_every_machine_confirm
 }
 
 #[test]
+fn wrong_gradients_that_begin_at_a_commit_reach_every_pass_of_the_next_step() {
+    // These passes are shorter than the time that the drill takes to strike.
+    let drill = Drill::new(
+        "step = { compute_ms = 0 }
+         model = { parameters = 16 }
+         run = { seconds = 2 }
+         checks = { grad_norm_spike_factor = 30, skip_budget = 0.002 }
+         fault = [{ at_s = 0.5, when = 'commit', do = 'miscompute', target = 'all-hosts', factor = 10000 }]
+         expect = { skipped = 8 }",
+    )
+    .passes();
+    assert!(!drill.has_logged("its gradient was wrong"));
+}
+
+#[test]
 fn nans_that_come_group_by_group_until_no_quorum_is_left_convict_no_batch() {
     Drill::new(
         "step = { jitter = 2 }

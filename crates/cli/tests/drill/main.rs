@@ -87,11 +87,15 @@ impl Drill {
         self.lines("faults.jsonl").into_iter().filter(|line| line["undo"] == false).collect()
     }
 
+    fn has_logged(&self, words: &str) -> bool {
+        let mut logs = fs::read_dir(self.path("logs")).unwrap().map(|it| it.unwrap().path());
+        logs.any(|log| fs::read_to_string(log).unwrap().contains(words))
+    }
+
     /// Whether a coordinator has logged a halt at any time. This and the next method look for
     /// words, so one test of each demands that the answer can be yes.
     fn has_halted(&self) -> bool {
-        let mut logs = fs::read_dir(self.path("logs")).unwrap().map(|it| it.unwrap().path());
-        logs.any(|log| fs::read_to_string(log).unwrap().contains("the run halted"))
+        self.has_logged("the run halted")
     }
 
     /// Whether the run could give its outcome only after the drill had ended its faults.

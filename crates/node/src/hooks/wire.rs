@@ -91,6 +91,10 @@ pub struct Switches {
     /// The leader holds the run after the first step that commits later than this Unix time. If the
     /// drill sent a command at that time instead, short steps could commit before it arrived.
     pub time_up_t: Option<f64>,
+    /// The leader reports [`Moment::Commit`] before it has told any host. Hosts that have been told
+    /// could otherwise finish their next pass while the drill is still injecting its fault.
+    #[serde(default)]
+    pub between_steps: bool,
 }
 
 /// The next batch that `group` begins is not finite. See [`Hooks::is_bad`](super::Hooks::is_bad).

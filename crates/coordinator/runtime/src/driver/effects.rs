@@ -87,10 +87,10 @@ impl Driver {
             frames.extend(ids.into_iter().map(|id| (id, frame.clone())));
         }
         frames.sort_unstable_by_key(|&(id, _)| id);
-        let halfway =
-            (has_committed && self.hooks.is_armed(Moment::Commit)).then_some(frames.len() / 2);
+        let told_first = (has_committed && self.hooks.is_armed(Moment::Commit))
+            .then(|| if self.hooks.switches().between_steps { 0 } else { frames.len() / 2 });
         for (nth, (id, frame)) in frames.into_iter().enumerate() {
-            if halfway == Some(nth) {
+            if told_first == Some(nth) {
                 self.links.flush().await;
                 self.hooks.reach(Moment::Commit);
             }
