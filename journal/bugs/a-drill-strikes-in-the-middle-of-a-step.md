@@ -8,6 +8,6 @@ Ids: steady-a1.
 
 **Fix.** While a `nan` or a `miscompute` waits for a commit, the leader reports that moment before it has told any host. Other faults strike halfway, as before. The test is unchanged.
 
-**Tests.** `wrong_gradients_that_begin_at_a_commit_reach_every_pass_of_the_next_step` has passes that take no time. Without the fix, its scenario evicted a host in six of eight runs.
+**Tests.** `wrong_gradients_that_begin_at_a_commit_reach_every_pass_of_the_next_step` has passes that take no time. Without the fix, its scenario evicted a host in five of eight runs.
 
 **Cost.** None outside drills.

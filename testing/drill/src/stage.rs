@@ -268,7 +268,14 @@ impl Stage {
         let (bad_batches, between_steps) = (self.bad_batches.clone(), self.between_steps);
         self.hook_server.set(
             node,
-            Switches { armed, armed_from_t, time_up_t, bad_batches, between_steps, ..state.switches() },
+            Switches {
+                armed,
+                armed_from_t,
+                time_up_t,
+                bad_batches,
+                between_steps,
+                ..state.switches()
+            },
         );
         if self.fleet.is_alive(node) {
             self.fleet.set_stopped(node, state.greeted && state.has(Action::Pause));
