@@ -11,3 +11,5 @@ Ids: DATA-17, security-5.
 **Tests.** `test_a_terminal_that_is_full_ends_nothing`.
 
 **Cost.** None.
+
+**Attack.** The test and the case `closed-pipe` pass. A full disk under the logs is another matter: see [its page](a-full-log-disk-fails-a-sound-job.md).

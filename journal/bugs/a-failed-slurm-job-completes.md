@@ -13,3 +13,5 @@ the job, every launcher must have exited 0 too.
 **Tests.** `deploy/tests/test_slurm_verdict.py`, with stand-ins for Slurm's commands.
 
 **Cost.** The hosts of a job start only once the coordinators have a leader, or after 60 s.
+
+**Attack.** A failure that only one launcher knew of, such as a script that had left its loop, was not in `is_success`, by the code. It is in the log now. The script's tests and the case `slurm-failed-final-save` pass.

@@ -13,3 +13,5 @@ that names neither `steps` nor `epochs` still runs the code after its loop at a 
 **Tests.** `test_a_stream_that_is_stopped_before_its_end_has_not_finished`, and `run_state/tests/epilogue.rs`.
 
 **Cost.** None.
+
+**Attack.** The test and the case `stopped-stream-counts-as-finished` pass. A script that ends only by `run.stop()` and names no `steps` runs the code after its loop at a pre-emption too, and has to pass a large `steps` to avoid that. This stays, because a run without an end could otherwise never save.

@@ -14,6 +14,7 @@ from torch.utils.data import DataLoader
 from cluster import PATIENCE_S, Cluster
 from spareline import SparelineError
 from test_fork_lock import profiler_mutex
+from test_launchers import Machines, machines  # noqa: F401
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
@@ -102,3 +103,16 @@ def test_a_run_does_not_go_on_without_its_evaluations(cluster: Cluster):
     assert (cluster.out / "evaluated-5").exists()
     if max(cluster.commits()) == 26 and not (cluster.out / "evaluated-25").exists():
         raise BugShows("the other group never evaluated")
+
+
+@open_bug("ENDING-a6")
+def test_a_job_whose_reports_cannot_be_written_saves_once_and_succeeds(machines: Machines):  # noqa: F811
+    (machines.dir / "logs/a-0.reports").mkdir(parents=True, mode=0o700)
+    machines.begin("groups=1")
+    launcher = machines.add(
+        "a", 1, SCRIPT.with_name("ending_script.py"), machines.out, "plain", "6"
+    )
+    again = "is run again"
+    machines.until("it had decided", lambda: launcher.poll() == 0 or again in machines.output())
+    if again in machines.output():
+        raise BugShows("a save that had finished counts as failed")
