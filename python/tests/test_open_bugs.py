@@ -15,6 +15,7 @@ from torch.utils.data import DataLoader
 from cluster import PATIENCE_S, Cluster
 from spareline import SparelineError
 from test_fork_lock import profiler_mutex
+from test_launchers import Machines, machines  # noqa: F401
 from test_plain_pytorch import Script
 from trainer_faults import use_stub
 
@@ -123,3 +124,16 @@ def test_a_defaultdict_in_the_state_reaches_a_new_host_as_one(monkeypatch, tmp_p
         DefaultdictMadeInOnStep.check_across_a_change_of_host()
     except KeyError as error:
         raise BugShows from error
+
+
+@open_bug("ENDING-a6")
+def test_a_job_whose_reports_cannot_be_written_saves_once_and_succeeds(machines: Machines):  # noqa: F811
+    (machines.dir / "logs/a-0.reports").mkdir(parents=True, mode=0o700)
+    machines.begin("groups=1")
+    launcher = machines.add(
+        "a", 1, SCRIPT.with_name("ending_script.py"), machines.out, "plain", "6"
+    )
+    again = "is run again"
+    machines.until("it had decided", lambda: launcher.poll() == 0 or again in machines.output())
+    if again in machines.output():
+        raise BugShows("a save that had finished counts as failed")
