@@ -609,14 +609,18 @@ def test_one_rank_of_a_group_finds_a_late_change(cluster: Cluster):
     assert max(cluster.commits()) == 39
 
 
-@pytest.mark.parametrize(
-    ("groups", "cause"),
-    [(2, "The script may keep a value outside"), (3, "the script probably keeps a value outside")],
-)
-def test_a_variable_that_a_new_host_lacks_shows_when_that_host_joins(cluster, groups, cause):
+@pytest.mark.parametrize("groups", [2, 3])
+def test_a_variable_that_a_new_host_lacks_shows_when_that_host_joins(cluster: Cluster, groups):
     cluster.launch(f"--groups {groups} --spares 2", SCRIPT, "variable")
     cluster.until("a sample could be brought forward", lambda: len(cluster.commits()) > 100)
     cluster.send(SIGKILL, cluster.holder(1))
-    cluster.until("the terminal had named the script", lambda: cause in cluster.output())
-    cluster.train(groups=groups)
-    cluster.stop()
+    cause = "the script probably keeps a value outside"
+    if groups == 2:
+        # No majority of older processes says which gradient is right, so neither may commit.
+        cluster.finish(3)
+        assert cause in cluster.output()
+        assert f"at step {max(cluster.commits()) + 1}, the hosts" in cluster.output()
+    else:
+        cluster.until("the terminal had named the script", lambda: cause in cluster.output())
+        cluster.train(groups=groups)
+        cluster.stop()
