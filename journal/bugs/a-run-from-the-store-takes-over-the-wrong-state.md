@@ -16,4 +16,4 @@ The optimizer's state is dropped, with a warning, if its class differs or it lac
 **Cost.** A script that adds or drops a tensor on purpose needs `skip_checks("from-store")`. While it reads the origin, a host keeps each distinct
 version of `state` in host memory. In a pipeline, a buffer that no stage has any more is not noticed.
 
-**Attack.** The code was read and the original cases were run again. Only [the schedule](a-schedules-function-is-no-setting.md) showed faults.
+**Attack.** The code was read, and only some of the original cases were run again. Only [the schedule](a-schedules-function-is-no-setting.md) showed faults.

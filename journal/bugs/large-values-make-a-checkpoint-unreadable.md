@@ -12,4 +12,4 @@ Ids: storage-5.
 
 **Cost.** None. Earlier shards load as before.
 
-**Attack.** The code was read and the original case was run again. Nothing broke.
+**Attack.** The code was read, and nothing was found.
