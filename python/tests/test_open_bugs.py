@@ -4,6 +4,7 @@ The fix moves its test to the file of its subject. `testing/bugs/` has the other
 """
 
 import ctypes
+import re
 import subprocess
 from collections import defaultdict
 from pathlib import Path
@@ -12,14 +13,17 @@ import pytest
 import torch
 from torch.utils.data import DataLoader
 
+import spareline
 from cluster import PATIENCE_S, Cluster
 from spareline import SparelineError
 from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
 from test_plain_pytorch import Script
+from test_state import WithOnStep
 from trainer_faults import use_stub
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
+LEAVING = SCRIPT.with_name("leaving_script.py")
 
 
 class BugShows(Exception):
@@ -137,3 +141,63 @@ def test_a_job_whose_reports_cannot_be_written_saves_once_and_succeeds(machines:
     machines.until("it had decided", lambda: launcher.poll() == 0 or again in machines.output())
     if again in machines.output():
         raise BugShows("a save that had finished counts as failed")
+
+
+@open_bug("ENDING-a7")
+def test_a_break_inside_a_further_loop_does_not_count_as_success(cluster: Cluster):
+    cluster.launch("--groups 2 --spares 1 --coordinators 1", LEAVING, cluster.out, "break")
+    if cluster.launcher.wait(PATIENCE_S) == 0:
+        raise BugShows("the script was killed in its own code, and the status is 0")
+    assert "run.stop()" in cluster.output()
+
+
+@open_bug("ENDING-a8")
+def test_a_save_that_ends_on_a_handlers_flag_has_not_finished(cluster: Cluster):
+    cluster.launch("--groups 1 --spares 0 --coordinators 1", LEAVING, cluster.out, "flag")
+    status = cluster.launcher.wait(PATIENCE_S)
+    if (cluster.out / "model").read_text() == "torn" and status == 0:
+        raise BugShows("status 0, with a torn model")
+
+
+class ViewsThatOverlapInPart(WithOnStep):
+    def on_step(self, commit):
+        if commit.step == 1:
+            whole = torch.arange(4.0)
+            self.kept["front"], self.kept["back"] = whole[:3], whole[1:]
+        self.kept["front"].mul_(0.9)
+
+
+@open_bug("state-a8")
+def test_views_that_overlap_in_part_do_so_on_a_new_host(monkeypatch, tmp_path):
+    use_stub(monkeypatch, tmp_path)
+    ViewsThatOverlapInPart().train(2)
+    (successor := ViewsThatOverlapInPart()).train(4)
+    if not torch.equal(successor.kept["front"][1:], successor.kept["back"][:2]):
+        raise BugShows("a write to one no longer changes the other")
+
+
+class SwitchBeforeTheBackwardPass(Script):
+    """The stub repeats the pass of step 3."""
+
+    def set_up(self):
+        self.has_switched = False
+        spareline.host_local("has_switched")
+
+    def loss(self, batch):
+        loss = super().loss(batch)
+        if self.run.current_step == 3 and not self.has_switched:
+            self.model[1].eval()
+            self.has_switched = True
+        if self.run.current_step == 3:
+            print(f"loss={loss.item()}")
+        return loss
+
+
+@open_bug("scripts-a10")
+def test_a_switch_before_the_backward_pass_is_undone_for_a_repeat(monkeypatch, tmp_path, capsys):
+    use_stub(monkeypatch, tmp_path)
+    SwitchBeforeTheBackwardPass().train(4)
+    losses = re.findall("loss=(.*)", capsys.readouterr().out)
+    assert len(losses) > 1
+    if len(set(losses)) > 1:
+        raise BugShows(f"the passes of one step have the losses {losses}")

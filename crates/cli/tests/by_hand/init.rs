@@ -1,7 +1,15 @@
 //! A run begins only on `spareline init`, and the store can veto both that and a log that is
 //! behind.
 
-use std::{fs, process::Stdio};
+use std::{
+    fs,
+    io::{self, Read, Write},
+    net::{TcpListener, TcpStream},
+    process::Stdio,
+    sync::mpsc,
+    thread,
+    time::Duration,
+};
 
 use spareline_coordinator::status::State;
 
@@ -261,4 +269,94 @@ fn a_host_writes_the_record_if_no_coordinator_can() {
     cluster.start(&HOSTS);
     cluster.until_whole();
     cluster.run("checkpoint save --durable");
+}
+
+/// Passes one connection on to `target`. Returns its address, and what the caller has sent.
+fn wiretap(target: String) -> (String, mpsc::Receiver<Vec<u8>>) {
+    let (listener, (sender, heard)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let address = listener.local_addr().unwrap().to_string();
+    thread::spawn(move || {
+        let (mut caller, _) = listener.accept().unwrap();
+        let mut callee = TcpStream::connect(target).unwrap();
+        let (mut replies, mut back) = (callee.try_clone().unwrap(), caller.try_clone().unwrap());
+        thread::spawn(move || io::copy(&mut replies, &mut back));
+        let (mut sent, mut buffer) = (Vec::new(), [0; 4096]);
+        while let Ok(length @ 1..) = caller.read(&mut buffer) {
+            callee.write_all(&buffer[..length]).unwrap();
+            sent.extend(&buffer[..length]);
+        }
+        sender.send(sent).unwrap();
+    });
+    (address, heard)
+}
+
+#[test]
+#[should_panic(expected = "commands-a3")]
+fn a_late_copy_of_accept_loss_does_not_accept_a_later_loss() {
+    let (mut cluster, _) = with_old_logs_of_a_stopped_run();
+    let file = fs::read_to_string(cluster.path("run.toml")).unwrap();
+    let line = file.lines().find(|it| it.trim_start().starts_with("c0")).unwrap();
+    let address = line.split(['\'', '"']).nth(1).unwrap();
+    let (tapped, heard) = wiretap(address.into());
+    fs::write(cluster.path("tapped.toml"), file.replace(address, &tapped)).unwrap();
+    cluster.start(&["c0"]);
+    eventually("c0 listens", || TcpStream::connect(address).ok());
+    assert!(cluster.refusal("accept-loss --yes --config tapped.toml").contains("no loss"));
+    let request = heard.recv().unwrap();
+
+    cluster.start(&["c1", "c2"]);
+    until_the_store_vetoes(&cluster);
+    // A copy that is refused leaves no trace to wait for.
+    for _ in 0..60 {
+        let mut late = TcpStream::connect(address).unwrap();
+        late.write_all(&request).unwrap();
+        thread::sleep(Duration::from_secs(1));
+        assert!(!cluster.log_of("c0").contains("an operator accepts"), "commands-a3");
+    }
+}
+
+#[test]
+#[should_panic(expected = "storage-a8")]
+fn the_file_of_a_run_with_the_same_name_and_another_store_does_not_steer_this_one() {
+    let mut cluster = with_store("store");
+    cluster.start(&COORDINATORS);
+    cluster.run("init");
+    let file = fs::read_to_string(cluster.path("run.toml")).unwrap();
+    fs::write(cluster.path("old.toml"), file.replace("'store'", "'old-store'")).unwrap();
+    assert!(!cluster.try_run("hold --config old.toml").status.success(), "storage-a8");
+}
+
+#[test]
+#[should_panic(expected = "known-47")]
+fn after_accept_loss_no_checkpoint_is_listed_that_the_lost_commits_removed() {
+    let steps = |listed: String| -> Vec<u64> {
+        listed.lines().filter_map(|it| it.split_whitespace().next()?.parse().ok()).collect()
+    };
+    let stored = |cluster: &Cluster| steps(cluster.run("checkpoint list --store store"));
+    let copy_logs = |cluster: &mut Cluster, from, to| {
+        cluster.kill(&COORDINATORS);
+        for name in COORDINATORS {
+            fs::copy(cluster.path(name).join(from), cluster.path(name).join(to)).unwrap();
+        }
+    };
+    let mut cluster = with_a_stored_checkpoint();
+    cluster.run("hold --wait");
+    let held = cluster.until("it answers", |status| status.current).step.0;
+    copy_logs(&mut cluster, "log.redb", "backup");
+    cluster.start(&COORDINATORS);
+    cluster.until("it answers", |status| status.current);
+    cluster.run("resume");
+    eventually("retention has removed the backup's checkpoints", || {
+        cluster.until_whole();
+        cluster.run("checkpoint save --durable");
+        stored(&cluster).iter().all(|&step| step > held).then_some(())
+    });
+    wipe(&mut cluster, &HOSTS);
+    copy_logs(&mut cluster, "backup", "log.redb");
+    cluster.start(&COORDINATORS);
+    until_the_store_vetoes(&cluster);
+    cluster.run("accept-loss --yes");
+    cluster.until("a coordinator leads", |status| status.current);
+    let stored = stored(&cluster);
+    assert!(steps(cluster.run("checkpoint list")).iter().all(|it| stored.contains(it)), "known-47");
 }
