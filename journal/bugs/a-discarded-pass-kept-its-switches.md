@@ -13,4 +13,8 @@ a flag would not be made again. The trainers' hooks at the start of an epoch are
 
 **Tests.** `test_a_later_warm_up_pass_leaves_the_modes_alone`, and `FrozenAfterTheBackwardPass` in `test_plain_pytorch.py`.
 
-**Cost.** None. A late switch in a trainer's hook, or behind a named flag, still makes a repeated pass differ.
+**Cost.** None.
+
+**Attack.** A switch after `backward()` behind a named flag, or in a trainer's hook, still made the repeated pass lack a gradient. `late_switches.py` now notes the modes at a pass's first gradient.
+What the pass switches after that is undone for a repeated pass, and made again at its end. That reads the modes up to three more times in a step. The tests are "a layer that is frozen after the backward pass"
+in `test_one_time_code.py` and "counts and a late switch" in `test_lightning.py`. Such a switch between the forward and the backward pass is still not undone.

@@ -28,3 +28,14 @@ timers that need no line, and wrong scripts with the last step that may commit. 
 **Cost.** A correct script with a one-time flag, or with a cache outside a module, needs one line. A flipped bit in a constant tensor of the model halts the run,
 since it cannot be told from a write of the script's. The source is read by names, so it can err both ways: [GUARANTEES.md](../../docs/GUARANTEES.md#what-a-script-must-do) lists what is not seen.
 No step is stalled for a test any more.
+
+**Attack.** `test_real_loops.py` has loops in the manner of well-known recipes, each run on three hosts in turn against plain PyTorch. Of the first 47, twelve finished with other weights and nine were refused without need.
+
+- These are now refused: a statistic of the first batch (`first_batch.py`); a large list, array or `.data` that the source writes by name; options that are read through `vars` or a computed name; code under `not run.is_main`;
+  a helper with a logger's name that changes its argument; a late `next`; and a count towards `run.stop()`. [Three rarer forms](three-values-that-no-host-sees-change.md) are open.
+- These now run unchanged: a function that is defined in the loop; `set_description`, `writerow`, `add_text` and the like; a count that is called `step`; a metric of torchmetrics; `np.add.at`; a row built by `dict()`; and an argument that a helper only logs.
+- One flipped bit in a constant tensor now restarts only its host, unless another host has the same change or the source writes to that tensor. The halt remains for a run of one group, and for a small tensor that the script's code names.
+- The original cases pass. Since `halt-is-forgotten` is now refused before step 1, `test_a_halt_outlasts_the_same_command` shows that a real halt lasts.
+- The replaced tests are as strict: each expects a refusal as early or earlier. The two caches and the one-time flags need `host_local`, which is the rule's stated cost. They were read, and not run against the old code.
+
+A large collection that the source writes to, and that `host_local` names, is now read whole twice in each step.

@@ -12,3 +12,5 @@ An optimizer's hook that steps a scheduler is refused in every update, and not o
 **Tests.** `ScheduleThatHoldsAGroupBesideOnStep`, `EntryThatMayOrMayNotBeAScheduler` and `EntryThatIsDeclaredNoScheduler` in `test_plain_pytorch.py`.
 
 **Cost.** A script with such an entry needs `schedulers=`. An update that runs user code reads the schedulers' state twice more.
+
+**Attack.** The two original cases were run again, and pass. No new script was written against this fix.

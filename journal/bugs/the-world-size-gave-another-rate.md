@@ -13,3 +13,5 @@ Ids: scripts-12, known-12.
 **Tests.** `test_world_size.py`. The tests of collectives in `test_world.py` run in pytest's process, whose sources read the world size, so their fixture skips this check.
 
 **Cost.** A correct script that divides a collective's result by the world size needs one line.
+
+**Attack.** The original case passes. A trainer's size was seen only as a direct operand, so `devices = max(1, trainer.world_size)` and `sqrt(accelerator.num_processes)` got past. Both are now refused.

@@ -13,3 +13,5 @@ under SGD with weight decay and no momentum, and if the source also sets gradien
 **Tests.** `ClippingAtAMultipleOfTheMean`, `CentringTheGradient`, `ZerosThatAreKeptForASkippedLayer` and `ZerosThatNoStateTellsOf` in `test_plain_pytorch.py`. Its plain loop now keeps zeros if the script does.
 
 **Cost.** Three more warm-up passes for a loop that scales or masks its gradient. `skip_checks("hidden-state")` also turns off the reading of `zero_grad`.
+
+**Attack.** The two original cases were run again, and pass. No new script was written against this fix.

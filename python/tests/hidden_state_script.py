@@ -1,5 +1,6 @@
 """A loop whose mistakes begin only after many steps."""
 
+import ctypes
 import os
 import signal
 import sys
@@ -23,6 +24,7 @@ if (
 torch.manual_seed(0)
 model = nn.Linear(4, 2)
 model.scale = 1.0
+model.register_buffer("table", torch.ones(100), persistent=False)
 if mistake == "sharded":
     from torch.distributed.fsdp import fully_shard
 
@@ -50,6 +52,11 @@ for batch in run.batches(lambda _: torch.randn(8, 4), steps=None if is_endless e
         model.scale = 2.0
     if mistake == "set-once" and run.current_step == 40:
         model.scale = 2.0
+    if mistake.startswith("flip") and run.current_step == 30:
+        marker = Path(sys.argv[2], f"flipped-{run.group}")
+        if (run.group == 1 or mistake == "flip-everywhere") and not marker.exists():
+            marker.touch()
+            ctypes.c_uint8.from_address(model.table.data_ptr()).value ^= 1
     commit = run.step(loss)
     if mistake == "clamp-on-one-group" and run.group == 1 and commit and commit.step > 30:
         model.bias.data.clamp_(max=0.1)

@@ -600,6 +600,22 @@ def test_a_variable_halts_the_run_before_any_host_could_lack_it(cluster: Cluster
     assert max(cluster.commits()) == 29
 
 
+def test_a_halt_outlasts_the_same_command(cluster: Cluster):
+    for _ in range(2):
+        cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, "global-of-one-group")
+        cluster.finish(3)
+        assert max(cluster.commits()) == 29
+
+
+@pytest.mark.parametrize(("mistake", "status"), [("flip", 0), ("flip-everywhere", 3)])
+def test_a_flipped_bit_in_a_constant_costs_only_its_host(cluster: Cluster, mistake, status: int):
+    """Two hosts with the very same change have it from the script."""
+    cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, mistake, cluster.out)
+    cluster.finish(status)
+    assert (cluster.out / "flipped-1").exists()
+    assert max(cluster.commits()) == (29 if status else 100)
+
+
 def test_one_rank_of_a_group_finds_a_late_change(cluster: Cluster):
     """Only one rank has a reason to test its gradient's edit. The first changes are harmless."""
     options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 0"

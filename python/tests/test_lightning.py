@@ -3,6 +3,7 @@
 import csv
 import inspect
 import re
+import time
 from pathlib import Path
 from signal import SIGKILL
 
@@ -129,6 +130,37 @@ class Hooked(script.Classifier):
             self.layers[2].weight.data.clamp_(-0.3, 0.3)
 
 
+class Counting(script.Classifier):
+    """Keeps all sorts of values for its logs, and freezes a layer after a backward pass."""
+
+    def setup(self, stage):
+        self.outputs, self.lowest = [], 9.0
+
+    def training_step(self, batch, batch_idx):
+        loss = super().training_step(batch, batch_idx)
+        self.outputs.append(loss.detach())
+        self.lowest = min(self.lowest, loss.item())
+        self.log_dict({"lowest": self.lowest, "mean": torch.stack(self.outputs).mean()})
+        return loss
+
+    def on_after_backward(self):
+        if self.global_step == 10:
+            self.layers[0].requires_grad_(False)
+
+    def on_train_epoch_end(self):
+        self.outputs.clear()
+
+
+class Throughput(pl.Callback):
+    samples, began = 0, 0.0
+
+    def on_train_batch_start(self, trainer, module, batch, batch_idx):
+        self.samples += len(batch[0])
+        self.began = self.began or time.time()
+        if self.samples % 64 == 0:
+            module.log("speed", self.samples / (1 + time.time() - self.began))
+
+
 @pytest.mark.parametrize(
     ("model", "extra", "changes"),
     [
@@ -143,8 +175,9 @@ class Hooked(script.Classifier):
             lambda: [callbacks.EMAWeightAveraging(decay=0.8)],
             {"precision": "bf16-mixed", "max_steps": 41},
         ),
+        (Counting, lambda: [Throughput(), callbacks.LearningRateMonitor()], {}),
     ],
-    ids=["hooks", "early stopping", "bf16 and an average"],
+    ids=["hooks", "early stopping", "bf16 and an average", "counts and a late switch"],
 )
 def test_a_new_host_carries_on_like_plain_lightning(
     stub, monkeypatch, tmp_path, model, extra, changes: dict

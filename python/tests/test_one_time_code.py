@@ -67,6 +67,11 @@ CORRECT = {
         "kept = set()\ndef mark(names): names.add('on')",
         "if now() >= 10 and 'on' not in kept: hook(since=20)\nPASS\nif now() >= 10: mark(kept)",
     ),
+    "a layer that is frozen after the backward pass": (
+        "",
+        "model(batch).sum().backward()\n"
+        "if now() >= 11 and not done: model.weight.requires_grad_(False); done = True\nrun.step()",
+    ),
     "a flag": ("", "if now() >= 10 and not done: hook(); done = True\nPASS"),
     "a handle": ("kept = None", "kept = kept or (hook() if now() >= 10 else None)\nPASS"),
     "a flag outside its branch": (

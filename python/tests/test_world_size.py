@@ -31,6 +31,8 @@ def build(monkeypatch, tmp_path):
         "def size(): return dist.get_world_size() if dist.is_initialized() else 1",
         "rate = 0.1 * accelerator.num_processes",
         "rate *= trainer.world_size",
+        "devices = max(1, self.trainer.world_size)\nrate = 0.1 * devices",
+        "rate = 0.1 * math.sqrt(accelerator.num_processes)",
         f"size = {SIZE}\nif size > 1: {SHARD}\nrate = 0.1 * size",
         f"if {SIZE} > 1: dist.init_process_group()",
     ],

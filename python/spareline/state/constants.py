@@ -79,6 +79,16 @@ class Constants:
                 "register it as a persistent buffer",
             )
 
+    def flipped_bit(self) -> tuple[str, int] | None:
+        """A tensor's name and new digest, if all that has changed is one bit, without a write."""
+        if len(changed := self._changed()) != 1:
+            return None
+        tensor = getattr(*self._places[name := changed[0]])
+        found = digest.of_tensors({name: tensor})
+        is_written = tensor is not self._known[name] or count_writes(tensor) != self._versions[name]
+        is_flip = digest.is_one_bit(found - self._digests[name], {name: tensor})
+        return (name, found) if is_flip and not is_written else None
+
     def _changed(self) -> list[str]:
         live = self._live()
         expected = sum(self._digests[name] for name in live) % digest.MODULUS

@@ -24,8 +24,13 @@ _TRAINING = frozenset(["<training>"])
 _REPORTS = re.compile(
     r"p?print|log(s|ger|ging)?|write[rs]?|writelines|meters?|metrics?|p?bar|tqdm|progress|postfix"
     r"|wandb|mlflow|tensorboard|scalars?|histogram|save|dump|flush|report|note|record|track(er)?"
+    r"|neptune"
     r"|plot|plt|display|show|summary|warn(ings?)?|info|debug|stdout|stderr|touch|unlink|mkdir"
     r"|makedirs|sleep|synchronize|collect|profiler|nvtx|kill|exit|abort|stop"
+)
+# And so do these methods.
+_SHOWS = re.compile(
+    r"writerows?|set_description\w*|add_(text|images?|figure|audio|video|row)|gauge|timing|post|echo"
 )
 _ADDS_TO = re.compile(
     r"add|append(left)?|clear|discard|extend|insert|pop(left|item)?|put|remove|reset|setdefault"
@@ -71,6 +76,8 @@ class _Reader:
             match node:
                 case ast.Assign([ast.Name(name)], value) if isinstance(value, _LITERALS):
                     self._literals.add(name)
+                case ast.Assign([ast.Name(name)], ast.Call(ast.Name("dict" | "list" | "set"))):
+                    self._literals.add(name)
                 case ast.For(target) | ast.Assign(
                     [target], ast.Attribute() | ast.Subscript() | ast.Name()
                 ):
@@ -85,7 +92,7 @@ class _Reader:
     def _statement(self, node: ast.stmt) -> _Effect:
         scope, head, blocks = self._scope, head_of(node), blocks_of(node)
         nodes = [it for each in head for it in ast.walk(each) if scope.is_in_pass(it)]
-        if blocks and any(_ON_ONE_GROUP.search(ast.unparse(each)) for each in head):
+        if blocks and any(map(_is_for_one_group, head)):
             blocks = blocks[1:]
         effect = _together(map(self._block, blocks)) if blocks_of(node) else self._effect(node)
         if isinstance(node, ast.FunctionDef):
@@ -97,7 +104,17 @@ class _Reader:
         reached = self._flows.reached
         for each in nodes:
             reached += [it for it in self._scopes.named_by(each, scope) if it not in reached]
-        self._flows.flows.append((set().union(*map(scope.reads, head)), effect))
+        passed = {k: v for it in calls for k, v in self._scopes.arguments(it, scope).items()}
+        for value, parameter in passed.items():
+            self._flows.flows.append(
+                (scope.reads(value), frozenset(parameter | contents(parameter)))
+            )
+            # What the function does to its parameter, it does to the argument.
+            symbols = scope.symbols(value)
+            changes = _changed(parameter | contents(parameter))
+            self._flows.flows.append((changes, frozenset(symbols | contents(symbols))))
+        reads = set[str]().union(*(scope.reads(it, but=passed) for it in head))
+        self._flows.flows.append((reads, effect))
         return effect
 
     def _effect(self, node: ast.stmt) -> _Effect:
@@ -106,7 +123,7 @@ class _Reader:
         match node:
             case ast.AugAssign(target):
                 if isinstance(target, ast.Name) and target.id in self._aliases:
-                    return self._unknown
+                    return self._unknown | _changed(scope.symbols(target))
                 return frozenset(contents(scope.symbols(target)))
             case ast.Assign() | ast.AnnAssign() | ast.Delete():
                 return frozenset()
@@ -148,11 +165,14 @@ class _Reader:
             is_metric = values and not any(map(self._flows.is_state, values))
             if is_metric or self._is_container(base):
                 return self._of_filling(base)
+        if name == "at" and node.args and self._is_container(node.args[0]):  # As in `np.add.at`.
+            return self._of_filling(node.args[0])
         called = self._scopes.values_of(node.func, scope)
         if _are(called, nn.Module) and all(hasattr(it, "compute") for it in called):
             return self._of_filling(node.func)
         is_own = name != "step" and self._scopes.named_by(node.func, scope)
-        return frozenset() if is_own or _is_report(ast.unparse(node.func)) else self._unknown
+        is_report = _SHOWS.fullmatch(name) or _is_report(ast.unparse(node.func))
+        return frozenset() if is_own or is_report else self._unknown
 
     def _of_storing(self, target: ast.AST) -> _Effect:
         symbols = frozenset(self._scope.symbols(target))
@@ -165,7 +185,8 @@ class _Reader:
 
     def _of_filling(self, node: ast.expr) -> _Effect:
         outer = self._of_filling(node.value) if isinstance(node, ast.Subscript) else frozenset()
-        return outer | contents(self._scope.symbols(node))
+        filled = contents(self._scope.symbols(node))
+        return outer | filled | _changed(filled)
 
     def _is_container(self, node: ast.expr) -> bool:
         """Whether it is a collection or a tensor that belongs to the script alone."""
@@ -196,6 +217,22 @@ def _are(values: Sequence[object], *kinds: type) -> bool:
 def _call_of(scope: Scope) -> str:
     """The symbol that is used if a call of the function has any effect on training."""
     return f"<call {id(scope)}>"
+
+
+def _changed(parameter: Iterable[str]) -> set[str]:
+    """The symbols that are used if training reads what the function does to this argument."""
+    return {f"<change {each}>" for each in parameter}
+
+
+def _is_for_one_group(test: ast.expr) -> bool:
+    match test:
+        case ast.BoolOp(ast.And(), values):
+            return any(map(_is_for_one_group, values))
+        case ast.BoolOp(ast.Or(), values):
+            return all(map(_is_for_one_group, values))
+        case ast.UnaryOp():
+            return False
+    return bool(_ON_ONE_GROUP.search(ast.unparse(test)))
 
 
 def _last_name(node: ast.expr) -> str:

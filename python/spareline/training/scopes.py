@@ -7,8 +7,9 @@ symbol count as one, which errs towards a refusal.
 
 import ast
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from inspect import getattr_static
 from types import CodeType, FunctionType
 
 from torch import nn
@@ -22,8 +23,10 @@ from spareline.training.syntax import (
     is_before,
     is_run_step,
     name_of,
+    opened_by,
 )
 from spareline.training.variables import (
+    ANY_ATTRIBUTE,
     CONTENTS,
     OF_DICT,
     OF_MODULE,
@@ -32,8 +35,6 @@ from spareline.training.variables import (
     local_symbol,
 )
 
-#: Stands for every attribute, in code that computes an attribute's name.
-ANY_ATTRIBUTE = "*"
 # Meters have attributes that are named like these methods of a tensor or a list.
 _METHODS = ("sum", "mean", "max", "min", "std", "count", "values")
 
@@ -60,7 +61,12 @@ class Scope:
 
     def symbols(self, node: ast.AST) -> set[str]:
         """Those of the place that the node names, if it names one."""
+        if opened := opened_by(node, self.code):
+            is_computed = isinstance(node, ast.Call) and len(node.args) > 1
+            return {ANY_ATTRIBUTE + opened, *[ANY_ATTRIBUTE] * is_computed}
         match node:
+            case ast.Attribute(ast.Name("run" | "commit"), "step"):  # Not a count of the script's.
+                return set()
             case ast.Name(name):
                 return {local_symbol(name, self.code) if name in self.own_variables else name}
             case ast.Attribute(base):
@@ -72,8 +78,12 @@ class Scope:
                 return {OF_MODULE + str(name.value), OF_OBJECT + str(name.value)}
         return set() if (keyed := by_key(node)) is None else {OF_DICT + keyed[1]}
 
-    def reads(self, node: ast.AST, *, is_whole: bool = True) -> set[str]:
+    def reads(
+        self, node: ast.AST, *, is_whole: bool = True, but: Collection[ast.AST] = ()
+    ) -> set[str]:
         """All that an expression reads. To look up one key does not read the other items."""
+        if node in but:
+            return set()
         found = self.symbols(node) if self.is_in_pass(node) else set()
         if isinstance(getattr(node, "ctx", None), ast.Store | ast.Del):
             found, is_whole = set(), False
@@ -83,7 +93,7 @@ class Scope:
         match node:
             case ast.Call(ast.Attribute(owner, method)) if base is not None or method in _METHODS:
                 children[0] = owner
-        return found.union(*(self.reads(it, is_whole=it is not base) for it in children))
+        return found.union(*(self.reads(it, is_whole=it is not base, but=but) for it in children))
 
 
 class Scopes:
@@ -127,6 +137,24 @@ class Scopes:
         """The objects that were found under the expression's last name."""
         name = keyed[1] if (keyed := by_key(node)) else name_of(node, scope.code)
         return self.search.bound.get(name or "", [])
+
+    def arguments(self, call: ast.Call, scope: Scope) -> dict[ast.expr, set[str]]:
+        """The parameter that each argument becomes, if it is certain which function is called."""
+        functions, skipped = self.values_of(call.func, scope), 0
+        if isinstance(call.func, ast.Attribute):
+            owners, skipped = self.values_of(call.func.value, scope), 1
+            functions = [getattr_static(type(it), call.func.attr, None) for it in owners]
+        named = call.func.value if isinstance(call.func, ast.Attribute) else call.func
+        is_known = isinstance(named, ast.Name) and named.id not in scope.own_variables
+        codes = {it.__code__ if type(it) is FunctionType else None for it in functions}
+        callee = self._by_code.get(code) if len(codes) == 1 and (code := codes.pop()) else None
+        if not (is_known and callee) or any(isinstance(it, ast.Starred) for it in call.args):
+            return {}
+        code = callee.code
+        pairs = [*zip(code.co_varnames[skipped : code.co_argcount], call.args, strict=False)]
+        names = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
+        pairs += [(it.arg, it.value) for it in call.keywords if it.arg and it.arg in names]
+        return {value: callee.symbols(ast.Name(name)) for name, value in pairs}
 
     def _add(self, function: FunctionType) -> None:
         code = function.__code__

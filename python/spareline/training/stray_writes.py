@@ -11,9 +11,11 @@ import ast
 import re
 from collections import deque
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 from spareline import script, timeouts
+from spareline._native import BadInputError
+from spareline.errors import RestartRequired
 from spareline.heuristics import Check
 from spareline.state.digest import is_one_bit
 from spareline.state.state import State
@@ -55,9 +57,28 @@ class StrayWrites:
             halts_run=halts_run,
         )
 
+    @contextmanager
+    def excusing_damaged_constants(self) -> Iterator[None]:
+        """No peer can repair a tensor outside the state, but a new process builds it anew."""
+        try:
+            yield
+        except BadInputError:
+            if len(self._witness.peers) < 2 or not (flip := self._state.constants.flipped_bit()):
+                raise
+            name, found = flip
+            is_named = any(name.rpartition(".")[2] in each for each in _find_writes())
+            if is_named or self._witness.confirms(f"changed/{name}/{found}", timeouts.WITNESS_S):
+                raise
+            raise RestartRequired(f"one bit of `{name}` has flipped on this host") from None
+
 
 def _list_writes() -> str:
     """The digest is one sum over all tensors, so the script's source has to name the tensor."""
+    found = _find_writes()
+    return f". The script writes to {', '.join(found[:_LISTED_MAX])}" if found else ""
+
+
+def _find_writes() -> list[str]:
     found = []
     for file, source in script.sources().items():
         with suppress(SyntaxError, ValueError):
@@ -68,7 +89,7 @@ def _list_writes() -> str:
                 for text, line in named
                 if re.search(r"\.(data\b|numpy\(\))", text) and ".grad." not in text
             ]
-    return f". The script writes to {', '.join(found[:_LISTED_MAX])}" if found else ""
+    return found
 
 
 def _targets(tree: ast.AST) -> Iterator[ast.expr]:

@@ -17,6 +17,7 @@ Position = tuple[int, int]
 
 _FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
 _RUN_STEP = re.compile(r"(?i)run\w*\.step$")
+_RUN_STOP = re.compile(r"(?i)run\w*\.stop$")
 #: The calls of `step` on a name to which the same file assigns a `Run`, whatever that name is.
 _steps_of_runs: WeakSet[ast.Call] = WeakSet()
 
@@ -31,6 +32,8 @@ class Names:
     members: set[str] = field(default_factory=set)
     assigned_members: set[str] = field(default_factory=set)
     assigned_variables: set[str] = field(default_factory=set)
+    #: The objects of which it may read any attribute.
+    opened: set[str] = field(default_factory=set)
 
 
 class Loop(NamedTuple):
@@ -68,6 +71,30 @@ def names_in_function(code: CodeType) -> Names | None:
     for each in found:
         reader.block(body_of(each), set())
     return reader.names if found else None
+
+
+def counts_towards_stop(body: Sequence[ast.stmt], code: CodeType) -> set[str]:
+    """The variables that the code advances from pass to pass, and tests before `run.stop()`."""
+    tested, advanced = set[str](), set[str]()
+    for node in (it for each in body for it in ast.walk(each)):
+        match node:
+            case ast.If(test) if any(map(_is_run_stop, ast.walk(node))):
+                tested |= _variables_in(test)
+            case ast.AugAssign(ast.Name(name)):
+                advanced.add(name)
+            case ast.Assign([ast.Name(name)], value) if name in _variables_in(value):
+                advanced.add(name)
+    reader = _Reader([], code)
+    reader.block(body, set())
+    return tested & advanced & reader.names.variables
+
+
+def _is_run_stop(node: ast.AST) -> bool:
+    return isinstance(node, ast.Call) and bool(_RUN_STOP.search(ast.unparse(node.func)))
+
+
+def _variables_in(node: ast.AST) -> set[str]:
+    return {it.id for it in ast.walk(node) if isinstance(it, ast.Name)}
 
 
 def body_of(node: Definition | ast.For | ast.While) -> list[ast.stmt]:
@@ -120,6 +147,42 @@ def name_of(node: ast.AST, code: CodeType) -> str | None:
     return None
 
 
+def opened_by(node: ast.AST, code: CodeType) -> str | None:
+    """The name of the object, if the node stands for attributes that the source does not name."""
+    match node:
+        case ast.Call(ast.Name("getattr"), [_, ast.Constant(), *_]):
+            return None
+        case ast.Call(ast.Name("getattr" | "vars"), [owner, *_]) | ast.Attribute(owner, "__dict__"):
+            return name_of(owner, code)
+    return None
+
+
+def written_in(loop: object, files: Iterable[str]) -> tuple[set[str], set[str]]:
+    """The names whose items the loop or a function of these files assigns.
+
+    The second set has those that they write to in a way that autograd does not count.
+    """
+    statement = loop.statement if isinstance(loop, Loop) else None
+    parsed = (_parse("".join(linecache.getlines(it)))[1] for it in files)
+    functions = (it for each in parsed for same_line in each.values() for it in same_line)
+    roots = [it for it in functions if getattr(it, "name", "") != "__init__"]
+    items, uncounted = set[str](), set[str]()
+    for nodes in (list(ast.walk(it)) for it in [*roots, statement] if it is not None):
+        # What the function that has the loop does before it is set-up.
+        for node in nodes if statement not in nodes[1:] else ():
+            match node:
+                case ast.Subscript(base, ctx=ast.Store()) | ast.AugAssign(base):
+                    pass
+                case ast.Call(ast.Attribute(base, method)) if method.endswith("_"):
+                    pass
+                case _:
+                    continue
+            text = ast.unparse(base).partition("[")[0]
+            held = re.sub(r"\.(data|numpy\(\))$", "", text)
+            (items if held == text else uncounted).add(held.rpartition(".")[2])
+    return items, uncounted
+
+
 class _Reader:
     def __init__(self, nodes: Sequence[ast.AST], code: CodeType) -> None:
         self.names, self._code = Names(), code
@@ -137,6 +200,8 @@ class _Reader:
                 self.block(block, branch)
             if isinstance(node, ast.If):
                 assigned |= set.intersection(*branches)
+            elif isinstance(node, ast.FunctionDef):
+                assigned.add(node.name)
 
     def _read(self, statement: ast.stmt, assigned: set[str]) -> None:
         names, nodes = self.names, [it for each in head_of(statement) for it in ast.walk(each)]
@@ -145,6 +210,8 @@ class _Reader:
             inner.update(it.id for it in ast.walk(target) if isinstance(it, ast.Name))
         added_to, stored = isinstance(statement, ast.AugAssign) and statement.target, set()
         for node in nodes:
+            if (opened := opened_by(node, self._code)) and is_before(node, self._end):
+                names.opened.add(opened)
             name, is_variable = name_of(node, self._code), isinstance(node, ast.Name)
             if name is None or (is_variable and name in inner):
                 continue

@@ -68,8 +68,8 @@ class _Source:
                         yield parent
                 case ast.Call(), _ if _called(node) == "get_world_size" and self._may_run(node):
                     yield node
-                case ast.Attribute(attr=name), ast.BinOp() | ast.AugAssign():
-                    if name in _OF_LIBRARIES and name not in own_attributes:
+                case ast.Attribute(attr=name), _ if name in _OF_LIBRARIES:
+                    if name not in own_attributes and self._is_computed_with(node):
                         yield node
 
     def is_harmless(self, read: ast.AST, seen: frozenset[str] = frozenset()) -> bool:
@@ -90,6 +90,15 @@ class _Source:
             if isinstance(node, ast.stmt):
                 break
         return False
+
+    def _is_computed_with(self, node: ast.AST, *, may_be_named: bool = True) -> bool:
+        match parent := self.parents[node]:
+            case ast.Call() if _called(parent) in ("int", "float", "max", "sqrt"):
+                return self._is_computed_with(parent, may_be_named=may_be_named)
+            case ast.Assign([target]) if may_be_named:
+                uses = (it for it in self._loads() if ast.unparse(it) == ast.unparse(target))
+                return any(self._is_computed_with(it, may_be_named=False) for it in uses)
+        return isinstance(parent, ast.BinOp | ast.AugAssign)
 
     def _may_run(self, call: ast.AST) -> bool:
         """Without a process group it raises, so only code that expects this can get past it."""
