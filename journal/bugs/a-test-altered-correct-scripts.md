@@ -37,5 +37,6 @@ No step is stalled for a test any more.
 - One flipped bit in a constant tensor now restarts only its host, unless another host has the same change or the source writes to that tensor. The halt remains for a run of one group, and for a small tensor that the script's code names.
 - The original cases pass. Since `halt-is-forgotten` is now refused before step 1, `test_a_halt_outlasts_the_same_command` shows that a real halt lasts.
 - The replaced tests are as strict: each expects a refusal as early or earlier. The two caches and the one-time flags need `host_local`, which is the rule's stated cost. They were read, and not run against the old code.
+- Fifteen of the new tests in `test_plain_pytorch.py`, `test_world_size.py` and `test_hidden_state.py` were run against the old code, and all failed.
 
 A large collection that the source writes to, and that `host_local` names, is now read whole twice in each step.

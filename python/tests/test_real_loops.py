@@ -1,6 +1,7 @@
 """Ordinary loops give plain PyTorch's weights on three hosts in turn, or are refused."""
 
 import contextlib
+import gc
 import textwrap
 from pathlib import Path
 from runpy import run_path
@@ -637,6 +638,7 @@ class PlainRun:
 
 
 def train(file: Path, run: type, steps: int) -> torch.Tensor:
+    gc.collect()  # An earlier host's weights would pass for copies that this script keeps.
     model = run_path(str(file), {"Run": run, "steps": steps}, "script")["model"]
     return torch.nn.utils.parameters_to_vector(model.parameters())
 

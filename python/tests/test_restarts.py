@@ -4,7 +4,7 @@ import shutil
 import subprocess
 import sys
 from contextlib import closing
-from signal import SIGINT, SIGKILL, SIGSTOP
+from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP
 
 import pytest
 
@@ -40,9 +40,11 @@ def machines(tmp_path):
 
 
 def test_the_same_command_does_not_reopen_a_finished_run(cluster: Cluster):
-    script = write_script(cluster, steps=6, at_step_3="run.stop()")
+    """That holds although the script writes a file that an argument names."""
+    stop = "run.stop(); open(sys.argv[1], 'w').write('loss: 1')"
+    script = write_script(cluster, steps=6, at_step_3=stop)
     for options, steps in ("", 3), ("", 3), ("--resume", 6):
-        cluster.launch(f"--coordinators 1 {options}", script)
+        cluster.launch(f"--coordinators 1 {options}", script, cluster.out / "results.yaml")
         cluster.finish()
         assert len(cluster.log()) == steps
 
@@ -64,7 +66,7 @@ def test_a_halt_lasts_until_the_script_has_changed(cluster: Cluster):
     cluster.launch("--coordinators 1", script)
     cluster.finish(3)
     last = max(cluster.commits())
-    cluster.launch("", script)
+    cluster.launch("", script, "--job-id=2")
     cluster.finish(3)
     assert max(cluster.commits()) == last
     assert "--resume" in cluster.output()
@@ -83,6 +85,20 @@ def test_the_same_command_takes_back_a_stop_that_was_cut_short(cluster: Cluster)
     cluster.train(groups=2)
     cluster.launcher.send_signal(SIGINT)
     cluster.finish(130)
+
+
+def test_a_job_does_not_take_back_a_stop_that_came_while_it_started(cluster: Cluster):
+    cluster.launch("", script := write_script(cluster))
+    cluster.train(groups=2)
+    cluster.stop()
+    (nodes := cluster.dir / "nodes.json").unlink()
+    cluster.launch("", script)
+    cluster.until("the coordinators ran", lambda: nodes.exists() and len(cluster.pids()) >= 3)
+    cluster.launcher.send_signal(SIGSTOP)
+    cluster.leader()
+    cluster.command("stop")
+    cluster.launcher.send_signal(SIGCONT)
+    cluster.finish()
 
 
 @pytest.mark.parametrize("has_launcher", [False, True])
@@ -119,6 +135,18 @@ def test_a_restarted_host_does_not_train_an_edited_script(cluster: Cluster):
     script.write_text(script.read_text().replace(".sum()", ".sum().mul(2)"))
     cluster.send(SIGKILL, "h1")
     cluster.until("it was refused", lambda: "`__main__` is not the same" in cluster.output())
+    cluster.train(groups=1)
+    write_script(cluster)
+    cluster.train(groups=2)
+
+
+def test_a_crash_of_all_hosts_does_not_bring_in_an_edited_script(cluster: Cluster):
+    cluster.launch("--coordinators 1 --groups 1 --spares 0", script := write_script(cluster))
+    cluster.train(groups=1)
+    script.write_text(script.read_text() + "# An edit.")
+    cluster.send(SIGKILL, "h0")
+    cluster.until("it was refused", lambda: "`__main__` is not the same" in cluster.output())
+    write_script(cluster)
     cluster.train(groups=1)
 
 
