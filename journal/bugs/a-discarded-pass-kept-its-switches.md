@@ -18,3 +18,5 @@ a flag would not be made again. The trainers' hooks at the start of an epoch are
 **Attack.** A switch after `backward()` behind a named flag, or in a trainer's hook, still made the repeated pass lack a gradient. `late_switches.py` now notes the modes at a pass's first gradient.
 What the pass switches after that is undone for a repeated pass, and made again at its end. That reads the modes up to three more times in a step. The tests are "a layer that is frozen after the backward pass"
 in `test_one_time_code.py` and "counts and a late switch" in `test_lightning.py`. Such a switch between the forward and the backward pass is still not undone.
+
+**Still open.** scripts-a4: `test_a_switch_before_the_backward_pass_is_undone_for_a_repeat` is expected to fail.

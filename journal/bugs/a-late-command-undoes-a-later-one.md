@@ -23,3 +23,6 @@ accepts either order of a pin and an unpin that wait together.
 either order is then right. That was wrong for a launcher's announcement, which [took back a stop](a-starting-job-takes-back-a-stop.md). A late rewind still took effect after a confirmed `hold` or `stop`, and a late `forget-store` after a pin (commands-a2).
 Both are now refused, and `a_late_command_does_not_discard_what_a_later_one_has_kept` failed before. The assertions about repeated rewinds are back, in `a_rewind_is_made_once_and_not_after_another_that_its_sender_had_not_seen`.
 The changed order in `refusals.rs` has the same three answers, of which one now waits for its log entry. `accept-loss` was only read, and is still not fenced.
+
+**Still open.** commands-a3: the bytes of an `accept-loss` that had been refused were sent again once a loss had appeared, and the coordinator accepted that loss.
+`a_late_copy_of_accept_loss_does_not_accept_a_later_loss` is expected to fail. The request could name the wait that its sender saw.

@@ -18,3 +18,5 @@ without any of that, its launcher has the run halted with the remedy. If the run
 possibly while it wrote the model, and the status was 0. Now a thread reports while the script is outside every loop that its latest batch came in
 (`training/whereabouts.py`). Its launcher then waits for it, for up to `user_code_s`, and the job fails. That needs the loop's source, and
 misses a script whose code after the `break` is inside a further loop. The failure is logged, so the same command writes the final model over the abandoned one.
+
+**Still open.** ENDING-a7: `test_a_break_inside_a_further_loop_does_not_count_as_success` is expected to fail.

@@ -20,3 +20,5 @@ a container does, must pass on signals and the status itself.
 it no longer does. A script whose own handler called `sys.exit(0)` in the save counted as done, so the job exited 0 with a torn model
 (ENDING-a3). A host now reports when that handler begins and returns, and an exit in between counts as a kill. Each has a test in
 `test_ending.py`. A handler that is set after the loop, or that only sets a flag on which the script exits 0, is not seen.
+
+**Still open.** ENDING-a8: `test_a_save_that_ends_on_a_handlers_flag_has_not_finished` is expected to fail.

@@ -21,8 +21,8 @@ batches = run.batches(lambda _: torch.ones(8, 4), steps=9)
 for _ in range(1):
     while (batch := next(batches, None)) is not None:
         model(batch).sum().backward()
-        run.step()
-        if trouble == "break" and run.is_main and run.current_step == 5:
+        commit = run.step()
+        if trouble == "break" and run.is_main and commit and commit.step == 5:
             break
     while batch is not None:
         time.sleep(0.1)

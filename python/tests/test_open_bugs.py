@@ -179,7 +179,7 @@ def test_a_job_whose_reports_cannot_be_written_saves_once_and_succeeds(machines:
 
 @open_bug("ENDING-a7")
 def test_a_break_inside_a_further_loop_does_not_count_as_success(cluster: Cluster):
-    cluster.launch("--groups 2 --spares 1 --coordinators 1", LEAVING, cluster.out, "break")
+    cluster.launch("--groups 2 --min-groups 2 --spares 1", LEAVING, cluster.out, "break")
     if cluster.launcher.wait(PATIENCE_S) == 0:
         raise BugShows("the script was killed in its own code, and the status is 0")
     assert "run.stop()" in cluster.output()
@@ -187,7 +187,7 @@ def test_a_break_inside_a_further_loop_does_not_count_as_success(cluster: Cluste
 
 @open_bug("ENDING-a8")
 def test_a_save_that_ends_on_a_handlers_flag_has_not_finished(cluster: Cluster):
-    cluster.launch("--groups 1 --spares 0 --coordinators 1", LEAVING, cluster.out, "flag")
+    cluster.launch("--groups 2 --min-groups 2 --spares 0", LEAVING, cluster.out, "flag")
     status = cluster.launcher.wait(PATIENCE_S)
     if (cluster.out / "model").read_text() == "torn" and status == 0:
         raise BugShows("status 0, with a torn model")
@@ -227,7 +227,7 @@ class SwitchBeforeTheBackwardPass(Script):
         return loss
 
 
-@open_bug("scripts-a10")
+@open_bug("scripts-a4")
 def test_a_switch_before_the_backward_pass_is_undone_for_a_repeat(monkeypatch, tmp_path, capsys):
     use_stub(monkeypatch, tmp_path)
     SwitchBeforeTheBackwardPass().train(4)

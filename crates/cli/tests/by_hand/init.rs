@@ -321,6 +321,7 @@ fn the_file_of_a_run_with_the_same_name_and_another_store_does_not_steer_this_on
     let mut cluster = with_store("store");
     cluster.start(&COORDINATORS);
     cluster.run("init");
+    cluster.until("a coordinator leads", |status| status.current);
     let file = fs::read_to_string(cluster.path("run.toml")).unwrap();
     fs::write(cluster.path("old.toml"), file.replace("'store'", "'old-store'")).unwrap();
     assert!(!cluster.try_run("hold --config old.toml").status.success(), "storage-a8");
