@@ -52,15 +52,29 @@ The checker did not draw the faults behind some of the worst bugs. It now has th
 `run` seed 1 failed at first, because `spareline run` exits with 130 after SIGTERM. The code means that, and no document said it.
 [CONFIGURATION.md](../docs/CONFIGURATION.md) now does, and the checker demands it.
 
+## Again, at fbbef0d8
+
+Attacks on the fixes had led to more fixes by then. The load went up to 250.
+
+| Checker | Seeds | Verdict |
+|---|---|---|
+| Unchanged | 1100 to 1139 | Seed 1114 broke B7 by known-16. The other 39 held. |
+| Unchanged, made to end in a halt | 1141, 1151, 1161 | All held, and each exercised D75. |
+| `run` | 11 to 19 | All held. |
+| `launch` | 11 to 19 | All held. |
+| `machines` | 11 to 18 | Seed 16 broke B12 by promises-10. The others held. |
+
+These runs did not exercise D2 or D34. No later commit has been checked.
+
 ## The short run in CI
 
 `make test-promises-short` runs four seeds with simulated hosts and fixed rounds, in about a minute. Only promises-10 may show in it.
-At 51cc3b88 it fails on B4, B18, D22, D28, D31, D42 and D43.
+At 51cc3b88 its first form failed on B4, B18, D22, D28, D31, D42 and D43.
 
-Its first form failed in one run of eight, on B4. A `checkpoint save` had met a rewind to step 49, and returned that step, as D19 allows.
+At 90d987ec that form failed in one run of eight, on B4. A `checkpoint save` had met a rewind to step 49, and returned that step, as D19 allows.
 Step 49 had been complete for seven seconds, and retention had since left it to the store. The checker still looked for two copies on the disks.
 It now accepts the store for such a save, and for no other. The background operators of the short run now only read, so that CI meets
-only the commands of its rounds. In that form it passed 30 runs of 30, two or three at once on four loaded cores.
+only the commands of its rounds. In that form it passed 24 runs of 24 at 90d987ec and 12 of 12 at fbbef0d8, up to four at once on four loaded cores.
 
 ## What this does not show
 
