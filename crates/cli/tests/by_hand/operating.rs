@@ -1,4 +1,7 @@
-use std::fs;
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
 use rustix::process::Signal;
 use spareline_coordinator::status::State;
@@ -89,6 +92,17 @@ fn a_leader_that_is_told_to_stop_hands_over_first() {
     assert!(cluster.log_of(&before.coordinator).contains("handed over"));
     cluster.until("another leads", |status| status.current && status.step.0 > before.step.0 + 10);
     cluster.audit();
+}
+
+#[test]
+fn a_save_waits_for_a_leader_as_long_as_other_commands_do() {
+    let cluster = Cluster::training();
+    let leader = cluster.until_whole().coordinator;
+    let follower = COORDINATORS.into_iter().find(|name| *name != leader).unwrap();
+    [&leader, follower].into_iter().for_each(|name| cluster.signal(name, Signal::STOP));
+    let began = Instant::now();
+    assert_eq!(cluster.try_run("checkpoint save").status.code(), Some(1));
+    assert!(began.elapsed() > Duration::from_secs(4));
 }
 
 #[test]

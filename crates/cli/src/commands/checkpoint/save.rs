@@ -36,16 +36,13 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let client = args.cluster.client()?;
-    let status = client.status(Detail::Hosts).await?;
+    // A coordinator that is cut off may be any number of steps behind.
+    let status = client.current_status(Detail::Hosts).await?;
     if args.durable && status.checkpoints.store.is_none() {
         bail!(Refusal::new("the run has no store", "leave out --durable"));
     }
     if status.step == Step(0) || status.state == State::Starting {
         bail!(Refusal::new("no step has committed yet", "wait until the run is training"));
-    }
-    // A coordinator that is cut off may be any number of steps behind.
-    if !status.current {
-        bail!("no leader says which step the run is at: {}", status.summary);
     }
     let spinner = ProgressBar::new_spinner();
     let saved = wait(&client, &args, status.step, &spinner).await;
