@@ -67,6 +67,11 @@ def stored_sums_are_used(record: Record) -> Iterator[str]:
     The last step is exempt unless its votes waited for the disks, and so are the steps before the
     second newest checkpoint.
     """
+    return needless_passes(record, of_last_step=False)
+
+
+def needless_passes(record: Record, of_last_step: bool) -> Iterator[str]:
+    """Either for the last step before a restore, if its votes may not have waited, or the rest."""
     is_sync = record.scenario["checkpoint"].get("stored_sums") == "sync"
     if any(f.do != "bad-batch" and not is_short_kill(f) for f in record.faults):
         return
@@ -82,6 +87,8 @@ def stored_sums_are_used(record: Record) -> Iterator[str]:
             for step in replayed_steps(record, restore)
             if step > [0, 0, *complete][-2] and all((step, r) in whole for r in range(record.ranks))
         }
+        exempt = set() if is_sync else {record.head_at(restore["index"])}
+        due = due & exempt if of_last_step else due - exempt
         for e in record.events("applied"):
             is_in_replay = restore["index"] <= e["index"] < later["index"]
             if is_in_replay and e["contributed"] and e["step"] in due:
