@@ -11,3 +11,6 @@ Ids: steady-a3.
 **Tests.** The failed record gives six leads and no breach. It gives six breaches if it is read as `"sync"`, and six if step 14 is marked as computed again.
 
 **Cost.** In `"auto"`, CI no longer fails on a last step that is computed again.
+
+**Review.** A second reader compared the change with the checker's description and with CHECKPOINTS.md, and agrees that the old rule demanded more than `"auto"` offers.
+That a vote need not wait for its sum is the cause of known-11, which is open. Its fix should make this finding a breach again.
