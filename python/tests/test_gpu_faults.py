@@ -437,7 +437,10 @@ def test_a_hundred_faults_leak_nothing_on_the_gpus_that_survive(cluster: Cluster
         {k: min(it[k] for it in part) for k in held[0]} for part in (held[10:30], held[-20:])
     )
     print(first, last)
-    has_not_grown = all(last[key] <= first[key] * SLACK.get(key, 1) for key in first)
-    if not has_not_grown and layout.endswith(("tp", "pp")):
+    grown = {key for key in first if last[key] > first[key] * SLACK.get(key, 1)}
+    is_known = all(
+        last[key] - first[key] <= {"files": 3, "threads": 2}.get(key, 0) for key in grown
+    )
+    if grown and is_known and layout.endswith(("tp", "pp")):
         pytest.xfail("known-36")
-    assert has_not_grown, (first, last)
+    assert not grown, (first, last)
