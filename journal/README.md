@@ -82,12 +82,14 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [An audit of stored sums, rewinds, resizes and power loss](audit-of-changes-and-power-loss.md) | Confirmed commands, real power cuts, and a replaced coordinator that could not restart. |
 | [Auditing PyTorch runs from outside](auditing-pytorch-from-outside.md) | An export of lost steps, a leader that ignored its operator, and nine planted bugs. |
 | [The audit before the release](the-audit-before-the-release.md) | Two silent errors from a check of scripts, a starved group, and ten planted bugs. |
+| [The promise check after the first fixes](the-promise-check-after-the-first-fixes.md) | What is still broken, three new families, and a short run for CI. |
 | [Separate machines](separate-machines.md) | What real networks and power cuts showed, and where a step goes on 211 machines. |
 | [Tests that fit a laptop](tests-that-fit.md) | Half the build, and what crowding them found. |
 | [A first reader](a-first-reader.md) | Where the overview and the code misled someone new. |
 | [Checking the documents against the code](checking-the-documents.md) | Which claims were wrong, and why. |
 | [Fewer settings, and an all-reduce that moves out](the-house-again.md) | What a review's deletions came to. |
 | [The product grew, and little of it could go](the-product-grew.md) | Its lines before and after, and the words that got one meaning. |
+| [The campaigns after the first fixes](the-campaigns-after-the-first-fixes.md) | The long checks on a hundred merged fixes, and what failed now and then. |
 | **Speed** | |
 | [The baseline, and where the time went](baseline.md) | From the first whole version to this one. |
 | [Buckets during the backward pass](buckets-during-backward.md) | Early buckets as checked guesses, over NCCL or Gloo. |
