@@ -12,7 +12,7 @@ its successor agrees with the other side, so a script whose gradient depends on 
 
 **Tests.** `a_spare_shows_which_of_two_groups_is_wrong_whenever_the_leader_changes` and its neighbours in the simulator's `bad_data.rs`, which cover noise, a halt, a rival that dies, probation and new hosts.
 `test_a_variable_that_a_new_host_lacks_shows_when_that_host_joins` used to demand that two groups which disagree train on with a warning, which is this bug. It now demands a halt before that step commits.
-A second reader found it stricter than before, and it passed both of two runs on a loaded machine.
+A second reader found it stricter than before, and it passed both of two runs on a loaded machine; by reading, the soak's mark for known-36 excuses only the three files and two threads that were seen.
 
 **Cost.** A dispute takes two passes for each try, and at least two more tries and a resync if it needs a spare. With long steps that is over 30 s. A run of two groups without a spare now halts where it trained on. So does one whose machines
 each repeat themselves exactly, but differ by more than `checks.tolerance`. A noisy script pays for one retry. The log's format changes.
