@@ -73,8 +73,13 @@ At 51cc3b88 its first form failed on B4, B18, D22, D28, D31, D42 and D43.
 
 At 90d987ec that form failed in one run of eight, on B4. A `checkpoint save` had met a rewind to step 49, and returned that step, as D19 allows.
 Step 49 had been complete for seven seconds, and retention had since left it to the store. The checker still looked for two copies on the disks.
-It now accepts the store for such a save, and for no other. The background operators of the short run now only read, so that CI meets
-only the commands of its rounds. In that form it passed 24 runs of 24 at 90d987ec and 12 of 12 at fbbef0d8, up to four at once on four loaded cores.
+It now accepts the store for such a save, and for no other. The background operators of the short run were also limited to reads.
+In that form it passed 24 runs of 24 at 90d987ec and 12 of 12 at fbbef0d8, up to four at once on four loaded cores.
+
+**Review.** A second reader found the wait before `run.stop()` as strict as before, and the check of B4 indeed wrong: a held run that is rewound to a checkpoint
+that only the store has shows the same finding with no fault at all. The exception was too wide, because it also passed a target that had lost a copy
+while the disks had to keep it, so it now needs two newer checkpoints. Limiting the operators weakened the workload and is undone: with their writes back,
+the short run passed 12 runs of 12, three at once on four loaded cores.
 
 ## What this does not show
 

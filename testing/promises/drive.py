@@ -185,7 +185,7 @@ class Driver:
             "stop": 0.2 * slow,
             "bad": 0.5,
         }
-        weights = reads if self.calm.is_set() or self.plan.get("only_reads") else reads | writes
+        weights = reads if self.calm.is_set() else reads | writes
         verb = rng.choices(list(weights), list(weights.values()))[0]
         if how["only"] not in (None, c.leader()):
             how["limit"] = min(how["limit"], 1)  # A follower passes on nothing but the status.

@@ -359,6 +359,12 @@ class Judge:
 
     # Checkpoints
 
+    def completed(self):
+        """The step of every checkpoint that a client has been told of."""
+        newest = {e["value"]["checkpoints"]["disks"]["step"] for e in self.statuses} - {None}
+        saved = {e["value"]["step"] for e in self.done("save")}
+        return newest.union(saved, *(e["value"] for e in self.lists))
+
     def checkpoints(self):
         keep, has_store = self.plan["run"]["keep_last_checkpoints"], self.plan["store"]
         for e in self.done("save"):
@@ -391,11 +397,16 @@ class Judge:
                     if len({machine_of(self.plan, host) for host in hosts}) >= 2
                 )
                 ranks = {rank for (rank, chunks), count in whole.items() if count == int(chunks)}
+                # A save just after a rewind returns its target. The disks drop that once they have two newer ones.
+                is_left_to_store = (
+                    step < floor
+                    and is_same_state
+                    and step in e["value"]["in_store"]
+                    and sum(step < s < self.ceiling(e) for s in self.completed()) >= 2
+                )
                 self.check(
                     "B4",
-                    len(ranks) == self.plan["run"]["hosts_per_group"]
-                    # A save that meets a rewind returns its target, which retention may have left to the store.
-                    or (step < floor and is_same_state and step in e["value"]["in_store"]),
+                    len(ranks) == self.plan["run"]["hosts_per_group"] or is_left_to_store,
                     e,
                     f"step {step} has {holders}",
                 )

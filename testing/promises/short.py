@@ -17,8 +17,6 @@ import check
 EXPECTED_FAILURES = {"promises-10": ("B12", r"^`bare-majority`.*after a kill of a majority")}
 # With slow steps, retention does not remove a checkpoint before the checker has looked for its files.
 COMMON = {"step_s": 0.3, "parameters": 2000, "burners": 0, "fault": "kill", "ending": "stop"}
-# Only the rounds give commands that change the run, so that every run meets the same ones.
-COMMON |= {"only_reads": True}
 SEEDS = {
     1003: ("races", {"rounds": ["race"] * 3, "ending": "late-host"}),
     1005: ("operators", {"rounds": ["held_amid_faults", "blackout", "minority_fails"]}),
