@@ -9,6 +9,7 @@ Ids: promises-5, CONTROL-2.
 **Fix.** They are two fields. The end of the run clears the stop, and only `resume` clears the hold. New hosts log `Reopen`.
 
 **Tests.** `a_hold_outlasts_a_stop_and_a_new_job`.
+The case `lightning-new-host-lacks-the-metric` holds its run in order to stop it at a given step, so its second job now has `--resume`. We did not let `stop` end a hold, because the Slurm script sends that very command before a time limit.
 
 **Cost.** After `hold` and `stop`, the next job waits for `resume`. A hold no longer cancels a stop that is under way.
 

@@ -452,7 +452,7 @@ def lightning_new_host_lacks_the_metric(lab: Lab):
     hold_after(lab, 25)
     lab.must("stop")
     lab.wait(job)
-    status = lab.run(flags, script)
+    status = lab.run(f"{flags} --resume", script)  # The hold outlasts the stop.
     if crashes := lab.output().count("exit status: 1"):
         said = [line for line in lab.output().splitlines() if "Error: " in line][-1][:90]
         return f"{crashes} of 2 hosts crashed, and the job exits {status}: {said}"
