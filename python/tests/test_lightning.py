@@ -175,7 +175,7 @@ class Throughput(pl.Callback):
             lambda: [callbacks.EMAWeightAveraging(decay=0.8)],
             {"precision": "bf16-mixed", "max_steps": 41},
         ),
-        (Counting, lambda: [Throughput(), callbacks.LearningRateMonitor()], {}),
+        (Counting, lambda: [Throughput(), callbacks.LearningRateMonitor()], {"max_steps": 41}),
     ],
     ids=["hooks", "early stopping", "bf16 and an average", "counts and a late switch"],
 )
