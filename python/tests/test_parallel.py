@@ -204,9 +204,9 @@ def described(data: tuple[int, int], seed: int = 0, gradient: float = 1, **value
 def test_replicas_count_once_and_ranks_are_seeded_as_the_script_seeded_them():
     ranks = [described((0, 1), 5, a=1, b=2), described((0, 1), 5, a=1), described((0, 1), 6, c=3)]
     assert [Topology.of_rank(rank, ranks) for rank in range(3)] == [
-        Topology(replicas=[], first_index=0, rng_stream=0),
-        Topology(replicas=["a"], first_index=4, rng_stream=0),
-        Topology(replicas=[], first_index=6, rng_stream=1),
+        Topology(replicas=[], first_index=0, rng_stream=0, elsewhere=["c"]),
+        Topology(replicas=["a"], first_index=4, rng_stream=0, elsewhere=["b", "c"]),
+        Topology(replicas=[], first_index=6, rng_stream=1, elsewhere=["a", "b"]),
     ]
 
 
