@@ -133,7 +133,8 @@ def train_step(batch: list[torch.Tensor]) -> None:
         torch.cuda.synchronize()
     if strikes("flip"):
         workload.flip(optimizer.state[model.wide]["exp_avg"])
-    if strikes("nan"):
+    # A warm-up pass may come at any step, and its gradient is thrown away.
+    if not run.is_warmup_pass and strikes("nan"):
         model.wide.grad.data[-1, -1] = float("nan")
     time.sleep(0.03)
     if (commit := run.step(loss)) and strikes("stop"):
