@@ -107,11 +107,11 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     })
 }
 
-/// The hosts' environment depends on the shape of the run, which any coordinator knows.
+/// The hosts' environment depends on the shape of the run, which is known without a leader.
 async fn first_status(client: &Client) -> Result<Status, Error> {
     let mut has_said_so = false;
     loop {
-        match client.status(Detail::Summary).await {
+        match client.agreed_status(Detail::Summary).await {
             Err(Error::Unavailable(why)) if !has_said_so => eprintln!("waiting, because {why}"),
             Err(Error::Unavailable(_)) => {}
             outcome => return outcome,

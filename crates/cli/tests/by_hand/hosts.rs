@@ -273,7 +273,6 @@ fn another_runs_leader_at_a_dead_coordinators_address_costs_no_host() {
 }
 
 #[test]
-#[should_panic(expected = "security-a5")]
 fn a_new_host_never_joins_another_run_at_one_of_its_addresses() {
     let cluster = &mut Cluster::new();
     let _other = another_run_at_c2(cluster);
@@ -283,5 +282,16 @@ fn a_new_host_never_joins_another_run_at_one_of_its_addresses() {
         let has_joined = log.contains("joined the run");
         (has_joined || log.contains("another run is there")).then_some(has_joined)
     });
-    assert!(!has_joined, "security-a5");
+    assert!(!has_joined);
+}
+
+#[test]
+fn a_command_never_reaches_another_run_at_one_of_its_addresses() {
+    let cluster = &mut Cluster::new();
+    let other = another_run_at_c2(cluster);
+    other.until("the other run has a leader", |status| status.current);
+    let refused = cluster.try_run("hold");
+    assert!(!refused.status.success());
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("another run is there"));
+    assert!(!cluster.try_run("status").status.success());
 }

@@ -1,6 +1,6 @@
 //! The client of the admin protocol.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use spareline_coordinator_core::run_state::Catalog;
 use spareline_net::{Connection, DialError, Network, Purpose};
@@ -39,6 +39,8 @@ pub struct Client {
     endpoints: Vec<Arc<Endpoint>>,
     timeout: Duration,
     run: Addressee,
+    /// The ID of the run that most of the coordinators have last been found to have.
+    agreed: Arc<Mutex<Option<String>>>,
 }
 
 /// The address of one coordinator, and the connection to it if one is open.
@@ -71,6 +73,7 @@ impl Client {
             endpoints: addresses.into_iter().map(endpoint).map(Arc::new).collect(),
             timeout: TIMEOUT,
             run: Addressee::default(),
+            agreed: Arc::default(),
         }
     }
 
@@ -199,26 +202,61 @@ impl Client {
         if told.is_empty() { Err(sum_up(errors)) } else { Ok(told) }
     }
 
-    async fn best_status(
+    /// Like [`Self::status`], but never from a minority, which may belong to another run.
+    pub async fn agreed_status(&self, detail: Detail) -> Result<Status, Error> {
+        Ok(self.find_status(detail, Instant::now() + self.timeout, true).await?.1)
+    }
+
+    async fn best_status(&self, detail: Detail, until: Instant) -> Result<(usize, Status), Error> {
+        self.find_status(detail, until, false).await
+    }
+
+    /// Another run's coordinator may have a dead one's address. So a leader is believed only if most
+    /// addresses answer for its run, as they must if it leads them.
+    async fn find_status(
         &self,
         detail: Detail,
-        mut until: Instant,
+        deadline: Instant,
+        needs_majority: bool,
     ) -> Result<(usize, Status), Error> {
         let mut replies = self.ask_all(&AdminRequest::Status(detail));
-        let (mut stale, mut errors) = (Vec::new(), Vec::new());
+        let known = self.run.id.clone().or(self.agreed.lock().await.clone());
+        let count = |all: &[(usize, Arc<Status>)], one: &Status| {
+            all.iter().filter(|(_, it)| it.run_id == one.run_id).count()
+        };
+        let is_ours = |all: &[_], one: &Status| {
+            known.is_some() && one.run_id == known || 2 * count(all, one) > self.endpoints.len()
+        };
+        let (mut all, mut errors, mut until) = (Vec::new(), Vec::new(), deadline);
         while let Ok(Some((nth, reply))) = timeout_at(until, replies.recv()).await {
             match reply {
-                Ok(Reply::Status(status)) if status.current => {
-                    return Ok((nth, Arc::unwrap_or_clone(status)));
-                }
-                Ok(Reply::Status(status)) => {
-                    stale.push((nth, Arc::unwrap_or_clone(status)));
-                    until = until.min(Instant::now() + LEADER_GRACE);
-                }
+                Ok(Reply::Status(status)) => all.push((nth, status)),
                 Ok(_) => errors.push(unexpected()),
                 Err(error) => errors.push(error),
             }
+            if let Some(at) = all.iter().position(|(_, it)| it.current && is_ours(&all, it)) {
+                let (nth, status) = all.swap_remove(at);
+                self.agreed.lock().await.clone_from(&status.run_id);
+                return Ok((nth, Arc::unwrap_or_clone(status)));
+            } else if all.iter().any(|(_, it)| it.current) {
+                until = deadline;
+            } else if !all.is_empty() {
+                until = until.min(Instant::now() + LEADER_GRACE);
+            }
         }
+        // What a minority knows is better than nothing, unless it claims to lead or is contradicted.
+        let runs = BTreeSet::from_iter(all.iter().filter_map(|(_, it)| it.run_id.as_ref()));
+        let is_uncontested = |it: &Status| !needs_majority && !it.current && runs.len() <= 1;
+        let usable = all.iter().filter(|(_, it)| is_ours(&all, it) || is_uncontested(it));
+        if let Some((nth, status)) = usable.max_by_key(|(_, status)| status.index) {
+            return Ok((*nth, Status::clone(status)));
+        }
+        errors.extend(all.iter().map(|(nth, _)| {
+            let address = &self.endpoints[*nth].address;
+            Error::Unavailable(format!(
+                "{address}: most of the given coordinators are down, or another run is there"
+            ))
+        }));
         // A minority that refuses may be strangers at dead coordinators' addresses.
         let refusals = errors.iter().filter(|it| matches!(it, Error::Refused(_))).count();
         if 2 * refusals <= self.endpoints.len() {
@@ -230,7 +268,7 @@ impl Client {
                 })
                 .collect();
         }
-        stale.into_iter().max_by_key(|(_, status)| status.index).ok_or_else(|| sum_up(errors))
+        Err(sum_up(errors))
     }
 
     async fn ask_leader(&self, request: AdminRequest) -> Result<Reply, Error> {

@@ -4,11 +4,13 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     sync::Arc,
+    time::Duration,
 };
 
 use spareline_host_core::{Event, Route};
 use spareline_net::{Connection, DialError, Frame, Introduction, Outbox, Purpose, Redial};
 use spareline_protocol::{Down, Peer, Refusal, RunId, Up};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
@@ -17,6 +19,8 @@ use super::{
 };
 
 const OUTBOX_BYTES_MAX: usize = 4 << 20;
+/// How long a new host keeps a connection while it waits for the other coordinators' answers.
+const MAJORITY_WAIT: Duration = Duration::from_millis(500);
 
 pub(super) struct Routes {
     context: Context,
@@ -234,8 +238,14 @@ impl DialTask {
 
     async fn dial(&self, address: &str, purpose: Purpose) -> Result<Connection, DialError> {
         let dialled = self.context.network.dial(address, purpose).await;
-        if self.shuns(dialled.as_ref().ok().and_then(|it| it.peer_run)) {
+        let run = dialled.as_ref().ok().and_then(|it| it.peer_run);
+        if self.shuns(run) {
             return Err(io::Error::other("a coordinator of another run is there").into());
+        }
+        if let Some(run) = run.filter(|_| self.own_run().is_none()) {
+            let why = "most of the given coordinators are down, or another run is there";
+            let agreed = self.other_runs.until_most_have(self.route, run);
+            timeout(MAJORITY_WAIT, agreed).await.map_err(|_| io::Error::other(why))?;
         }
         dialled
     }
@@ -255,7 +265,7 @@ impl DialTask {
         // dialled again as soon as the difference matters.
         let is_in_doubt = matches!(self.route, Route::Coordinator(_))
             && peer_run.is_none()
-            && self.own_run().is_some();
+            && (self.own_run().is_some() || self.other_runs.has_several());
         self.tell(RouteEvent::Opened { name, outbox: writer.spawn(OUTBOX_BYTES_MAX) }).await;
         loop {
             let down = tokio::select! {
