@@ -1,11 +1,14 @@
 # A group that is made before the import listens everywhere
 
-Ids: security-a6 (open).
+Ids: security-a6.
 
 **How it showed.** Under `spareline run`, a script that calls `init_process_group` before `import spareline` serves that group's `TCPStore` on every interface. Whoever reaches it can fill the host's memory.
 
 **Cause.** The import installs what keeps that store on loopback.
 
-**Fix.** None yet. The launchers would have to load that patch through `sitecustomize`, in every run.
+**Fix.** The launchers put their `sitecustomize` on `PYTHONPATH` in every run, and it loads that patch. The checks of the script's source no longer take a
+`sitecustomize` for one of the script's modules.
 
-**Tests.** `test_a_group_that_is_made_before_the_import_stays_on_loopback` is expected to fail.
+**Tests.** `test_a_group_that_is_made_before_the_import_stays_on_loopback`.
+
+**Cost.** None that was measured. If Python ignores `PYTHONPATH`, the import still installs the patch.

@@ -12,4 +12,9 @@ Ids: security-1.
 
 **Cost.** One pass of the cipher over a record for each holder and reader. A stranger can still delete a record, and the group then runs set-up together. A script's live object collectives are as open as the rest of torch.distributed.
 
-**Attack.** On a live sharded run with credentials, a stranger could not open a record's chunks under the key that needs no secret, overwrote them with a pickle, and killed the rank. Nothing was unpickled, and the run trained on. Both original cases pass. Without credentials the same forgery ran, since the status gives the incarnation away. That remains: such a stranger may also join as a rank and send a live pickle, so only credentials can keep it out.
+**Attack.** On a live sharded run with credentials, a stranger could not open a record's chunks under the key that needs no secret, overwrote them with a pickle, and killed the rank. Nothing was unpickled, and the run trained on. Both original cases pass. Without credentials the same forgery ran, since the status gives the incarnation away.
+
+**Without credentials.** A host on loopback now makes a random secret, which goes into the key of every value in its store. It hands it out at an abstract Unix socket,
+and both ends check the other's user with `SO_PEERCRED`. A secret in the run's folder would not have reached hosts of another launcher, or those started by hand.
+See `test_another_user_cannot_forge_a_record_although_there_are_no_credentials`. The cost is a thread in each host, and that the hosts must have one user.
+A stranger may still join such a run as a rank and send a live pickle, or reach Gloo's ports, as `docs/SECURITY.md` says.

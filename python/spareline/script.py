@@ -6,6 +6,8 @@ from contextlib import suppress
 from functools import cache
 from pathlib import Path
 
+# The launchers have a `sitecustomize`.
+_NOT_THE_SCRIPTS = ("spareline", "sitecustomize")
 _LIBRARY_FOLDERS = {"site-packages", "dist-packages"}
 _STANDARD_LIBRARY = Path(sysconfig.get_path("stdlib"))
 
@@ -14,7 +16,7 @@ def source_file(module: str | None) -> Path | None:
     """`None` unless the module is the script's own."""
     # `getattr` would make a lazy module import itself.
     file = getattr(sys.modules.get(module or ""), "__dict__", {}).get("__file__")
-    if not isinstance(file, str) or (module or "").partition(".")[0] == "spareline":
+    if not isinstance(file, str) or (module or "").partition(".")[0] in _NOT_THE_SCRIPTS:
         return None
     path = Path(file)
     is_library = _LIBRARY_FOLDERS & set(path.parts) or path.is_relative_to(_STANDARD_LIBRARY)

@@ -5,15 +5,17 @@ import socket
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from ipaddress import ip_address
 
 import torch.distributed as dist
 
-from spareline import timeouts, torch_compat
+from spareline import local_secret, timeouts, torch_compat
 from spareline._native import Peer, Seal
 from spareline.background import exiting
 
 _RETRY_S = 0.05
 _CLIENTS_MAX = 64
+_SECRET_NAME = "secret_name"
 
 # A client is kept, because a new one needs an answer from a peer that may be paused.
 _clients: dict[tuple[object, ...], dist.Store] = {}
@@ -37,6 +39,9 @@ class StoreServer:
                 wait_for_workers=False,
                 master_listen_fd=listener.detach(),
             )
+        if not self.seal.is_secret:
+            self._secret = local_secret.LocalSecret()
+            self.store.set(_SECRET_NAME, self._secret.name)
 
 
 class SealedStore:
@@ -45,21 +50,32 @@ class SealedStore:
     Whoever reaches a store can write to it. So a value is sealed for its key in the store of this
     one process, and one that was changed or brought from elsewhere counts as absent. A stranger can
     still put back an earlier value of the same key.
+
+    Without credentials, the secret is one that `owner` tells only to its own user. That needs both
+    on one machine, so beyond loopback there is none.
     """
 
     def __init__(self, store: dist.Store, owner: Peer, seal: Seal) -> None:
         self._store, self._owner, self._seal = store, owner, seal
+        self._secret = b"" if seal.is_secret or not ip_address(owner.ip).is_loopback else None
 
     def set(self, key: str, value: bytes) -> None:
-        self._store.set(key, self._seal.close(self._place(key), value))  # type: ignore[arg-type]
+        if place := self._place(key):
+            self._store.set(key, self._seal.close(place, value))  # type: ignore[arg-type]
 
     def get(self, key: str) -> bytes | None:
-        if not self._store.check([key]):
-            return None
-        return self._seal.open(self._place(key), self._store.get(key))
+        if self._store.check([key]) and (place := self._place(key)):
+            return self._seal.open(place, self._store.get(key))
+        return None
 
-    def _place(self, key: str) -> str:
-        return f"{self._owner.incarnation}/{key}"
+    def _place(self, key: str) -> str | None:
+        """The key of the seal is derived from it."""
+        if self._secret is None and self._store.check([_SECRET_NAME]):
+            wait_s = timeouts.STORE_WAIT.total_seconds()
+            self._secret = local_secret.fetch(self._store.get(_SECRET_NAME), wait_s)
+        if self._secret is None:
+            return None
+        return f"{self._secret.hex()}/{self._owner.incarnation}/{key}"
 
 
 class _Resolver(ctypes.Structure):

@@ -38,7 +38,7 @@ def test_a_record_that_a_stranger_has_touched_is_absent(secured: SecuredCluster)
     def saved(outputs: bytes, rank=1, holder=7, seal=server.seal) -> dict[str, bytes]:
         for key in store.list_keys():
             store.delete_key(key)
-        owner = SimpleNamespace(incarnation=holder)
+        owner = SimpleNamespace(incarnation=holder, ip="192.0.2.1")
         Record("session", [Entry("call", outputs)]).save(SealedStore(store, owner, seal), rank)
         return {key: store.get(key) for key in sorted(store.list_keys())}
 
@@ -57,6 +57,51 @@ def test_a_record_that_a_stranger_has_touched_is_absent(secured: SecuredCluster)
             assert Record.load(ours, 1) is None
             store.set(key, true[key])
     assert Record.load(ours, 1).entries == [Entry("call", b"secret")]
+
+
+# All that another user can do: it asks for the host's secret, and then offers one of its own.
+STRANGER = """
+import os, socket, sys
+os.setuid(65534)
+name, theirs, own = sys.argv[1], socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX)
+heard = b"" if theirs.connect_ex("\\0" + name) else theirs.recv(99)
+own.bind("\\0spareline-secret-" + (token := os.urandom(16).hex()))
+own.listen()
+print(f"{heard.hex()}/spareline-secret-{token}", flush=True)
+while True:
+    connection = own.accept()[0]
+    try:
+        connection.send(bytes(32))
+    except OSError:
+        pass
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can start a process of another user")
+def test_another_user_cannot_forge_a_record_although_there_are_no_credentials():
+    server = StoreServer("127.0.0.1")
+    store, owner = server.store, SimpleNamespace(incarnation=7, ip="127.0.0.1")
+
+    def load() -> Record | None:
+        return Record.load(SealedStore(store, owner, server.seal), 1)
+
+    Record("session", [Entry("call", b"true")]).save(SealedStore(store, owner, server.seal), 1)
+    assert load().entries == [Entry("call", b"true")]
+    name = store.get("secret_name").decode() if store.check(["secret_name"]) else "none"
+    with subprocess.Popen([sys.executable, "-c", STRANGER, name], stdout=subprocess.PIPE) as other:
+        try:
+            heard, offered = other.stdout.readline().decode().strip().split("/")
+            for prefix, told in ("", name), (f"{heard}/", name), (f"{'00' * 32}/", offered):
+                store.set("secret_name", told)
+
+                def forge(key: str, value: bytes, prefix=prefix) -> None:
+                    store.set(key, Seal(None).close(f"{prefix}7/{key}", value))
+
+                forger = SimpleNamespace(set=forge, get=lambda _: None)
+                Record("session", [Entry("call", b"forged")]).save(forger, 1)
+                assert load() is None
+        finally:
+            other.kill()
 
 
 def test_the_package_unpickles_nothing():
@@ -278,7 +323,6 @@ def test_credentials_alone_do_not_open_torch_distributed(secured, monkeypatch, c
         Connection(0, [], None)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="security-a6")
 def test_a_group_that_is_made_before_the_import_stays_on_loopback(cluster: Cluster):
     early = "import torch\ntorch.distributed.init_process_group('gloo')\n"
     (script := cluster.out / "train.py").write_text(early + OWN_GROUP.replace("(2)", "(0)"))

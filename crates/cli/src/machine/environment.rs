@@ -83,9 +83,7 @@ impl Script {
         let defaults =
             [("OMP_NUM_THREADS", "1"), ("PYTHONUNBUFFERED", "1"), ("TORCH_CPP_LOG_LEVEL", "ERROR")];
         command.envs(defaults.into_iter().filter(|(name, _)| env::var_os(name).is_none()));
-        if self.hosts_per_group > 1 {
-            command.env("PYTHONPATH", with_sitecustomize(&self.dir.join(".python"))?);
-        }
+        command.env("PYTHONPATH", with_sitecustomize(&self.dir.join(".python"))?);
         Ok(command)
     }
 }
@@ -99,7 +97,10 @@ fn with_sitecustomize(folder: &Path) -> anyhow::Result<OsString> {
     let folder = spareline_node::pinned_folder(folder)?;
     let file = folder.join("sitecustomize.py");
     if !fs::read_to_string(&file).is_ok_and(|text| text == SITECUSTOMIZE) {
-        fs::write(file, SITECUSTOMIZE)?;
+        // The hosts of another launcher with the same folder must not see half of it.
+        let new = folder.join(format!("{}.new", std::process::id()));
+        fs::write(&new, SITECUSTOMIZE)?;
+        fs::rename(new, file)?;
     }
     let mut path = OsString::from(folder);
     if let Some(rest) = env::var_os("PYTHONPATH").filter(|it| !it.is_empty()) {

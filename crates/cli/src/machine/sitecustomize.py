@@ -1,13 +1,16 @@
-"""Notes whether the script reads `RANK` before `spareline.init_process_group`.
+"""Does what cannot wait for `import spareline`. The launcher has Python load this module first.
 
-A process learns its rank only there, so the launcher's `RANK` is a guess. If the guess is wrong, a
-process that has read it must start over, and any other stays warm. A script may read it before its
-first import, which is why the launcher has Python load this module.
+It keeps the store of a process group that the script makes on loopback.
+
+It also notes whether a sharded script reads `RANK` before `spareline.init_process_group`. A process
+learns its rank only there, so the launcher's `RANK` is a guess. If the guess is wrong, a process
+that has read it must start over, and any other stays warm.
 """
 
 import os
 import sys
 from importlib import import_module
+from importlib.util import find_spec, module_from_spec, spec_from_file_location
 
 # These go through all variables when they are imported, in search of their own.
 _INDIFFERENT = ("tqdm", "fsspec")
@@ -42,5 +45,18 @@ def _load_hidden_module():
         sys.modules.setdefault(__name__, this)
 
 
-os.environ.__class__ = _WatchedEnviron
+def _keep_stores_on_loopback():
+    """Loads only the one module, because the package looks at the script when it is imported."""
+    package = find_spec("spareline")
+    # A wrapper may run another Python first.
+    if package and package.origin:
+        file = os.path.join(os.path.dirname(package.origin), "master_store.py")
+        spec = spec_from_file_location("spareline.master_store", file)
+        spec.loader.exec_module(module := module_from_spec(spec))
+        module.keep_on_loopback()
+
+
+if os.environ.get("WORLD_SIZE") != "1":
+    os.environ.__class__ = _WatchedEnviron
 _load_hidden_module()
+_keep_stores_on_loopback()

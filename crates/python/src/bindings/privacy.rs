@@ -9,22 +9,27 @@ use super::failure;
 
 /// See [`spareline_net::Seal`].
 #[pyclass(frozen, module = "spareline._native")]
-pub struct Seal(spareline_net::Seal);
+pub struct Seal {
+    seal: spareline_net::Seal,
+    /// Whether it is from credentials. Anybody can make one that is not.
+    #[pyo3(get)]
+    is_secret: bool,
+}
 
 #[pymethods]
 impl Seal {
     #[new]
     fn new(credentials: Option<PathBuf>) -> PyResult<Self> {
         let security = Security::from_flags(credentials.as_deref(), Role::Host, false);
-        Ok(Self(security.map_err(failure)?.seal()))
+        Ok(Self { seal: security.map_err(failure)?.seal(), is_secret: credentials.is_some() })
     }
 
     fn close(&self, py: Python<'_>, place: &str, content: &[u8]) -> Vec<u8> {
-        py.detach(|| self.0.close(place, content))
+        py.detach(|| self.seal.close(place, content))
     }
 
     fn open(&self, py: Python<'_>, place: &str, sealed: &[u8]) -> Option<Vec<u8>> {
-        py.detach(|| self.0.open(place, sealed))
+        py.detach(|| self.seal.open(place, sealed))
     }
 }
 
