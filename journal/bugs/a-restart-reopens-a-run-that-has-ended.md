@@ -19,5 +19,5 @@ The hosts of `spareline run` on an existing run start only once a leader is elec
 
 **Attack.** Changed arguments and files ended halts and finishes that they must not, which is [fixed](a-requeue-ends-a-halt.md). The deleted test asserted the rule that was the bug.
 `only_a_job_that_is_younger_than_a_stop_undoes_it` asserts the opposite. The checker's second end at one step is as strict as
-before for any other step and after a resume, and a commit between the two ends changes the step. A finished sharded run is still reopened by the same command, to learn its steps: it commits nothing, but
-the code after its loop runs again.
+before for any other step and after a resume, and a commit between the two ends changes the step. A finished sharded run is still reopened by the same command, to learn its steps: it commits nothing, and
+[no longer saves again](a-finished-sharded-run-saves-again.md).

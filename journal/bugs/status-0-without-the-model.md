@@ -33,5 +33,5 @@ although the first was still saving (ENDING-a4). The leader now allows another t
 When the saver was killed and its mate's failed collective was reported first, the status was 1 in place of a retry (ENDING-a5). Such an error no longer
 counts as the script's, and is held back for 10 s so that the cause can arrive. Both tests in `test_ending.py` failed before.
 `spareline run` now gives up after 60 s without a leader once its hosts have ended, as `launch` does; that has no test.
-A retry needs the hosts for `min_groups` like any restore. So if another machine has been lost too, it waits for a replacement without a limit.
+A retry [waited for `min_groups`](a-retry-of-the-save-waits-for-ever.md) without a limit.
 Nine of the fix's own tests were run on the code before it, and all failed there: those of pre-emption, shells, a full terminal, an early exit, stops and a save that raises.

@@ -35,6 +35,8 @@ pub(super) struct Ending {
     met: Option<(u64, Instant)>,
     /// The last end after which the hosts were started again.
     redone: u64,
+    /// Since when another try of the epilogue has waited to begin.
+    stuck_since: Option<Instant>,
     /// The latest status of the stopped run. Other hosts may have resumed it since.
     stopped: Option<Status>,
     /// What the leader has yet to hear, and when that was last sent.
@@ -111,6 +113,22 @@ impl Ending {
                 host.restart_after(Duration::ZERO);
             }
         }
+    }
+
+    /// Fails if another try waits for machines that are lost. No step is left for them to come for.
+    pub fn check_not_stuck(&mut self, status: &Status) -> anyhow::Result<()> {
+        let is_at_work = status.restore.is_some();
+        let is_stuck = status.end.is_retried() && status.is_finished && !is_at_work;
+        self.stuck_since = is_stuck.then(|| self.stuck_since.unwrap_or_else(Instant::now));
+        if self.stuck_since.is_some_and(|it| it.elapsed().as_secs_f64() > status.user_code_s) {
+            bail!(
+                "the code after the loop has not finished, and no group has got the final weights \
+                 again within user_code_s: {}\n\n\
+                 hint: the steps are saved; bring the other machines back, and start the job again",
+                status.summary
+            );
+        }
+        Ok(())
     }
 
     /// Kills the hosts that have no reason to stay, and tells the leader what it does not know.

@@ -224,6 +224,7 @@ impl Machine {
             if self.ending.deserter.is_some() {
                 check_not_halted(status)?;
             }
+            self.ending.check_not_stuck(status)?;
             self.ending.advance(&mut hosts_of(&mut self.nodes), status, &self.leader);
         }
         Ok(())

@@ -44,8 +44,15 @@ impl Leader {
             self.may_choose_again = run_state.is_loading() && choice == Choice::Undecided;
             return after_look_ahead(run_state, choice, is_needed);
         }
-        let step =
-            self.with_cluster(now, run_state, |it, cluster| it.choose_restore(now, cluster))?;
+        // Hosts that are too few for a replay must not fall back on an older checkpoint.
+        let step = if view.alive_hosts() < run_state.spec().quorum_hosts() {
+            let last = run_state.committed();
+            let choice =
+                self.with_cluster(now, run_state, |it, cluster| it.look_ahead(now, cluster, last));
+            (choice == Choice::Usable(last)).then_some(last)?
+        } else {
+            self.with_cluster(now, run_state, |it, cluster| it.choose_restore(now, cluster))?
+        };
         if is_loading && step == run_state.restored_from() {
             return None;
         }

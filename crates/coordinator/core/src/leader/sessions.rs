@@ -398,13 +398,16 @@ impl<'a> View<'a> {
     }
 
     pub(super) fn quorum(&self) -> usize {
-        self.run_state.spec().min_groups as usize
+        let is_one_enough = self.run_state.needs_only_epilogue();
+        if is_one_enough { 1 } else { self.run_state.spec().min_groups as usize }
     }
 
-    /// Whether enough hosts are alive for `min_groups` groups, whichever slots they have now.
+    /// Whether enough hosts are alive for a quorum of groups, whichever slots they have now.
     pub(super) fn has_hosts_for_quorum(&self) -> bool {
-        let alive =
-            self.run_state.assignments().hosts().filter(|&(host, _)| self.is_alive(host)).count();
-        alive >= self.run_state.spec().quorum_hosts()
+        self.alive_hosts() >= self.quorum() * self.run_state.spec().hosts_per_group as usize
+    }
+
+    pub(super) fn alive_hosts(&self) -> usize {
+        self.run_state.assignments().hosts().filter(|&(host, _)| self.is_alive(host)).count()
     }
 }

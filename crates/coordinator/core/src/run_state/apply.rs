@@ -149,18 +149,7 @@ impl RunState {
             }
             Entry::CancelTransfer => self.cancel_transfer(out),
             Entry::End(ending) => self.end(ending, out),
-            Entry::Stop { main_group, with_result } => {
-                let step = self.position;
-                self.settle_finish();
-                let ending = if self.finishing { Ending::Finished } else { Ending::Stopped };
-                self.note_end(main_group, &with_result);
-                self.dismiss_all(ending(step), out);
-                let updates = step.0 - self.steps.rewinds().unused_steps(step);
-                let finished_after = self.is_finished().then_some(updates);
-                let digests = self.steps.digests(step).map(Vec::from);
-                self.final_state =
-                    digests.map(|digests| FinalState { step, digests, main_group, finished_after });
-            }
+            Entry::Stop { main_group, with_result } => self.stop(main_group, &with_result, out),
             Entry::Epilogue { end, news } => self.note_epilogue(end, news, out),
             Entry::Resume => self.resume(out),
             Entry::NewJob => self.announce_job(),
@@ -181,6 +170,24 @@ impl RunState {
             | Entry::Restore { .. } => {}
         }
         changes
+    }
+
+    fn stop(&mut self, main_group: Option<GroupId>, with_result: &GroupSet, out: &mut Vec<Change>) {
+        let step = self.position;
+        self.settle_finish();
+        let ending = if self.finishing { Ending::Finished } else { Ending::Stopped };
+        let mut digests = self.steps.digests(step).map(Vec::from);
+        if self.has_epilogue_succeeded() {
+            (self.run_end.id, self.run_end.behind) = (self.log_id.index, None);
+            digests = Some(Vec::new());
+        } else {
+            self.note_end(main_group, with_result);
+        }
+        self.dismiss_all(ending(step), out);
+        let updates = step.0 - self.steps.rewinds().unused_steps(step);
+        let finished_after = self.is_finished().then_some(updates);
+        self.final_state =
+            digests.map(|digests| FinalState { step, digests, main_group, finished_after });
     }
 
     /// A run may stop for another reason in the step in which a script has asked to finish. The

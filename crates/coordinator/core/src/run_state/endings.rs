@@ -129,7 +129,7 @@ impl RunState {
             self.endings.script_version += 1;
             out.push(Change::ScriptEdited);
         }
-        self.endings.script = script;
+        (self.endings.script, self.final_state) = (script, None);
     }
 
     pub(super) fn hold_after(&mut self, step: Step) {
@@ -183,7 +183,7 @@ impl RunState {
             self.reviews.back_offs = 0;
         }
         self.announce_job();
-        self.endings.held_after = None;
+        (self.endings.held_after, self.final_state) = (None, None);
         out.push(Change::Resumed);
     }
 }

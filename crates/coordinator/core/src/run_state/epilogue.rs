@@ -25,6 +25,25 @@ impl RunState {
         self.finishing || self.last_step().is_some_and(|last| self.committed() >= last)
     }
 
+    /// Whether the epilogue has succeeded at this very step, and nobody has asked for it since.
+    ///
+    /// A sharded model's hosts reopen a finished run in order to learn their number of steps. If
+    /// that is as before, they end it again without running the epilogue, and the record stands.
+    pub(super) fn has_epilogue_succeeded(&self) -> bool {
+        let end = &self.run_end;
+        let is_success = !end.is_redone && end.trouble().is_none() && !end.is_pending();
+        let is_same_step = self.final_state.as_ref().is_some_and(|it| it.step == self.position);
+        is_success && is_same_step && end.is_finished && self.is_finished()
+    }
+
+    /// Whether launchers have reopened the run for another try, and its last step can be loaded.
+    /// Nothing is left to compute then, so one group is enough.
+    pub fn needs_only_epilogue(&self) -> bool {
+        self.run_end.is_retried()
+            && self.is_finished()
+            && self.catalog.restorable().any(|it| it.step == self.committed())
+    }
+
     /// Begins the record of a clean end. Call this while the hosts still have their slots.
     pub(super) fn note_end(&mut self, main_group: Option<GroupId>, with_result: &GroupSet) {
         let is_finished = self.is_finished();

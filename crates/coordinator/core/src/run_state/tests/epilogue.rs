@@ -93,3 +93,25 @@ fn a_run_that_an_operator_has_stopped_has_no_epilogue() {
     tell(&mut run_state, Redo { is_retry: false });
     assert!(run_state.ending().is_some());
 }
+
+#[test]
+fn an_epilogue_that_has_succeeded_is_due_again_only_if_somebody_asks() {
+    let new_script = Entry::Script { script: Default::default(), is_of_new_job: true };
+    let cases = [(None, false), (Some(Entry::Resume), true), (Some(new_script), true)];
+    for (request, is_due) in cases {
+        let mut run_state = training(false);
+        step(&mut run_state, 0);
+        let digests = run_state.spec().ranks().map(|_| Digest(1)).collect();
+        append(&mut run_state, Entry::LogDigests { step: Step(1), digests });
+        append(&mut run_state, Entry::Finish(Step(1)));
+        stop(&mut run_state);
+        tell(&mut run_state, Done(vec!["h1".into()]));
+        for _ in 0..2 {
+            append(&mut run_state, Entry::Reopen);
+            request.iter().for_each(|it| _ = append(&mut run_state, it.clone()));
+            stop(&mut run_state);
+            assert_eq!(!run_state.final_state().unwrap().digests.is_empty(), is_due);
+            assert_eq!(run_state.run_end().id, run_state.log_id().index);
+        }
+    }
+}
