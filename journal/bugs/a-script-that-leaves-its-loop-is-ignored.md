@@ -1,6 +1,6 @@
 # A script that leaves its loop by itself is ignored
 
-Ids: DATA-28, known-8.
+Ids: DATA-28, known-8, ENDING-a7.
 
 **How it showed.** After `sys.exit(0)` in the loop's body the run stayed below its quorum for ever. After a `break` in a loop that calls
 `next()`, a spare trained on to the end, and saved over the model that had been stopped early.
@@ -16,7 +16,9 @@ without any of that, its launcher has the run halted with the remedy. If the run
 
 **Attack.** A script that was still in its own code after the `break` when the others finished was taken for a hung host. It was killed,
 possibly while it wrote the model, and the status was 0. Now a thread reports while the script is outside every loop that its latest batch came in
-(`training/whereabouts.py`). Its launcher then waits for it, for up to `user_code_s`, and the job fails. That needs the loop's source, and
-misses a script whose code after the `break` is inside a further loop. The failure is logged, so the same command writes the final model over the abandoned one.
+(`training/whereabouts.py`). Its launcher then waits for it, for up to `user_code_s`, and the job fails. That needs the loop's source. The failure is logged, so the same command writes the final model over the abandoned one.
 
-**Still open.** ENDING-a7: `test_a_break_inside_a_further_loop_does_not_count_as_success` is expected to fail.
+**A further loop (ENDING-a7).** The thread missed a script whose code after the `break` was inside an outer loop. It now watches the innermost of the script's own
+loops that both takes the batches and calls `step`. The cost is that an evicted host which hangs between two such loops keeps its launcher for `user_code_s`, and fails the job.
+The case `inner break` of `test_a_script_that_has_left_its_loop_counts_although_the_run_finishes_first` replaces the expected failure. That one's script never ended,
+so it could only have passed within its three minutes if the script were still killed in its own code. The new one also demands that it is not.

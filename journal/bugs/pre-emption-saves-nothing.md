@@ -1,6 +1,6 @@
 # Pre-emption saves nothing with loader workers or behind a shell
 
-Ids: DATA-18, DATA-27.
+Ids: DATA-18, DATA-27, ENDING-a8.
 
 **How it showed.** When every process got SIGTERM, a loader's workers died, and their host crashed before it had saved. Behind a shell
 script, the launcher's SIGTERM ended the hosts without a save, and its SIGKILL left them training.
@@ -18,7 +18,9 @@ a container does, must pass on signals and the status itself.
 
 **Attack.** SIGTERM was sent during the code after the loop. The launcher passed it on, and so killed a save that would have finished (ENDING-a2);
 it no longer does. A script whose own handler called `sys.exit(0)` in the save counted as done, so the job exited 0 with a torn model
-(ENDING-a3). A host now reports when that handler begins and returns, and an exit in between counts as a kill. Each has a test in
-`test_ending.py`. A handler that is set after the loop, or that only sets a flag on which the script exits 0, is not seen.
+(ENDING-a3). Each has a test in `test_ending.py`.
 
-**Still open.** ENDING-a8: `test_a_save_that_ends_on_a_handlers_flag_has_not_finished` is expected to fail.
+**A flag, or a late handler (ENDING-a8).** The first repair saw only an exit from inside a handler that was set before the loop's end. Nothing can tell a script that has
+saved from one that has returned early on a flag. So `signals.py` wraps the handlers whenever they are set, and any exit after a call of one counts as a kill. A signal from
+before the loop's end counts too, unless the script has answered it with `run.stop()`. See `test_a_save_that_ends_on_a_handlers_flag_has_not_finished` and
+`test_a_script_that_answers_a_signal_with_stop_saves_once`. The cost is that a save which did finish after such a signal runs again, or gives status 1 if the launcher was told to go too.

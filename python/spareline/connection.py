@@ -8,7 +8,6 @@ import threading
 import time
 from ipaddress import ip_address
 from pathlib import Path
-from types import FrameType
 
 from spareline import _native, job, launcher, timeouts
 from spareline.errors import refusal
@@ -110,20 +109,6 @@ def _confine_torch_distributed(ip: str) -> None:
 def _is_on(name: str) -> bool:
     """Takes the words that the command's flags take."""
     return (setting(name) or "").lower() in ("1", "true", "t", "yes", "y", "on")
-
-
-def watch_own_sigterm() -> None:
-    """A script that exits from its own handler has been pre-empted, and is not done."""
-    handler = signal.getsignal(signal.SIGTERM)
-    is_ours = isinstance(getattr(handler, "__self__", None), Connection)
-    if launcher.is_present() and _on_main_thread() and callable(handler) and not is_ours:
-
-        def report_and_handle(number: int, frame: FrameType | None) -> None:
-            launcher.report({"in_handler": True})
-            handler(number, frame)
-            launcher.report({"in_handler": False})
-
-        signal.signal(signal.SIGTERM, report_and_handle)
 
 
 def ask_to_finish(host: _native.Host, step: int) -> _native.Task.End | None:

@@ -46,8 +46,17 @@ def is_present() -> bool:
 
 def report(event: object) -> None:
     if is_present():
-        with suppress(OSError), open(os.environ["SPARELINE_REPORTS"], "a") as file:
+        with suppress(OSError), open(_reports_file(), "a") as file:
             file.write(json.dumps(event) + "\n")
+
+
+def _reports_file() -> str:
+    """That in the launcher's memory needs no disk, but may be out of a container's reach."""
+    with suppress(OSError, KeyError):
+        path = os.environ["SPARELINE_REPORTS_IN_MEMORY"]
+        if os.readlink(path).startswith("/memfd:spareline-reports"):
+            return path
+    return os.environ["SPARELINE_REPORTS"]
 
 
 @cache

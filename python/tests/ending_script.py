@@ -6,6 +6,7 @@ import signal
 import sys
 import time
 from pathlib import Path
+from signal import signal as set_handler
 
 import torch
 from torch import Tensor, nn
@@ -17,14 +18,23 @@ out, kind, steps = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])
 if (out / f"broken.{os.environ['LOCAL_RANK']}").exists():
     raise RuntimeError("CUDA error: uncorrectable ECC error encountered")
 
+flags = []
 if kind == "handler":
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+elif kind in ("flag", "earlier flag", "answered flag"):
+    signal.signal(signal.SIGTERM, lambda *_: flags.append(True))
 
 
 @atexit.register
 def linger() -> None:
     while (out / f"linger.{os.environ['LOCAL_RANK']}").exists():
         time.sleep(0.1)
+
+
+def signal_once(number: int = signal.SIGTERM) -> None:
+    if not (out / "signalled").exists():
+        (out / "signalled").touch()
+        signal.raise_signal(number)
 
 
 def evaluate(run: spareline.Run) -> None:
@@ -48,6 +58,11 @@ def by_hand() -> tuple[spareline.Run, nn.Module]:
         model(x).square().mean().backward()
         if run.step():
             evaluate(run)
+            is_due = run.is_main and run.current_step == steps - 1
+            if kind in ("earlier flag", "answered flag") and is_due:
+                signal_once()
+            if kind == "answered flag" and flags:
+                run.stop()
             if kind == "early" and run.current_step == steps:
                 run.stop()
             if kind == "raise" and run.is_main and run.current_step == 5:
@@ -71,6 +86,14 @@ def by_hand() -> tuple[spareline.Run, nn.Module]:
             if run.is_main and run.current_step == 5:
                 break
         linger()
+    elif kind == "inner break":
+        batches = run.batches(lambda _: torch.randn(8, 4), steps=steps)
+        for _ in range(1):
+            while (batch := next(batches, None)) is not None:
+                step(batch)
+                if run.is_main and run.current_step == 5:
+                    break
+            linger()
     else:
         run.train(step, lambda _: torch.randn(8, 4), steps=None if kind == "early" else steps)
     return run, model
@@ -123,6 +146,14 @@ if run.is_main:
     begin_save(out)
     (out / "model.pt").write_text("torn")
     strike(out, "in_save")
+    if kind == "late handler":
+        set_handler(signal.SIGTERM, lambda *_: os._exit(0))
+    elif kind == "late flag":
+        set_handler(signal.SIGUSR1, lambda *_: flags.append(True))
+    if kind in ("flag", "late handler", "late flag"):
+        signal_once(signal.SIGUSR1 if kind == "late flag" else signal.SIGTERM)
+    if flags and kind != "answered flag":
+        sys.exit(0)
     while (out / "slow").exists():
         time.sleep(0.1)
 if run.is_main_group:

@@ -15,6 +15,7 @@ from cluster import PATIENCE_S, SPARELINE, Cluster, _is_running
 from test_launchers import FOREVER, Machines, machines  # noqa: F401
 
 SCRIPT = Path(__file__).with_name("ending_script.py")
+TWO_GROUPS = "--groups 2 --min-groups 2 --spares 0 --coordinators 1"
 KINDS = ("plain", "early", "fsdp", "huggingface", "lightning")
 STRIKES = [(kind, *it) for kind in KINDS for it in strikes.ALL]
 IS_FULL = "FULL_FAULTS" in os.environ
@@ -91,11 +92,12 @@ def begin_save(
     *sizes: int,
     kind: str = "plain",
     outage_s: int = 60,
+    settings: tuple[str, ...] = (),
 ) -> dict[str, subprocess.Popen]:
     """Returns the launchers, once a host is in a save that lasts as long as the file `slow`."""
     (machines.out / "slow").touch()
     shape = ("groups=1", "hosts_per_group=2") if kind == "fsdp" else ("groups=2", "min_groups=2")
-    machines.begin(*shape, f"timeouts.outage_s={outage_s}")
+    machines.begin(*shape, f"timeouts.outage_s={outage_s}", *settings)
     script = SCRIPT, machines.out, kind, "6"
     launchers = {name: machines.add(name, size, *script) for name, size in zip("ab", sizes)}  # noqa: B905
     machines.until("it was saving", (machines.out / "model.pt").exists)
@@ -122,6 +124,38 @@ def test_no_machine_succeeds_if_the_one_that_saves_is_lost(machines: Machines): 
 def saver_and_mate(machines: Machines) -> list[str]:  # noqa: F811
     saver = int((machines.out / "savers").read_text())
     return sorted("ab", key=lambda it: saver not in machines.processes(it))
+
+
+def test_one_group_is_enough_to_save_again(machines: Machines):  # noqa: F811
+    launchers = begin_save(machines, 1, 1)
+    saver, other = saver_and_mate(machines)
+    launchers[other].kill()
+    launchers[other].wait()
+    launcher = launchers[saver]
+    os.kill(int((machines.out / "savers").read_text()), SIGKILL)
+    (machines.out / "slow").unlink()
+    assert launcher.wait(PATIENCE_S) == 0, machines.output()
+    assert torch.load(machines.out / "model.pt")
+
+
+@only_in_full
+def test_a_job_fails_if_the_hosts_for_another_save_never_come(machines: Machines):  # noqa: F811
+    launchers = begin_save(machines, 1, 1, kind="fsdp", settings=("timeouts.user_code_s=15",))
+    saver, mate = saver_and_mate(machines)
+    os.kill(*machines.processes(mate), SIGKILL)
+    machines.until("it was tried again", lambda: machines.status()["end"]["is_redone"])
+    launchers[mate].kill()
+    assert launchers[saver].wait(PATIENCE_S) == 1, machines.output()
+    assert "bring the other machines back" in machines.output()
+
+
+def test_the_same_command_does_not_save_a_finished_sharded_run_again(cluster: Cluster):
+    options = "--groups 1 --hosts-per-group 2 --spares 0 --coordinators 1"
+    for more, is_saved in ("", True), ("", False), *[("--resume", True)] * IS_FULL:
+        cluster.launch(f"{options} {more}", SCRIPT, cluster.out, "fsdp", "6")
+        cluster.finish()
+        assert (cluster.out / "model.pt").exists() == is_saved
+        (cluster.out / "model.pt").unlink(missing_ok=True)
 
 
 def test_no_second_save_begins_while_the_first_may_go_on(machines: Machines):  # noqa: F811
@@ -176,6 +210,29 @@ def test_a_save_that_a_signal_handler_ends_has_not_finished(machines: Machines):
     assert torch.load(machines.out / "model.pt")
 
 
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "flag",
+        "late handler",
+        *(pytest.param(it, marks=only_in_full) for it in ("earlier flag", "late flag")),
+    ],
+)
+def test_a_save_that_ends_on_a_handlers_flag_has_not_finished(cluster: Cluster, kind: str):
+    cluster.launch(TWO_GROUPS, SCRIPT, cluster.out, kind, "6")
+    cluster.finish()
+    assert (cluster.out / "signalled").exists()
+    assert_final(cluster)
+
+
+def test_a_script_that_answers_a_signal_with_stop_saves_once(cluster: Cluster):
+    cluster.launch(TWO_GROUPS, SCRIPT, cluster.out, "answered flag", "6")
+    cluster.finish()
+    assert len(cluster.log()) == 5
+    assert "is run again" not in cluster.output()
+    assert_final(cluster)
+
+
 def test_nothing_else_on_its_machine_ends_a_save(machines: Machines):  # noqa: F811
     """Neither a host that cannot start, nor lost histories, nor a leader that is away."""
     (machines.out / "broken.2").touch()
@@ -202,7 +259,11 @@ def test_a_script_that_leaves_its_loop_by_itself_halts_the_run(cluster: Cluster,
 
 @pytest.mark.parametrize(
     ("kind", "sign"),
-    [("break", "call run.stop()"), pytest.param("raise", "my bug", marks=only_in_full)],
+    [
+        ("break", "call run.stop()"),
+        ("inner break", "call run.stop()"),
+        pytest.param("raise", "my bug", marks=only_in_full),
+    ],
 )
 def test_a_script_that_has_left_its_loop_counts_although_the_run_finishes_first(
     cluster: Cluster, kind: str, sign: str
@@ -233,6 +294,16 @@ def test_a_terminal_that_is_full_ends_nothing(cluster: Cluster):
         cluster.launcher = subprocess.Popen([*command, *script], stdout=full, stderr=full)
     assert cluster.launcher.wait(PATIENCE_S) == 0
     assert_final(cluster)
+
+
+def test_a_job_whose_reports_cannot_be_written_saves_once_and_succeeds(machines: Machines):  # noqa: F811
+    for host in "a-0", "a-1":
+        (machines.dir / f"logs/{host}.reports").mkdir(parents=True, mode=0o700)
+    machines.begin("groups=2", "min_groups=2")
+    launcher, again = machines.add("a", 2, SCRIPT, machines.out, "plain", "6"), "is run again"
+    machines.until("it had decided", lambda: launcher.poll() == 0 or again in machines.output())
+    assert again not in machines.output()
+    assert torch.load(machines.out / "model.pt")
 
 
 def descendants(pid: int) -> list[int]:

@@ -28,7 +28,6 @@ from test_state import WithOnStep
 from trainer_faults import use_stub
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
-LEAVING = SCRIPT.with_name("leaving_script.py")
 
 
 class BugShows(Exception):
@@ -165,35 +164,6 @@ def test_a_defaultdict_in_the_state_reaches_a_new_host_as_one(monkeypatch, tmp_p
         DefaultdictMadeInOnStep.check_across_a_change_of_host()
     except KeyError as error:
         raise BugShows from error
-
-
-@open_bug("ENDING-a6")
-def test_a_job_whose_reports_cannot_be_written_saves_once_and_succeeds(machines: Machines):  # noqa: F811
-    (machines.dir / "logs/a-0.reports").mkdir(parents=True, mode=0o700)
-    machines.begin("groups=1")
-    launcher = machines.add(
-        "a", 1, SCRIPT.with_name("ending_script.py"), machines.out, "plain", "6"
-    )
-    again = "is run again"
-    machines.until("it had decided", lambda: launcher.poll() == 0 or again in machines.output())
-    if again in machines.output():
-        raise BugShows("a save that had finished counts as failed")
-
-
-@open_bug("ENDING-a7")
-def test_a_break_inside_a_further_loop_does_not_count_as_success(cluster: Cluster):
-    cluster.launch("--groups 2 --min-groups 2 --spares 1", LEAVING, cluster.out, "break")
-    if cluster.launcher.wait(PATIENCE_S) == 0:
-        raise BugShows("the script was killed in its own code, and the status is 0")
-    assert "run.stop()" in cluster.output()
-
-
-@open_bug("ENDING-a8")
-def test_a_save_that_ends_on_a_handlers_flag_has_not_finished(cluster: Cluster):
-    cluster.launch("--groups 2 --min-groups 2 --spares 0", LEAVING, cluster.out, "flag")
-    status = cluster.launcher.wait(PATIENCE_S)
-    if (cluster.out / "model").read_text() == "torn" and status == 0:
-        raise BugShows("status 0, with a torn model")
 
 
 class ViewsThatOverlapInPart(WithOnStep):

@@ -58,12 +58,12 @@ def find_loop(frame: FrameType | None) -> Loop | None:
     return None
 
 
-def lines_of_loop(code: CodeType, line: int) -> range:
-    """Those of the outermost loop around this line. They are none if there is no such loop."""
+def lines_of_loops(code: CodeType, line: int) -> list[range]:
+    """Those of each loop around this line, from the innermost to the outermost."""
     nodes = (node for scope in definitions(code) for node in _walk_scope(scope))
     loops = (it for it in nodes if isinstance(it, ast.For | ast.While))
     spans = (range(it.lineno, (it.end_lineno or 0) + 1) for it in loops)
-    return next((it for it in spans if line in it), range(0))
+    return sorted((it for it in spans if line in it), key=len)
 
 
 def names_in_loop(loop: Loop) -> Names:

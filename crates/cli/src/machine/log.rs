@@ -3,8 +3,11 @@
 use std::{
     fs::File,
     io::{self, Read, Seek, SeekFrom},
+    os::fd::{AsRawFd, OwnedFd},
     path::{Path, PathBuf},
 };
+
+use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 
 const READ_BYTES_MAX: u64 = 4 << 20;
 const TAIL_BYTES: u64 = 16 << 10;
@@ -15,13 +18,22 @@ pub struct Log {
     /// Where the latest process began to write.
     start: u64,
     read: u64,
+    /// The file itself, if it is on no disk.
+    memory: Option<OwnedFd>,
 }
 
 impl Log {
     /// What the file holds already is never read.
     pub fn new(path: PathBuf) -> Self {
         let start = path.metadata().map_or(0, |it| it.len());
-        Self { path, start, read: start }
+        Self { path, start, read: start, memory: None }
+    }
+
+    /// A file that a full disk cannot affect. It keeps only what has not been read.
+    pub fn in_memory(name: &str) -> io::Result<Self> {
+        let file = memfd_create(name, MemfdFlags::CLOEXEC)?;
+        let path = Path::new("/proc/self").canonicalize()?.join(format!("fd/{}", file.as_raw_fd()));
+        Ok(Self { path, start: 0, read: 0, memory: Some(file) })
     }
 
     pub fn open_for_process(&mut self) -> io::Result<File> {
@@ -41,6 +53,10 @@ impl Log {
         let is_all = has_writer_ended || whole.is_none() && bytes.len() as u64 == READ_BYTES_MAX;
         let end = if is_all { bytes.len() } else { whole.unwrap_or(0) };
         self.read += end as u64;
+        if let Some(file) = self.memory.as_ref().filter(|_| end > 0) {
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            let _ = fallocate(file, flags, 0, self.read);
+        }
         let text = String::from_utf8_lossy(&bytes[..end]);
         let lines = text.split_inclusive(['\r', '\n']).filter(|line| *line != "\r");
         lines.map(|line| line.trim_end_matches(['\r', '\n']).into()).collect()

@@ -9,6 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use anyhow::Context;
 use rustix::process::{
     Pid, Signal, WaitId, WaitIdOptions, getpgid, kill_process, kill_process_group,
     set_parent_process_death_signal, waitid,
@@ -46,7 +47,8 @@ pub struct Node {
     pub(super) life: Life,
     pub(super) stdout: Log,
     pub(super) stderr: Log,
-    reports: Log,
+    /// A process reports to the last of these that it can reach.
+    reports: Vec<Log>,
     history: PathBuf,
     state: ProcessState,
 }
@@ -63,7 +65,7 @@ pub(super) struct Life {
     pub is_released: bool,
     pub has_left: bool,
     is_dismissed: bool,
-    is_in_handler: bool,
+    is_signalled: bool,
     /// The script's process, if the node's own is only a wrapper.
     script: Option<Pid>,
     has_exited_itself: bool,
@@ -92,7 +94,13 @@ impl Node {
         let listing =
             Listing::host(&place.name, script.dir.join(&place.name), place.domain.clone());
         let mut node = Self::new(script.command(place)?, listing, &script.logs, &script.histories);
-        node.command.env("SPARELINE_REPORTS", &node.reports.path);
+        node.command.env("SPARELINE_REPORTS", &node.reports[0].path);
+        // Each host takes one descriptor.
+        spareline_node::raise_open_files_limit();
+        let in_memory =
+            Log::in_memory("spareline-reports").context("cannot make a file in memory")?;
+        node.command.env("SPARELINE_REPORTS_IN_MEMORY", &in_memory.path);
+        node.reports.push(in_memory);
         // A process ID means something only in its own namespace.
         let namespace = fs::read_link("/proc/self/ns/pid").unwrap_or_default();
         let launcher = format!("{} {}", std::process::id(), namespace.display());
@@ -111,7 +119,7 @@ impl Node {
         Self {
             stdout: log("out"),
             stderr: log("log"),
-            reports: log("reports"),
+            reports: vec![log("reports")],
             machine: listing.name.clone(),
             listing,
             command,
@@ -205,21 +213,20 @@ impl Node {
 
     /// Takes in the new reports, and returns those that concern the terminal or the leader now.
     pub(super) fn read_reports(&mut self) -> Vec<Report> {
-        let (lines, mut others) = (self.reports.new_lines(!self.listing.alive), Vec::new());
+        let lines = self.reports.iter_mut().flat_map(|it| it.new_lines(!self.listing.alive));
+        let (lines, mut others) = (Vec::from_iter(lines), Vec::new());
         for report in lines.iter().filter_map(|line| serde_json::from_str(line).ok()) {
             match report {
                 Report::Warm => (self.life.is_warm, self.failing_since) = (true, None),
                 Report::Rank(rank) => set_rank(&mut self.command, rank),
                 Report::Finished(group) => {
-                    (self.life.finished_in, self.life.is_in_handler) = (Some(group), false);
+                    (self.life.finished_in, self.life.is_signalled) = (Some(group), false);
                 }
                 Report::Dismissed => self.life.is_dismissed = true,
                 Report::Wrapped(pid) => self.life.script = Pid::from_raw(pid.max(0)),
                 Report::Left => self.life.has_left = true,
                 Report::Returned => self.life.has_left = false,
-                Report::InHandler(is_in) => {
-                    (self.life.is_in_handler, self.life.is_released) = (is_in, true);
-                }
+                Report::Signalled => (self.life.is_signalled, self.life.is_released) = (true, true),
                 Report::Exiting => self.life.has_exited_itself = true,
                 Report::Released => self.life.is_released = true,
                 Report::Restart(reason) => self.life.restart_reason = Some(reason),
@@ -257,10 +264,10 @@ impl Node {
     /// How the script's code after its loop has ended, or `None` while the process runs. The error
     /// says whether the script failed by itself, and what became of the process.
     pub(super) fn epilogue_outcome(&self) -> Option<Result<(), (bool, String)>> {
-        let Life { exit, last_error, finished_in, is_in_handler, ended_at, .. } = &self.life;
+        let Life { exit, last_error, finished_in, is_signalled, ended_at, .. } = &self.life;
         Some(match (exit, last_error) {
             _ if !self.has_ended() => return None,
-            _ if *is_in_handler => Err((false, "has ended in its handler of SIGTERM".into())),
+            _ if *is_signalled => Err((false, "has ended after it had handled a signal".into())),
             (_, Some(error)) => {
                 if error.is_from_a_peer && ended_at.is_some_and(|at| at.elapsed() < MATE_GRACE) {
                     return None;

@@ -1,6 +1,11 @@
 //! What a host tells its launcher: one line of JSON for each event, from `spareline/launcher.py`.
 
-use std::{env, fs::File, io::Write};
+use std::{
+    env,
+    ffi::OsString,
+    fs::{File, read_link},
+    io::Write,
+};
 
 use serde::Deserialize;
 use spareline_coordinator::admin::Client;
@@ -34,8 +39,8 @@ pub enum Report {
     Left,
     /// It has gone into that loop again.
     Returned,
-    /// The script's own handler of SIGTERM begins, or has returned.
-    InHandler(bool),
+    /// One of the script's own signal handlers is called, so it may exit before it is done.
+    Signalled,
 }
 
 /// See [`ScriptError`] for the fields.
@@ -66,7 +71,11 @@ impl Exception {
 /// interest.
 pub fn report_finished() {
     let open = |path| File::options().create(true).append(true).open(path).ok();
-    if let Some(mut file) = env::var_os("SPARELINE_REPORTS").and_then(open) {
+    let is_ours = |path: &OsString| {
+        read_link(path).is_ok_and(|it| it.to_string_lossy().starts_with("/memfd:spareline-reports"))
+    };
+    let in_memory = env::var_os("SPARELINE_REPORTS_IN_MEMORY").filter(is_ours);
+    if let Some(mut file) = in_memory.or_else(|| env::var_os("SPARELINE_REPORTS")).and_then(open) {
         let _ = file.write_all(b"{\"finished\":0}\n");
     }
 }
