@@ -12,3 +12,6 @@ Ids: security-a6.
 **Tests.** `test_a_group_that_is_made_before_the_import_stays_on_loopback`.
 
 **Cost.** None that was measured. If Python ignores `PYTHONPATH`, the import still installs the patch.
+
+**Attack.** By the code, every launcher now had to write a file before it started a host, which a full disk would have prevented. A launcher of a model that is not sharded
+now warns and goes on. `test_a_job_whose_reports_cannot_be_written_saves_once_and_succeeds` covers that.

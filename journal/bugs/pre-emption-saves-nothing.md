@@ -24,3 +24,7 @@ it no longer does. A script whose own handler called `sys.exit(0)` in the save c
 saved from one that has returned early on a flag. So `signals.py` wraps the handlers whenever they are set, and any exit after a call of one counts as a kill. A signal from
 before the loop's end counts too, unless the script has answered it with `run.stop()`. See `test_a_save_that_ends_on_a_handlers_flag_has_not_finished` and
 `test_a_script_that_answers_a_signal_with_stop_saves_once`. The cost is that a save which did finish after such a signal runs again, or gives status 1 if the launcher was told to go too.
+
+A second attack sent SIGUSR1, Slurm's usual warning, after the last step and before the loop's end. The handler's flag made the script skip its save, and the job exited 0 with a torn model.
+Those warnings are now watched from the join, so a script that has another use for them saves twice. See the case `earlier warning`, which failed before.
+A script that answers its flag with `run.stop()` saved and exited 0, whether SIGTERM went to its launcher or to every process. A signal that arrives after its last call of `run.stop()` still counts.

@@ -15,7 +15,8 @@ from typing import Any
 
 from spareline import launcher
 
-# Schedulers send these as a warning. While it trains, a script may have other uses for them.
+# Schedulers send these as a warning. A script may have other uses for them, so they do not excuse
+# an exit from the loop.
 _WARNINGS = signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU
 
 # `signal.signal` calls this, under whatever name it was imported.
@@ -24,6 +25,7 @@ _watched: set[int] = set()
 _pid = 0
 #: A process that the script spawns imports this module too, and must report nothing.
 _has_joined = False
+_is_after_loop = False
 _is_unanswered = False
 
 
@@ -34,7 +36,7 @@ def watch_set_up() -> None:
 def watch_loop() -> None:
     global _has_joined
     _has_joined = True
-    _watch(signal.SIGTERM)
+    _watch(signal.SIGTERM, *_WARNINGS)
 
 
 def note_stop() -> None:
@@ -45,6 +47,8 @@ def note_stop() -> None:
 
 def watch_code_after_loop(*, is_finished: bool) -> None:
     """If training has not finished, an earlier signal is what has brought the script here."""
+    global _is_after_loop
+    _is_after_loop = True
     _watch(signal.SIGTERM, *_WARNINGS)
     if _is_unanswered and is_finished:
         launcher.report("signalled")
@@ -79,6 +83,6 @@ class _Watched:
         # A child inherits the handler, and a pool ends its workers with SIGTERM.
         if os.getpid() == _pid:
             _is_unanswered = True
-            if _has_joined:
+            if _is_after_loop or (_has_joined and number == signal.SIGTERM):
                 launcher.report("signalled")
         self.handler(number, frame)

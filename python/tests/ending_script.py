@@ -23,6 +23,8 @@ if kind == "handler":
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
 elif kind in ("flag", "earlier flag", "answered flag"):
     signal.signal(signal.SIGTERM, lambda *_: flags.append(True))
+elif kind == "earlier warning":
+    signal.signal(signal.SIGUSR1, lambda *_: flags.append(True))
 
 
 @atexit.register
@@ -61,6 +63,8 @@ def by_hand() -> tuple[spareline.Run, nn.Module]:
             is_due = run.is_main and run.current_step == steps - 1
             if kind in ("earlier flag", "answered flag") and is_due:
                 signal_once()
+            if kind == "earlier warning" and run.is_main and run.current_step == steps:
+                signal_once(signal.SIGUSR1)
             if kind == "answered flag" and flags:
                 run.stop()
             if kind == "early" and run.current_step == steps:

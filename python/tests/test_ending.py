@@ -214,8 +214,11 @@ def test_a_save_that_a_signal_handler_ends_has_not_finished(machines: Machines):
     "kind",
     [
         "flag",
-        "late handler",
-        *(pytest.param(it, marks=only_in_full) for it in ("earlier flag", "late flag")),
+        "earlier warning",
+        *(
+            pytest.param(it, marks=only_in_full)
+            for it in ("late handler", "earlier flag", "late flag")
+        ),
     ],
 )
 def test_a_save_that_ends_on_a_handlers_flag_has_not_finished(cluster: Cluster, kind: str):
@@ -299,10 +302,14 @@ def test_a_terminal_that_is_full_ends_nothing(cluster: Cluster):
 def test_a_job_whose_reports_cannot_be_written_saves_once_and_succeeds(machines: Machines):  # noqa: F811
     for host in "a-0", "a-1":
         (machines.dir / f"logs/{host}.reports").mkdir(parents=True, mode=0o700)
+    # Nor can the launcher write its `sitecustomize`.
+    (machines.dir / "nodes/a").mkdir(parents=True, mode=0o700)
+    (machines.dir / "nodes/a/.python").touch()
     machines.begin("groups=2", "min_groups=2")
     launcher, again = machines.add("a", 2, SCRIPT, machines.out, "plain", "6"), "is run again"
     machines.until("it had decided", lambda: launcher.poll() == 0 or again in machines.output())
     assert again not in machines.output()
+    assert "cannot write sitecustomize.py" in machines.output()
     assert torch.load(machines.out / "model.pt")
 
 

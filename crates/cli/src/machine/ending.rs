@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::bail;
-use spareline_coordinator::status::{State, Status};
+use spareline_coordinator::status::{RestoreProgress, State, Status};
 use spareline_protocol::{Command, EpilogueNews, RunEnd, Step, Timeouts};
 
 use super::{
@@ -35,8 +35,10 @@ pub(super) struct Ending {
     met: Option<(u64, Instant)>,
     /// The last end after which the hosts were started again.
     redone: u64,
-    /// Since when another try of the epilogue has waited to begin.
-    stuck_since: Option<Instant>,
+    /// How far another try of the epilogue has got with its restore, and since when.
+    stuck_at: Option<(Option<RestoreProgress>, Instant)>,
+    /// The last end after which the run has had more steps to train.
+    trained_on: u64,
     /// The latest status of the stopped run. Other hosts may have resumed it since.
     stopped: Option<Status>,
     /// What the leader has yet to hear, and when that was last sent.
@@ -117,10 +119,13 @@ impl Ending {
 
     /// Fails if another try waits for machines that are lost. No step is left for them to come for.
     pub fn check_not_stuck(&mut self, status: &Status) -> anyhow::Result<()> {
-        let is_at_work = status.restore.is_some();
-        let is_stuck = status.end.is_retried() && status.is_finished && !is_at_work;
-        self.stuck_since = is_stuck.then(|| self.stuck_since.unwrap_or_else(Instant::now));
-        if self.stuck_since.is_some_and(|it| it.elapsed().as_secs_f64() > status.user_code_s) {
+        if !status.is_finished {
+            self.trained_on = status.end.id;
+        }
+        let is_waiting = status.end.is_retried() && self.trained_on != status.end.id;
+        let unchanged = self.stuck_at.filter(|(restore, _)| *restore == status.restore);
+        self.stuck_at = is_waiting.then(|| unchanged.unwrap_or((status.restore, Instant::now())));
+        if self.stuck_at.is_some_and(|(_, at)| at.elapsed().as_secs_f64() > status.user_code_s) {
             bail!(
                 "the code after the loop has not finished, and no group has got the final weights \
                  again within user_code_s: {}\n\n\
@@ -286,4 +291,35 @@ fn kill_if_frozen(host: &mut Node) -> bool {
         host.kill();
     }
     is_frozen
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a launcher gives up that sees these statuses of a retry, each after `user_code_s`.
+    fn gives_up(seen: [(bool, Option<f32>); 3]) -> bool {
+        let mut ending = Ending::default();
+        seen.into_iter().any(|(is_finished, loaded)| {
+            let restore =
+                loaded.map(|loaded| RestoreProgress { from: Step(6), at: Step(6), loaded });
+            let end = RunEnd { id: 9, is_redone: true, retries: 1, ..RunEnd::default() };
+            let status =
+                Status { end, is_finished, restore, user_code_s: 60.0, ..Status::default() };
+            ending.stuck_at.iter_mut().for_each(|(_, at)| *at -= Duration::from_secs(61));
+            ending.check_not_stuck(&status).is_err()
+        })
+    }
+
+    #[test]
+    fn a_retry_is_given_up_when_its_restore_stands_still() {
+        assert!(gives_up([(true, None); 3]));
+        assert!(gives_up([(true, None), (true, Some(0.5)), (true, Some(0.5))]));
+        assert!(!gives_up([(true, None), (true, Some(0.5)), (true, Some(0.6))]));
+    }
+
+    #[test]
+    fn the_last_save_of_a_run_that_has_trained_on_is_no_retry() {
+        assert!(!gives_up([(false, None), (true, None), (true, None)]));
+    }
 }

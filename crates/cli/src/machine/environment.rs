@@ -83,7 +83,16 @@ impl Script {
         let defaults =
             [("OMP_NUM_THREADS", "1"), ("PYTHONUNBUFFERED", "1"), ("TORCH_CPP_LOG_LEVEL", "ERROR")];
         command.envs(defaults.into_iter().filter(|(name, _)| env::var_os(name).is_none()));
-        command.env("PYTHONPATH", with_sitecustomize(&self.dir.join(".python"))?);
+        match with_sitecustomize(&self.dir.join(".python")) {
+            Ok(path) => _ = command.env("PYTHONPATH", path),
+            // A full disk must not keep a host out that can do without it.
+            Err(error) if self.hosts_per_group == 1 => eprintln!(
+                "warning: cannot write sitecustomize.py ({error}), so a process group that {} \
+                 makes before `import spareline` listens on every interface",
+                host.name
+            ),
+            Err(error) => return Err(error),
+        }
         Ok(command)
     }
 }

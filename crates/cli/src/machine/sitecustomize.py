@@ -52,7 +52,8 @@ def _keep_stores_on_loopback():
     if package and package.origin:
         file = os.path.join(os.path.dirname(package.origin), "master_store.py")
         spec = spec_from_file_location("spareline.master_store", file)
-        spec.loader.exec_module(module := module_from_spec(spec))
+        module = module_from_spec(spec)
+        spec.loader.exec_module(module)
         module.keep_on_loopback()
 
 
