@@ -10,7 +10,7 @@ number, which CUDA turns into a product. The fake GPU computes on the CPU and ha
 **Fix.** `one_gpu.py` sets `LOCAL_RANK` to 0. The audit replays on the run's device and divides by a tensor. On a machine with one GPU its hosts pass for separate
 machines, and it draws a dead NIC only on the fake GPU. It still demands equal bits.
 
-**Tests.** The two checks themselves, which need a real GPU.
+**Tests.** The two checks themselves, which need a real GPU. [Both have since passed there](../the-fixes-on-a-real-gpu.md).
 
 **Cost.** None.
 
