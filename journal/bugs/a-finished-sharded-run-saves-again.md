@@ -13,3 +13,6 @@ A changed script, other arguments and `resume` make the epilogue due again, as f
 **Tests.** `test_the_same_command_does_not_save_a_finished_sharded_run_again` and `an_epilogue_that_has_succeeded_is_due_again_only_if_somebody_asks`.
 
 **Cost.** Such a job still builds its model and loads the last step before it exits.
+
+**Attack.** One sharded run was started five times, with its steps in a variable so that the script and its arguments stayed the same. It saved the final model after more steps and
+after each of two rewinds, and saved nothing when nothing had changed. The first test fails with the program from before the fix.

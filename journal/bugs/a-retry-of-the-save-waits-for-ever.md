@@ -16,3 +16,4 @@ because they could not replay from an older one. If the restore stands still for
 
 **Attack.** By the code, the first limit ended when the load began, so a machine that was lost during the load left the launcher waiting for ever again. It also applied to the
 last save of a run that had since been given more steps. The clock now runs whenever the restore makes no progress, and not once the run has trained on. Two unit tests in `machine/ending.rs` state both.
+`test_one_group_is_enough_to_save_again` fails with the program from before the fix.

@@ -22,3 +22,4 @@ possibly while it wrote the model, and the status was 0. Now a thread reports wh
 loops that both takes the batches and calls `step`. The cost is that an evicted host which hangs between two such loops keeps its launcher for `user_code_s`, and fails the job.
 The case `inner break` of `test_a_script_that_has_left_its_loop_counts_although_the_run_finishes_first` replaces the expected failure. That one's script never ended,
 so it could only have passed within its three minutes if the script were still killed in its own code. The new one also demands that it is not.
+A second reader confirmed that, and ran a correct script that evaluates for 6 s between two such loops, also after the last step. It saved the final model and exited 0.

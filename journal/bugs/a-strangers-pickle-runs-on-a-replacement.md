@@ -18,3 +18,4 @@ Ids: security-1.
 and both ends check the other's user with `SO_PEERCRED`. A secret in the run's folder would not have reached hosts of another launcher, or those started by hand.
 See `test_another_user_cannot_forge_a_record_although_there_are_no_credentials`. The cost is a thread in each host, and that the hosts must have one user.
 A stranger may still join such a run as a rank and send a live pickle, or reach Gloo's ports, as `docs/SECURITY.md` says.
+The test fails without the secret. With two launchers and no credentials, on loopback and with `--insecure-network` beyond it, a killed rank was replaced while its mate kept its process.
