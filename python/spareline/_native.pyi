@@ -116,7 +116,7 @@ class Roster:
 
 @final
 class Origin:
-    def read(self, each: Callable[[Bytes], None]) -> None: ...
+    def read(self, each: Callable[[Bytes], None]) -> tuple[int, list[int]]: ...
 
 class Task:
     class Prepare(Task):

@@ -6,6 +6,7 @@ from contextlib import closing
 import pytest
 import torch
 from torch import nn
+from torch.utils.data import DataLoader
 
 import spareline
 from cluster import Cluster
@@ -82,6 +83,91 @@ def test_a_schedule_goes_on_when_the_optimizer_is_divided(stub, monkeypatch):
     train_with("ab")
     start_from_store(monkeypatch, stub)
     assert train_with("a", "b") == [1 / 256] * 2
+
+
+def numbers(shard: spareline.StreamShard) -> range:
+    return range(shard.index, 10_000, shard.count)
+
+
+def read(source, steps: int, **options) -> list:
+    """The batches of the committed steps."""
+    model, seen = build("a"), []
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    for batch in run.batches(source, steps=steps, **options):
+        model.a(torch.tensor(batch).float().mean().expand(2)).sum().backward()
+        seen += [batch] if run.step() else []
+    return seen
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+@pytest.mark.parametrize("steps", [3, 25])
+def test_a_stream_goes_on_after_the_earlier_runs_samples(stub, monkeypatch, steps: int, seed: int):
+    stream = spareline.Stream(numbers)
+    seen = read(stream, steps)
+    for _ in range(2):
+        start_from_store(monkeypatch, stub, seed)
+        seen += read(stream, 2) + read(stream, steps)
+    assert seen == list(range(3 * steps))
+
+
+def test_a_stream_that_cannot_go_on_is_refused_unless_it_may_repeat(stub, monkeypatch):
+    read(spareline.Stream(numbers), 2)
+    start_from_store(monkeypatch, stub, seed=1)
+    with pytest.raises(spareline.BadInputError, match=r"(?s)would repeat.*dataloader\.seed"):
+        read(spareline.Stream(numbers, microbatches=2), 1)
+    spareline.skip_checks("new-samples")
+    assert read(spareline.Stream(numbers, microbatches=2), 1) == [[0, 1]]
+
+
+@pytest.mark.parametrize(
+    ("source", "seed", "options", "may_repeat"),
+    [
+        (spareline.Stream(lambda shard: range(shard.seed, 1 << 33)), 1, {}, False),
+        (spareline.Stream(numbers), 1, {"epochs": 1}, True),
+        (DataLoader(range(50), 2, shuffle=True, collate_fn=list), 0, {}, True),
+        (DataLoader(range(50), 2, shuffle=True, collate_fn=list), 1, {}, False),
+        (DataLoader(range(50), 2, collate_fn=list), 1, {}, True),
+    ],
+)
+def test_other_data_begins_anew_but_never_silently_in_the_same_order(
+    stub, monkeypatch, caplog, source, seed: int, options: dict, may_repeat: bool
+):
+    first = read(source, 2, **options)
+    start_from_store(monkeypatch, stub, seed)  # The stub's own seed is always 0.
+    assert read(source, 2, **options) == first
+    assert ("those samples again" in caplog.text) == may_repeat
+
+
+# Each rank notes the samples of its committed steps. Its arguments are a folder and a step.
+READING = """
+import sys, torch, spareline
+from torch.distributed.fsdp import fully_shard
+spareline.init_process_group()
+torch.manual_seed(0)
+model = fully_shard(torch.nn.Linear(2, 2))
+run = spareline.Run(model, torch.optim.SGD(model.parameters()))
+stream = spareline.Stream(lambda shard: range(shard.index, 10_000, shard.count))
+for batch in run.batches(stream, steps=int(sys.argv[2])):
+    model(torch.full((2,), batch / 100)).sum().backward()
+    if run.step():
+        print(batch, file=open(f"{sys.argv[1]}/samples", "a"), flush=True)
+"""
+
+
+def test_the_shards_of_a_stream_go_on_in_another_shape(cluster: Cluster, tmp_path_factory):
+    script, options = cluster.out / "reading.py", "--spares 0 --coordinators 1"
+    script.write_text(READING)
+    cluster.launch(f"{options} --groups 1 --hosts-per-group 2", script, cluster.out, "25")
+    cluster.finish()
+    options += f" --from-store {cluster.dir / 'store'} --seed 1"
+    with closing(Cluster(tmp_path_factory.mktemp("same"))) as new:
+        new.launch(f"{options} --groups 2 --min-groups 2", script, cluster.out, "5")
+        new.finish()
+    assert sorted(map(int, (cluster.out / "samples").read_text().split())) == list(range(60))
+    with closing(Cluster(tmp_path_factory.mktemp("other"))) as new:
+        new.launch(f"{options} --groups 1", script, cluster.out, "5")
+        new.finish(1)
+        assert "it had 2 shards, and this run has 1" in new.output()
 
 
 # Each rank counts in its own way. Its argument is a folder.

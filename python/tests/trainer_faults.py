@@ -122,10 +122,16 @@ def stopping_after(monkeypatch, stub: StubRun, step: int) -> Iterator[None]:
     assert stub.step == step
 
 
-def start_from_store(monkeypatch, stub: StubRun) -> None:
+def start_from_store(monkeypatch, stub: StubRun, seed: int = 0) -> None:
     """Makes the stub's run a new one, whose origin is the checkpoint that it has now."""
-    shards = stub.shards
-    origin = SimpleNamespace(read=lambda each: list(map(each, shards)))
+    shards, step = stub.shards, stub.step
+
+    def read(each) -> tuple[int, list[int]]:
+        for shard in shards:
+            each(shard)
+        return seed, [step]
+
+    origin = SimpleNamespace(read=read)
     monkeypatch.setattr("spareline.training.trainer.Trainer._origin", lambda _: origin)
     stub.step, stub.shards, stub.digest = 0, [], None
 

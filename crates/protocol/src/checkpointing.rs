@@ -249,9 +249,22 @@ pub struct Manifest {
     /// The step log up to `step`. Each item is the first step of a span, with the groups that took
     /// part in that span.
     pub step_log: Vec<(Step, GroupSet)>,
+    /// How many of each group's batches were skipped up to `step`. Earlier releases left it empty.
+    pub skipped_batches: Vec<u64>,
 }
 
 impl Manifest {
+    /// For each group, the number of the first batch that the run had not come to at `step`.
+    pub fn next_batches(&self) -> Vec<u64> {
+        let mut batches = self.skipped_batches.clone();
+        batches.resize(self.groups as usize, 0);
+        let ends = self.step_log.iter().skip(1).map(|(first, _)| *first).chain([self.step.next()]);
+        for ((first, groups), end) in self.step_log.iter().zip(ends) {
+            groups.iter().for_each(|group| batches[group.index()] += end.0.saturating_sub(first.0));
+        }
+        batches
+    }
+
     /// The identity of the checkpoint that this manifest describes.
     pub fn id(&self) -> CheckpointId {
         CheckpointId { step: self.step, term: self.saved_in_term }

@@ -91,14 +91,30 @@ def floats_for(gradient_bytes: int) -> int:
     return max(_FLOATS_MIN, gradient_bytes // 4 // _GRADIENT_FLOATS_PER_FLOAT)
 
 
+class Reading(NamedTuple):
+    """How a host reads the stream."""
+
+    #: Its data-parallel rank in its group, and their number.
+    rank: int
+    ranks: int
+    microbatches: int | None
+
+
 class ResumePoints:
     """Every group's latest resume point for this host's rank, as encoded bytes."""
 
     def __init__(self) -> None:
         #: The rank of this host. It keeps the names in a checkpoint apart.
         self.rank = 0
+        #: Checkpoints note it, for a new run that goes on in the stream. `None` without a stream.
+        self.reading: Reading | None = None
+        #: In such a run, where each group's batch 0 is in its shard. The digest covers these.
+        self.first_batches: list[int] = []
         self._complete: dict[int, bytes] = {}
         self._arriving: dict[int, bytes] = {}
+
+    def first_batch(self, group: int) -> int:
+        return self.first_batches[group] if self.first_batches else 0
 
     def of(self, group: int) -> ResumePoint | None:
         return ResumePoint.decode(self._complete.get(group, b""))

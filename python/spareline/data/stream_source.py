@@ -3,7 +3,7 @@
 import copy
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import closing, suppress
 from dataclasses import dataclass, replace
 from typing import Any
@@ -13,7 +13,7 @@ from torch import Tensor
 from spareline import timeouts
 from spareline.data.batch import BatchId
 from spareline.data.fingerprint import checksum, fingerprint
-from spareline.data.resume_points import ResumePoint, ResumePoints
+from spareline.data.resume_points import Reading, ResumePoint, ResumePoints
 from spareline.data.shard_reader import ShardReader
 from spareline.data.source import EndOfStream, Source
 from spareline.data.stream import USE_A_FACTORY, Stream, StreamShard
@@ -22,6 +22,7 @@ from spareline.errors import refusal
 #: A group makes a resume point at most once in this many batches.
 POINT_EVERY_BATCHES = 16
 
+_FIRST_BATCH = "the checksum of the stream's first batch"
 _MAKE_IT_REPEAT = (
     "give every shuffle a fixed seed, sort lists of files, do not read from a queue or from data "
     "that changes during the run, and build a new iterator each time"
@@ -65,7 +66,10 @@ class StreamSource(Source):
 
     def probe(self, batch_id: BatchId) -> tuple[Any, list[tuple[str, str]]]:
         """The number of groups is not known yet, so this splits the stream as for one or two."""
-        first = StreamShard(0, max(2, batch_id.ranks), 0, 0, batch_id.has_distinct_seeds)
+        self._points.reading = Reading(batch_id.rank, batch_id.ranks, self._stream.microbatches)
+        first = self._probed = StreamShard(
+            0, max(2, batch_id.ranks), 0, 0, batch_id.has_distinct_seeds
+        )
         with closing(ShardReader(self._stream, first)) as reader:
             batch, self._first_checksum = _first_batch(reader)
             point = reader.position(with_state=True)
@@ -103,9 +107,26 @@ class StreamSource(Source):
         self._warn_of_costs(has_all_shards=has_all_shards)
         self._warmup_batches = [other, batch] if batch_id.rank else [batch, other]
         return self.warmup_batch(batch_id), [
-            ("the checksum of the stream's first batch", self._first_checksum),
+            (_FIRST_BATCH, self._first_checksum),
             ("the checksum of the stream's next batches", point.checksum),
         ]
+
+    @property
+    def is_finite(self) -> bool:
+        return self._stream.epochs is not None
+
+    def has_facts(self, facts: Mapping[str, str], reading: Reading) -> bool:
+        """Whether `probe` would have found another run's first batch, reading as that run did."""
+        stream = copy.copy(self._stream)
+        stream.microbatches = reading.microbatches
+        shard = replace(self._probed, count=max(2, reading.ranks))
+        return _FIRST_BATCH in facts and _begins_with(stream, shard) == facts[_FIRST_BATCH]
+
+    def is_changed_by_seed(self, batch_id: BatchId, other_seed: int) -> bool:
+        """Whether the stream begins with another batch in a run that has this other seed."""
+        count, seeds = batch_id.groups * batch_id.ranks, {batch_id.run_seed, other_seed}
+        shards = (StreamShard(0, count, 0, seed, batch_id.has_distinct_seeds) for seed in seeds)
+        return len({_begins_with(self._stream, shard) for shard in shards}) > 1
 
     def check_ranks(self, gather: Callable[[Any], list[Any]]) -> None:
         if self._stream.is_split_by_spareline and len(set(gather(self._first_checksum))) > 1:
@@ -123,8 +144,9 @@ class StreamSource(Source):
         self._warmup_batches.reverse()
 
     def __call__(self, batch_id: BatchId) -> Any:
+        first = self._points.first_batch(batch_id.group)
         try:
-            return self._load(batch_id)
+            return self._load(replace(batch_id, batch=first + batch_id.batch))
         except EndOfStream:
             raise
         except Exception:
@@ -271,6 +293,11 @@ class StreamSource(Source):
 def _first_batch(reader: ShardReader) -> tuple[Any, str]:
     batch = reader.read()
     return batch, checksum(batch)
+
+
+def _begins_with(stream: Stream, shard: StreamShard) -> str:
+    with closing(ShardReader(stream, shard)) as reader:
+        return _first_batch(reader)[1]
 
 
 def _extended(point: ResumePoint, batch: object) -> ResumePoint:

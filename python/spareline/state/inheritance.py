@@ -8,13 +8,15 @@ import torch
 from torch.optim import Optimizer
 
 from spareline import _native
+from spareline.data.continuation import EarlierData
+from spareline.data.resume_points import ResumePoints
 from spareline.errors import refusal
 from spareline.heuristics import Check
 from spareline.state.boxes import Ranges, ranges_of
 from spareline.state.extras import ATTRIBUTES, entry_path, merge
 from spareline.state.schedules import digests_in
 from spareline.state.shard import Content, Shard
-from spareline.state.state import SETUP, State, optimizer_path
+from spareline.state.state import SETUP, State, optimizer_path, points_in
 from spareline.tree import decode, tensor_names
 
 _PRIVATE = "spareline."
@@ -27,6 +29,7 @@ class _Rank:
 
     #: Its script's facts, and its `named` and `initial` settings.
     setup: Mapping[str, Any]
+    points: ResumePoints
     #: By their paths. Ranks whose entries are equal share one copy.
     entries: dict[str, Content] = field(default_factory=dict)
     parts: dict[str, Ranges] = field(default_factory=dict)
@@ -107,8 +110,12 @@ class Inheritance:
             )
         extras.begin_new_run()
 
+    def data(self, seed: int, next_batches: Sequence[int]) -> EarlierData:
+        points = [rank.points for rank in self._ranks]
+        return EarlierData(seed, next_batches, self._ranks[0].setup["facts"], points)
+
     def _add_rank(self, source: Shard) -> None:
-        self._ranks.append(rank := _Rank(source.values[SETUP]))
+        self._ranks.append(rank := _Rank(source.values[SETUP], points_in(source)))
         for path, node in source.values.items():
             if path.startswith(_PRIVATE) and path != SETUP:
                 tensors = {

@@ -170,6 +170,8 @@ def another_layout_restarts_the_schedule(folder):
     options = {"groups": 1, "layers": 4, "set": {f"{SCHEDULE}.total_steps": 40}}
     with Job(folder / "a", layout="fsdp", **options) as first:
         before = first.start().finish().rates()
+    # With another data-parallel size, the same order of the data would be refused.
+    options["set"] = options["set"] | {"dataloader.seed": 1}
     with Job(folder / "b", layout="pp", features="interleaved", **options) as second:
         status = second.start("--from-store", first.dir / "store").wait()
         if is_refused(second, status):

@@ -27,6 +27,8 @@ struct Document {
     parameters: u64,
     shards: Vec<Entry>,
     step_log: Vec<Span>,
+    #[serde(default)]
+    skipped_batches: Vec<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -82,6 +84,7 @@ pub fn encode(manifest: &Manifest) -> Vec<u8> {
         parameters: manifest.parameters,
         shards: manifest.shards.iter().map(entry).collect(),
         step_log: spans.collect(),
+        skipped_batches: manifest.skipped_batches.clone(),
     };
     with_checksum(&serde_json::to_vec(&document).expect("a manifest has only strings as keys"))
 }
@@ -138,6 +141,7 @@ pub fn decode(bytes: &[u8]) -> Result<Manifest, String> {
         parameters: document.parameters,
         shards,
         step_log: spans.map(|span| (span.first_step, span.groups.into_iter().collect())).collect(),
+        skipped_batches: document.skipped_batches,
     })
 }
 
@@ -190,7 +194,17 @@ mod tests {
             parameters: 40,
             shards: vec![shard(0, 0), shard(0, 1), shard(1, 0), shard(1, 1)],
             step_log: vec![(Step(1), [GroupId(0), GroupId(2)].into_iter().collect())],
+            skipped_batches: vec![0, 0, 2],
         }
+    }
+
+    #[test]
+    fn each_group_has_come_past_the_batches_of_its_steps_and_those_that_were_skipped() {
+        let mut manifest = sample();
+        manifest.step_log.push((Step(4), [GroupId(0), GroupId(1)].into_iter().collect()));
+        assert_eq!(manifest.next_batches(), [9, 6, 5]);
+        manifest.skipped_batches.clear();
+        assert_eq!(manifest.next_batches(), [9, 6, 3]);
     }
 
     #[test]

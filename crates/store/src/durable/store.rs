@@ -443,6 +443,7 @@ mod tests {
             parameters: 1,
             shards: vec![shard],
             step_log: Vec::new(),
+            skipped_batches: Vec::new(),
         };
         let objects = Arc::new(InMemory::new());
         objects.put(&object(run, &shard), vec![0].into()).await.unwrap();

@@ -38,6 +38,7 @@ fn manifest(shard: Shard) -> Manifest {
         parameters: 100,
         shards: vec![shard],
         step_log: Vec::new(),
+        skipped_batches: Vec::new(),
     }
 }
 

@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{
-    CheckpointCommand, Digest, DomainId, GroupSet, HostId, LogId, MachineId, Peer, Rank, RestoreId,
-    Rewinds, RunId, RunSpec, Slot, Step, Timeouts,
+    CheckpointCommand, Digest, DomainId, GroupId, GroupSet, HostId, LogId, MachineId, Peer, Rank,
+    RestoreId, Rewinds, RunId, RunSpec, Slot, Step, Timeouts,
 };
 
 use crate::run_state::{Catalog, CatalogEntry, Site};
@@ -49,6 +49,8 @@ pub struct ClusterView<'a> {
     pub digests: &'a dyn Fn(Step) -> Option<&'a [Digest]>,
     /// The step log up to a step: each first step of a span, with the groups of that span.
     pub step_log: &'a dyn Fn(Step) -> Vec<(Step, GroupSet)>,
+    /// How many batches of a group were skipped up to a step.
+    pub skips: &'a dyn Fn(Step, GroupId) -> u64,
 }
 
 /// One host as the checkpoint manager sees it.

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use spareline_protocol::{HostId, Job, Manifest, Now, Outcome, Refusal, RunRecord, ShardId, Step};
+use spareline_protocol::{
+    GroupId, HostId, Job, Manifest, Now, Outcome, Refusal, RunRecord, ShardId, Step,
+};
 
 use super::{
     CheckpointManager, ClusterView,
@@ -222,5 +224,8 @@ pub(super) fn manifest(cluster: &ClusterView, checkpoint: &Checkpoint) -> Manife
         parameters: cluster.parameters,
         shards: checkpoint.shards.iter().map(|placed| placed.shard).collect(),
         step_log: (cluster.step_log)(checkpoint.step),
+        skipped_batches: (0..cluster.groups_max)
+            .map(|group| (cluster.skips)(checkpoint.step, GroupId(group)))
+            .collect(),
     }
 }

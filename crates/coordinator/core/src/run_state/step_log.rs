@@ -97,7 +97,7 @@ impl StepLog {
     }
 
     /// How many of the group's batches were skipped in the steps up to `step`.
-    pub(super) fn skips_until(&self, step: Step, group: GroupId) -> u64 {
+    pub(crate) fn skips_until(&self, step: Step, group: GroupId) -> u64 {
         self.skipped_at.get(&group).map_or(0, |steps| steps.partition_point(|&it| it <= step))
             as u64
     }

@@ -137,6 +137,7 @@ impl Rig {
             hosts: &self.hosts,
             digests: &|step| (step < position || paused).then_some(&logged[..]),
             step_log: &|_| Vec::new(),
+            skips: &|_, _| 0,
         };
         question(&mut self.checkpoint_manager, self.now, &cluster)
     }
