@@ -4,19 +4,24 @@
 groups. titan_script.py explains the words of each case.
 """
 
+import gc
 import json
 import math
 import os
 import subprocess
 import sys
 from collections import defaultdict
-from dataclasses import dataclass, fields
-from functools import reduce
+from contextlib import closing
+from dataclasses import dataclass, fields, replace
+from functools import reduce, wraps
 from pathlib import Path
 from signal import SIGKILL
+from types import SimpleNamespace
 
+import fsspec
 import pytest
 import torch
+import torch.distributed as dist
 from tensorboard.backend.event_processing.event_file_loader import LegacyEventFileLoader
 from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
 
@@ -24,17 +29,22 @@ import strikes
 import titan_script
 from cluster import PATIENCE_S, Cluster
 from spareline import BadInputError
+from spareline.integrations.torchtitan import SparelineTrainer, with_spareline
 from spareline.integrations.torchtitan import config as settings
-from spareline.integrations.torchtitan import with_spareline
 from spareline.integrations.torchtitan.experts import _hooks_of
+from spareline.parallel import replica_group
+from spareline.training.joining import RunShape
 from test_plan import lose_every_checkpoint
 
 # isort: split
-from torchtitan.components.optim import EMA, OptimizersContainer
+from torchtitan.components.checkpointer.torch_checkpointing import TorchCheckpointingManager
+from torchtitan.components.data import DatasetMixConfig, WeightedDataset
+from torchtitan.components.optim import EMA
 from torchtitan.config.transform import AsyncTensorParallelTransform, apply_transforms
 from torchtitan.models.common.moe.moe import BatchWiseLoadBalanceLoss
 from torchtitan.observability.sdc_replayer import SDCReplayer
 from torchtitan.trainer import Trainer
+from torchtitan.training_engine import TrainingEngine
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 
@@ -55,8 +65,8 @@ def ranks_of(case: str) -> int:
     return 2 ** len(set(case.split()[1].split("+")) - {"ep", "none"})
 
 
-def launch(cluster: Cluster, case: str, spares: int = 0) -> None:
-    options = f"--groups {GROUPS} --hosts-per-group {ranks_of(case)} --spares {spares}"
+def launch(cluster: Cluster, case: str, spares: int = 0, flags: str = "") -> None:
+    options = f"--groups {GROUPS} --hosts-per-group {ranks_of(case)} --spares {spares} {flags}"
     cluster.launch(f"{options} --checkpoint-every 5", SCRIPT, cluster.out, *case.split())
 
 
@@ -185,6 +195,71 @@ def test_through_a_kill_and_a_blackout_it_trains_as_plain_torchtitan_on_the_logg
     assert ours["n_tokens_seen"][len(log)] == [group_tokens * sum(map(len, log))]
 
 
+@pytest.mark.skipif(not IS_FULL, reason="`make test-torchtitan-full` runs this")
+@pytest.mark.parametrize("case", ["llama none prompts", "deepseek fsdp+ep accumulate"])
+def test_through_every_kind_of_event_it_ends_as_plain_torchtitan_that_follows_the_log(
+    cluster: Cluster, tmp_path_factory, case: str
+):
+    """A kill, a blackout, a rewind, new settings, and a run from the store with another kill."""
+    case = f"{case} long-schedule"
+
+    def lose_a_host(run: Cluster, group: int) -> None:
+        run.train(groups=GROUPS)
+        run.send(SIGKILL, run.holder(group))
+        run.train(groups=GROUPS - 1, steps=1)
+        run.train(groups=GROUPS)
+
+    def finish(run: Cluster) -> None:
+        (run.out / "finish").touch()
+        run.finish()
+        run.command("audit", run.dir)
+
+    launch(cluster, case, spares=1)
+    lose_a_host(cluster, group=0)
+    cluster.black_out()
+    launch(cluster, case, spares=1)
+    cluster.train(groups=GROUPS, steps=2)
+
+    target = int(cluster.command("checkpoint", "save").split()[-1])
+    cluster.command("checkpoint", "pin", str(target))
+    cluster.train(groups=GROUPS, steps=3)
+    cluster.command("rewind", "--to", str(target), "--wait")
+    cluster.train(groups=GROUPS, steps=3)
+    cluster.stop()
+
+    first_with_new_settings = len(cluster.log())
+    launch(cluster, f"{case} new-settings", spares=1, flags="--new-settings")
+    cluster.train(groups=GROUPS, steps=3)
+    finish(cluster)
+    abandoned = target, cluster.log().index([]) + 1
+    updates = len(cluster.log()) - len(range(*abandoned))
+
+    with closing(Cluster(tmp_path_factory.mktemp("heir"))) as heir:
+        origin = f"--from-store {cluster.dir / 'store'} --seed 5"
+        launch(heir, f"{case} new-settings", spares=1, flags=origin)
+        lose_a_host(heir, group=1)
+        finish(heir)
+
+    life = {"log": cluster.log() + heir.log(), "abandoned": abandoned, "first_export": updates}
+    life["new_settings"] = first_with_new_settings
+    (cluster.out / "life.json").write_text(json.dumps(life))
+    torchrun(cluster, GROUPS * ranks_of(case), f"{case} --plain-life", len(life["log"]))
+    plain = logged(cluster.out / "plain")
+    for run, before, steps in (cluster, 0, updates), (heir, updates, len(heir.log())):
+        ours = logged(run.out / "spareline")
+        # The loss shows the samples. Abandoned steps have logged under the same numbers.
+        for name in LOSS, "grad_norm", "lr/AdamW":
+            assert len(ours[name]) >= steps - 4, "only a fault may cost a step its metrics"
+            for step in ours[name].keys() & range(steps + 1):
+                expected = pytest.approx(plain[name][before + step][0], 1e-4)
+                assert expected in ours[name][step], (name, before, step)
+        final = weights(run.out / f"spareline/checkpoint/export/step-{steps}")
+        expected = weights(cluster.out / f"plain/checkpoint/step-{before + steps}")
+        worst = max(float((it - expected[k]).norm() / it.norm()) for k, it in final.items())
+        print(f"{case}: after {before + steps} updates, the weights differ by {worst}")
+        assert worst < 1e-4
+
+
 def test_a_replay_has_the_schedule_that_its_steps_had(cluster: Cluster):
     script = SCRIPT, cluster.out, "llama", "none"
     cluster.launch("--groups 2 --spares 0 --coordinators 1", *script)
@@ -238,9 +313,13 @@ def deepseek() -> Trainer.Config:
 @pytest.mark.parametrize(
     ("setting", "value"),
     [
+        ("checkpointer", TorchCheckpointingManager.Config()),
+        ("checkpointer.enable_first_step_checkpoint", True),
+        ("checkpointer.exclude_from_loading", ["dataloader"]),
         ("checkpointer.initial_load_model_only", False),
         ("checkpointer.last_save_model_only", False),
         ("checkpointer.load_step", 500),
+        ("checkpointer.purge_exempt", object()),
         ("comm.backend", "fake"),
         ("create_seed_checkpoint", True),
         ("dataloader.repeat", False),
@@ -263,14 +342,6 @@ def test_a_setting_that_is_not_supported_is_refused_by_name(setting: str, value:
 
 
 def test_code_that_would_be_bypassed_or_see_only_one_group_is_refused_by_name():
-    class Skipping(OptimizersContainer):
-        @dataclass(kw_only=True, slots=True)
-        class Config(OptimizersContainer.Config):
-            pass
-
-        def step(self):
-            pass
-
     @dataclass(kw_only=True, slots=True)
     class WithTorchft(Trainer.Config):
         fault_tolerance: object = None
@@ -281,10 +352,6 @@ def test_code_that_would_be_bypassed_or_see_only_one_group_is_refused_by_name():
     config = deepseek()
     with pytest.raises(BadInputError, match="without torchft"):
         with_spareline(WithTorchft(**{f.name: getattr(config, f.name) for f in fields(config)}))
-
-    config.optim.optimizer = Skipping.Config()
-    with pytest.raises(BadInputError, match=r"Skipping at optim\.optimizer"):
-        settings.check(config)
 
     config = deepseek()
     router = config.model.layers[1].feed_forward.router
@@ -308,6 +375,123 @@ def test_code_that_would_be_bypassed_or_see_only_one_group_is_refused_by_name():
     optimizer.register_step_post_hook(clip_attention_scores)
     with pytest.raises(BadInputError, match="optimizer hook of `test_code"):
         _hooks_of(optimizer)
+
+
+@pytest.fixture
+def build(monkeypatch, tmp_path):
+    """Builds a trainer in this process, as the only rank of a group. It cannot take a step."""
+    for name, value in {"RANK": "0", "LOCAL_RANK": "0", "WORLD_SIZE": "1"}.items():
+        monkeypatch.setenv(name, value)
+    dist.init_process_group("gloo", store=dist.HashStore(), rank=0, world_size=1)
+    module, group = sys.modules[SparelineTrainer.__module__], SimpleNamespace()
+    monkeypatch.setattr(module, "init_process_group", lambda **_: RunShape(GROUPS, 1, 0))
+    monkeypatch.setattr(replica_group, "current", lambda: group)
+
+    def start(*_, **__):
+        raise InterruptedError
+
+    def build(kind=SparelineTrainer, config=None, run: int = 1) -> SparelineTrainer:
+        group.slot = SimpleNamespace(run=run)
+        return kind(with_spareline(config or titan_script.recipe(tmp_path, "llama", "none", [])))
+
+    monkeypatch.setattr(module, "Run", start)
+    yield build
+    dist.destroy_process_group()
+    gc.enable()  # torchtitan has turned it off.
+
+
+def until_the_first_step(trainer: SparelineTrainer) -> SparelineTrainer:
+    with pytest.raises(InterruptedError):
+        trainer.train()
+    return trainer
+
+
+@pytest.mark.parametrize(
+    "method",
+    [
+        "engine.checkpointer._should_save",
+        "engine.load_state_dict",
+        "engine.optim._update",
+        "engine.optim.gradient_clipper.clip_grad_norm_",
+        "engine.optim.optimizers.state_dict",
+        "engine.optim.optimizers.step",
+        "engine.optim.step",
+        "engine.optim_step",
+        "engine.save_checkpoint",
+        "microbatch_generator",
+        "should_continue_training",
+        "train_step",
+    ],
+)
+def test_a_method_that_would_not_run_is_refused_by_name(build, monkeypatch, method: str):
+    trainer, (*path, name) = build(), method.split(".")
+    part = reduce(getattr, path, trainer)
+    kind, own = type(part), wraps(getattr(type(part), name))(lambda *_: None)
+    subclass = type(kind.__name__, (kind,), {name: own})
+    for change in (part, "__class__", subclass), (kind, name, own), (part, name, own):
+        with monkeypatch.context() as patch:
+            patch.setattr(*change)
+            with pytest.raises(BadInputError, match=rf"{kind.__name__}\.{name} "):
+                trainer.train()
+
+
+def test_other_code_that_would_not_run_is_refused_and_the_rest_is_not(build):
+    class Theirs(Trainer):
+        def train(self):
+            super().train()
+
+    class Engine(TrainingEngine):
+        def forward_backward(self, **arguments):
+            return super().forward_backward(**arguments)
+
+    until_the_first_step(build(type("Mine", (Theirs, SparelineTrainer), {"engine_cls": Engine})))
+    with pytest.raises(BadInputError, match=r"Theirs\.train would not run"):
+        build(type("Mine", (SparelineTrainer, Theirs), {}))
+    (trainer := build()).engine.checkpointer.states["curriculum"] = {}
+    with pytest.raises(BadInputError, match="'curriculum' would not be saved"):
+        trainer.train()
+
+
+def test_a_loader_that_may_mask_is_refused_before_any_batch_is_masked(build, tmp_path):
+    plain = titan_script.recipes.documents("train")
+    masking = replace(plain, processor=titan_script.Prompts.Config())
+    for model, rare in ("llama", masking), ("deepseek", plain), ("deepseek", masking):
+        config = titan_script.recipe(tmp_path, model, "none", [])
+        parts = WeightedDataset(dataset=plain), WeightedDataset(dataset=rare, weight=1e-9)
+        mix = DatasetMixConfig(datasets=parts)
+        config.dataloader.dataset = replace(config.dataloader.dataset, dataset=mix)
+        if (model, rare) != ("deepseek", masking):
+            build(config=config)
+    with pytest.raises(BadInputError, match=r"(?s)Prompts.*normalize_losses_per_group=True"):
+        build(config=config)
+    build(config=with_spareline(config, normalize_losses_per_group=True))
+
+
+@pytest.mark.parametrize("place", ["folder", "huggingface", "memory://outputs"])
+def test_an_export_replaces_all_of_the_runs_own_and_nothing_else(build, tmp_path, place: str):
+    def export(run: int, steps: int = 12, stopped_after: int = 12) -> None:
+        config = titan_script.recipe(tmp_path, "llama", "none", [])
+        config.training.steps, config.checkpointer.folder = steps, folder
+        config.checkpointer.last_save_in_hf = place == "huggingface"
+        trainer = until_the_first_step(build(config=config, run=run))
+        trainer.run = SimpleNamespace(is_main_group=True)
+        trainer._progress["step"] = stopped_after
+        trainer._export_final_weights()
+
+    folder = place if "://" in place else str(tmp_path / place)
+    files, target = fsspec.url_to_fs(f"{folder}/export/step-12")
+    export(run=1)
+    names = files.find(target)
+    files.pipe(f"{target}/stale.safetensors", b"from an attempt with more ranks")
+    export(run=1)
+    assert files.find(files._parent(target)) == names
+
+    before = files.cat(names)
+    with pytest.raises(BadInputError, match="step-12, which has another export"):
+        export(run=2, stopped_after=5)
+    with pytest.raises(BadInputError, match="step-12, which has another export"):
+        export(run=2, steps=20)
+    assert files.cat(files.find(files._parent(target))) == before
 
 
 def test_a_recipe_without_a_seed_gives_all_groups_the_seed_of_the_run():

@@ -78,6 +78,11 @@ def recipe(out: Path, model: str, layout: str, features: list[str]) -> Trainer.C
         config.optim.optimizer.optimizers[0].lr /= 2
         config.optim.lr_scheduler.decay_type = "cosine"
         config.training.steps = config.optim.lr_scheduler.total_steps = STEPS + 2
+    if "long-schedule" in features:
+        config.training.steps, config.optim.lr_scheduler.total_steps = 300, 600
+    if "new-settings" in features:
+        config.optim.optimizer.optimizers[0].lr /= 2
+        config.optim.lr_scheduler.decay_type = "cosine"
     config.metrics = replace(config.metrics, log_freq=1, enable_tensorboard=True)
     config.checkpointer = CheckpointManager.Config(interval=100_000)
     if "mtp" in features:
@@ -129,16 +134,40 @@ def save_seed_checkpoint(config: Trainer.Config, in_hf: bool) -> None:
     trainer.close()
 
 
-def run_plain(config: Trainer.Config, log: list[list[int]]) -> None:
-    """A replica that the log leaves out of a step gets only padding, and keeps its place."""
+def run_plain(
+    config: Trainer.Config,
+    log: list[list[int]],
+    abandoned: range = range(0),
+    new_settings: tuple[int, Trainer.Config] | None = None,
+) -> None:
+    """A replica that the log leaves out of a step gets only padding, and keeps its place.
+
+    The batches of the `abandoned` lines are read and dropped. `new_settings` has the first line
+    that they apply to.
+    """
+    lines = iter(enumerate(log))
 
     class FollowsLog(Trainer):
         def train_step(self, microbatches) -> None:
             group = self.engine.parallelism_context.get_mesh("dp_replicate").get_local_rank()
-            if group in log[self.engine.num_completed_steps]:
-                super().train_step(microbatches)
-            else:
-                super().train_step(self.padding())
+            for number, groups in lines:
+                if new_settings and number == new_settings[0]:
+                    self.change_schedule(new_settings[1].optim)
+                if number not in abandoned:
+                    return super().train_step(microbatches if group in groups else self.padding())
+                if group in groups:
+                    for _ in range(self.gradient_accumulation_steps * self.num_pp_microbatches):
+                        next(microbatches)
+
+        def change_schedule(self, new) -> None:
+            optim = self.engine.optim
+            for group in (group for each in optim.optimizers for group in each.param_groups):
+                group["lr"] = group["initial_lr"] = new.optimizer.optimizers[0].lr
+            optim.lr_schedulers = new.lr_scheduler.build(
+                optimizers=optim.optimizers, training_steps=config.training.steps
+            )
+            for _ in range(self.engine.num_completed_steps):
+                optim.lr_schedulers.step()
 
         def padding(self):
             size = config.training.num_tokens_per_microbatch_per_dp_rank
@@ -153,7 +182,7 @@ def run_plain(config: Trainer.Config, log: list[list[int]]) -> None:
                     routing_token_counts=torch.tensor([0]),
                 )
 
-    config.training.steps = len(log)
+    config.training.steps = len(log) - len(abandoned)
     trainer = FollowsLog(config)
     trainer.train()
     trainer.close()
@@ -200,6 +229,12 @@ if __name__ == "__main__":
         torch.Tensor.bfloat16 = torch.Tensor.float
     if "--seed-checkpoint" in features:
         save_seed_checkpoint(recipe(out / "seed", model, layout, []), "huggingface" in features)
+    elif "--plain-life" in features:
+        life = json.loads((out / "life.json").read_text())
+        config = recipe(out / "plain", model, layout, features)
+        config.checkpointer.interval = life["first_export"]
+        new = recipe(out / "plain", model, layout, [*features, "new-settings"])
+        run_plain(config, life["log"], range(*life["abandoned"]), (life["new_settings"], new))
     elif "--plain" in features:
         log = json.loads((out / "log.json").read_text())
         run_plain(recipe(out / "plain", model, layout, features), log)

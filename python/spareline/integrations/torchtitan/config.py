@@ -4,8 +4,11 @@ import logging
 from collections.abc import Iterator
 from typing import Any
 
-from torchtitan.components.optim.optim import GradientClipper, Optim
-from torchtitan.components.optim.optimizer import OptimizersContainer
+from torchtitan.components import data
+from torchtitan.components.checkpointer import CheckpointManager
+from torchtitan.components.data.collators import TextCollator
+from torchtitan.components.data.text_datasets import TextProcessor
+from torchtitan.models.common.aux_loss import AuxLoss
 from torchtitan.models.common.linear.async_linear import (
     AsyncColumnParallelLinear,
     AsyncRowParallelLinear,
@@ -47,6 +50,46 @@ def check(config: Trainer.Config) -> None:
     """Refuses a recipe that would train differently under Spareline, before the host joins."""
     for setting, reason, remedy in _unsupported(config):
         raise refusal(f"{setting} is not supported, because {reason}", remedy)
+
+
+def check_objectives(config: Trainer.Config) -> None:
+    """Refuses losses that may count other tokens than the main one, in however rare a batch."""
+    loader = config.dataloader
+    if loader.num_mtp_layers > 0:
+        cause = "the multi-token losses count other tokens than the main loss"
+    elif any(config.model.traverse(AuxLoss.Config)) and (part := next(_may_mask(loader), None)):
+        cause = (
+            f"the loader's {part} may leave tokens out of the main loss that the auxiliary loss "
+            "counts"
+        )
+    else:
+        return
+    raise refusal(
+        f"{cause}, so they cannot be normalized over all groups as in plain torchtitan",
+        "to make each a mean within its group, which is exact if they count the same tokens, "
+        "return with_spareline(config, normalize_losses_per_group=True) from the recipe",
+    )
+
+
+def _may_mask(config: Any) -> Iterator[str]:
+    """The parts of a loader that are not known to give a label to every token but padding."""
+    kind = type(config)
+    if kind is data.GrainDataLoader.Config:
+        parts = [config.dataset, config.collator]
+    elif kind in (data.ConcatThenSplitPackingConfig, data.FirstFitPackingConfig):
+        parts = [config.dataset]
+    elif kind is data.DatasetMixConfig:
+        parts = [each.dataset for each in config.datasets]
+    elif kind is data.DatasetConcatConfig:
+        parts = config.datasets
+    elif kind is data.SingleDatasetConfig:
+        parts = [config.processor or config.source]
+    else:
+        parts = []
+        if kind not in (TextProcessor.Config, TextCollator.Config):
+            yield kind.__qualname__
+    for part in parts:
+        yield from _may_mask(part)
 
 
 def for_one_group(config: Trainer.Config, groups: int, run_seed: int) -> None:
@@ -131,18 +174,6 @@ def _unsupported(config: Trainer.Config) -> Iterator[tuple[str, str, str]]:
 
 
 def _unsupported_in_update(optim: Any) -> Iterator[tuple[str, str, str]]:
-    """Spareline clips and steps the optimizers itself, so code that replaces that would not run."""
-    for name, config, standard, methods in [
-        ("optim", optim, Optim, ["step", "_update"]),
-        ("optim.optimizer", optim.optimizer, OptimizersContainer, ["step"]),
-        ("optim.gradient_clipper", optim.gradient_clipper, GradientClipper, ["clip_grad_norm_"]),
-    ]:
-        if any(getattr(config._owner, each) is not getattr(standard, each) for each in methods):
-            yield (
-                f"the {config._owner.__name__} at {name}",
-                "Spareline clips the gradient and steps the optimizers itself",
-                f"use torchtitan's {standard.__name__}",
-            )
     if optim.max_norm == 0:
         yield "optim.max_norm=0", "it makes every gradient zero", 'use float("inf") not to clip'
     if optim.ema is not None:
@@ -154,6 +185,31 @@ def _unsupported_in_update(optim: Any) -> Iterator[tuple[str, str, str]]:
 
 
 def _unsupported_in_checkpointer(checkpointer: Any) -> Iterator[tuple[str, str, str]]:
+    if not issubclass(checkpointer._owner, CheckpointManager):
+        yield (
+            f"the {checkpointer._owner.__name__} at checkpointer",
+            "the final weights are exported through CheckpointManager",
+            "use CheckpointManager.Config",
+        )
+    if checkpointer.exclude_from_loading:
+        yield (
+            "checkpointer.exclude_from_loading",
+            "a run resumes with all of its state",
+            "leave it empty; change the schedule with --new-settings, or start a new run with "
+            "checkpointer.initial_load_path or --from-store",
+        )
+    if checkpointer.enable_first_step_checkpoint and not checkpointer.load_only:
+        yield (
+            "checkpointer.enable_first_step_checkpoint",
+            "torchtitan saves only after the last step",
+            "turn it off, and save when you want to with `spareline checkpoint save`",
+        )
+    if checkpointer.purge_exempt is not None and not checkpointer.load_only:
+        yield (
+            "checkpointer.purge_exempt",
+            "it would not keep any of Spareline's checkpoints",
+            "set it to None, and set the run's pin_checkpoint_every_steps",
+        )
     if checkpointer.load_step > 0:
         yield (
             "checkpointer.load_step",

@@ -6,11 +6,12 @@ torchtitan builds one loader for a fixed data-parallel rank. Here the rank in th
 
 import time
 from collections.abc import Generator, Iterator
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from itertools import islice
 from typing import Any
 
-from torchtitan.components.data.loader import BaseDataLoader
+from torchtitan.components.data.loader import BaseDataLoader, DataloaderExhaustedError
 from torchtitan.components.data.types import TrainingMicrobatch
 from torchtitan.config import Configurable
 
@@ -64,10 +65,11 @@ class _TimedLoader:
 
     def __iter__(self) -> Iterator[TrainingMicrobatch]:
         start = time.perf_counter()
-        for microbatch in self._loader:
-            self._times_s.append(time.perf_counter() - start)
-            yield microbatch
-            start = time.perf_counter()
+        with suppress(DataloaderExhaustedError):  # For torchtitan, that too is the loader's end.
+            for microbatch in self._loader:
+                self._times_s.append(time.perf_counter() - start)
+                yield microbatch
+                start = time.perf_counter()
 
 
 def validate_for_all_groups(validator: Any, groups: int, microbatches_per_step: int) -> None:

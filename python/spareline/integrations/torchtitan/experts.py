@@ -46,10 +46,6 @@ class LoadBalancing:
             collector = SimpleNamespace(register_step_pre_hook=self._bias_updates.append)
             register_moe_load_balancing_hook(collector, engine.model_parts, _ALONE)
 
-    @property
-    def has_aux_losses(self) -> bool:
-        return bool(self._aux_losses)
-
     def take_stats(self) -> dict[str, Tensor]:
         """What this pass has counted in the layers of this stage, summed over the stage's ranks."""
         stats = {}

@@ -6,8 +6,11 @@ from dataclasses import replace
 from typing import Any
 
 from torchtitan.observability.metrics import BaseLogger, MetricsProcessor
+from torchtitan.observability.profiler import Profiler
 from torchtitan.trainer import Trainer
+from torchtitan.training_engine import TrainingEngine
 
+from spareline.integrations.hooks import overrides
 from spareline.run import Run
 from spareline.training.update import Commit
 
@@ -81,7 +84,10 @@ class Reporter:
     def _profile(self, step: int) -> None:
         """The profiler counts steps by itself, so it starts again after steps that were sat out."""
         engine, config = self._trainer.engine, self._recipe.profiler
-        if not (config.enable_profiling or config.enable_memory_snapshot):
+        is_own = type(config) is not Profiler.Config or any(
+            overrides(engine, TrainingEngine, name) for name in ("start_profiler", "step_profiler")
+        )
+        if not (config.enable_profiling or config.enable_memory_snapshot or is_own):
             return
         with self._run.evaluating():
             if self._step == step - 1:

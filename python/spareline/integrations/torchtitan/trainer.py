@@ -20,16 +20,19 @@ from torchtitan.config import ConfigLoader, apply_overrides
 from torchtitan.distributed.flex_shard import DistMuon
 from torchtitan.observability import structured_logger
 from torchtitan.observability.logging import init_logger
-from torchtitan.tools import filesystem, utils
+from torchtitan.tools import utils
 from torchtitan.trainer import Trainer
 
 from spareline.errors import refusal
 from spareline.integrations.hooks import overrides
+from spareline.integrations.torchtitan import bypassed
 from spareline.integrations.torchtitan import config as settings
 from spareline.integrations.torchtitan.data import GroupLoaders, StepData, validate_for_all_groups
 from spareline.integrations.torchtitan.experts import LoadBalancing, aux_loss_metrics
+from spareline.integrations.torchtitan.export import Export
 from spareline.integrations.torchtitan.reporting import Reporter, without_writers
 from spareline.integrations.torchtitan.schedule import Schedule
+from spareline.parallel import replica_group
 from spareline.run import Run
 from spareline.state.extras import Counters
 from spareline.training.joining import init_process_group
@@ -79,12 +82,15 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         if recipe.override.imports:
             apply_overrides(recipe.override, recipe)
         settings.check(recipe)
+        bypassed.check_bases(type(self), SparelineTrainer)
 
         # torchtitan sets these only if it initializes torch.distributed itself.
         dist.config.pipeline_per_edge_p2p = recipe.parallelism.pipeline_parallel_degree > 1
         torch.autograd.set_multithreading_enabled(False)
         shape = init_process_group(device_id=utils.get_local_device())
         self._groups = shape.groups
+        if shape.groups > 1 and not recipe.normalize_losses_per_group:
+            settings.check_objectives(recipe)
 
         config = deepcopy(recipe)
         config.override.imports = []
@@ -110,7 +116,9 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         """Returns on the hosts that have the final weights, and raises `RunExit` on the others."""
         engine = self.engine
         try:
+            bypassed.check(self)
             self._balancing = LoadBalancing(engine)
+            self._export = self._plan_export()
             self._load_initial_weights()
             _create_muon_state(engine.optim.optimizers)
             self._schedule = Schedule(engine.optim.lr_schedulers)
@@ -128,6 +136,7 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
             self._reporter = Reporter(self, self.run, self._recipe, is_logging_rank=is_logging_rank)
             stream = self.dataloader.stream(self._microbatches)
             self.run.train(self.compute_step, stream, steps=self.config.training.steps)
+            self._count_steps(self._progress["step"])
             self._export_final_weights()
         finally:
             self.close()
@@ -135,11 +144,11 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
 
     def compute_step(self, data: StepData) -> None:
         """Computes this group's gradient and hands it in. It may run any number of times a step."""
-        engine, run = self.engine, self.run
+        run = self.run
         if run.is_warmup_pass:
             # torchtitan turns off automatic collection, and an aborted pass leaves cycles behind.
             gc.collect()
-        engine.num_completed_steps = run.current_step - 1
+        self._count_steps(run.current_step - 1)
         structured_logger.set_step(run.current_step)
         self._reporter.begin_step(self._rank_tokens, self.dataloader.take_loading_times())
 
@@ -147,6 +156,7 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         commit = run.step(loss, divide_by=tokens / self._step_tokens, stats=stats)
         if commit is None:
             return
+        self._count_steps(commit.step)
         if self._reporter.should_log(commit.step):
             divisor = int(commit.stats["loss_tokens"]) / self._step_tokens or 1
             extra = self._schedule.metrics | aux_loss_metrics(commit.stats, divisor)
@@ -160,6 +170,12 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         self._balancing.update_biases(commit.stats)
         self._progress["step"] = commit.step
         self._progress["tokens_seen"] += commit.groups * self._group_tokens
+
+    def _count_steps(self, completed: int) -> None:
+        """The engine's own counts would depend on which passes this process has happened to run."""
+        engine = self.engine
+        engine.num_completed_steps = completed
+        engine.ntokens_seen = completed * self._rank_tokens // engine.parallelism_context.cp
 
     def _forward_backward(self, data: StepData) -> tuple[Tensor | None, Tensor, dict[str, Tensor]]:
         """Returns the group's loss, the number of tokens in it, and the statistics for the step.
@@ -176,14 +192,6 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         counts = self._reduce(column, "dp", dist.ReduceOp.SUM).flatten()
         tokens = counts[0]
         # Further objectives have counts of their own, which keep their ratio to the first.
-        is_allowed = self._groups == 1 or self.config.normalize_losses_per_group
-        if not is_allowed and self._has_further_objectives(counts):
-            raise refusal(
-                "the auxiliary or multi-token losses count other tokens than the main loss, so "
-                "they cannot be normalized over all groups as in plain torchtitan",
-                "to make each a mean within its group, return "
-                "with_spareline(config, normalize_losses_per_group=True) from the recipe",
-            )
         scaled = (counts.double() * self._step_tokens / tokens.clamp(min=1)).float()
         scaled[0] = self._step_tokens
         loss = engine.forward_backward(
@@ -201,10 +209,6 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
             maxima[self.run.batch_id.group] = self._reduce(own_mean, "loss", dist.ReduceOp.MAX)
             stats |= {"max_loss": maxima, "loss_tokens": tokens}
         return group_loss, tokens.double(), stats if self._is_first_of_stage else {}
-
-    def _has_further_objectives(self, counts: Tensor) -> bool:
-        is_used = self._balancing.has_aux_losses or self._recipe.dataloader.num_mtp_layers > 0
-        return is_used and bool((counts != counts[0]).any())
 
     def _reduce(self, values: Tensor, mesh_name: str, operation: Any) -> Tensor:
         if (mesh := self.engine.parallelism_context.get_optional_mesh(mesh_name)) is not None:
@@ -225,12 +229,18 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
             )
         self.engine.load_checkpoint()
 
+    def _plan_export(self) -> Export | None:
+        if self.config.checkpointer is None or self.config.checkpointer.load_only:
+            return None
+        group = replica_group.current()
+        assert group is not None
+        export = Export(self.engine.checkpointer, f"{group.slot.run:016x}")
+        export.check(self.config.training.steps)
+        return export
+
     def _export_final_weights(self) -> None:
-        if self.config.checkpointer is not None and self.run.is_main_group:
-            checkpointer = self.engine.checkpointer
-            # In the folder itself, the export would pass for a checkpoint to resume from.
-            checkpointer.folder = filesystem.join(checkpointer.folder, "export")
-            checkpointer.save(self._progress["step"], last_step=True)
+        if self._export is not None and self.run.is_main_group:
+            self._export.write(self._progress["step"])
 
 
 def _create_muon_state(optimizers: Iterable[Any]) -> None:

@@ -1,0 +1,78 @@
+"""The final weights in torchtitan's format, in a folder that only one run ever writes."""
+
+import os
+
+import fsspec  # type: ignore[import-untyped]
+import torch.distributed as dist
+from torchtitan.components.checkpointer import CheckpointManager
+from torchtitan.tools import filesystem
+
+from spareline.errors import refusal
+
+#: The file in an export that has the id of its run.
+_OWNER = "spareline-run"
+
+
+class Export:
+    """Every run counts its steps from 1, so another run's export may have the same name."""
+
+    def __init__(self, checkpointer: CheckpointManager, run_id: str) -> None:
+        self._checkpointer, self._run_id = checkpointer, run_id
+        # In the folder itself, the export would pass for a checkpoint to resume from.
+        self._folder = filesystem.join(checkpointer.folder, "export")
+
+    def check(self, step: int) -> None:
+        """Refuses to take the place of anything but an earlier export of this run."""
+        target = _of_step(self._folder, step)
+        try:
+            is_taken = bool(filesystem.listdir(target)) and _owner(target) != self._run_id
+        except FileNotFoundError:
+            return
+        if is_taken:
+            raise refusal(
+                f"this run would export its weights to {target}, which has another export",
+                "move that folder away, or choose another dump_folder or checkpointer.folder, and "
+                "run the same command again",
+            )
+
+    def write(self, step: int) -> None:
+        """Every rank of one group calls this.
+
+        It begins in an empty folder, because torchtitan would merge any older files into a Hugging
+        Face model. The folder gets its name when it is whole, except where nothing can be renamed.
+        """
+        self.check(step)
+        is_remote, is_first = filesystem.is_remote(self._folder), dist.get_rank() == 0
+        drafts = self._folder if is_remote else os.path.join(self._folder, f".{self._run_id}")
+        draft, target = _of_step(drafts, step), _of_step(self._folder, step)
+        dist.barrier()
+        if is_first:
+            filesystem.rmtree(draft if is_remote else drafts)
+            with fsspec.open(filesystem.join(draft, _OWNER), "w", expand=False) as file:
+                file.write(self._run_id)
+        dist.barrier()
+        folder, self._checkpointer.folder = self._checkpointer.folder, drafts
+        try:
+            self._checkpointer.save(step, last_step=True)
+        finally:
+            self._checkpointer.folder = folder
+        dist.barrier()
+        if is_first and not is_remote:
+            self.check(step)
+            if _owner(target) == self._run_id:
+                os.rename(target, os.path.join(drafts, "replaced"))
+            os.rename(draft, target)  # This fails if another run has been faster.
+            filesystem.rmtree(drafts)
+        dist.barrier()
+
+
+def _of_step(folder: str, step: int) -> str:
+    return str(filesystem.join(folder, f"step-{step}"))
+
+
+def _owner(export: str) -> str | None:
+    try:
+        with fsspec.open(filesystem.join(export, _OWNER), "r", expand=False) as file:
+            return str(file.read())
+    except FileNotFoundError:
+        return None
