@@ -1,7 +1,8 @@
 """A run from the store takes over all of the checkpoint, or is refused by name."""
 
 import json
-from contextlib import closing
+import random
+from contextlib import closing, suppress
 
 import pytest
 import torch
@@ -9,7 +10,9 @@ from torch import nn
 from torch.utils.data import DataLoader
 
 import spareline
+import stub_host
 from cluster import Cluster
+from spareline._native import Task
 from trainer_faults import start_from_store, use_stub
 
 
@@ -110,6 +113,61 @@ def test_a_stream_goes_on_after_the_earlier_runs_samples(stub, monkeypatch, step
     assert seen == list(range(3 * steps))
 
 
+def prepare_with(monkeypatch, **fields) -> None:
+    """Gives the stub's run another seed, or the seeds of a run that an earlier version began."""
+    work, task = stub_host._Host._work, Task.Prepare(0, 1, 1, **fields, origin=None, run=0)
+
+    def changed(*arguments):
+        next(tasks := work(*arguments))
+        done = yield task
+        with suppress(StopIteration):
+            while True:
+                done = yield tasks.send(done)
+
+    monkeypatch.setattr(stub_host._Host, "_work", changed)
+
+
+@pytest.mark.parametrize(("seed", "has_distinct_seeds"), [(1, True), (0, False)])
+def test_a_stream_goes_on_with_the_random_numbers_that_it_had(
+    stub, monkeypatch, seed: int, has_distinct_seeds: bool
+):
+    stream = spareline.Stream(lambda shard: (n + random.random() * n for n in numbers(shard)))
+    with monkeypatch.context() as patch:
+        prepare_with(patch, seed=seed, has_distinct_seeds=has_distinct_seeds)
+        expected = read(stream, 31)
+        stub.step, stub.shards, stub.digest = 0, [], None
+        seen = read(stream, 25)
+    for earlier_seed in seed, 0:
+        start_from_store(monkeypatch, stub, earlier_seed)
+        seen += read(stream, 2) + read(stream, 3)
+    assert seen == expected
+
+
+def test_a_run_that_an_earlier_version_began_reads_from_the_beginning(stub, monkeypatch):
+    first = read(spareline.Stream(numbers), 2)
+    start_from_store(monkeypatch, stub)
+    prepare_with(monkeypatch, seed=0, has_distinct_seeds=False)
+    assert read(spareline.Stream(numbers), 2) == first
+
+
+@pytest.mark.parametrize("epochs", [1, None])
+def test_other_data_need_not_fill_a_step_of_the_earlier_run(stub, monkeypatch, epochs: int | None):
+    def few(shard: spareline.StreamShard) -> range:
+        assert shard.epoch < 2
+        return range(100 + shard.index, 106, shard.count)
+
+    read(spareline.Stream(numbers, microbatches=8), 1)
+    start_from_store(monkeypatch, stub)
+    assert read(spareline.Stream(few, epochs=epochs), 2) == [100, 101]
+
+
+def test_a_stream_that_only_begins_as_the_earlier_one_is_refused_by_name(stub, monkeypatch):
+    read(spareline.Stream(numbers), 25)
+    start_from_store(monkeypatch, stub)
+    with pytest.raises(spareline.BadInputError, match=r"(?s)begins as that of.*new-samples"):
+        read(spareline.Stream(lambda shard: (n + n // 9 for n in numbers(shard))), 1)
+
+
 def test_a_stream_that_cannot_go_on_is_refused_unless_it_may_repeat(stub, monkeypatch):
     read(spareline.Stream(numbers), 2)
     start_from_store(monkeypatch, stub, seed=1)
@@ -122,7 +180,9 @@ def test_a_stream_that_cannot_go_on_is_refused_unless_it_may_repeat(stub, monkey
 @pytest.mark.parametrize(
     ("source", "seed", "options", "may_repeat"),
     [
-        (spareline.Stream(lambda shard: range(shard.seed, 1 << 33)), 1, {}, False),
+        (spareline.Stream(lambda shard: range(shard.seed, 1 << 33)), 1, {}, True),
+        (spareline.Stream(lambda it: (n + random.random() for n in numbers(it))), 1, {}, True),
+        (lambda batch_id: batch_id.batch, 1, {}, True),
         (spareline.Stream(numbers), 1, {"epochs": 1}, True),
         (DataLoader(range(50), 2, shuffle=True, collate_fn=list), 0, {}, True),
         (DataLoader(range(50), 2, shuffle=True, collate_fn=list), 1, {}, False),

@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from spareline.data.batch import BatchId
-from spareline.data.resume_points import ResumePoints
+from spareline.data.resume_points import Continuation, ResumePoints
 from spareline.data.source import Source
 from spareline.data.stream_source import StreamSource
 from spareline.heuristics import Check
@@ -27,21 +27,26 @@ def begin_after(earlier: EarlierData, source: Source, points: ResumePoints, own:
 
     Any other data begins anew. `own` is any batch of this rank's.
     """
-    points.first_batches = []
-    if not Check.NEW_SAMPLES.is_on:
+    points.continuation = None
+    # A run without distinct seeds was begun before streams could go on, and replays as it ran.
+    if not Check.NEW_SAMPLES.is_on or not own.has_distinct_seeds:
         return
     if not isinstance(source, StreamSource):
-        if own.run_seed == earlier.seed or earlier.facts.get("shuffle") == "False":
+        # Only a `DataLoader` that shuffles is known to have an order that the seed decides.
+        if own.run_seed == earlier.seed or earlier.facts.get("shuffle") != "True":
             _warn("give the run another --seed and shuffle, or leave out the samples that are used")
         return
     # Unless the checkpoint tells how the stream was read, it may have been read as it is now.
     theirs = next((it.reading for it in earlier.points if it.reading), points.reading)
     assert theirs is not None and points.reading is not None
-    is_same = source.has_facts(earlier.facts, theirs)
-    if is_same and source.is_changed_by_seed(own, earlier.seed):
-        return
-    if not is_same or source.is_finite:
+    begun = earlier.points[0].continuation or Continuation(
+        [], earlier.seed, theirs.has_distinct_seeds
+    )
+    if source.is_finite or not source.has_facts(earlier.facts, theirs):
         return _warn("leave out the samples that are used, or shuffle them in another order")
+    if own.run_seed != earlier.seed and source.is_changed_by_seed(own, begun.run_seed):
+        # The seed may change only an augmentation, or the order within a shuffle buffer.
+        return _warn("keep that run's --seed, and the stream goes on after its samples")
     places = {it.reading.rank: it for it in earlier.points if it.reading}
     shards = len(earlier.next_batches) * theirs.ranks, own.groups * own.ranks
     if len(places) != theirs.ranks:
@@ -51,10 +56,11 @@ def begin_after(earlier: EarlierData, source: Source, points: ResumePoints, own:
     elif theirs.microbatches != points.reading.microbatches:
         cause = "its steps had another number of microbatches"
     else:
+        points.continuation = begun._replace(first_batches=[])
         for group in range(own.groups):
             earlier_group, rank = divmod(group * own.ranks + own.rank, theirs.ranks)
             first = places[rank].first_batch(earlier_group) + earlier.next_batches[earlier_group]
-            points.first_batches.append(first)
+            points.continuation.first_batches.append(first)
             if point := places[rank].encoded(earlier_group):
                 points.put(group, point)
         return
@@ -69,6 +75,6 @@ def begin_after(earlier: EarlierData, source: Source, points: ResumePoints, own:
 def _warn(hint: str) -> None:
     Check.NEW_SAMPLES.warn(
         "this run reads its data from the beginning, so if the run that --from-store names had "
-        "the same data, it trains on those samples again, in the same order",
+        "the same data, it trains on those samples again, and may do so in the same order",
         hint,
     )

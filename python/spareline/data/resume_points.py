@@ -98,6 +98,18 @@ class Reading(NamedTuple):
     rank: int
     ranks: int
     microbatches: int | None
+    #: That of its run, once it has joined.
+    has_distinct_seeds: bool = True
+
+
+class Continuation(NamedTuple):
+    """How a run from the store goes on in the stream of an earlier run."""
+
+    #: Where each group's batch 0 is in its shard.
+    first_batches: list[int]
+    #: The stream is read with these, as it was, whatever the new run's own are.
+    run_seed: int
+    has_distinct_seeds: bool
 
 
 class ResumePoints:
@@ -108,13 +120,13 @@ class ResumePoints:
         self.rank = 0
         #: Checkpoints note it, for a new run that goes on in the stream. `None` without a stream.
         self.reading: Reading | None = None
-        #: In such a run, where each group's batch 0 is in its shard. The digest covers these.
-        self.first_batches: list[int] = []
+        #: Only such a run has one. The digest covers it.
+        self.continuation: Continuation | None = None
         self._complete: dict[int, bytes] = {}
         self._arriving: dict[int, bytes] = {}
 
     def first_batch(self, group: int) -> int:
-        return self.first_batches[group] if self.first_batches else 0
+        return self.continuation.first_batches[group] if self.continuation else 0
 
     def of(self, group: int) -> ResumePoint | None:
         return ResumePoint.decode(self._complete.get(group, b""))

@@ -120,7 +120,12 @@ class StreamSource(Source):
         stream = copy.copy(self._stream)
         stream.microbatches = reading.microbatches
         shard = replace(self._probed, count=max(2, reading.ranks))
-        return _FIRST_BATCH in facts and _begins_with(stream, shard) == facts[_FIRST_BATCH]
+        try:
+            return _FIRST_BATCH in facts and _begins_with(stream, shard) == facts[_FIRST_BATCH]
+        except OSError:
+            raise  # It may pass, and all hosts must come to the same answer.
+        except Exception:
+            return False  # That run's stream could be read so. This one may be too short for it.
 
     def is_changed_by_seed(self, batch_id: BatchId, other_seed: int) -> bool:
         """Whether the stream begins with another batch in a run that has this other seed."""
@@ -238,8 +243,9 @@ class StreamSource(Source):
 
     def _open(self, batch_id: BatchId, point: ResumePoint | None) -> ShardReader:
         index, count = batch_id.group * batch_id.ranks + batch_id.rank, batch_id.groups
+        seeds = self._points.continuation or batch_id
         shard = StreamShard(
-            index, count * batch_id.ranks, 0, batch_id.run_seed, batch_id.has_distinct_seeds
+            index, count * batch_id.ranks, 0, seeds.run_seed, seeds.has_distinct_seeds
         )
         if point is None:
             return ShardReader(self._stream, shard)
@@ -261,6 +267,13 @@ class StreamSource(Source):
                     "epoch from its beginning. %s.",
                     *(point.batch, _SEEK_FASTER),
                 )
+        if point.checked_until <= self._points.first_batch(batch_id.group):
+            raise refusal(
+                "the stream begins as that of the run that --from-store names, but shard "
+                f"{index} has other batches from batch {point.batch} on, so it cannot go on there",
+                "give it that run's data. To read other data from its beginning, start a new run "
+                'whose script calls spareline.skip_checks("new-samples")',
+            )
         raise refusal(
             f"from batch {point.batch} on, shard {index} of the stream has other batches than the "
             "run trained on, so going on would lose or repeat samples",

@@ -59,6 +59,8 @@ class Export:
         dist.barrier()
         if is_first and not is_remote:
             self.check(step)
+            if _owner(draft) != self._run_id:
+                raise FileNotFoundError(f"a later attempt has removed {draft} while it was written")
             if _owner(target) == self._run_id:
                 os.rename(target, os.path.join(drafts, "replaced"))
             os.rename(draft, target)  # This fails if another run has been faster.
