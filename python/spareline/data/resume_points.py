@@ -91,14 +91,42 @@ def floats_for(gradient_bytes: int) -> int:
     return max(_FLOATS_MIN, gradient_bytes // 4 // _GRADIENT_FLOATS_PER_FLOAT)
 
 
+class Reading(NamedTuple):
+    """How a host reads the stream."""
+
+    #: Its data-parallel rank in its group, and their number.
+    rank: int
+    ranks: int
+    microbatches: int | None
+    #: That of its run, once it has joined.
+    has_distinct_seeds: bool = True
+
+
+class Continuation(NamedTuple):
+    """How a run from the store goes on in the stream of an earlier run."""
+
+    #: Where each group's batch 0 is in its shard.
+    first_batches: list[int]
+    #: The stream is read with these, as it was, whatever the new run's own are.
+    run_seed: int
+    has_distinct_seeds: bool
+
+
 class ResumePoints:
     """Every group's latest resume point for this host's rank, as encoded bytes."""
 
     def __init__(self) -> None:
         #: The rank of this host. It keeps the names in a checkpoint apart.
         self.rank = 0
+        #: Checkpoints note it, for a new run that goes on in the stream. `None` without a stream.
+        self.reading: Reading | None = None
+        #: Only such a run has one. The digest covers it.
+        self.continuation: Continuation | None = None
         self._complete: dict[int, bytes] = {}
         self._arriving: dict[int, bytes] = {}
+
+    def first_batch(self, group: int) -> int:
+        return self.continuation.first_batches[group] if self.continuation else 0
 
     def of(self, group: int) -> ResumePoint | None:
         return ResumePoint.decode(self._complete.get(group, b""))
