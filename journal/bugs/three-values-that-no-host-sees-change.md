@@ -1,16 +1,26 @@
 # Three values that no host sees change
 
-Ids: scripts-a1, scripts-a2, scripts-a3. They are open.
+Ids: scripts-a1, scripts-a2, scripts-a3.
 
-**How it showed.** Each of these scripts finishes on three hosts in turn, with other weights than plain PyTorch's.
+**How it showed.** Each of these scripts finished on three hosts in turn, with other weights than plain PyTorch's.
 
 - scripts-a1: an object outside the state counts evaluations, and the loop calls `run.stop()` when it says so. A new host counts from zero, so the run ends later.
 - scripts-a2: from some step on, a helper takes items from `itertools.cycle`. A new host takes the first again.
 - scripts-a3: a helper appends a statistic of its first batch to a list, and divides by it. That batch is the warm-up's.
 
-**Cause.** The code after `run.step` is not followed into objects, a library's iterator does not show its place, and the values are first read after a process's first pass.
+**Cause.** The code after `run.step` was not followed into objects, a library's iterator does not show its place, and the values were first read after a process's first pass.
+Only the usual form of each was read from the source.
 
-**Fix.** None yet. The usual form of each is read from the source and refused: a variable of the loop that counts towards the stop, a `next` in the loop itself under a condition on the step,
-and an assignment behind a flag.
+**Fix.** One rule replaces each of those forms, and all three refuse before step 1.
 
-**Tests.** `test_a_value_that_no_host_sees_change_trains_nothing_else` in `test_open_bugs.py` is expected to fail.
+- The analysis that follows values into a gradient now also follows them into `run.stop()`, through the whole of the loop's body, its helpers and `on_step` (`stops.py`).
+  A value outside the state is refused if that code changes it, and a later step's decision reads it.
+- An iterator that outlives a pass, and that training may read, is refused unless it shows its place. Those of lists and ranges and `itertools.count` do, and are watched as before.
+  A generator does not, because `yield from` changes nothing that can be read.
+- The script's values are read before the first pass too. One that this pass has changed is refused if the source leads the values of a batch to it, by any assignment, argument or result (`first_batch.py`).
+
+**Tests.** In `test_real_loops.py`, the cases from "a second source that a helper begins to read" to "a tensor that is filled from the first batch", and from
+"an object that decides about the stop" to "a stop at half of the first loss". Those from "a stop by a meter that each evaluation resets" on must not be refused.
+
+**Cost.** The source is searched three times at the start, and not once. An iterator or a patience that exists, but that an option keeps from being used, is refused until `host_local` names it.
+So is a generator from which only the first pass takes an item.

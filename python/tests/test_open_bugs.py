@@ -8,7 +8,6 @@ import re
 import subprocess
 import sys
 from collections import defaultdict
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -18,12 +17,11 @@ from torch.utils.data import DataLoader
 import spareline
 import test_gpu_aborts
 from cluster import PATIENCE_S, Cluster
-from spareline import BadInputError, BatchId, SparelineError
+from spareline import BatchId, SparelineError
 from spareline.data.loader import BatchFunction
 from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
 from test_plain_pytorch import Script
-from test_real_loops import is_exact  # noqa: F401
 from test_state import WithOnStep
 from trainer_faults import use_stub
 
@@ -75,38 +73,6 @@ def test_an_all_to_all_beside_an_unsharded_parameter_is_not_taken_for_experts(cl
 def test_a_high_bit_that_flips_in_the_exchange_does_not_commit(cluster: Cluster):
     cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, cluster.out, "flip", "8")
     ends_with_or_refuses(cluster, -8)
-
-
-@pytest.mark.parametrize(
-    ("setup", "body"),
-    [
-        pytest.param(
-            "class Patience:\n  waited = 0\n"
-            "  def is_over(self): self.waited += 1; return self.waited == 12\n"
-            "patience = Patience()",
-            "FORWARD\nBACKWARD\nif commit and patience.is_over(): run.stop()",
-            marks=open_bug("scripts-a1"),
-            id="an object decides about the stop",
-        ),
-        pytest.param(
-            "extra = itertools.cycle(torch.randn(5, 8, 4))\n"
-            "def mixed(x): return x + next(extra) if run.current_step > 3 else x",
-            "x = mixed(x)\nFORWARD\nBACKWARD",
-            marks=open_bug("scripts-a2"),
-            id="a helper begins late to advance an iterator",
-        ),
-        pytest.param(
-            "kept = []\ndef keep(x):\n  if not kept: kept.append(x.std())\n  return x / kept[0]",
-            "x = keep(x)\nFORWARD\nBACKWARD",
-            marks=open_bug("scripts-a3"),
-            id="a helper adds a value of the first batch to a list",
-        ),
-    ],
-)
-def test_a_value_that_no_host_sees_change_trains_nothing_else(is_exact, setup, body):  # noqa: F811
-    with suppress(BadInputError):
-        if not is_exact(setup, body):
-            raise BugShows("the run has finished with other weights")
 
 
 @open_bug("known-38")

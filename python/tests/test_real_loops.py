@@ -57,6 +57,20 @@ class AverageMeter:
     def update(self, val, n=1):
         self.val = val; self.sum += val * n; self.count += n; self.avg = self.sum / self.count
 """
+STOPPER = """
+class EarlyStopping:
+    def __init__(self): self.best, self.counter, self.is_over = None, 0, False
+    def __call__(self, value):
+        if self.best is None or value < self.best - 10:
+            self.best, self.counter = value, 0
+        else:
+            self.counter += 1
+            self.is_over = self.counter >= 18
+        return self.is_over
+    def state_dict(self): return dict(vars(self))
+    def load_state_dict(self, saved): vars(self).update(saved)
+stopper = EarlyStopping()
+"""
 
 #: Each has its set-up and its body. None of their values reaches the weights.
 SOUND = {
@@ -322,6 +336,41 @@ SOUND = {
         "  for each in held_out[0]: total += each.norm()\n"
         "  if total < 0: run.stop()",
     ),
+    "a stop by a meter that each evaluation resets": (
+        METER + "losses, scores, batches = AverageMeter(), AverageMeter(), None\n"
+        "def evaluate():\n  global batches\n  if batches is None: batches = list(held_out[0])\n"
+        "  scores.reset()\n  for each in batches: scores.update(model(each).item())\n"
+        "  return scores.avg",
+        "FORWARD\nlosses.update(loss.item())\nBACKWARD\nprint(losses.avg)\n"
+        "if commit and commit.step % 5 == 0 and evaluate() > 100: run.stop()",
+    ),
+    "a stop by the clock, a signal or the loss": (
+        "start, asked, done = time.time(), False, 0\n"
+        "def handler(*_):\n  global asked; asked = True",
+        "FORWARD\nBACKWARD\ndone += 1\nif not commit: continue\n"
+        "if asked or time.time() - start > 1e6 or commit.loss < 0:\n  print(done)\n  run.stop()\n"
+        "if done % 5: continue\nprint(done)",
+    ),
+    "iterators that only logs read": (
+        "prompts, spinner = itertools.cycle(held_out[0]), itertools.cycle('/-')\n"
+        "file = open('/dev/null', 'w')",
+        "FORWARD\nprint(next(spinner), file=file)\nBACKWARD\n"
+        "if commit: print(model(next(prompts)))",
+    ),
+    "an iterator that each pass begins anew": (
+        "",
+        "parts = zip(x.chunk(2), y.chunk(2))\nx, y = next(parts)\nFORWARD\nBACKWARD",
+    ),
+    "a table that a helper builds for its first batch's size": (
+        "tables = []\ndef build(x): return torch.linspace(0, 1, x.shape[1]).to(x)\n"
+        "def shifted(x):\n  if not tables: tables.append(build(x))\n  return x + tables[0]",
+        "x = shifted(x)\nFORWARD\nBACKWARD",
+    ),
+    "a scale from the first batch that an option turns off": (
+        "args, scales = SimpleNamespace(adaptive=False), [2.0]\n"
+        "def scaled(x):\n  if args.adaptive: scales.append(x.std())\n  return x / scales[-1]",
+        "x = scaled(x)\nFORWARD\nBACKWARD",
+    ),
     "a count that a helper only prints": (
         "done = 0\ndef compute(x, y, n):\n  if n % 5 == 0: print(n)\n"
         "  return F.mse_loss(model(x), y)",
@@ -521,6 +570,61 @@ UNSOUND = {
         "if run.current_step > 3: x = x + next(extra)\nFORWARD\nBACKWARD",
         "extra",
     ),
+    "a second source that a helper begins to read": (
+        "extra = itertools.cycle(torch.randn(5, 8, 4))\n"
+        "def mixed(x): return x + next(extra) if run.current_step > 3 else x",
+        "x = mixed(x)\nFORWARD\nBACKWARD",
+        "extra",
+    ),
+    "a loader among several": (
+        "sources = {'b': iter(torch.utils.data.DataLoader(torch.randn(999, 4), 8))}\n"
+        "def mixed(x):\n  for name in sources:\n"
+        "    if run.current_step > 3: x = x + next(sources[name])\n  return x",
+        "x = mixed(x)\nFORWARD\nBACKWARD",
+        "sources",
+    ),
+    "a generator that delegates": (
+        "def forever(rows):\n  while True: yield from rows\n"
+        "draw = forever(list(torch.randn(50, 8, 4))).__next__; draw()",
+        "x = x + draw() if run.current_step > 3 else x\nFORWARD\nBACKWARD",
+        "draw",
+    ),
+    "rates from an iterator": (
+        "rates = map(float, np.linspace(0.01, 0, 99))\n"
+        "options['on_step'] = lambda _: optimizer.param_groups[0].update(lr=next(rates))",
+        "FORWARD\nBACKWARD",
+        "rates",
+    ),
+    "a value of the first batch in a helper's list": (
+        "kept = []\ndef keep(x):\n  if not kept: kept.append(x.std())\n  return x / kept[0]",
+        "x = keep(x)\nFORWARD\nBACKWARD",
+        "kept",
+    ),
+    "the first batch in the loop's list": (
+        "anchors = []",
+        "if len(anchors) < 1: anchors.append(x)\nx = x - anchors[0]\nFORWARD\nBACKWARD",
+        "anchors",
+    ),
+    "a default from the first batch": (
+        "stats = {}\ndef spread(x): return float(torch.std(x))\n"
+        "def first(name, value): return stats.setdefault(name, value)",
+        "x = x / first('x', spread(x))\nFORWARD\nBACKWARD",
+        "stats",
+    ),
+    "a tensor that is filled from the first batch": (
+        """
+        class Centre:
+            def __init__(self): self.mean, self.is_ready = torch.zeros(4), False
+            def fit(self, x):
+                if self.is_ready:
+                    return
+                self.mean.copy_(x[0])
+                self.is_ready = True
+        centre = Centre()
+        """,
+        "centre.fit(x)\nx = x - centre.mean\nFORWARD\nBACKWARD",
+        "mean",
+    ),
     "a running mean of a library": (
         "import torchmetrics\nmean = torchmetrics.MeanMetric()",
         "FORWARD\nif run.current_step > 3:\n  mean.update(loss.detach())\n"
@@ -538,6 +642,43 @@ UNSOUND = {
         "FORWARD\nBACKWARD\nif commit:\n  waited = 0 if commit.loss < best else waited + 1\n"
         "  best = min(best, commit.loss)\n  if waited == 12: run.stop()",
         "waited",
+    ),
+    "an object that decides about the stop": (
+        "class Patience:\n  waited = 0\n"
+        "  def is_over(self): self.waited += 1; return self.waited == 12\n"
+        "patience = Patience()",
+        "FORWARD\nBACKWARD\nif commit and patience.is_over(): run.stop()",
+        "waited",
+    ),
+    "an object that is called with each evaluation": (
+        EVALUATE + STOPPER,
+        "FORWARD\nBACKWARD\nif commit and commit.step % 2 == 0 and run.is_main:\n"
+        "  with run.evaluating(): stopper(estimate_loss())\n  if stopper.is_over: run.stop()",
+        "counter",
+    ),
+    "an object that on_step asks about the stop": (
+        STOPPER + "def learn(commit):\n  if stopper(commit.loss): run.stop()\n"
+        "options['on_step'] = learn",
+        "FORWARD\nBACKWARD",
+        "best",
+    ),
+    "a history that a helper stops by": (
+        "scores = []\ndef log_and_stop(value):\n  scores.append(value)\n"
+        "  if len(scores) < 12: return\n  run.stop()",
+        "FORWARD\nBACKWARD\nif commit: log_and_stop(commit.loss)",
+        "scores",
+    ),
+    "a count in a dict that decides about the stop": (
+        "progress = {'tokens': 0}",
+        "FORWARD\nBACKWARD\nprogress['tokens'] += x.numel()\n"
+        "if progress['tokens'] < 600: continue\nrun.stop()",
+        "tokens",
+    ),
+    "a stop at half of the first loss": (
+        "first = None",
+        "FORWARD\nBACKWARD\nif commit:\n  if first is None: first = commit.loss\n"
+        "  if commit.loss < first / 2: run.stop()",
+        "first",
     ),
     "a count of steps that ends the run": (
         "global_step = 0",
@@ -595,6 +736,10 @@ REMEDIED = {
         "  if commit.step % 5 == 0: teacher.load_state_dict(model.state_dict())\n"
         "options.update(state={'teacher': teacher}, on_step=learn)",
         "FORWARD\nloss = loss + F.mse_loss(model(x), teacher(x).detach())\nBACKWARD",
+    ),
+    "an object that decides about the stop": (
+        STOPPER + "options.update(state={'stopper': stopper}, on_step=lambda it: stopper(it.loss))",
+        "FORWARD\nBACKWARD\nif commit and stopper.is_over: run.stop()",
     ),
     "early stopping": (
         "kept = {'waited': 0}\ndef learn(commit):\n  kept['waited'] += commit.loss > 0\n"

@@ -6,86 +6,126 @@ that pass has a warm-up batch, which is not the one from which plain PyTorch wou
 
 import ast
 import re
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
-from spareline.training.scopes import Scope, by_key
-from spareline.training.syntax import name_of
-from spareline.training.variables import MISSING, Variable
+from spareline.heuristics import unless_unreadable
+from spareline.training.scopes import Scope, Scopes, contents, is_self
+from spareline.training.variables import MISSING, Search, Variable, is_same
 
 # These take only a tensor's form, or make a tensor from plain numbers.
 _OF_THE_FORM = re.compile(
     r"shape|size|n?dim|numel|len|device|dtype|\w+_like|new_\w+|a?range|ones|zeros|full|empty|eye"
-    r"|linspace|rand\w*|tensor|(named_)?(parameters|buffers)|state_dict|weight|bias"
+    r"|linspace|rand\w*|(named_)?(parameters|buffers)|state_dict|weight|bias|is_\w+|isinstance"
+    r"|type|keys"
 )
-_OF_THE_VALUES = re.compile(r"mean|std|var|norm|sum|a?max|a?min|median|quantile|item|detach|clone")
+# What is given to these is a tensor, and not a size.
+_OF_THE_VALUES = re.compile(
+    r"(nan)?(mean|median|quantile|sum)|std|var|(std|var)_mean|(vector_)?norm|a?max|a?min|aminmax"
+    r"|item|tolist|numpy|detach|clone|data|cpu|bincount|unique|histc"
+)
 
 
-def kept_from_a_batch(
-    scopes: Sequence[Scope], variables: Sequence[Variable], watched: Collection[Variable]
-) -> Iterator[Variable]:
-    """Those of `watched` that code like `if self.scale is None: self.scale = x.std()` has set."""
-    for scope in scopes:
-        for node in (it for it in scope.nodes() if isinstance(it, ast.If) and scope.is_in_pass(it)):
-            # A cache that is built anew when a number has grown is no such value.
-            parts = list(ast.walk(node.test))
-            if any(isinstance(it, ast.Gt | ast.GtE | ast.Lt | ast.LtE | ast.NotEq) for it in parts):
-                continue
-            tested = {name_of(it, scope.code) for it in parts}
-            assigned = [it for each in node.body for it in _assignments(each)]
-            flags = [(k, v) for k, v in assigned if _name(k, scope) in tested]
-            if not any(_has_run(scope.symbols(k), v, variables) for k, v in flags):
-                continue
-            batch = _Batch(scope)
-            kept = [scope.symbols(k) for k, v in assigned if batch.is_read_by(v)]
-            for each in (it for it in watched if any(it.symbols & symbols for symbols in kept)):
-                if (value := each.read()) is not None and value is not MISSING:
-                    yield each
+class FirstPass:
+    """Build it before a process's first pass."""
+
+    def __init__(self, search: Search) -> None:
+        # While the objects are alive, no other has their identities.
+        self._search, self._before = search, dict[tuple[object, ...], list[object]]()
+        for each in search.variables:
+            with unless_unreadable:
+                self._before.setdefault(_place(each), []).append(each.read())
+
+    def kept_from_its_batch(
+        self, scopes: Scopes, reached: Sequence[Scope], watched: Iterable[Variable]
+    ) -> Iterator[Variable]:
+        """Those that the pass has changed, and to which the source leads a batch's values."""
+        of_the_batch = _Values(scopes, reached).symbols
+        for each in (it for it in watched if it.symbols & of_the_batch):
+            now, before = each.read(), self._before.get(_place(each), [])
+            if (
+                now is not None
+                and now is not MISSING
+                and not any(is_same(it, now) for it in before)
+            ):
+                yield each
 
 
-class _Batch:
-    """The variables of a function that may hold its inputs, and those that hold their values."""
-
-    def __init__(self, scope: Scope) -> None:
-        self._inputs = set(scope.code.co_varnames[: scope.code.co_argcount]) - {"self", "cls"}
-        self._values: set[str] = set()
-        for target, value in (it for each in scope.body for it in _assignments(each)):
-            items = target.elts if isinstance(target, ast.Tuple) else [target]
-            names = {it.id for it in items if isinstance(it, ast.Name)}
-            self._values |= names if self.is_read_by(value) else set()
-            self._inputs |= names if self._has(value, self._inputs) else set()
-
-    def is_read_by(self, node: ast.AST) -> bool:
-        calls = (it for it in _parts(node) if isinstance(it, ast.Call))
-        reads = (it for it in calls if _OF_THE_VALUES.fullmatch(getattr(it.func, "attr", "")))
-        return self._has(node, self._values) or any(self._has(it, self._inputs) for it in reads)
-
-    def _has(self, node: ast.AST, names: set[str]) -> bool:
-        return any(isinstance(it, ast.Name) and it.id in names for it in _parts(node))
+def _place(variable: Variable) -> tuple[object, ...]:
+    return variable.owner, None if variable.is_contents else variable.key
 
 
-def _parts(node: ast.AST) -> Iterator[ast.AST]:
-    """Those of an expression whose values may reach its result."""
-    named = node.func if isinstance(node, ast.Call) else node
-    name = getattr(named, "attr", getattr(named, "id", ""))
-    if isinstance(node, ast.Name) or not _OF_THE_FORM.fullmatch(name):
-        yield node
-        is_cast = name in ("to", "type_as") and named is not node
-        for child in [named] if is_cast else ast.iter_child_nodes(node):
-            yield from _parts(child)
+class _Values:
+    """Follows the values in a batch through assignments, arguments and results."""
+
+    def __init__(self, scopes: Scopes, reached: Sequence[Scope]) -> None:
+        self._scopes = scopes
+        #: The places that may hold such values.
+        self.symbols: set[str] = set()
+        #: The variables that may hold them or a size, since a library may call their function.
+        self._inputs: set[str] = set()
+        self._returning: set[Scope] = set()
+        self._inputs.update(*(it for scope in reached for it in _parameters(scope)))
+        self.symbols.update(*_batch_of(scopes.loop) if scopes.loop else ())
+        size = None
+        while size != (size := (len(self.symbols), len(self._inputs), len(self._returning))):
+            for scope in reached:
+                self._follow(scope)
+
+    def _follow(self, scope: Scope) -> None:
+        for _, symbols, values in scope.stores():
+            if any(self._has_values(it, scope) for it in values):
+                self.symbols |= symbols
+            elif any(self._has(it, scope, self._inputs) for it in values):
+                self._inputs |= symbols
+        for node in filter(scope.is_in_pass, scope.nodes()):
+            match node:
+                case ast.Return(ast.expr() as value) if self._has_values(value, scope):
+                    self._returning.add(scope)
+                case ast.Call(function, arguments, keywords):
+                    for callee in self._scopes.named_by(function, scope):
+                        pairs = [*zip(_parameters(callee), arguments, strict=False)]
+                        pairs += [
+                            (callee.symbols(ast.Name(it.arg or "")), it.value) for it in keywords
+                        ]
+                        self.symbols.update(*(k for k, v in pairs if self._has_values(v, scope)))
+
+    def _has_values(self, node: ast.AST, scope: Scope) -> bool:
+        for part in self._parts(node, scope):
+            function = part.func if isinstance(part, ast.Call) else part
+            is_measured = _OF_THE_VALUES.fullmatch(getattr(function, "attr", ""))
+            if is_measured and self._has(part, scope, self._inputs):
+                return True
+            if self._returning.intersection(self._scopes.named_by(function, scope)):
+                return True
+        return self._has(node, scope, self.symbols)
+
+    def _has(self, node: ast.AST, scope: Scope, symbols: set[str]) -> bool:
+        names = (it for it in self._parts(node, scope) if isinstance(it, ast.Name))
+        found = set[str]().union(*(scope.symbols(it) for it in names if not is_self(it)))
+        return not symbols.isdisjoint(found | contents(found))
+
+    def _parts(self, node: ast.AST, scope: Scope) -> Iterator[ast.AST]:
+        """Those of an expression whose values may reach its result."""
+        named = node.func if isinstance(node, ast.Call) else node
+        name = getattr(named, "attr", getattr(named, "id", ""))
+        if isinstance(node, ast.Name) or not _OF_THE_FORM.fullmatch(name):
+            yield node
+            # What a function of the script's does with its arguments is read there.
+            is_followed = name in ("to", "type_as") or self._scopes.named_by(named, scope)
+            for child in (
+                [named] if is_followed and named is not node else ast.iter_child_nodes(node)
+            ):
+                yield from self._parts(child, scope)
 
 
-def _assignments(statement: ast.stmt) -> list[tuple[ast.expr, ast.expr]]:
-    found = (it for it in ast.walk(statement) if isinstance(it, ast.Assign))
-    return [(target, it.value) for it in found for target in it.targets]
+def _parameters(scope: Scope) -> list[set[str]]:
+    names = scope.code.co_varnames[: scope.code.co_argcount]
+    return [scope.symbols(ast.Name(it)) for it in names if it not in ("self", "cls")]
 
 
-def _name(target: ast.expr, scope: Scope) -> str:
-    return keyed[1] if (keyed := by_key(target)) else name_of(target, scope.code) or ""
-
-
-def _has_run(symbols: set[str], value: ast.expr, variables: Sequence[Variable]) -> bool:
-    """Whether a flag looks as it does after this assignment."""
-    flags = [it.read() for it in variables if it.symbols & symbols]
-    if isinstance(value, ast.Constant):
-        return any(it is value.value for it in flags)
-    return any(it is not None and it is not MISSING for it in flags)
+def _batch_of(loop: Scope) -> Iterable[set[str]]:
+    """The variables of a `for` statement, or the step function's last parameter."""
+    match loop.body:
+        case [ast.Expr(target), *_] if isinstance(getattr(target, "ctx", None), ast.Store):
+            return map(loop.symbols, ast.walk(target))
+    return _parameters(loop)[-1:] if loop.own_variables else ()

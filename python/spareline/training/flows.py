@@ -14,12 +14,14 @@ from types import SimpleNamespace
 import numpy as np
 from torch import Tensor, nn
 
-from spareline.training.scopes import Scope, Scopes, by_key, contents, is_self
-from spareline.training.syntax import blocks_of, head_of, is_run_step
+from spareline.training.scopes import ADDS_TO, Scope, Scopes, by_key, contents, is_self
+from spareline.training.syntax import blocks_of, head_of, is_run_step, is_run_stop
 from spareline.training.variables import COLLECTIONS, OF_DICT, OF_MODULE, OF_OBJECT
 
 #: What a statement that may do anything assigns.
 _TRAINING = frozenset(["<training>"])
+#: What a call of `run.stop()` assigns, if the whole of the loop's body is read.
+STOP = frozenset(["<stop>"])
 # A call with one of these words in its name shows or stores something, waits, or ends the run.
 _REPORTS = re.compile(
     r"p?print|log(s|ger|ging)?|write[rs]?|writelines|meters?|metrics?|p?bar|tqdm|progress|postfix"
@@ -31,10 +33,6 @@ _REPORTS = re.compile(
 # And so do these methods.
 _SHOWS = re.compile(
     r"writerows?|set_description\w*|add_(text|images?|figure|audio|video|row)|gauge|timing|post|echo"
-)
-_ADDS_TO = re.compile(
-    r"add|append(left)?|clear|discard|extend|insert|pop(left|item)?|put|remove|reset|setdefault"
-    r"|sort|update"
 )
 _CHANGES_TRAINING = re.compile(r"backward|register_\w+|load_state_dict|requires_grad_")
 _ON_ONE_GROUP = re.compile(r"\.evaluating\(|\.is_main|\.is_global_zero|\.is_world_process_zero")
@@ -52,22 +50,29 @@ class Flows:
         self.scopes, self.is_state = scopes, is_state
         #: The symbols that each statement reads, and those that it assigns.
         self.flows: list[tuple[set[str], _Effect]] = [(set(of_libraries), _TRAINING)]
+        #: What each statement assigns, also in its blocks.
+        self.effects: dict[ast.stmt, _Effect] = {}
         #: The functions that a pass or an update may call.
         self.reached = list(filter(None, [scopes.loop, *scopes.updates, *scopes.indirect]))
         for scope in self.reached:
             _Reader(self, scope).read()
         #: The symbols that training may read.
-        self.used = set(_TRAINING)
-        size = None
-        while size != (size := len(self.used)):
+        self.used = self.sources_of(_TRAINING)
+
+    def sources_of(self, symbols: Iterable[str]) -> set[str]:
+        """These symbols, and all that may flow into them."""
+        found, size = set(symbols), None
+        while size != (size := len(found)):
             for reads, effect in self.flows:
-                if not effect.isdisjoint(self.used):
-                    self.used |= reads
+                if not effect.isdisjoint(found):
+                    found |= reads
+        return found
 
 
 class _Reader:
     def __init__(self, flows: Flows, scope: Scope) -> None:
         self._flows, self._scopes, self._scope = flows, flows.scopes, scope
+        self._is_for_stops = flows.scopes.search.is_whole
         self._unknown = frozenset() if _is_report(scope.code.co_name) else _TRAINING
         #: The variables that it gives a new collection, and those that may be others' tensors.
         self._literals: set[str] = set()
@@ -84,7 +89,10 @@ class _Reader:
                     self._aliases |= {it.id for it in ast.walk(target) if isinstance(it, ast.Name)}
 
     def read(self) -> None:
-        self._flows.flows.append(({_call_of(self._scope)}, self._block(self._scope.body)))
+        effect = self._block(self._scope.body)
+        if self._is_for_stops:  # Or else one meter that decides would make all of its class count.
+            effect &= STOP.union(map(_call_of, self._scopes.all))
+        self._flows.flows.append(({_call_of(self._scope)}, effect))
 
     def _block(self, statements: Sequence[ast.stmt]) -> _Effect:
         return _together(map(self._statement, filter(self._scope.is_in_pass, statements)))
@@ -92,7 +100,7 @@ class _Reader:
     def _statement(self, node: ast.stmt) -> _Effect:
         scope, head, blocks = self._scope, head_of(node), blocks_of(node)
         nodes = [it for each in head for it in ast.walk(each) if scope.is_in_pass(it)]
-        if blocks and any(map(_is_for_one_group, head)):
+        if blocks and any(map(_is_for_one_group, head)) and not self._is_for_stops:
             blocks = blocks[1:]
         effect = _together(map(self._block, blocks)) if blocks_of(node) else self._effect(node)
         if isinstance(node, ast.FunctionDef):
@@ -115,6 +123,7 @@ class _Reader:
             self._flows.flows.append((changes, frozenset(symbols | contents(symbols))))
         reads = set[str]().union(*(scope.reads(it, but=passed) for it in head))
         self._flows.flows.append((reads, effect))
+        self._flows.effects[node] = effect
         return effect
 
     def _effect(self, node: ast.stmt) -> _Effect:
@@ -130,7 +139,7 @@ class _Reader:
             case ast.Return(value) | ast.Expr(ast.Yield(value)):
                 # What follows in the function depends on it, and so does its caller.
                 effect = frozenset([_call_of(scope)])
-                if scope in scopes.indirect or scope in scopes.schedules:
+                if scope in (*scopes.indirect, *scopes.schedules) and not self._is_for_stops:
                     return effect if value is None else _TRAINING
                 families = ("", OF_MODULE, OF_OBJECT, OF_DICT)
                 effect |= {family + name for name in scope.names for family in families}
@@ -138,11 +147,17 @@ class _Reader:
                 return effect | self._of_calls(node) if is_hook else effect
             case ast.Expr():
                 return self._of_calls(node)
+            case ast.Continue() if self._is_for_stops:
+                stops = (it for it in scope.nodes() if isinstance(it, ast.Call) and is_run_stop(it))
+                return STOP if any(it.lineno > node.lineno for it in stops) else frozenset()
         return frozenset() if isinstance(node, _INERT) else self._unknown
 
     def _of_any_call(self, node: ast.Call) -> _Effect:
         """What a call may do even if its result goes nowhere."""
         name = _last_name(node.func)
+        if self._is_for_stops:
+            called = frozenset(map(_call_of, self._scopes.named_by(node.func, self._scope)))
+            return STOP if is_run_stop(node) else called
         if is_run_step(node) or _CHANGES_TRAINING.fullmatch(name):
             return _TRAINING
         if _is_report(ast.unparse(node.func)):
@@ -161,7 +176,7 @@ class _Reader:
         if base is not None and name.endswith("_"):
             is_tensor = _are(values, Tensor) and self._is_container(base)
             return self._of_filling(base) if is_tensor else _TRAINING
-        if base is not None and _ADDS_TO.fullmatch(name):
+        if base is not None and ADDS_TO.fullmatch(name):
             is_metric = values and not any(map(self._flows.is_state, values))
             if is_metric or self._is_container(base):
                 return self._of_filling(base)

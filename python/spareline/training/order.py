@@ -315,7 +315,7 @@ def assigned_in_time(scope: Scope) -> set[str]:
             return all(comes(each, flags) for each in test.values)
         return follows(test, flags)
 
-    def walk(block: Sequence[ast.stmt], *, is_later: bool = False) -> Iterator[str]:
+    def walk(block: Sequence[ast.stmt]) -> Iterator[str]:
         for node in block:
             stores = (it for it in ast.walk(node) if _is_store(it))
             names = {name_of(it, scope.code) for it in stores}
@@ -323,15 +323,10 @@ def assigned_in_time(scope: Scope) -> set[str]:
                 clocks.update(names)
             if isinstance(node, ast.With) or (isinstance(node, ast.If) and comes(node.test, names)):
                 for each in blocks_of(node):
-                    yield from walk(each, is_later=is_later or isinstance(node, ast.If))
+                    yield from walk(each)
             elif not blocks_of(node):
                 for part in filter(_is_store, ast.walk(node)):
                     yield from scope.symbols(part)
-                # No iterator shows its place, and the warm-up only finds one that it advances.
-                for part in ast.walk(node) if is_later and scope.is_in_pass(node) else ():
-                    match part:
-                        case ast.Call(ast.Name("next"), [iterator, *_]):
-                            yield from scope.symbols(iterator)
 
     return set(walk(scope.body))
 

@@ -10,6 +10,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from spareline.heuristics import unless_unreadable
+from spareline.script import is_scripts_own
 from spareline.state.state import State
 from spareline.tensors import storage_address
 from spareline.training.variables import COLLECTIONS, SCALARS, Variable
@@ -61,6 +62,8 @@ class SavedValues:
         elif hasattr(entry, "state_dict"):
             saved = entry.state_dict()
         parts = list(within(saved, attributes=False))
+        if hasattr(type(entry), "__next__") and not is_scripts_own(type(entry).__module__):
+            parts.append(entry)
         self._whole |= {id(each): each for each in parts}
         self._storages |= {storage_address(it) for it in parts if type(it) is Tensor}
         keys = [k for it in parts if isinstance(it, Mapping) for k in it if isinstance(k, str)]

@@ -6,6 +6,7 @@ symbol count as one, which errs towards a refusal.
 """
 
 import ast
+import re
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -35,6 +36,11 @@ from spareline.training.variables import (
     local_symbol,
 )
 
+#: The methods that change what is in a collection or a meter.
+ADDS_TO = re.compile(
+    r"add|append(left)?|clear|discard|extend|insert|pop(left|item)?|put|remove|reset|setdefault"
+    r"|sort|update"
+)
 # Meters have attributes that are named like these methods of a tensor or a list.
 _METHODS = ("sum", "mean", "max", "min", "std", "count", "values")
 
@@ -52,12 +58,14 @@ class Scope:
     families: tuple[str, ...] = (OF_MODULE, OF_OBJECT)
     #: Where its last call of `run.step` ends. What follows is not part of a pass.
     end: Position | None = None
+    #: Statements that an analysis has found to be of no account.
+    left_out: set[ast.AST] = field(default_factory=set)
 
     def nodes(self) -> Iterator[ast.AST]:
         return (it for each in self.body for it in ast.walk(each))
 
     def is_in_pass(self, node: ast.AST) -> bool:
-        return is_before(node, self.end)
+        return is_before(node, self.end) and node not in self.left_out
 
     def symbols(self, node: ast.AST) -> set[str]:
         """Those of the place that the node names, if it names one."""
@@ -77,6 +85,43 @@ class Scope:
                     return {ANY_ATTRIBUTE}
                 return {OF_MODULE + str(name.value), OF_OBJECT + str(name.value)}
         return set() if (keyed := by_key(node)) is None else {OF_DICT + keyed[1]}
+
+    def stores(self) -> Iterator[tuple[ast.AST, set[str], list[ast.expr]]]:
+        """Each node that assigns a place or adds to its contents, with their symbols and values."""
+        for node in filter(self.is_in_pass, self.nodes()):
+            match node:
+                case ast.Assign(targets, value):
+                    yield node, set[str]().union(*map(self._places, targets)), [value]
+                case (
+                    ast.AugAssign(target, _, value)
+                    | ast.AnnAssign(target, _, ast.expr() as value)
+                    | ast.NamedExpr(target, value)
+                    | ast.For(target, value)
+                    | ast.comprehension(target, value)
+                ):
+                    yield node, self._places(target), [value]
+                case ast.Call(ast.Name("setattr"), [_, _, value]):
+                    yield node, self.symbols(node), [value]
+                case ast.Call(ast.Attribute(base, name), arguments, keywords):
+                    if name.endswith("_") or ADDS_TO.fullmatch(name):
+                        values = [*arguments, *(it.value for it in keywords)]
+                        yield node, self._filled(base), values
+
+    def _places(self, target: ast.expr) -> set[str]:
+        match target:
+            case ast.Tuple(items) | ast.List(items):
+                return set[str]().union(*map(self._places, items))
+            case ast.Starred(inner):
+                return self._places(inner)
+            case ast.Attribute(base, "data") | ast.Subscript(base):
+                return self.symbols(target) | self._filled(base)
+        return self.symbols(target) | contents(self.symbols(target))
+
+    def _filled(self, node: ast.expr) -> set[str]:
+        match node:
+            case ast.Attribute(base, "data") | ast.Subscript(base):
+                return contents(self.symbols(node)) | self._filled(base)
+        return contents(self.symbols(node))
 
     def reads(
         self, node: ast.AST, *, is_whole: bool = True, but: Collection[ast.AST] = ()
@@ -116,7 +161,8 @@ class Scopes:
         for scope in self.all:
             for name in scope.names:
                 self._by_name[name].append(scope)
-        self._find_ends()
+        if not search.is_whole:
+            self._find_ends()
         named = {name_of(it, each.code) for each in self.all for it in _references(each)}
         #: Those that a library calls, such as a module's `forward`, a hook or a trainer's callback.
         self.indirect = [
@@ -165,6 +211,12 @@ class Scopes:
             if kind := self.search.classes.get(code):
                 scope.families = (OF_MODULE if issubclass(kind, nn.Module) else OF_OBJECT,)
         self._by_code[code].names |= {it.key for it in self.search.routes(id(function))}
+        if self.search.is_whole and code.co_name == "__call__":
+            bound = ((name, it) for name, values in self.search.bound.items() for it in values)
+            called = (
+                k for k, it in bound if getattr_static(type(it), "__call__", None) is function
+            )
+            self._by_code[code].names.update(called)
 
     def _scope_of(self, function: object) -> Scope | None:
         for wrapper in ("func", "__func__", "__wrapped__"):

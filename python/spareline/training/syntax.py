@@ -18,8 +18,8 @@ Position = tuple[int, int]
 _FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
 _RUN_STEP = re.compile(r"(?i)run\w*\.step$")
 _RUN_STOP = re.compile(r"(?i)run\w*\.stop$")
-#: The calls of `step` on a name to which the same file assigns a `Run`, whatever that name is.
-_steps_of_runs: WeakSet[ast.Call] = WeakSet()
+#: The calls of methods on a name to which the same file assigns a `Run`, whatever that name is.
+_calls_of_runs: WeakSet[ast.Call] = WeakSet()
 
 
 @dataclass
@@ -66,43 +66,25 @@ def lines_of_loop(code: CodeType, line: int) -> range:
     return next((it for it in spans if line in it), range(0))
 
 
-def names_in_loop(loop: Loop) -> Names:
-    reader = _Reader([loop.statement], loop.frame.f_code)
+def names_in_loop(loop: Loop, *, is_whole: bool) -> Names:
+    reader = _Reader([loop.statement], loop.frame.f_code, is_whole)
     reader.block(body_of(loop.statement), set())
     return reader.names
 
 
-def names_in_function(code: CodeType) -> Names | None:
+def names_in_function(code: CodeType, *, is_whole: bool) -> Names | None:
     """`None` if its source cannot be found."""
     found = definitions(code)
-    reader = _Reader(found, code)
+    reader = _Reader(found, code, is_whole)
     for each in found:
         reader.block(body_of(each), set())
     return reader.names if found else None
 
 
-def counts_towards_stop(body: Sequence[ast.stmt], code: CodeType) -> set[str]:
-    """The variables that the code advances from pass to pass, and tests before `run.stop()`."""
-    tested, advanced = set[str](), set[str]()
-    for node in (it for each in body for it in ast.walk(each)):
-        match node:
-            case ast.If(test) if any(map(_is_run_stop, ast.walk(node))):
-                tested |= _variables_in(test)
-            case ast.AugAssign(ast.Name(name)):
-                advanced.add(name)
-            case ast.Assign([ast.Name(name)], value) if name in _variables_in(value):
-                advanced.add(name)
-    reader = _Reader([], code)
-    reader.block(body, set())
-    return tested & advanced & reader.names.variables
-
-
-def _is_run_stop(node: ast.AST) -> bool:
-    return isinstance(node, ast.Call) and bool(_RUN_STOP.search(ast.unparse(node.func)))
-
-
-def _variables_in(node: ast.AST) -> set[str]:
-    return {it.id for it in ast.walk(node) if isinstance(it, ast.Name)}
+def is_run_stop(node: ast.AST) -> bool:
+    if not (isinstance(node, ast.Call) and getattr(node.func, "attr", "") == "stop"):
+        return False
+    return node in _calls_of_runs or bool(_RUN_STOP.search(ast.unparse(node.func)))
 
 
 def body_of(node: Definition | ast.For | ast.While) -> list[ast.stmt]:
@@ -139,9 +121,9 @@ def is_before(node: ast.AST, end: Position | None) -> bool:
 
 
 def is_run_step(node: ast.AST) -> TypeGuard[ast.Call]:
-    if not isinstance(node, ast.Call):
+    if not (isinstance(node, ast.Call) and getattr(node.func, "attr", "") == "step"):
         return False
-    return node in _steps_of_runs or bool(_RUN_STEP.search(ast.unparse(node.func)))
+    return node in _calls_of_runs or bool(_RUN_STEP.search(ast.unparse(node.func)))
 
 
 def name_of(node: ast.AST, code: CodeType) -> str | None:
@@ -192,9 +174,10 @@ def written_in(loop: object, files: Iterable[str]) -> tuple[set[str], set[str]]:
 
 
 class _Reader:
-    def __init__(self, nodes: Sequence[ast.AST], code: CodeType) -> None:
+    def __init__(self, nodes: Sequence[ast.AST], code: CodeType, is_whole: bool) -> None:
         self.names, self._code = Names(), code
-        self._end = end_of_last(it for node in nodes for it in ast.walk(node) if is_run_step(it))
+        steps = (it for node in nodes for it in ast.walk(node) if is_run_step(it))
+        self._end = None if is_whole else end_of_last(steps)
 
     def block(self, statements: Iterable[ast.stmt], assigned: set[str]) -> None:
         """`assigned` has the variables that are assigned on every way there, and is updated."""
@@ -254,18 +237,18 @@ def _parse(source: str) -> tuple[ast.Module, dict[int, list[ast.FunctionDef | as
         if isinstance(node, ast.FunctionDef | ast.Lambda):
             first = min(it.lineno for it in [node, *getattr(node, "decorator_list", [])])
             functions.setdefault(first, []).append(node)
-    _steps_of_runs.update(_find_steps_of_runs(module))
+    _calls_of_runs.update(_find_calls_of_runs(module))
     return module, functions
 
 
-def _find_steps_of_runs(module: ast.Module) -> Iterator[ast.Call]:
-    steps: set[str] = set()
+def _find_calls_of_runs(module: ast.Module) -> Iterator[ast.Call]:
+    runs: set[str] = set()
     for node in ast.walk(module):
         match node:
             case ast.Assign(targets, ast.Call(ast.Name("Run") | ast.Attribute(attr="Run"))):
-                steps.update(f"{ast.unparse(each)}.step" for each in targets)
-    calls = (it for it in ast.walk(module) if isinstance(it, ast.Call)) if steps else ()
-    return (it for it in calls if ast.unparse(it.func) in steps)
+                runs.update(map(ast.unparse, targets))
+    calls = (it for it in ast.walk(module) if isinstance(it, ast.Call)) if runs else ()
+    return (it for it in calls if ast.unparse(it.func).rpartition(".")[0] in runs)
 
 
 def _walk_scope(node: ast.AST) -> Iterator[ast.AST]:
