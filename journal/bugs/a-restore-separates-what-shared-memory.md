@@ -15,6 +15,6 @@ A gradient's flags say whether the pass has assigned to a buffer that the warm-u
 
 **Tests.** In `python/tests/test_state.py`: `OptimizerWithOneCountForAllParameters`, `ViewsThatOnStepMakes`, `ObjectThatLoadsByAssigning`, `FrozenParameterAssignedFromATable` and `test_it_trains_as_in_plain_pytorch_across_a_replay`.
 
-**Cost.** A snapshot looks at the address of each tensor. Sharded tensors, and views that overlap only in part, are not joined. In a step with that flag, any other buffer that the warm-up left alone and that changes gets a new tensor too.
+**Cost.** A snapshot looks at the address of each tensor. In a step with that flag, any other buffer that the warm-up left alone and that changes gets a new tensor too.
 
-**Still open.** state-a8: `test_views_that_overlap_in_part_do_so_on_a_new_host` is expected to fail.
+**Attack.** It found [state-a8](views-that-overlap-in-part-are-separated.md).

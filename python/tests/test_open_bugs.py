@@ -22,7 +22,6 @@ from spareline.data.loader import BatchFunction
 from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
 from test_plain_pytorch import Script
-from test_state import WithOnStep
 from trainer_faults import use_stub
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
@@ -160,23 +159,6 @@ def test_a_save_that_ends_on_a_handlers_flag_has_not_finished(cluster: Cluster):
     status = cluster.launcher.wait(PATIENCE_S)
     if (cluster.out / "model").read_text() == "torn" and status == 0:
         raise BugShows("status 0, with a torn model")
-
-
-class ViewsThatOverlapInPart(WithOnStep):
-    def on_step(self, commit):
-        if commit.step == 1:
-            whole = torch.arange(4.0)
-            self.kept["front"], self.kept["back"] = whole[:3], whole[1:]
-        self.kept["front"].mul_(0.9)
-
-
-@open_bug("state-a8")
-def test_views_that_overlap_in_part_do_so_on_a_new_host(monkeypatch, tmp_path):
-    use_stub(monkeypatch, tmp_path)
-    ViewsThatOverlapInPart().train(2)
-    (successor := ViewsThatOverlapInPart()).train(4)
-    if not torch.equal(successor.kept["front"][1:], successor.kept["back"][:2]):
-        raise BugShows("a write to one no longer changes the other")
 
 
 class SwitchBeforeTheBackwardPass(Script):

@@ -6,11 +6,14 @@ from typing import NamedTuple
 import numpy as np
 import pytest
 import torch
+import torch.distributed as dist
 from torch import nn
+from torch.distributed.tensor import Shard, distribute_tensor, init_device_mesh
 from torch.nn.utils import parametrizations, prune
 from torch.optim.lr_scheduler import LambdaLR
 
 from spareline import BadInputError
+from spareline.state import aliases
 from stub_host import StubRun
 from test_plain_pytorch import STEPS, Script, stub_run  # noqa: F401
 
@@ -393,6 +396,39 @@ class ViewsThatOnStepMakes(WithOnStep):
 
 
 @supported
+class ViewsThatOverlapInPart(WithOnStep):
+    def views(self, whole):
+        return whole[1:4], whole[2:]
+
+    def on_step(self, commit):
+        if commit.step == 1:
+            self.kept["front"], self.kept["back"] = self.views(torch.arange(6.0))
+        self.kept["front"].mul_(0.9)
+
+    def result(self):
+        return super().result(), self.kept
+
+
+@supported
+class ARowAndAColumn(ViewsThatOverlapInPart):
+    def views(self, whole):
+        return whole.view(3, 2)[:, 1], whole.view(3, 2)[1].expand(2, 2)
+
+
+@supported
+class ViewsOfTwoTypes(ViewsThatOverlapInPart):
+    def views(self, whole):
+        return whole[1:], whole.view(torch.int16)[3:7]
+
+
+@supported
+class ParameterThatOnStepMakesAView(ViewsThatOverlapInPart):
+    def views(self, whole):
+        self.model[0].bias.data = whole[:4]
+        return whole[2:], whole[5:]
+
+
+@supported
 class ObjectThatLoadsByAssigning(WithOnStep):
     class Decay:
         def __init__(self) -> None:
@@ -504,3 +540,28 @@ def test_an_optimizer_that_counts_in_a_helper_is_refused(first_step: int):
     script.optimizer.helper = SimpleNamespace(count=0)
     with pytest.raises(BadInputError, match=r"the values in `Descent\.helper`"):
         script.train(STEPS)
+
+
+def test_sharded_tensors_share_memory_again():
+    dist.init_process_group("gloo", store=dist.HashStore(), rank=0, world_size=1)
+    try:
+        mesh = init_device_mesh("cpu", (1,))
+        weight, mean, *apart = (
+            distribute_tensor(torch.ones(4), mesh, [Shard(0)]) for _ in range(6)
+        )
+        weight = nn.Parameter(weight)
+        noted = aliases.find({"w": weight, "w2": weight.detach(), "m": mean, "m2": mean})
+        new = dict(zip(("w", "w2", "m", "m2"), (nn.Parameter(apart[0]), *apart[1:]), strict=True))
+        aliases.join(new, noted)
+        new["w"].detach().mul_(2)
+        new["m"].mul_(3)
+        assert [new[name].to_local().tolist() for name in ("w2", "m2")] == [[2] * 4, [3] * 4]
+    finally:
+        dist.destroy_process_group()
+
+
+def test_the_aliases_that_an_earlier_version_has_noted_are_joined():
+    tensors = {"whole": torch.arange(4.0), "odd": torch.tensor([1.0, 3.0])}
+    aliases.join(tensors, {"odd": ("whole", 1, [2])})
+    tensors["whole"].neg_()
+    assert tensors["odd"].tolist() == [-1, -3]
