@@ -1,11 +1,14 @@
 # A `defaultdict` comes back as a `dict`
 
-Ids: state-a7. It is open.
+Ids: state-a7.
 
 **How it showed.** `on_step` put a `defaultdict` into `state`. After a change of host, the next missing key raised `KeyError` in an update. One that exists when the `Run` is built keeps its type.
 
 **Cause.** `tree.encode` records no factory, and nothing is pickled.
 
-**Fix.** None yet. To record the factory among the values would change the digests of earlier checkpoints, so it belongs in a shard's notes.
+**Fix.** A shard's notes have the class of each `defaultdict`, `OrderedDict` and named tuple in `state`, so the digests of earlier checkpoints stay as they are. For a `defaultdict` they have
+the value that its factory gives, if that is a built-in type or a function of constants. Any other dict that fills its missing keys is refused when an update puts it into a dict in `state`.
 
-**Tests.** `test_a_defaultdict_in_the_state_reaches_a_new_host_as_one` in `python/tests/test_open_bugs.py` is expected to fail.
+**Tests.** In `test_state.py`: `ContainersThatOnStepMakes`, `ObjectThatBeginsADefaultdictAnew` and `test_a_factory_that_cannot_be_saved_must_exist_before_the_run`.
+
+**Cost.** Each reading of `state` walks through its containers once more.

@@ -7,7 +7,6 @@ import ctypes
 import re
 import subprocess
 import sys
-from collections import defaultdict
 from pathlib import Path
 
 import pytest
@@ -112,24 +111,6 @@ def test_a_run_does_not_go_on_without_its_evaluations(cluster: Cluster):
     assert (cluster.out / "evaluated-5").exists()
     if max(cluster.commits()) == 26 and not (cluster.out / "evaluated-25").exists():
         raise BugShows("the other group never evaluated")
-
-
-class DefaultdictMadeInOnStep(Script):
-    def set_up(self):
-        self.kept = {}
-        self.options |= {"state": {"kept": self.kept}, "on_step": self.on_step}
-
-    def on_step(self, commit):
-        self.kept.setdefault("counts", defaultdict(int))[commit.step] += 1
-
-
-@open_bug("state-a7")
-def test_a_defaultdict_in_the_state_reaches_a_new_host_as_one(monkeypatch, tmp_path):
-    use_stub(monkeypatch, tmp_path)
-    try:
-        DefaultdictMadeInOnStep.check_across_a_change_of_host()
-    except KeyError as error:
-        raise BugShows from error
 
 
 @open_bug("ENDING-a6")

@@ -1,5 +1,6 @@
 """The state comes back as it was, and Spareline writes into nothing else of the script's."""
 
+from collections import OrderedDict, defaultdict
 from types import SimpleNamespace
 from typing import NamedTuple
 
@@ -428,6 +429,48 @@ class ParameterThatOnStepMakesAView(ViewsThatOverlapInPart):
         return whole[2:], whole[5:]
 
 
+class Best(NamedTuple):
+    step: int
+    recent: dict
+
+
+@supported
+class ContainersThatOnStepMakes(WithOnStep):
+    def on_step(self, commit):
+        self.kept.setdefault("counts", defaultdict(int))[commit.step] += 1
+        self.kept.setdefault("pairs", defaultdict(lambda: [1.0, 2]))[str(commit.step)][0] /= 2
+        best = self.kept.setdefault("best", Best(commit.step, OrderedDict(a=1, b=2, c=3)))
+        best.recent.move_to_end("abc"[commit.step % 2])
+
+    def result(self):
+        return self.kept, [ord(key) for key in self.kept["best"].recent]
+
+
+@supported
+class ObjectThatBeginsADefaultdictAnew(WithOnStep):
+    class Seen:
+        def __init__(self) -> None:
+            self.steps = defaultdict(list)
+
+        def state_dict(self):
+            return {"steps": self.steps}
+
+        def load_state_dict(self, saved):
+            self.steps = saved["steps"]
+
+    def set_up(self):
+        self.seen = self.Seen()
+        self.options |= {"state": {"seen": self.seen}, "on_step": self.on_step}
+
+    def on_step(self, commit):
+        if commit.step == 2:
+            self.seen.steps = defaultdict(list)
+        self.seen.steps[commit.step].append(1)
+
+    def result(self):
+        return self.seen.steps
+
+
 @supported
 class ObjectThatLoadsByAssigning(WithOnStep):
     class Decay:
@@ -565,3 +608,19 @@ def test_the_aliases_that_an_earlier_version_has_noted_are_joined():
     aliases.join(tensors, {"odd": ("whole", 1, [2])})
     tensors["whole"].neg_()
     assert tensors["odd"].tolist() == [-1, -3]
+
+
+def test_a_factory_that_cannot_be_saved_must_exist_before_the_run():
+    def train(kept: dict, steps: int) -> None:
+        def on_step(commit):
+            kept.setdefault("sums", defaultdict(lambda: torch.zeros(2)))[commit.step] += 1
+
+        script = Script()
+        script.options |= {"state": {"kept": kept}, "on_step": on_step}
+        script.train(steps)
+
+    with pytest.raises(BadInputError, match=r"a defaultdict into `kept\['sums'\]`"):
+        train({}, 2)
+    for steps in (2, 4):
+        train(kept := {"sums": defaultdict(lambda: torch.zeros(2))}, steps)
+    assert list(kept["sums"]) == [1, 2, 3, 4]

@@ -34,6 +34,12 @@ class Containers:
                 del self._first[path]
                 self.assigned = [*self.assigned, path]
 
+    def knows(self, value: object) -> bool:
+        """Whether a new host has this object too, and loads into it."""
+        return any(
+            it is value for it in (*self._read(), *(each for each, _ in self._first.values()))
+        )
+
     def load(self, mappings: Sequence[MutableMapping[Any, Any]], saved: Sequence[Any]) -> None:
         self.note_assignments()
         tensors = chain(self._model.parameters(), self._model.buffers())
@@ -62,6 +68,10 @@ class OwnAttributes(Containers):
         self._keys = [key for key, value in table.items() if _address(value) in addresses]
         self._load = owner.load_state_dict
         super().__init__(lambda: [{key: table.get(key) for key in self._keys}], model)
+
+    def knows(self, value: object) -> bool:
+        """Its `load_state_dict` may build any."""
+        return True
 
     def load_object(self, saved: Any) -> None:
         self.note_assignments()
@@ -93,7 +103,7 @@ class _Loader:
             items = self._overwrite_items(old, new)
             fields = getattr(old, "__match_args__", ())
             is_named = isfunction(type(old).__new__) and len(fields) == len(new) > 0
-            return type(old)(*items) if is_named else tuple(items)
+            return type(old)(*items) if is_named else tuple.__new__(type(new), items)
         if old is new or id(old) not in self._writable:
             return new
         is_taken = _address(old) in self._taken
@@ -111,7 +121,10 @@ class _Loader:
             old[...] = new
         elif isinstance(old, list) and isinstance(new, list):
             old[:] = self._overwrite_items(old, new)
-        elif isinstance(old, dict) and type(new) is (Counter if isinstance(old, Counter) else dict):
+        elif isinstance(old, dict) and type(new) in (
+            type(old),
+            Counter if isinstance(old, Counter) else dict,
+        ):
             self.refill(old, new)
         else:
             return new

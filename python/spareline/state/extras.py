@@ -11,6 +11,7 @@ from torch.optim import Optimizer
 
 from spareline import tree
 from spareline.errors import refusal
+from spareline.state import kinds
 from spareline.state.attributes import Attributes
 from spareline.state.containers import Containers, OwnAttributes, objects_in
 from spareline.state.model import modules
@@ -72,7 +73,7 @@ class Extras:
         contents = {}
         for name, holder in self._holders.items():
             content, path = Content(), entry_path(name)
-            content.values[path] = tree.encode(holder.save(), path, content.tensors)
+            content.values[path] = tree.encode(value := holder.save(), path, content.tensors)
             if any(map(is_sharded, content.tensors.values())):
                 raise refusal(
                     f"`{name}` holds sharded tensors, which cannot be saved",
@@ -81,6 +82,7 @@ class Extras:
             if holder.containers is not None:
                 holder.containers.note_assignments()
                 content.notes[path] = holder.containers.assigned
+                content.notes[path + kinds.NOTE] = kinds.of(value, name, holder.containers.knows)
             contents[name] = content
         return contents
 
@@ -142,13 +144,16 @@ class Extras:
         return repr(tree.untyped(old)) != repr(tree.untyped(new))
 
     def _set(self, name: str, value: Any, present: Content) -> None:
-        self._holders[name].load(tree.decode(value, lambda path, _: present.tensors[path].clone()))
+        decoded = tree.decode(value, lambda path, _: present.tensors[path].clone())
+        noted = present.notes.get(entry_path(name) + kinds.NOTE, {})
+        self._holders[name].load(kinds.restore(decoded, noted))
 
     def _load(self, name: str, source: Shard | Content, restore: tree.Restore) -> None:
         holder, path = self._holders[name], entry_path(name)
         if holder.containers is not None:
             holder.containers.note_assignments(set(source.notes.get(path, ())))
-        holder.load(tree.decode(source.values[path], restore))
+        decoded = tree.decode(source.values[path], restore)
+        holder.load(kinds.restore(decoded, source.notes.get(path + kinds.NOTE, {})))
 
 
 def merge(saved: Any, theirs: Any, ours: Any) -> Any:
