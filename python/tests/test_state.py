@@ -472,6 +472,24 @@ class ObjectThatBeginsADefaultdictAnew(WithOnStep):
 
 
 @supported
+class StateThatOperatorsChangeInPlace(WithOnStep):
+    def set_up(self):
+        super().set_up()
+        self.scale, self.steps, self.shift = torch.ones(()), [], np.zeros(1)
+        self.kept |= {"factor": 1, "scale": self.scale, "steps": self.steps, "shift": self.shift}
+
+    def on_step(self, commit):
+        self.kept |= {"factor": 1 / commit.step}
+        self.scale *= 0.9
+        self.steps += [commit.step]
+        self.shift += 0.1
+
+    def loss(self, batch):
+        factor = self.kept["factor"] * self.scale * (1 + len(self.steps))
+        return super().loss(batch + self.shift.item()) * factor
+
+
+@supported
 class ObjectThatLoadsByAssigning(WithOnStep):
     class Decay:
         def __init__(self) -> None:
