@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+import queue
 import re
 from pathlib import Path
 from signal import SIGKILL
@@ -111,7 +112,7 @@ class StateCarriedFromThePreviousBatch(Stepped):
         return super().loss(inputs)
 
 
-@refused(DIFFERS)
+@refused("changes the variable `factors`")
 class IteratorOfItsOwn(Stepped):
     def set_up(self):
         self.factors = itertools.cycle(range(1, 99))
@@ -121,9 +122,23 @@ class IteratorOfItsOwn(Stepped):
 
 
 @refused(DIFFERS)
-class IteratorThatAnnealsSlowly(IteratorOfItsOwn):
+class QueueOfItsOwn(Stepped):
+    """Only its effect shows that a library's object changes."""
+
+    values = range(1, 99)
+
     def set_up(self):
-        self.factors = itertools.cycle(np.linspace(1, 1.01, 99))
+        self.factors = queue.SimpleQueue()
+        for each in self.values:
+            self.factors.put(each)
+
+    def loss(self, batch):
+        return super().loss(batch) * self.factors.get_nowait()
+
+
+@refused(DIFFERS)
+class QueueThatAnnealsSlowly(QueueOfItsOwn):
+    values = np.linspace(1, 1.01, 99)
 
 
 @refused("changed the variable `generator`")
