@@ -458,11 +458,7 @@ impl World {
         self.run_for(secs(4))?;
         let is_due = |it: &&Confirmed| it.is_pinned && !it.is_diverged && self.can_be_demanded(it);
         let pinned: Vec<_> = self.checker.ledger.iter().filter(is_due).map(|it| it.step).collect();
-        // A host that was forced out stays only for the run's state. The rewind lets it go, disk and all.
-        let mut hosts = self.run_state().into_iter().flat_map(|it| it.assignments().hosts());
-        let is_forced_out = hosts.any(|(_, it)| it.is_forced_out);
-        drop(hosts);
-        if pinned.is_empty() || is_forced_out || !self.has_every_host() || self.leader().is_none() {
+        if pinned.is_empty() || !self.has_every_host() || self.leader().is_none() {
             return Ok(());
         }
         let (to, earlier_rewinds) = (self.rng.pick(&pinned), self.checker.replay.rewinds().len());

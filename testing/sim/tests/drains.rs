@@ -1,8 +1,10 @@
 //! Drains that the quorum keeps waiting, and drains of hosts whose disks are needed.
 
+mod staging;
+
 use std::time::Duration;
 
-use spareline_coordinator_core::run_state::{Change, Role};
+use spareline_coordinator_core::run_state::{Change, HostRecord, Role, Tier};
 use spareline_protocol::{Command, PlanChange, Step, StoredSumsMode};
 use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
 
@@ -276,4 +278,32 @@ fn a_drain_ends_although_every_new_checkpoint_would_need_the_host() {
     }
     train(&mut world, 30);
     assert!(world.take_changes().iter().any(|change| matches!(change, Change::Dismissed(_))));
+}
+
+#[test]
+fn a_rewind_reaches_its_target_on_the_disks_of_hosts_that_are_forced_out() {
+    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(2, 1) };
+    (shape.spec.checkpoint_every_steps, shape.spec.pin_checkpoint_every_steps) = (5, 5);
+    shape.spec.min_groups = 2;
+    let mut world = staging::at_step(shape, 0, 14);
+    let to = world.run_state().unwrap().catalog().newest_in(Tier::Disks).unwrap();
+    for node in world.host_nodes() {
+        world.command(Command::ForceOut { host: world.name(node).into() });
+    }
+    world.run_for(Duration::from_secs(1)).unwrap();
+    world.command(Command::Plan(PlanChange::Rewind { to }));
+    world.run_for(Duration::from_secs(10)).unwrap();
+    // New machines take the places of those that have left.
+    for node in world.host_nodes() {
+        let has_left = |it: &HostRecord| it.name == world.name(node) && it.role == Role::Dismissed;
+        if world.run_state().unwrap().assignments().hosts().any(|(_, it)| has_left(it)) {
+            world.inflict(
+                Fault::Crash { node, disk: Disk::Empty, loses_power: true },
+                Duration::from_secs(1),
+            );
+        }
+    }
+    let goal = Step(world.committed().0 + 3);
+    assert_eq!(world.run_until(FOR_GOOD, |world| world.committed() >= goal), Ok(true));
+    assert_eq!(world.counts().replayed_steps, 0);
 }

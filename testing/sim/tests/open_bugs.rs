@@ -175,31 +175,6 @@ fn the_models_padding_makes_no_group_look_slow() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known-24")]
-fn a_rewind_reaches_its_target_on_the_disks_of_hosts_that_are_forced_out() {
-    let mut shape = without_spares(2, 1);
-    (shape.spec.checkpoint_every_steps, shape.spec.pin_checkpoint_every_steps) = (5, 5);
-    shape.spec.min_groups = 2;
-    let mut world = at_step(shape, 0, 14);
-    let to = world.run_state().unwrap().catalog().newest_in(Tier::Disks).unwrap();
-    for node in world.host_nodes() {
-        world.command(Command::ForceOut { host: world.name(node).into() });
-    }
-    world.run_for(secs(1)).unwrap();
-    world.command(Command::Plan(PlanChange::Rewind { to }));
-    world.run_for(secs(10)).unwrap();
-    // New machines take the places of those that have left.
-    for node in world.host_nodes() {
-        let has_left = |it: &HostRecord| it.name == world.name(node) && it.role == Role::Dismissed;
-        if world.run_state().unwrap().assignments().hosts().any(|(_, it)| has_left(it)) {
-            world.inflict(crash(node, Disk::Empty), secs(1));
-        }
-    }
-    train(&mut world, 3);
-    assert_eq!(world.counts().replayed_steps, 0, "known-24");
-}
-
 fn with_noisy_kernels_and_no_sums() -> Shape {
     let mut shape = Shape { determinism: Determinism::Never, ..without_spares(2, 1) };
     (shape.spec.accept_divergence, shape.spec.stored_sums) = (true, StoredSumsMode::Off);

@@ -92,6 +92,20 @@ impl CheckpointManager {
         }
     }
 
+    /// The step of the checkpoint that is being loaded, if `host` may have a shard of it that no
+    /// staying host has. The run has no other state, so even a host that must go waits for this.
+    pub fn load_that_needs(&self, cluster: &ClusterView, host: HostId) -> Option<Step> {
+        let checkpoint = cluster.catalog.get(cluster.loading?)?;
+        let is_needed = |placed: &PlacedShard| {
+            let sources = self.inventories.sources(cluster, &placed.shard);
+            sources.iter().all(|&it| cluster.is_leaving(it))
+                && (sources.contains(&host) || self.expected_back(cluster, placed).contains(&host))
+        };
+        // Downloaded shards are not moved to other hosts, so a held run would never let them go.
+        let may_wait = checkpoint.on_disks || self.is_reading_back(cluster);
+        (may_wait && checkpoint.shards.iter().any(is_needed)).then_some(checkpoint.step)
+    }
+
     /// Those of `leavers` whose disks a checkpoint still needs, each with the step of one such
     /// checkpoint. All the others may go at once.
     pub fn needed_disks(

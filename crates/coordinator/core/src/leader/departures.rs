@@ -2,7 +2,8 @@
 //!
 //! The scheduler finds the leaving hosts whose *state* the run can do without. Such a host is
 //! dismissed once no checkpoint needs its shards, and checkpoints have made its stored sums
-//! needless. A machine that must go now goes anyway, and the status says what it took along.
+//! needless. A machine that must go now goes anyway, and the status says what it took along. But
+//! the checkpoint that is being loaded is the run's state, and no host takes that away.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -51,8 +52,18 @@ impl Leader {
         &mut self,
         now: Now,
         run_state: &RunState,
-        leavers: Vec<HostId>,
+        mut leavers: Vec<HostId>,
     ) -> Vec<HostId> {
+        if run_state.is_loading() && !leavers.is_empty() {
+            let needed: BTreeMap<_, _> = self.with_cluster(now, run_state, |it, cluster| {
+                let need = |&host| Some((host, it.load_that_needs(cluster, host)?));
+                leavers.iter().filter_map(need).collect()
+            });
+            leavers.retain(|host| !needed.contains_key(host));
+            for (host, step) in needed {
+                self.leavers.wait(now, host, DiskUse::Load(step));
+            }
+        }
         if leavers.is_empty() {
             return leavers;
         }
@@ -94,7 +105,7 @@ impl Leader {
             if forced.contains(&host) {
                 self.leavers.unfinished.insert(host, (now, need));
             } else {
-                self.leavers.waiting.entry(host).or_insert((now, need)).1 = need;
+                self.leavers.wait(now, host, need);
             }
         }
         going

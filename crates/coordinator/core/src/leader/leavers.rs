@@ -20,6 +20,8 @@ pub(super) enum DiskUse {
     Unknown,
     /// It has shards of the checkpoint of this step, which too few other hosts have.
     Shards(Step),
+    /// It has shards of the checkpoint of this step, which hosts are loading.
+    Load(Step),
     /// It has stored sums up to this step, which the newest checkpoint does not include.
     Sums(Step),
     /// It has the last copy of a sum that a replay needs if the newest checkpoint is lost.
@@ -37,6 +39,10 @@ pub(super) struct Leavers {
 }
 
 impl Leavers {
+    pub fn wait(&mut self, now: Now, host: HostId, need: DiskUse) {
+        self.waiting.entry(host).or_insert((now, need)).1 = need;
+    }
+
     /// Whether the host stays only because its disk is needed. A restart cancels a drain before the
     /// list is next pruned.
     pub fn is_waiting(&self, view: View, host: HostId) -> bool {
@@ -55,6 +61,9 @@ impl Leavers {
         let waiting = self.waiting.iter().map(|(&host, (_, need))| {
             let until = match need {
                 DiskUse::Unknown => "it has said what is on its disk".into(),
+                DiskUse::Load(step) => {
+                    return format!("{} stays until the run has loaded step {step}", name(host));
+                }
                 DiskUse::Shards(step) => format!("other hosts have its shards of step {step}"),
                 DiskUse::Sums(step) => {
                     format!("a checkpoint replaces its stored sums, which go up to step {step}")
@@ -68,7 +77,9 @@ impl Leavers {
         let unfinished = self.unfinished.iter().map(|(&host, (_, need))| {
             let what = match need {
                 DiskUse::Unknown => "whatever was on its disk".into(),
-                DiskUse::Shards(step) => format!("shards of step {step} that were not yet copied"),
+                DiskUse::Shards(step) | DiskUse::Load(step) => {
+                    format!("shards of step {step} that were not yet copied")
+                }
                 DiskUse::Sums(step) => format!("a copy of the stored sums up to step {step}"),
                 DiskUse::FallbackSums => "stored sums from before the newest checkpoint".into(),
             };
