@@ -307,3 +307,24 @@ fn a_rewind_reaches_its_target_on_the_disks_of_hosts_that_are_forced_out() {
     assert_eq!(world.run_until(FOR_GOOD, |world| world.committed() >= goal), Ok(true));
     assert_eq!(world.counts().replayed_steps, 0);
 }
+
+#[test]
+fn a_last_copy_moves_to_a_draining_host_that_the_quorum_keeps() {
+    for (seed, damaged) in (0..20).zip(["g0r0", "g1r0"].into_iter().cycle()) {
+        // With long steps, the damage is found while the drains wait for a checkpoint.
+        let mut shape =
+            Shape { compute_time: SECOND * 10, spares_per_domain: 0, ..Shape::plain(2, 1) };
+        (shape.spec.checkpoint_every_steps, shape.spec.min_groups) = (5, 1);
+        let mut world = staging::at_step(shape, seed, 8);
+        let step = world.run_state().unwrap().catalog().newest_in(Tier::Disks).unwrap();
+        world.inflict(Fault::Rot(staging::holder(&world, damaged)), Duration::from_secs(1));
+        world.command(Command::Plan(PlanChange::Pin(step)));
+        for node in world.host_nodes() {
+            world.command(Command::Drain { host: world.name(node).into() });
+        }
+        let has_left = |world: &World| {
+            world.run_state().unwrap().assignments().hosts().any(|it| it.1.role == Role::Dismissed)
+        };
+        assert!(world.run_until(Duration::from_secs(300), has_left).unwrap());
+    }
+}

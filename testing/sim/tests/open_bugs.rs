@@ -276,24 +276,3 @@ fn healthy_hosts_on_narrow_links_are_not_blamed() {
     let is_blamed = world.take_changes().iter().any(|it| matches!(it, Change::Fault { .. }));
     assert!(!is_blamed && breach != Some(Rule::NeedlessBlame), "known-50");
 }
-
-#[test]
-#[should_panic(expected = "steady-a4")]
-fn a_last_copy_moves_to_a_draining_host_that_the_quorum_keeps() {
-    for (seed, damaged) in (0..20).zip(["g0r0", "g1r0"].into_iter().cycle()) {
-        // With long steps, the damage is found while the drains wait for a checkpoint.
-        let mut shape = Shape { compute_time: secs(10), ..without_spares(2, 1) };
-        (shape.spec.checkpoint_every_steps, shape.spec.min_groups) = (5, 1);
-        let mut world = at_step(shape, seed, 8);
-        let step = world.run_state().unwrap().catalog().newest_in(Tier::Disks).unwrap();
-        world.inflict(Fault::Rot(holder(&world, damaged)), secs(1));
-        world.command(Command::Plan(PlanChange::Pin(step)));
-        for node in world.host_nodes() {
-            world.command(Command::Drain { host: world.name(node).into() });
-        }
-        let has_left = |world: &World| {
-            world.run_state().unwrap().assignments().hosts().any(|it| it.1.role == Role::Dismissed)
-        };
-        assert!(world.run_until(secs(300), has_left).unwrap(), "steady-a4");
-    }
-}

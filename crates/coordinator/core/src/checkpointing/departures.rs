@@ -61,18 +61,16 @@ impl CheckpointManager {
                     self.departures.copying_since = Some(since);
                     continue;
                 }
+                let mut apart_from = |hosts: &[HostId]| {
+                    self.copy_targets.next(now, cluster, &self.inventories, separation, hosts)
+                };
+                // The quorum may keep another leaving host for longer than this one.
+                let is_last = staying.is_empty() && leaving.len() == 1 && !checkpoint.is_durable();
                 let taker = is_anyone_staying
-                    .then(|| {
-                        self.copy_targets.next(
-                            now,
-                            cluster,
-                            &self.inventories,
-                            separation,
-                            &staying,
-                        )
-                    })
+                    .then(|| apart_from(&staying))
                     .flatten()
-                    .filter(|&host| !cluster.is_leaving(host));
+                    .filter(|&host| !cluster.is_leaving(host))
+                    .or_else(|| is_last.then(|| apart_from(&leaving)).flatten());
                 if let Some(host) = taker {
                     allowed -= 1;
                     self.departures.copying_since = Some(since);
