@@ -83,25 +83,6 @@ fn ranks_that_update_together_return_over_slow_links() {
 }
 
 #[test]
-#[should_panic(expected = "known-19")]
-fn a_stop_by_signals_saves_although_the_signals_come_apart() {
-    for (seed, gap_ms) in (0..).zip([0, 0, 0, 50, 200, 500, 1000, 3000]) {
-        let mut shape = with_slow_links(without_spares(1, 4), 2, 3_200_000);
-        (shape.spec.checkpoint_every_steps, shape.spec.pin_checkpoint_every_steps) = (5, 5);
-        (shape.parameters, shape.chunks_max, shape.spec.relays) = (200_000, 24, Some(true));
-        let mut world = at_step(shape, seed, 27);
-        world.run_for(secs(5)).unwrap();
-        for node in world.host_nodes() {
-            world.inflict(Fault::Terminate(node), Duration::ZERO);
-            world.run_for(ms(gap_ms)).unwrap();
-        }
-        assert_eq!(world.run_until(FOR_GOOD, has_ended), Ok(true));
-        let saved = world.run_state().unwrap().catalog().newest_in(Tier::Disks);
-        assert_eq!(saved, Some(world.committed()), "known-19");
-    }
-}
-
-#[test]
 #[should_panic(expected = "known-20")]
 fn a_dead_path_costs_under_30_s_after_steps_with_checks() {
     let shape = Shape { own_exchange: true, compute_time: secs(19), ..without_spares(2, 1) };

@@ -215,3 +215,25 @@ fn no_fault_loses_a_scripts_stop_that_has_returned() {
         assert_eq!(world.run_state().unwrap().ending(), Some(&Ending::Finished(last)));
     }
 }
+
+#[test]
+fn a_stop_by_signals_saves_although_the_signals_come_apart() {
+    for (seed, gap_ms) in (0..).zip([0, 0, 0, 50, 200, 500, 1000, 3000]) {
+        let mut shape =
+            Shape { spares_per_domain: 0, compute_time: secs(19), ..Shape::plain(1, 4) };
+        (shape.link_bytes_per_s, shape.spec.link_mbit) = (Some(250_000), 2);
+        shape.ballast_bytes = 3_200_000;
+        (shape.spec.checkpoint_every_steps, shape.spec.pin_checkpoint_every_steps) = (5, 5);
+        (shape.parameters, shape.chunks_max, shape.spec.relays) = (200_000, 24, Some(true));
+        let mut world = World::new(shape, seed, Detail::Summary);
+        assert_eq!(world.run_until(secs(3600), |it| it.committed() >= Step(27)), Ok(true));
+        world.run_for(secs(5)).unwrap();
+        for node in world.host_nodes() {
+            world.inflict(Fault::Terminate(node), Duration::ZERO);
+            world.run_for(Duration::from_millis(gap_ms)).unwrap();
+        }
+        assert_eq!(world.run_until(secs(3600), has_ended), Ok(true));
+        let saved = world.run_state().unwrap().catalog().newest_in(Tier::Disks);
+        assert_eq!(saved, Some(world.committed()));
+    }
+}

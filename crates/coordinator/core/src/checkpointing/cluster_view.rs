@@ -40,6 +40,8 @@ pub struct ClusterView<'a> {
     pub retried_restore: Option<Step>,
     /// Whether no group is working on a step.
     pub paused: bool,
+    /// Whether the run ends once its present state is saved.
+    pub stopping: bool,
     /// How long steps take at present.
     pub step_time: Duration,
     /// Every host that has ever joined, by [`HostId`].

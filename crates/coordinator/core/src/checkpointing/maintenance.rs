@@ -175,7 +175,10 @@ impl CheckpointManager {
                 continue;
             }
             self.under_replicated += 1;
-            if allowed > 0 && !copying.contains_key(&placed.shard) {
+            if allowed > 0
+                && !copying.contains_key(&placed.shard)
+                && !self.is_saving_for_stop(cluster)
+            {
                 allowed -= 1;
                 self.copy(now, cluster, separation, placed.shard, &holders);
             }

@@ -329,7 +329,12 @@ impl CheckpointManager {
         }
         self.catch_up_sessions(now, cluster, actions);
         self.note_gone_hosts(cluster);
-        self.move_shards_off_leavers(now, cluster);
+        if self.is_saving_for_stop(cluster) {
+            let is_of_a_save = |id: ShardId| self.saves.iter().any(|save| save.step == id.step);
+            self.jobs.cancel(|_, job| matches!(job, Job::Copy(it) if !is_of_a_save(it.shard.id)));
+        } else {
+            self.move_shards_off_leavers(now, cluster);
+        }
         self.advance_saves(now, cluster);
         self.prefetch(cluster, actions);
         self.advance_load(now, cluster, actions);

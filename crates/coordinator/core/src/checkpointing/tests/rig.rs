@@ -125,6 +125,7 @@ impl Rig {
             catalog: &self.catalog,
             restore: self.restore,
             rewinds: &Default::default(),
+            stopping: false,
             save_early: self.spec.origin.as_ref().map(|_| Step(1)),
             log_id: Default::default(),
             groups_max: self.spec.groups,
