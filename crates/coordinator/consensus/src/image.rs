@@ -53,7 +53,7 @@ pub struct Snapshot {
     pub log_id: LogId,
     /// The encoded state machine.
     pub data: Vec<u8>,
-    /// The last entry of each recent term before `log_id`. These show later which log the snapshot
+    /// The last entry of each term before `log_id`. These show later which log the snapshot
     /// came from.
     pub term_ends: Vec<LogId>,
 }

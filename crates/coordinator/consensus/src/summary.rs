@@ -5,14 +5,12 @@ use spareline_protocol::LogId;
 
 use crate::{Image, Snapshot};
 
-/// How many terms a snapshot remembers.
-const TERMS_MAX: usize = 256;
-
 /// The term boundaries of a log. Plain Raft compares logs by their last entries, which is safe only
 /// if no replica ever loses a write.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LogSummary {
-    /// The last entry of each term. Terms before the first of these are forgotten.
+    /// The last entry of each term, because the proof of a lost commit may be of any age. Only an
+    /// earlier release has forgotten terms, which are those before the first of these.
     ends: Vec<LogId>,
 }
 
@@ -33,7 +31,7 @@ impl LogSummary {
     /// What a snapshot at `log_id` should remember.
     pub fn ends_before(&self, log_id: LogId) -> Vec<LogId> {
         let count = self.ends.partition_point(|end| end.term < log_id.term);
-        self.ends[count.saturating_sub(TERMS_MAX)..count].to_vec()
+        self.ends[..count].to_vec()
     }
 
     pub fn last(&self) -> LogId {
@@ -70,12 +68,11 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known-26")]
     fn a_branch_that_was_lost_many_terms_ago_is_not_held() {
         // Term 1 ended at entry 10 in this log, and at entry 15 on the lost branch.
         let ends = (1..=1000).map(|term| LogId { term, index: term * 10 }).collect();
         let (log, last) = (LogSummary { ends }, LogId { term: 1001, index: 10_010 });
         let remembered = LogSummary { ends: log.ends_before(last) };
-        assert!(!remembered.holds(LogId { term: 1, index: 15 }), "known-26");
+        assert!(!remembered.holds(LogId { term: 1, index: 15 }));
     }
 }
