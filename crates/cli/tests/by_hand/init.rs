@@ -328,7 +328,6 @@ fn the_file_of_a_run_with_the_same_name_and_another_store_does_not_steer_this_on
 }
 
 #[test]
-#[should_panic(expected = "known-47")]
 fn after_accept_loss_no_checkpoint_is_listed_that_the_lost_commits_removed() {
     let steps = |listed: String| -> Vec<u64> {
         listed.lines().filter_map(|it| it.split_whitespace().next()?.parse().ok()).collect()
@@ -359,5 +358,5 @@ fn after_accept_loss_no_checkpoint_is_listed_that_the_lost_commits_removed() {
     cluster.run("accept-loss --yes");
     cluster.until("a coordinator leads", |status| status.current);
     let stored = stored(&cluster);
-    assert!(steps(cluster.run("checkpoint list")).iter().all(|it| stored.contains(it)), "known-47");
+    assert!(steps(cluster.run("checkpoint list")).iter().all(|it| stored.contains(it)));
 }

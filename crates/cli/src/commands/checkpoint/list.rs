@@ -3,7 +3,7 @@ use std::io::{self, Write};
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
 
-use super::locator::{Found, Location};
+use super::locator::{Found, Location, Locator};
 use crate::exit::Exit;
 
 /// Show the complete checkpoints, oldest first
@@ -21,7 +21,8 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
-    let locator = args.location.search().await?;
+    let mut locator = args.location.search().await?;
+    leave_out_unseen(&mut locator).await;
     locator.unreadable.iter().for_each(|it| eprintln!("error: {}", it.why));
     let exit = Exit::from_verdict(locator.unreadable.is_empty());
     let mut out = io::stdout().lock();
@@ -55,6 +56,25 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         }
     }
     Ok(exit)
+}
+
+/// After `accept-loss`, the log's word counts only once somebody has seen the files.
+async fn leave_out_unseen(locator: &mut Locator) {
+    for found in &mut locator.checkpoints {
+        let [on_disks, in_store] = found.is_unseen;
+        found.on_disks &= !on_disks;
+        if in_store {
+            found.in_store = match &locator.store {
+                Some(store) => store.is_published(found.run, found.step).await.unwrap_or(false),
+                None => false,
+            };
+        }
+    }
+    for Found { step, .. } in locator.checkpoints.extract_if(.., |it| tiers(it).is_empty()) {
+        eprintln!(
+            "step {step} has not been found since a loss was accepted; it is listed again if hosts find it"
+        );
+    }
 }
 
 fn tiers(found: &Found) -> Vec<&'static str> {

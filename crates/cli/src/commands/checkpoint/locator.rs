@@ -55,6 +55,8 @@ pub struct Found {
     pub ranks: u32,
     pub on_disks: bool,
     pub in_store: bool,
+    /// For the disks and the store, whether lost commits may have removed it from there.
+    pub is_unseen: [bool; 2],
     /// Whether it is pinned. Only a live run knows.
     pub is_pinned: Option<bool>,
     /// Whether a rewind has abandoned this step.
@@ -147,6 +149,7 @@ impl Locator {
                         ranks: manifest.ranks,
                         on_disks: false,
                         in_store: true,
+                        is_unseen: [false; 2],
                         is_pinned: None,
                         has_failed_read: None,
                         shards: manifest.shards.into_iter().map(|shard| (shard, vec![])).collect(),
@@ -192,6 +195,7 @@ impl Locator {
             ranks: status.hosts_per_group,
             on_disks: checkpoint.on_disks,
             in_store: checkpoint.in_store,
+            is_unseen: checkpoint.is_unseen(),
             is_pinned: Some(checkpoint.is_pinned),
             is_abandoned: checkpoint.is_abandoned,
             is_diverged: checkpoint.is_diverged,

@@ -25,7 +25,23 @@ impl CheckpointManager {
         !self.unconfirmed.is_empty() || self.proposals.is_doubting()
     }
 
+    /// Has hosts look for the checkpoints that the commits of an accepted loss may have removed.
+    fn seek_unseen(&mut self, cluster: &ClusterView) {
+        for checkpoint in cluster.catalog.iter() {
+            let (step, [on_disks, in_store]) = (checkpoint.step, checkpoint.is_unseen());
+            if on_disks && self.is_on_live_disks(cluster, checkpoint) {
+                self.proposals.add(CatalogEntry::Seen { step, tier: Tier::Disks });
+            }
+            let answers =
+                [CatalogEntry::Seen { step, tier: Tier::Store }, CatalogEntry::Incomplete { step }];
+            if in_store && !answers.iter().any(|it| self.proposals.has(it)) {
+                self.unconfirmed.insert(step);
+            }
+        }
+    }
+
     pub(super) fn advance_confirmation(&mut self, now: Now, cluster: &ClusterView) {
+        self.seek_unseen(cluster);
         let durable = |step: &Step| cluster.catalog.get(*step).filter(|it| it.is_durable());
         // A stop must not wait for hosts that are gone.
         let has_hosts = || cluster.living().next().is_some();
@@ -41,6 +57,10 @@ impl CheckpointManager {
 
     pub(super) fn on_confirmed(&mut self, cluster: &ClusterView, step: Step, outcome: &Outcome) {
         self.unconfirmed.remove(&step);
+        let is_unseen = |it: &Checkpoint| it.unseen_in.contains(&Tier::Store);
+        if *outcome == Outcome::Done && cluster.catalog.get(step).is_some_and(is_unseen) {
+            self.proposals.add(CatalogEntry::Seen { step, tier: Tier::Store });
+        }
         // A store that does not answer has lost nothing. But no stop may count on it, so the label
         // is given if an upload can take it away again.
         let can_be_uploaded =

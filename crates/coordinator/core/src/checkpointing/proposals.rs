@@ -18,7 +18,7 @@ pub struct Proposals {
 
 impl Proposals {
     pub fn add(&mut self, entry: CatalogEntry) {
-        if !self.entries().any(|pending| *pending == entry) {
+        if !self.has(&entry) {
             self.pending.push((entry, Now::ZERO));
         }
     }
@@ -36,6 +36,9 @@ impl Proposals {
             CatalogEntry::Incomplete { step } => catalog.get(step).is_some_and(|c| c.is_durable()),
             CatalogEntry::Recorded { revision } => {
                 catalog.record() != RecordState::Written && revision == catalog.record_revision()
+            }
+            CatalogEntry::Seen { step, tier } => {
+                catalog.get(step).is_some_and(|c| c.unseen_in.contains(&tier))
             }
             CatalogEntry::Gone(ref processes) => catalog.gone() != processes,
             CatalogEntry::Expire { step, tier } => catalog.may_expire(step, tier),
@@ -83,6 +86,10 @@ impl Proposals {
         self.entries().any(|entry| matches!(entry, CatalogEntry::Incomplete { .. }))
     }
 
+    pub fn has(&self, entry: &CatalogEntry) -> bool {
+        self.entries().any(|pending| pending == entry)
+    }
+
     pub fn is_recording(&self) -> bool {
         self.entries().any(|entry| matches!(entry, CatalogEntry::Recorded { .. }))
     }
@@ -101,7 +108,11 @@ impl Proposals {
 
     /// Whether a pending entry could change which checkpoints a restore may use.
     pub fn is_unsettled(&self) -> bool {
-        self.entries()
-            .any(|entry| !matches!(entry, CatalogEntry::Moved { .. } | CatalogEntry::Gone(_)))
+        self.entries().any(|entry| {
+            !matches!(
+                entry,
+                CatalogEntry::Moved { .. } | CatalogEntry::Gone(_) | CatalogEntry::Seen { .. }
+            )
+        })
     }
 }
