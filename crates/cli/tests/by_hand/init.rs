@@ -4,11 +4,10 @@
 use std::{
     fs,
     io::{self, Read, Write},
-    net::{TcpListener, TcpStream},
+    net::{Shutdown, TcpListener, TcpStream},
     process::Stdio,
     sync::mpsc,
     thread,
-    time::Duration,
 };
 
 use spareline_coordinator::status::State;
@@ -291,7 +290,6 @@ fn wiretap(target: String) -> (String, mpsc::Receiver<Vec<u8>>) {
 }
 
 #[test]
-#[should_panic(expected = "commands-a3")]
 fn a_late_copy_of_accept_loss_does_not_accept_a_later_loss() {
     let (mut cluster, _) = with_old_logs_of_a_stopped_run();
     let file = fs::read_to_string(cluster.path("run.toml")).unwrap();
@@ -306,13 +304,18 @@ fn a_late_copy_of_accept_loss_does_not_accept_a_later_loss() {
 
     cluster.start(&["c1", "c2"]);
     until_the_store_vetoes(&cluster);
-    // A copy that is refused leaves no trace to wait for.
-    for _ in 0..60 {
+    eventually("c0 waits for the lost commits", || {
+        cluster.log_of("c0").contains("the store shows").then_some(())
+    });
+    // The coordinator closes the connection only when it has answered all that was sent.
+    for _ in 0..3 {
         let mut late = TcpStream::connect(address).unwrap();
         late.write_all(&request).unwrap();
-        thread::sleep(Duration::from_secs(1));
-        assert!(!cluster.log_of("c0").contains("an operator accepts"), "commands-a3");
+        late.shutdown(Shutdown::Write).unwrap();
+        late.read_to_end(&mut Vec::new()).unwrap();
     }
+    assert!(!cluster.log_of("c0").contains("an operator accepts"));
+    cluster.run("accept-loss --yes");
 }
 
 #[test]

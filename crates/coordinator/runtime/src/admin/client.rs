@@ -187,7 +187,7 @@ impl Client {
 
     /// Lets gated coordinators serve with the logs that they have. Returns their addresses.
     pub async fn accept_loss(&self) -> Result<Vec<String>, Error> {
-        let mut replies = self.ask_all(&AdminRequest::AcceptLoss);
+        let mut replies = self.ask_all(&AdminRequest::AcceptLoss(None));
         let deadline = Instant::now() + self.timeout;
         let (mut told, mut errors) = (Vec::new(), Vec::new());
         while let Ok(Some((nth, reply))) = timeout_at(deadline, replies.recv()).await {
@@ -297,7 +297,11 @@ impl Client {
                         connection = endpoint.connection.lock() => connection,
                         () = sender.closed() => return,
                     };
-                    let reply = endpoint.exchange(&mut connection, &run, &request).await;
+                    let mut reply = endpoint.exchange(&mut connection, &run, &request).await;
+                    while let Ok(Reply::Ticket(ticket)) = reply {
+                        let request = AdminRequest::AcceptLoss(Some(ticket));
+                        reply = endpoint.exchange(&mut connection, &run, &request).await;
+                    }
                     let _ = sender.try_send((nth, reply));
                 };
                 let _ = timeout(limit, asking).await;

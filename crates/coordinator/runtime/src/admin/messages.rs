@@ -50,7 +50,9 @@ pub(crate) enum AdminRequest {
     KnownLog,
     Catalog,
     Command(IssuedCommand),
-    AcceptLoss,
+    /// It takes effect only with the ticket that the coordinator has just given for its present wait.
+    /// Any other gets [`Reply::Ticket`].
+    AcceptLoss(Option<u64>),
     /// What this coordinator's disk holds. This and the next two make up [`Client::init`].
     Disk,
     /// A request that the coordinator passes on to its store.
@@ -75,6 +77,8 @@ pub(crate) enum Reply {
     Catalog(Catalog),
     Disk(DiskContents),
     Done,
+    /// The request must be sent again with this.
+    Ticket(u64),
     Refused(Refusal),
     /// Only the leader can answer, and this coordinator could not confirm that it leads.
     NotLeader,

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use spareline_consensus::Gated;
 use spareline_coordinator_core::machine::CommandId;
 use spareline_protocol::{Refusal, RefusalKind};
 use tokio::{sync::oneshot, time::Instant};
@@ -17,6 +18,8 @@ const REST_FACTOR: u32 = 20;
 /// An answer that seems to take long may have been interrupted by a pause of the whole process.
 /// Every command begins with a query, so a long rest would lock operators and launchers out.
 const REST_MAX: Duration = Duration::from_secs(2);
+/// A ticket has to last for one round trip. Its client has given up by this time.
+const TICKET_LIFETIME: Duration = Duration::from_secs(5);
 
 pub type Query = (Question, oneshot::Sender<Reply>);
 
@@ -34,6 +37,8 @@ pub struct AdminHandler {
     rest_until: Option<Instant>,
     pub commands: BTreeMap<CommandId, oneshot::Sender<Reply>>,
     commands_issued: u64,
+    /// The ticket for `accept-loss`, with the wait that it is for and the time at which it lapses.
+    ticket: Option<(u64, Gated, Instant)>,
 }
 
 pub struct LeadershipCheck {
@@ -68,6 +73,18 @@ impl AdminHandler {
         }
     }
 
+    /// Uses up the ticket for this wait, or returns the one that is needed. There is no log in which
+    /// to order `accept-loss`, so this is what keeps a late copy from accepting a later loss.
+    pub fn redeem(&mut self, shown: Option<u64>, wait: &Gated) -> Result<(), u64> {
+        let now = Instant::now();
+        self.ticket.take_if(|(_, its_wait, until)| its_wait != wait || now >= *until);
+        if self.ticket.take_if(|(ticket, ..)| Some(*ticket) == shown).is_some() {
+            return Ok(());
+        }
+        let fresh = || (rand::random(), wait.clone(), now + TICKET_LIFETIME);
+        Err(self.ticket.get_or_insert_with(fresh).0)
+    }
+
     pub fn next_command_id(&mut self) -> CommandId {
         self.commands_issued += 1;
         CommandId(self.commands_issued)
@@ -93,6 +110,21 @@ impl AdminHandler {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_ticket_serves_once_for_one_wait_and_not_for_long() {
+        let mut handler = AdminHandler::default();
+        let (wait, other) =
+            (Gated::TooFewLogs { absent: Vec::new() }, Gated::TooFewAnswers { absent: Vec::new() });
+        let ticket = handler.redeem(None, &wait).err();
+        assert!(handler.redeem(ticket, &other).is_err() && handler.redeem(ticket, &wait).is_err());
+        let ticket = handler.redeem(None, &wait).err();
+        handler.ticket.as_mut().unwrap().2 = Instant::now();
+        assert!(handler.redeem(ticket, &wait).is_err());
+        let ticket = handler.redeem(None, &wait).err();
+        handler.ticket.as_mut().unwrap().2 += Duration::from_secs(3600);
+        assert!(handler.redeem(ticket, &wait).is_ok() && handler.redeem(ticket, &wait).is_err());
+    }
 
     #[test]
     fn a_pause_in_the_middle_of_an_answer_does_not_put_off_the_next_for_long() {

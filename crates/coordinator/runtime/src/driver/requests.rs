@@ -72,7 +72,7 @@ impl Driver {
                 self.admin_handler.commands.insert(id, asker);
                 self.feed(Event::Command(id, issued)).await;
             }
-            AdminRequest::AcceptLoss => drop(asker.send(self.accept_loss().await)),
+            AdminRequest::AcceptLoss(ticket) => drop(asker.send(self.accept_loss(ticket).await)),
             AdminRequest::Disk => {
                 drop(asker.send(self.disk_contents().map_or_else(Reply::Refused, Reply::Disk)));
             }
@@ -85,7 +85,7 @@ impl Driver {
         }
     }
 
-    async fn accept_loss(&mut self) -> Reply {
+    async fn accept_loss(&mut self, ticket: Option<u64>) -> Reply {
         let gated =
             self.instance.as_ref().ok().and_then(|instance| instance.coordinator.replica().gated());
         let Some(gated) = gated.filter(|gated| gated.can_be_overridden()) else {
@@ -94,6 +94,9 @@ impl Driver {
                 "`spareline status` says what the run is waiting for",
             ));
         };
+        if let Err(ticket) = self.admin_handler.redeem(ticket, &gated) {
+            return Reply::Ticket(ticket);
+        }
         tracing::warn!(%gated, "an operator accepts that the log may have lost its end");
         self.feed(Event::AcceptLoss).await;
         Reply::Done
