@@ -37,7 +37,7 @@ resume=(--if-stopped --before-this-job)
 if [[ ${1:-} == --resume ]]; then
     shift
     # A requeue is not an operator's word.
-    ((${SLURM_RESTART_COUNT:-0} > 0)) || resume=()
+    ((${SLURM_RESTART_COUNT:-0} > 0)) || resume=(--before-this-job)
 fi
 (($# > 0)) || set -- examples/gpt.py
 # Runs that share a node must not share a folder on it.

@@ -110,3 +110,5 @@ def test_a_job_does_not_undo_a_stop_that_was_given_while_it_started(job, spareli
     (tmp_path / "spareline").chmod(0o755)
     assert job(f"{HOST} --steps 9") == 0
     assert steps_logged(tmp_path) == 5
+    assert job(f"{HOST} --steps 9", "--resume") == 0
+    assert steps_logged(tmp_path) == 5

@@ -87,12 +87,13 @@ def test_the_same_command_takes_back_a_stop_that_was_cut_short(cluster: Cluster)
     cluster.finish(130)
 
 
-def test_a_job_does_not_take_back_a_stop_that_came_while_it_started(cluster: Cluster):
+@pytest.mark.parametrize("flags", ["", "--resume"])
+def test_a_job_does_not_take_back_a_stop_that_came_while_it_started(cluster: Cluster, flags):
     cluster.launch("", script := write_script(cluster))
     cluster.train(groups=2)
     cluster.stop()
     (nodes := cluster.dir / "nodes.json").unlink()
-    cluster.launch("", script)
+    cluster.launch(flags, script)
     cluster.until("the coordinators ran", lambda: nodes.exists() and len(cluster.pids()) >= 3)
     cluster.launcher.send_signal(SIGSTOP)
     cluster.leader()

@@ -54,9 +54,9 @@ pub enum Command {
         /// is for a job script that a scheduler may start again
         #[arg(long, conflicts_with_all = ["new_settings", "wait"])]
         if_stopped: bool,
-        /// With --if-stopped, for a job that has started the coordinators itself: a stop that was
-        /// given since then stands
-        #[arg(long, requires = "if_stopped")]
+        /// For a job that has started the coordinators itself: a stop or a hold that was given since
+        /// then stands
+        #[arg(long, conflicts_with_all = ["new_settings", "wait"])]
         before_this_job: bool,
         #[command(flatten)]
         options: Options,
@@ -121,7 +121,7 @@ pub struct Options {
 }
 
 pub fn run(command: Command) -> anyhow::Result<Exit> {
-    use spareline_protocol::Command::{Hold, NewJob, Plan, Resume};
+    use spareline_protocol::Command::{Hold, Plan, Resume};
 
     runtime::block_on(async {
         match command {
@@ -137,7 +137,12 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                     verify_without_hosts(&options.cluster, to, None).await?;
                 }
                 // A run that has ended loads the checkpoint only when it resumes.
-                let was_halted = rewind(&options.cluster, to, options.wait).await? == State::Halted;
+                let client = options.cluster.client()?;
+                let state = client.current_status(Detail::Summary).await?.state;
+                client.command(Plan(PlanChange::Rewind { to: Step(to) })).await?;
+                let was_halted = state == State::Halted;
+                follow_rewind(&client, to, options.wait || was_halted || state == State::Stopped)
+                    .await?;
                 let is_loaded = |status: &Status| match status.state {
                     State::Halted => was_halted,
                     state => matches!(
@@ -153,11 +158,15 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                 let message = format!("the run will have {groups} groups after its next step");
                 options.send(Plan(PlanChange::Resize(groups)), &message, is_whole).await
             }
-            Command::Resume { before_this_job: true, options, .. } => {
-                announce_job(&options.cluster.client()?).await
-            }
-            Command::Resume { if_stopped: true, options, .. } => {
-                options.send(NewJob, "the next hosts may go on after a stop", |_| true).await
+            Command::Resume { if_stopped, before_this_job, options, .. }
+                if if_stopped || before_this_job =>
+            {
+                let client = options.cluster.client()?;
+                let Status { term, index, .. } = client.current_status(Detail::Summary).await?;
+                let began_at = LogId { term, index: if before_this_job { 0 } else { index } };
+                announce_job(&client, began_at, !if_stopped).await?;
+                eprintln!("the next hosts may go on, unless the run has been stopped meanwhile");
+                Ok(())
             }
             Command::Resume { new_settings, options, .. } => {
                 if new_settings {
@@ -215,14 +224,19 @@ impl Options {
     }
 }
 
-/// The job has started the coordinators, so a stop in the leader's term is younger, and stands.
-async fn announce_job(client: &Client) -> anyhow::Result<()> {
-    let term = client.current_status(Detail::Summary).await?.term;
-    match client.command_as_of(spareline_protocol::Command::NewJob, LogId { term, index: 0 }).await
-    {
-        Err(Error::Refused(why)) if why.kind == RefusalKind::Overtaken => Ok(()),
-        answer => Ok(answer?),
+/// Tells the leader of a job that began at this place in the log, and that `resumes` the run or only
+/// undoes a stop. What an operator has commanded since then stands.
+pub async fn announce_job(client: &Client, began_at: LogId, resumes: bool) -> Result<(), Error> {
+    use spareline_protocol::Command::{NewJob, Resume};
+
+    // The end of the last job's stop overtakes a `resume` too, if that job was killed before it.
+    for command in resumes.then_some(Resume).into_iter().chain([NewJob]) {
+        match client.command_as_of(command, began_at).await {
+            Err(Error::Refused(why)) if why.kind == RefusalKind::Overtaken => {}
+            answer => return answer.map(drop),
+        }
     }
+    Ok(())
 }
 
 async fn stop(options: &Options) -> anyhow::Result<()> {
@@ -268,16 +282,10 @@ async fn drain(options: &Options, host: String, force: bool) -> anyhow::Result<(
     }
 }
 
-/// Logs a rewind, and sees that the store records it. Returns the state that the run was in.
-pub async fn rewind(cluster: &Cluster, to: u64, waits: bool) -> anyhow::Result<State> {
-    let client = cluster.client()?;
-    let state = client.current_status(Detail::Summary).await?.state;
-    let has_ended = matches!(state, State::Stopped | State::Halted);
-    let change = PlanChange::Rewind { to: Step(to) };
-    client.command(spareline_protocol::Command::Plan(change)).await?;
+/// Sees that the store records a rewind that has been logged.
+pub async fn follow_rewind(client: &Client, to: u64, must_know: bool) -> anyhow::Result<()> {
     eprintln!("the run goes on from the state of step {to}");
-    wait_until_store_knows(&client, "the rewind is logged", waits || has_ended).await?;
-    Ok(state)
+    wait_until_store_knows(client, "the rewind is logged", must_know).await
 }
 
 /// Waits until the store has the latest rewind or loss. If it stays without, that is an error if it

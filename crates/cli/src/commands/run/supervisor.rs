@@ -13,7 +13,7 @@ use spareline_coordinator::{
 };
 use spareline_net::{Network, Role, Security};
 use spareline_node::{StopSignals, local::Port};
-use spareline_protocol::{Command, LogId, PlanChange, Refusal, RunSpec};
+use spareline_protocol::{Command, LogId, PlanChange, Refusal, RunSpec, Step};
 
 use super::{
     args::Args,
@@ -206,18 +206,14 @@ impl<'a> Supervisor<'a> {
         let is_accepted =
             self.status.state == State::Halted && self.folder.newly_accepts_divergence;
         let began_at = *self.began_at.get_or_insert(LogId { term: self.status.term, index: 0 });
-        let answer = if self.args.resume || is_accepted {
-            self.client.command(Command::Resume).await
-        } else {
-            if self.status.state == State::Stopped && self.status.is_finished {
-                eprintln!(
-                    "the run has finished; it trains on only with more steps, a changed script, \
-                     other arguments or --resume"
-                );
-            }
-            // A refusal means that an operator has steered the run since this job began, which stands.
-            self.client.command_as_of(Command::NewJob, began_at).await
-        };
+        let resumes = self.args.resume || is_accepted;
+        if !resumes && self.status.state == State::Stopped && self.status.is_finished {
+            eprintln!(
+                "the run has finished; it trains on only with more steps, a changed script, \
+                 other arguments or --resume"
+            );
+        }
+        let answer = steer::announce_job(&self.client, began_at, resumes).await;
         self.is_announced = !matches!(answer, Err(Error::Unavailable(_)));
     }
 
@@ -342,6 +338,8 @@ impl<'a> Supervisor<'a> {
 }
 
 /// Rewinds a run whose hosts have not started yet, or lets them bring new settings, and resumes it.
+///
+/// Each command counts as given right after the one before, so an operator's stop in between stands.
 async fn change_plan(
     cluster: Cluster,
     hosts_dir: PathBuf,
@@ -349,9 +347,10 @@ async fn change_plan(
     new_settings: bool,
 ) -> anyhow::Result<()> {
     let client = cluster.client()?.with_timeout(INIT_TIMEOUT);
+    let mut seen = LogId { term: client.current_status(Detail::Summary).await?.term, index: 0 };
     if let Some(to) = rewind_to {
         // A run that was killed has not ended, and only one that has can be rewound without hosts.
-        client.command(Command::Stop).await?;
+        seen = client.command_as_of(Command::StopNow, seen).await?;
         while !matches!(
             client.current_status(Detail::Summary).await?.state,
             State::Stopped | State::Halted
@@ -359,10 +358,12 @@ async fn change_plan(
             tokio::time::sleep(TICK).await;
         }
         verify_without_hosts(&cluster, to, Some(&hosts_dir)).await?;
-        steer::rewind(&cluster, to, false).await?;
+        seen =
+            client.command_as_of(Command::Plan(PlanChange::Rewind { to: Step(to) }), seen).await?;
+        steer::follow_rewind(&client, to, true).await?;
     }
     if new_settings {
-        client.command(Command::Plan(PlanChange::NewSettings)).await?;
+        seen = client.command_as_of(Command::Plan(PlanChange::NewSettings), seen).await?;
     }
-    Ok(client.command(Command::Resume).await?)
+    Ok(client.command_as_of(Command::Resume, seen).await.map(drop)?)
 }

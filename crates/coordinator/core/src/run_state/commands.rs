@@ -1,6 +1,6 @@
 //! Recognizes a repeated or delayed copy of a command.
 
-use spareline_protocol::{Command, IssuedCommand, Refusal, RefusalKind};
+use spareline_protocol::{Command, IssuedCommand, LogId, Refusal, RefusalKind};
 
 use super::{
     Change, Entry, RunState,
@@ -36,6 +36,12 @@ impl RunState {
             let hint = "look at `spareline status`, and give it again if it is still wanted";
             Err(Refusal::new(cause, hint).of_kind(RefusalKind::Overtaken))
         })
+    }
+
+    /// The entry that has answered this command, if there is one.
+    pub fn entry_of(&self, issued: &IssuedCommand) -> Option<LogId> {
+        let since = self.commands.latest.iter().rev().take_while(|it| it.log_id > issued.seen);
+        since.filter(|it| it.command == issued.command).last().map(|it| it.log_id)
     }
 
     pub(super) fn apply_command(

@@ -142,14 +142,15 @@ impl Client {
             tries_left -= 1;
             match self.issue(&command, None).await {
                 Err(Error::Refused(it)) if it.kind == RefusalKind::Overtaken && tries_left > 0 => {}
-                outcome => return outcome,
+                outcome => return outcome.map(drop),
             }
         }
     }
 
     /// Like [`Self::command`], for a command that counts as given at this place in the log. It is
     /// refused if it has been overtaken since, and takes effect once however often this is called.
-    pub async fn command_as_of(&self, command: Command, seen: LogId) -> Result<(), Error> {
+    /// Returns its own place, as of which a command that follows from it can be given.
+    pub async fn command_as_of(&self, command: Command, seen: LogId) -> Result<LogId, Error> {
         self.issue(&command, Some(seen)).await
     }
 
@@ -157,7 +158,7 @@ impl Client {
     ///
     /// The leader answers a rewind only when hosts have read its target, which may take minutes. So
     /// that command is repeated for as long as there is a leader.
-    async fn issue(&self, command: &Command, seen: Option<LogId>) -> Result<(), Error> {
+    async fn issue(&self, command: &Command, seen: Option<LogId>) -> Result<LogId, Error> {
         let is_rewind = matches!(command, Command::Plan(PlanChange::Rewind { .. }));
         let mut first = None;
         loop {
@@ -180,7 +181,8 @@ impl Client {
                     let doubt = "the command was sent, and may or may not take effect";
                     return Err(Error::Unavailable(format!("{doubt}: {why}")));
                 }
-                outcome => return outcome.map(drop),
+                Ok(Reply::Logged(log_id)) => return Ok(log_id),
+                outcome => return outcome.and(Err(unexpected())),
             }
         }
     }

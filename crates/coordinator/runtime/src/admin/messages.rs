@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use serde::{Deserialize, Serialize};
 use spareline_coordinator_core::run_state::{Catalog, SkippedBatch};
 use spareline_protocol::{
-    ConfigFile, GroupId, IssuedCommand, PlanEvent, Refusal, RefusalKind, RunId, Step,
+    ConfigFile, GroupId, IssuedCommand, LogId, PlanEvent, Refusal, RefusalKind, RunId, Step,
 };
 
 use crate::status::{Detail, Status};
@@ -77,6 +77,8 @@ pub(crate) enum Reply {
     Catalog(Catalog),
     Disk(DiskContents),
     Done,
+    /// The command has been obeyed, by this entry if it needed one.
+    Logged(LogId),
     /// The request must be sent again with this.
     Ticket(u64),
     Refused(Refusal),

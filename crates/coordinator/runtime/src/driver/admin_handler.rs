@@ -6,8 +6,8 @@ use std::{
 };
 
 use spareline_consensus::Gated;
-use spareline_coordinator_core::machine::CommandId;
-use spareline_protocol::{Refusal, RefusalKind};
+use spareline_coordinator_core::{machine::CommandId, run_state::RunState};
+use spareline_protocol::{IssuedCommand, Refusal, RefusalKind};
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{admin::messages::Reply, status::Detail};
@@ -35,7 +35,7 @@ pub struct AdminHandler {
     pub waiting: Vec<Query>,
     pub check: Option<LeadershipCheck>,
     rest_until: Option<Instant>,
-    pub commands: BTreeMap<CommandId, oneshot::Sender<Reply>>,
+    pub commands: BTreeMap<CommandId, (IssuedCommand, oneshot::Sender<Reply>)>,
     commands_issued: u64,
     /// The ticket for `accept-loss`, with the wait that it is for and the time at which it lapses.
     ticket: Option<(u64, Gated, Instant)>,
@@ -91,15 +91,21 @@ impl AdminHandler {
     }
 
     /// Answers a command. If its leader was deposed, the client is told to try the next leader.
-    pub fn settle(&mut self, id: CommandId, outcome: Result<(), Refusal>) {
+    pub fn settle(
+        &mut self,
+        id: CommandId,
+        outcome: Result<(), Refusal>,
+        run_state: Option<&RunState>,
+    ) {
+        let Some((issued, asker)) = self.commands.remove(&id) else { return };
         let reply = match outcome {
-            Ok(()) => Reply::Done,
+            Ok(()) => {
+                Reply::Logged(run_state.and_then(|it| it.entry_of(&issued)).unwrap_or(issued.seen))
+            }
             Err(refusal) if refusal.kind == RefusalKind::NotLeader => Reply::NotLeader,
             Err(refusal) => Reply::Refused(refusal),
         };
-        if let Some(asker) = self.commands.remove(&id) {
-            let _ = asker.send(reply);
-        }
+        let _ = asker.send(reply);
     }
 
     pub fn forget_commands(&mut self) {

@@ -74,7 +74,11 @@ impl Driver {
                     );
                 }
                 (Effect::Changed { .. } | Effect::Rejected { .. }, None) => {}
-                (Effect::Answer(id, outcome), _) => self.admin_handler.settle(id, outcome),
+                (Effect::Answer(id, outcome), _) => {
+                    let run_state =
+                        self.instance.as_ref().ok().and_then(|it| it.coordinator.run_state());
+                    self.admin_handler.settle(id, outcome, run_state);
+                }
             }
         }
         Ok(())

@@ -69,7 +69,7 @@ impl Driver {
                     tracing::info!(command = ?issued.command, "an operator gave a command");
                 }
                 let id = self.admin_handler.next_command_id();
-                self.admin_handler.commands.insert(id, asker);
+                self.admin_handler.commands.insert(id, (issued.clone(), asker));
                 self.feed(Event::Command(id, issued)).await;
             }
             AdminRequest::AcceptLoss(ticket) => drop(asker.send(self.accept_loss(ticket).await)),
