@@ -1,9 +1,17 @@
 //! Reads the file that describes a run: `run.toml`.
 
-use std::{env, fs, path::Path};
+use std::{
+    env, fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
 
+use serde_json::Value;
 use spareline_protocol::{ConfigFile, Refusal, RunSpec};
 use spareline_store::absolute_store;
+
+/// The list of nodes in a folder of `spareline run`.
+pub const NODES: &str = "nodes.json";
 
 /// A relative `store` is relative to the file, so it means one place wherever a command is run.
 pub fn read(path: &Path) -> Result<ConfigFile, Refusal> {
@@ -22,6 +30,21 @@ pub fn read(path: &Path) -> Result<ConfigFile, Refusal> {
         *store = resolve_store(store, folder)?;
     }
     Ok(file)
+}
+
+/// Where a folder of `spareline run` was when its nodes were last listed.
+pub fn former_path(path: &Path) -> Option<PathBuf> {
+    let nodes: Vec<Value> = serde_json::from_slice(&fs::read(path.join(NODES)).ok()?).ok()?;
+    Some(Path::new(nodes.first()?["dir"].as_str()?).ancestors().nth(2)?.into())
+}
+
+/// The folder that this file's was copied from, if that is still there and the copy has never run.
+pub fn original_of(file: &Path) -> Option<PathBuf> {
+    let file = file.canonicalize().ok()?;
+    let former = former_path(file.parent()?)?.canonicalize().ok()?;
+    // A folder that is mounted in two places is no copy.
+    let identity = |folder: &Path| folder.metadata().ok().map(|it| it.ino());
+    (former.join(NODES).exists() && identity(&former) != identity(file.parent()?)).then_some(former)
 }
 
 /// The spec with a relative `store` from a flag resolved against the working directory.

@@ -62,7 +62,15 @@ impl Cluster {
     /// A client for the coordinators' admin API.
     pub fn client(&self) -> Result<Client, Refusal> {
         let file = self.resolve()?;
-        let run = Addressee::of(&file);
+        let mut run = Addressee::of(&file);
+        // The copy has the original's ID and addresses, until `spareline run` first starts it.
+        if let Some(original) = self.config.as_deref().and_then(config::original_of) {
+            run.id = Some(format!(
+                "{} as copied from {}",
+                run.id.unwrap_or_default(),
+                original.display()
+            ));
+        }
         Ok(Client::new(file.coordinators.into_values().collect(), self.network()?).only_for(run))
     }
 

@@ -69,7 +69,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     let mut config = Config {
         name: node.name,
         dir: node.dir,
-        run_name_in_file: file.run.as_ref().map(|it| it.name.clone()),
+        spec_in_file: file.run.clone(),
         spec: spec.apply_to(file.run)?,
         coordinators: file.coordinators,
         listen,

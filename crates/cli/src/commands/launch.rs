@@ -93,7 +93,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     block_on(async {
         let mut signals = StopSignals::listen()?;
         let client = Client::for_launcher(coordinators.clone(), Network::new("launcher", security))
-            .only_for(Addressee::of(&file));
+            .only_for(Addressee::named_in(&file));
         let status = tokio::select! {
             status = first_status(&client) => status?,
             () = signals.next() => return Ok(Exit::Success),

@@ -319,7 +319,6 @@ fn a_late_copy_of_accept_loss_does_not_accept_a_later_loss() {
 }
 
 #[test]
-#[should_panic(expected = "storage-a8")]
 fn the_file_of_a_run_with_the_same_name_and_another_store_does_not_steer_this_one() {
     let mut cluster = with_store("store");
     cluster.start(&COORDINATORS);
@@ -327,7 +326,12 @@ fn the_file_of_a_run_with_the_same_name_and_another_store_does_not_steer_this_on
     cluster.until("a coordinator leads", |status| status.current);
     let file = fs::read_to_string(cluster.path("run.toml")).unwrap();
     fs::write(cluster.path("old.toml"), file.replace("'store'", "'old-store'")).unwrap();
-    assert!(!cluster.try_run("hold --config old.toml").status.success(), "storage-a8");
+    assert!(cluster.refusal("hold --config old.toml").contains("old-store"));
+    fs::write(cluster.path("seed.toml"), file.replace("[run]", "[run]\nseed = 99")).unwrap();
+    assert!(cluster.refusal("hold --config seed.toml").contains("the seed 99"));
+    // An operator's machine may have the run's store under another path.
+    std::os::unix::fs::symlink(cluster.path("store"), cluster.path("old-store")).unwrap();
+    cluster.run("hold --config old.toml");
 }
 
 #[test]

@@ -36,9 +36,9 @@ pub struct Config {
     pub dir: PathBuf,
     /// The run's settings. Those in the log take precedence once the run has begun.
     pub spec: RunSpec,
-    /// The run's name in the file that this coordinator was started with. A flag may have given the
-    /// run another, but an operator who has that file still means this run.
-    pub run_name_in_file: Option<String>,
+    /// The settings in the file that this coordinator was started with. Flags may have given the
+    /// run others, but an operator who has that file still means this run.
+    pub spec_in_file: Option<RunSpec>,
     /// Where each coordinator is reached, as `host:port` by name. This one is among them.
     pub coordinators: BTreeMap<String, String>,
     /// Where to listen, if not at this coordinator's own address.
@@ -102,7 +102,7 @@ impl Server {
         let (spec, dir) = (config.spec, folder.path().into());
         let mut driver = Driver::new(
             spec.clone(),
-            config.run_name_in_file,
+            config.spec_in_file,
             dir,
             peers.clone(),
             history,

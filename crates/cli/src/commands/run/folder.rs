@@ -20,10 +20,9 @@ use spareline_protocol::{ConfigFile, Refusal, RunId, RunSpec};
 use spareline_store::{Store, is_same_store};
 
 use super::Args;
-use crate::config;
+use crate::config::{self, NODES};
 
 const LOCK: &str = "run.lock";
-const NODES: &str = "nodes.json";
 const CONFIG: &str = "run.toml";
 /// A marker file that exists from the folder's creation until its run has begun. No host starts
 /// while it exists.
@@ -52,7 +51,7 @@ impl RunFolder {
         spareline_node::check_path(&given)?;
         let path = given.canonicalize().unwrap_or(given.clone());
         let mut before = saved_config(&path)?;
-        let former = former_path(&path).filter(|former| *former != path);
+        let former = config::former_path(&path).filter(|former| *former != path);
         // The first release wrote an absolute path even for a store inside the folder.
         if let Some(store) = before.run.as_mut().and_then(|spec| spec.store.as_mut())
             && inside(store, &path).is_none()
@@ -207,12 +206,6 @@ fn earlier_hosts(path: &Path) -> Vec<Value> {
         (host["pid"], host["alive"]) = (Value::Null, false.into());
     }
     nodes
-}
-
-/// Where the folder was when its nodes were last listed.
-fn former_path(path: &Path) -> Option<PathBuf> {
-    let nodes: Vec<Value> = serde_json::from_slice(&fs::read(path.join(NODES)).ok()?).ok()?;
-    Some(Path::new(nodes.first()?["dir"].as_str()?).ancestors().nth(2)?.into())
 }
 
 /// The store's path within the folder, if it is there.

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use spareline_coordinator_core::run_state::Catalog;
 use spareline_net::{Connection, DialError, Network, Purpose};
 use spareline_protocol::{Command, IssuedCommand, LogId, PlanChange, Refusal, RefusalKind};
+use spareline_store::Store;
 use tokio::{
     sync::{Mutex, mpsc},
     time::{Instant, sleep, timeout, timeout_at},
@@ -18,6 +19,7 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 const LEADER_GRACE: Duration = Duration::from_secs(1);
 /// A leader that takes longer than this has probably been replaced.
 const ATTEMPT: Duration = Duration::from_secs(3);
+const STORE_LOOK_MAX: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(50);
 /// Each time that a command is overtaken, another has got through, so this bounds only contention.
 const OVERTAKEN_MAX: u32 = 100;
@@ -322,9 +324,27 @@ impl Endpoint {
         self.exchange(&mut *self.connection.lock().await, run, request).await
     }
 
-    /// Sends a request and reads its reply. The connection is kept only after a complete exchange,
-    /// so a late reply is never taken for that of another request.
+    /// Sends a request and reads its reply. The sender's store is looked at only if the coordinator
+    /// does not know it by its location.
     async fn exchange(
+        &self,
+        kept: &mut Option<Connection>,
+        run: &Addressee,
+        request: &AdminRequest,
+    ) -> Result<Reply, Error> {
+        let reply = self.round_trip(kept, run, request).await;
+        if matches!(&reply, Err(Error::Refused(why)) if why.kind == RefusalKind::OtherRun)
+            && let Some(Ok(store)) = run.store.as_deref().map(Store::open)
+            && let Ok(Ok(stored_runs)) = timeout(STORE_LOOK_MAX, store.runs()).await
+        {
+            return self.round_trip(kept, &Addressee { stored_runs, ..run.clone() }, request).await;
+        }
+        reply
+    }
+
+    /// The connection is kept only after a complete exchange, so a late reply is never taken for
+    /// that of another request.
+    async fn round_trip(
         &self,
         kept: &mut Option<Connection>,
         run: &Addressee,

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use serde::{Deserialize, Serialize};
 use spareline_coordinator_core::run_state::{Catalog, SkippedBatch};
 use spareline_protocol::{
-    ConfigFile, GroupId, IssuedCommand, LogId, PlanEvent, Refusal, RefusalKind, RunId, Step,
+    ConfigFile, GroupId, IssuedCommand, LogId, PlanEvent, Refusal, RefusalKind, RunId, RunSpec,
+    Step,
 };
 
 use crate::status::{Detail, Status};
@@ -18,26 +19,68 @@ pub struct Addressee {
     pub name: Option<String>,
     /// The run's ID, as the status shows it.
     pub id: Option<String>,
+    /// The seed of a file without an ID, if it is not the default.
+    pub seed: Option<u64>,
+    /// The store of a file without an ID.
+    pub store: Option<String>,
+    /// The runs that the sender has found in that store, which it may reach under another path.
+    pub stored_runs: Vec<RunId>,
 }
 
 impl Addressee {
     /// The run that this file describes.
     pub fn of(file: &ConfigFile) -> Self {
-        Self { name: file.run.as_ref().map(|it| it.name.clone()), id: file.run_id.clone() }
+        let spec = file.run.as_ref().filter(|_| file.run_id.is_none());
+        Self {
+            seed: spec.map(|it| it.seed).filter(|&it| it != RunSpec::default().seed),
+            store: spec.and_then(|it| it.store.clone()),
+            ..Self::named_in(file)
+        }
+    }
+
+    /// The run that this file names. Hosts take all else from the log, so this is a launcher's.
+    pub fn named_in(file: &ConfigFile) -> Self {
+        let name = file.run.as_ref().map(|it| it.name.clone());
+        Self { name, id: file.run_id.clone(), ..Self::default() }
+    }
+
+    /// Forgets what a coordinator's own file or flags say too, although its log may say otherwise.
+    pub(crate) fn forget_shared(&mut self, spec: &RunSpec) {
+        self.name.take_if(|name| *name == spec.name);
+        self.seed.take_if(|seed| *seed == spec.seed);
+        self.store.take_if(|store| Some(&*store) == spec.store.as_ref());
     }
 
     /// Refuses if the coordinator's run, which has no ID until it has begun, is another.
-    pub(crate) fn check(&self, name: &str, id: Option<RunId>) -> Result<(), Refusal> {
-        let (meant, found) = match (&self.name, &self.id, id) {
-            (Some(meant), ..) if meant != name => (meant, name.to_owned()),
-            (_, Some(meant), Some(id)) if *meant != id.to_string() => (meant, id.to_string()),
-            _ => return Ok(()),
+    pub(crate) fn check(mut self, spec: &RunSpec, id: Option<RunId>) -> Result<(), Refusal> {
+        self.forget_shared(spec);
+        let hint = "nothing was changed; pass the file of the run that you mean as --config";
+        let refuse = |cause, hint| Err(Refusal::new(cause, hint).of_kind(RefusalKind::OtherRun));
+        let other = |meant, found| {
+            let cause = format!(
+                "this is meant for run {meant}, but the coordinators there have run {found}"
+            );
+            refuse(cause, hint.to_owned())
         };
-        Err(Refusal::new(
-            format!("this is meant for run {meant}, but the coordinators there have run {found}"),
-            "nothing was changed; pass the file of the run that you mean as --config",
-        )
-        .of_kind(RefusalKind::OtherRun))
+        let unlike = |what, id| {
+            let cause = format!(
+                "this is meant for a run with {what}, but the coordinators there have another"
+            );
+            refuse(cause, format!("{hint}, or write run_id = \"{id}\" at the top of this one"))
+        };
+        match (self, id) {
+            (Self { name: Some(meant), .. }, _) => other(meant, spec.name.clone()),
+            (Self { id: Some(meant), .. }, Some(id)) if meant != id.to_string() => {
+                other(meant, id.to_string())
+            }
+            (Self { seed: Some(seed), .. }, Some(id)) => unlike(format!("the seed {seed}"), id),
+            (Self { store: Some(store), stored_runs, .. }, Some(id))
+                if !stored_runs.contains(&id) =>
+            {
+                unlike(format!("the store {store}"), id)
+            }
+            _ => Ok(()),
+        }
     }
 }
 

@@ -43,7 +43,7 @@ const HAND_OVER_MAX: Duration = Duration::from_secs(2);
 
 pub struct Driver {
     spec: RunSpec,
-    run_name_in_file: Option<String>,
+    spec_in_file: Option<RunSpec>,
     dir: PathBuf,
     /// The store that the log named when it was opened.
     logged_store: Option<String>,
@@ -95,7 +95,7 @@ impl Instance {
 impl Driver {
     pub fn new(
         spec: RunSpec,
-        run_name_in_file: Option<String>,
+        spec_in_file: Option<RunSpec>,
         dir: PathBuf,
         peers: Arc<Peers>,
         history: History,
@@ -103,7 +103,7 @@ impl Driver {
     ) -> Result<Self, Refusal> {
         let mut driver = Self {
             spec,
-            run_name_in_file,
+            spec_in_file,
             dir,
             logged_store: None,
             former_stores: BTreeMap::new(),

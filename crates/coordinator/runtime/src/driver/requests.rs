@@ -42,8 +42,9 @@ impl Driver {
         }
         let run_state = self.instance.as_ref().ok().and_then(|it| it.coordinator.run_state());
         let spec = run_state.map_or(&self.spec, RunState::spec);
-        run.name.take_if(|name| self.run_name_in_file.as_ref() == Some(name));
-        if let Err(refusal) = run.check(&spec.name, run_state.map(RunState::run)) {
+        self.spec_in_file.iter().chain([&self.spec]).for_each(|it| run.forget_shared(it));
+        let id = run_state.map(RunState::run).or(self.peers.run.get().copied());
+        if let Err(refusal) = run.check(spec, id) {
             return drop(asker.send(Reply::Refused(refusal)));
         }
         match request {
