@@ -30,6 +30,8 @@ struct Place {
     folder: PathBuf,
     /// A rename keeps the folder's inode, and a copy gets another. It is 0 if it is not known.
     inode: u64,
+    /// The machine on which it was last used, if that is known.
+    machine: Option<String>,
     /// The store that the folder uses.
     store: Option<String>,
     /// The stores that it has left, which its log may still name.
@@ -95,6 +97,21 @@ fn inode_of(folder: &Path) -> u64 {
     fs::metadata(folder).map_or(0, |it| it.ino())
 }
 
+/// Machines may have the same name, or the same ID if they were made from one image.
+fn this_machine() -> String {
+    let id = fs::read_to_string("/etc/machine-id").unwrap_or_default();
+    // The ID is to be kept secret.
+    let tag = &blake3::hash(id.as_bytes()).to_hex()[..8];
+    format!("{} ({tag})", rustix::system::uname().nodename().to_string_lossy())
+}
+
+/// Whether the store is on the folder's file system. If that is shared, no other machine has a second
+/// folder at this path, and if it is not, no other machine has this store.
+fn is_beside(store: &str, folder: &Path) -> bool {
+    let device = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
+    device(Path::new(store.strip_prefix("file://").unwrap_or(store))) == device(folder)
+}
+
 /// Records that a coordinator's folder was last used at `former`, unless it has a record of its
 /// own. Those of the first release have none.
 pub fn assume_former_place(folder: &Path, former: &Path) -> io::Result<()> {
@@ -123,8 +140,17 @@ impl Place {
         if let Some(before) = before.filter(|_| self.folder != folder && !is_renamed) {
             self.originals.insert(self.folder.clone(), before.into());
         }
-        self.originals.remove(folder);
-        (self.folder, self.inode) = (folder.into(), inode);
+        // A volume or a shared file system keeps the inode from one machine to the next.
+        let here = this_machine();
+        let on = |machine: &str| PathBuf::from(format!("{machine}:{}", folder.display()));
+        if let Some(before) = before.filter(|_| self.folder == folder && self.inode != inode)
+            && let Some(machine) = self.machine.as_deref().filter(|&it| it != here)
+            && !is_beside(before, folder)
+        {
+            self.originals.insert(on(machine), before.into());
+        }
+        self.originals.retain(|original, _| original != folder && *original != on(&here));
+        (self.folder, self.inode, self.machine) = (folder.into(), inode, Some(here));
         let Some(store) = store else { return Ok(()) };
         let shared = self.originals.iter().find(|(_, its)| is_same_store(its, store));
         shared.map_or(Ok(()), |(original, _)| Err(shares_a_store(folder, original, store)))
@@ -262,6 +288,27 @@ mod tests {
             fs::remove_file(rig.path("a")).unwrap();
             assert_eq!(rig.start(name, "s").await, Ok(0), "{name}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_copy_at_the_same_path_on_another_machine_gets_no_store_that_both_reach() {
+        let rig = Rig::new().await;
+        let (folder, own) = (rig.path("a"), rig.path("s").display().to_string());
+        let shared = "s3://bucket/runs";
+        let arrives = async |store: &str, machine: &str, inode: u64, wanted: &str| {
+            let file = serde_json::json!({
+                "folder": folder, "inode": inode, "machine": machine, "store": store,
+            });
+            fs::write(folder.join(FILE), file.to_string()).unwrap();
+            settle(&folder, Some(wanted), Some((RUN, Some(store.into())))).await.is_ok()
+        };
+        let inode = inode_of(&folder);
+        assert!(!arrives(shared, "other", inode + 1, shared).await, "a copy");
+        assert!(arrives(shared, "other", inode, shared).await, "a volume that has moved");
+        assert!(arrives(shared, &this_machine(), inode + 1, shared).await, "a backup");
+        assert!(arrives(&own, "other", inode + 1, &own).await, "a copy with its store");
+        assert!(arrives(shared, "other", inode + 1, &own).await, "a copy with a new store");
+        assert!(check_place(&folder, Some(shared)).is_err(), "and with the old one again");
     }
 
     #[tokio::test]
