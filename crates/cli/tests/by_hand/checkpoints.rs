@@ -397,6 +397,12 @@ fn without_a_live_host_the_command_itself_looks_at_the_store() {
         assert!(said.contains("does not find it there"), "{said}");
     }
     fs::rename(dir.join("lost"), &saved).unwrap();
+    fs::rename(dir.join("store"), dir.join("lost")).unwrap();
+    for command in ["checkpoint save --durable", "stop --wait"] {
+        let said = output(dir, &format!("{command} --config run.toml"), 1);
+        assert!(said.contains("neither a host nor this command"), "{said}");
+    }
+    fs::rename(dir.join("lost"), dir.join("store")).unwrap();
     output(dir, "stop --config run.toml --wait", 0);
 }
 

@@ -17,7 +17,7 @@ pub fn has_no_live_host(status: &Status) -> bool {
     status.hosts.iter().all(|it| matches!(it.condition, Condition::Down | Condition::Left))
 }
 
-/// Fails if this process can read the store, and does not find the status's newest checkpoint there.
+/// Fails unless this process finds the status's newest checkpoint in the store.
 pub async fn confirm_store(cluster: &Cluster, status: &Status) -> anyhow::Result<()> {
     let in_file = cluster.resolve()?.run.and_then(|spec| spec.store);
     let location = in_file.or(status.checkpoints.store_location.clone());
@@ -33,10 +33,12 @@ pub async fn confirm_store(cluster: &Cluster, status: &Status) -> anyhow::Result
     let silent = |_| Err(StoreError::Unavailable("it does not answer".into()));
     match timeout(LOOK_MAX, look).await.unwrap_or_else(silent) {
         Ok(()) => {}
-        // Only the hosts need to be able to reach the store.
-        Err(StoreError::Unavailable(why)) => {
-            eprintln!("warning: neither a host nor this command can look at the store: {why}");
-        }
+        // A store that has been deleted cannot be told from one that is not mounted here.
+        Err(StoreError::Unavailable(why)) => bail!(
+            "the log lists step {step} in the store, but neither a host nor this command can look \
+             at it: {why}\n\nhint: keep the hosts' folders; repeat this where the store can be \
+             read, or start the hosts"
+        ),
         Err(error) => bail!(
             "the log lists step {step} in the store, but this command does not find it there: \
              {error}\n\nhint: keep the hosts' folders; mount the store here, or start the hosts \

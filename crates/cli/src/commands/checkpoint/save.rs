@@ -48,8 +48,12 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let saved = wait(&client, &args, status.step, &spinner).await;
     spinner.finish_and_clear();
     let saved = saved?;
-    if args.durable && has_no_live_host(&status) {
-        confirm_store(&args.cluster, &client.status(Detail::Summary).await?).await?;
+    if args.durable {
+        // The last host may have died before it had looked.
+        let after = client.current_status(Detail::Hosts).await?;
+        if has_no_live_host(&status) || has_no_live_host(&after) {
+            confirm_store(&args.cluster, &after).await?;
+        }
     }
     writeln!(io::stdout(), "{saved}")?;
     Ok(Exit::Success)
