@@ -573,7 +573,9 @@ impl World {
             self.run_until(secs(3), is_done)?;
         }
         self.demand("after the loss was accepted, a step", Duration::ZERO, has_stepped)?;
-        self.demand("the store's mark of the accepted loss", Duration::ZERO, is_marked)
+        self.demand("the store's mark of the accepted loss", Duration::ZERO, is_marked)?;
+        self.check_listed_after_loss();
+        self.verdict()
     }
 
     /// Runs `accept-loss` against every coordinator that asks for it.

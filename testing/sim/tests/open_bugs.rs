@@ -7,8 +7,8 @@ mod staging;
 
 use std::time::Duration;
 
-use spareline_coordinator_core::run_state::{Change, HostRecord, Role, Tier};
-use spareline_protocol::{Command, GroupId, NeedsGroup, PlanChange, StoredSumsMode};
+use spareline_coordinator_core::run_state::{Change, Tier};
+use spareline_protocol::{Command, GroupId, NeedsGroup, StoredSumsMode};
 use spareline_sim::{Detail, Determinism, Disk, Fault, Flaw, Node, Rule, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 

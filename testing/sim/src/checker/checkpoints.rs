@@ -29,7 +29,9 @@ impl World {
         let proposed_at = |log_id| log.proposals.get(&log_id).map(|it| it.at);
         let is_overtaken =
             |&tip: &LogId| !log.is_current(tip) && proposed_at(tip) > proposed_at(log_id);
-        let is_from_backup = log.tips.len() > 1 && !is_recent || log.tips.iter().any(is_overtaken);
+        // No leader may drop such an entry, so `check_listed_after_loss` demands a label instead.
+        let is_from_backup = log.tips.len() > 1 && !is_recent
+            || log.is_loss_accepted && log.tips.iter().any(is_overtaken);
         for shard in &shards {
             let on_any_host = (*shard, Node(0))..=(*shard, Node(usize::MAX));
             if self.checker.copies.range(on_any_host).count() < 2 && !is_from_backup {
@@ -64,6 +66,23 @@ impl World {
         };
         let may_be_pinned = !self.checker.orders.is_unpinning(step);
         self.write_ledger(|ledger, spec| ledger.confirm(spec, confirmed, may_be_pinned));
+    }
+
+    /// After `accept-loss`, the log vouches for no files that the lost commits had removed.
+    pub(crate) fn check_listed_after_loss(&mut self) {
+        let Some(catalog) = self.run_state().map(RunState::catalog) else { return };
+        let is_on_a_disk =
+            |placed: &PlacedShard| self.hosts.iter().any(|host| host.disk.lists(&placed.shard));
+        let is_gone = |it: &&Checkpoint| {
+            let [unseen_on_disks, unseen_in_store] = it.is_unseen();
+            it.on_disks && !unseen_on_disks && !it.shards.iter().all(is_on_a_disk)
+                || it.is_durable() && !unseen_in_store && !self.store.manifests.contains(&it.step)
+        };
+        let is_older = |it: &&Checkpoint| Some(it.log_id) < catalog.latest_loss();
+        let gone = catalog.iter().filter(is_older).find(is_gone).map(|it| it.step);
+        if let Some(step) = gone {
+            self.breach(Rule::Checkpoint, format!("checkpoint {step} is listed, but is gone"));
+        }
     }
 
     pub(super) fn state_of(&self, shards: &[Shard]) -> Vec<Slice> {

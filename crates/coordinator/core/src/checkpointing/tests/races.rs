@@ -298,6 +298,22 @@ fn a_record_that_was_written_is_proposed_only_while_it_is_the_latest() {
 }
 
 #[test]
+fn after_an_accepted_loss_a_tier_counts_again_once_hosts_have_seen_the_checkpoint_there() {
+    let mut rig = Rig::new(2, 1);
+    rig.run_to(25);
+    rig.wait(5);
+    let gone = rig.first_shard(10).shard;
+    rig.shard_stores.iter_mut().for_each(|it| _ = it.shards.remove(&gone));
+    rig.wait(1);
+    let (step, log_id) = (Step(26), Default::default());
+    rig.catalog.note_divergence(Divergence { step, log_id, is_loss: true, kept: Vec::new() });
+    let unseen = |rig: &Rig| [10, 20].map(|it| rig.catalog.get(Step(it)).unwrap().is_unseen());
+    assert_eq!(unseen(&rig), [[true, true]; 2]);
+    rig.wait(5);
+    assert_eq!(unseen(&rig), [[true, false], [false, false]]);
+}
+
+#[test]
 fn removing_an_old_shard_does_not_forget_which_file_a_host_has_just_saved() {
     let mut rig = Rig::new(2, 1);
     rig.run_to(25);
