@@ -247,7 +247,10 @@ async fn stop(options: &Options) -> anyhow::Result<()> {
     if options.wait {
         let status = options.watch(|status| status.state == State::Stopped).await?;
         check_saved(&status)?;
-        if must_look {
+        if must_look
+            || status.checkpoints.is_store_unchecked
+            || status.checkpoints.is_confirming_store
+        {
             confirm_store(&options.cluster, &status).await?;
         }
         eprintln!("{}: {}", status.state, status.summary);

@@ -49,9 +49,8 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     spinner.finish_and_clear();
     let saved = saved?;
     if args.durable {
-        // The last host may have died before it had looked.
-        let after = client.current_status(Detail::Hosts).await?;
-        if has_no_live_host(&status) || has_no_live_host(&after) {
+        let after = client.status(Detail::Summary).await?;
+        if has_no_live_host(&status) || after.checkpoints.is_store_unchecked {
             confirm_store(&args.cluster, &after).await?;
         }
     }

@@ -16,6 +16,7 @@ impl CheckpointManager {
         let pinned = cluster.catalog.in_tier(Tier::Disks).filter(|it| it.is_pinned);
         self.unconfirmed
             .extend(pinned.filter(|it| it.is_durable()).map(|it| it.step).chain(newest));
+        self.is_store_unchecked = false;
         // An answer that is on its way may be older than the question.
         self.jobs.cancel(|_, job| matches!(job, Job::Confirm(_)));
     }
@@ -23,6 +24,11 @@ impl CheckpointManager {
     /// Whether the catalog may still list a checkpoint as durable that hosts do not find.
     pub fn is_confirming(&self) -> bool {
         !self.unconfirmed.is_empty() || self.proposals.is_doubting()
+    }
+
+    /// Whether the last host went away before it had looked at the store.
+    pub fn is_store_unchecked(&self) -> bool {
+        self.is_store_unchecked
     }
 
     /// Has hosts look for the checkpoints that the commits of an accepted loss may have removed.
@@ -44,8 +50,11 @@ impl CheckpointManager {
         self.seek_unseen(cluster);
         let durable = |step: &Step| cluster.catalog.get(*step).filter(|it| it.is_durable());
         // A stop must not wait for hosts that are gone.
-        let has_hosts = || cluster.living().next().is_some();
-        self.unconfirmed.retain(|step| durable(step).is_some() && has_hosts());
+        if !self.unconfirmed.is_empty() && cluster.living().next().is_none() {
+            self.unconfirmed.clear();
+            self.is_store_unchecked = true;
+        }
+        self.unconfirmed.retain(|step| durable(step).is_some());
         if let Some(checkpoint) = self.unconfirmed.last().and_then(durable)
             && self.store.may_try(now)
             && !self.jobs.iter().any(|(_, job)| matches!(job, Job::Confirm(_)))

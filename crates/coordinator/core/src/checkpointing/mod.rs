@@ -96,6 +96,7 @@ pub struct CheckpointManager {
     swept: Vec<Step>,
     /// The durable checkpoints that a host has yet to look for in the store.
     unconfirmed: BTreeSet<Step>,
+    is_store_unchecked: bool,
     progress: SaveProgress,
     /// Steps for which the store has a checkpoint that the log does not know.
     occupied: BTreeSet<Step>,
@@ -153,6 +154,7 @@ impl CheckpointManager {
             store: StoreHealth::default(),
             swept: Vec::new(),
             unconfirmed: BTreeSet::new(),
+            is_store_unchecked: false,
             progress: SaveProgress::default(),
             occupied: BTreeSet::new(),
             search: None,

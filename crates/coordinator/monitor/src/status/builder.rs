@@ -93,6 +93,8 @@ impl StatusBuilder<'_> {
                 spec.store.is_some() && leader.is_some_and(|it| it.has_unlogged_loss(run_state));
             status.checkpoints.is_confirming_store =
                 leader.is_some_and(|it| it.checkpoint_manager().is_confirming());
+            status.checkpoints.is_store_unchecked =
+                leader.is_some_and(|it| it.checkpoint_manager().is_store_unchecked());
             status.script_error = leader.and_then(|it| it.recurring_script_error(run_state));
             if let Some((leader, (_, now))) = leader.zip(self.coordinator.ok()) {
                 status.end = leader.run_end(now, run_state);
@@ -266,6 +268,15 @@ impl StatusBuilder<'_> {
         if status.checkpoints.is_store_outdated {
             warnings.push(Checkpoints::STORE_OUTDATED.into());
         }
+        warnings.extend(run_state.catalog().iter().rfind(|it| !it.unseen_in.is_empty()).map(
+            |it| {
+                format!(
+                    "the commits that were given up may have removed checkpoint {}; \
+                 `spareline checkpoint list` shows what has been found since",
+                    it.step
+                )
+            },
+        ));
         warnings.extend(status.script_error.clone());
         let replayed = run_state.catalog().divergences().iter().rfind(|it| !it.is_loss);
         if let Some(step) = replayed.map(|it| it.step) {
@@ -343,6 +354,7 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
         is_store_outdated: run_state.spec().store.is_some()
             && run_state.catalog().record() == RecordState::Outdated,
         is_confirming_store: false,
+        is_store_unchecked: false,
         store_location: run_state.spec().store.clone(),
         pinned_only_on_disks: (run_state.catalog().in_tier(run_state::Tier::Disks))
             .filter(|it| it.is_pinned && !it.is_durable() && run_state.spec().store.is_some())

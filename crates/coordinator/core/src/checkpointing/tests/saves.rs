@@ -416,3 +416,17 @@ fn a_store_that_is_absent_at_a_stop_does_not_have_the_last_step() {
     rig.wait(3);
     assert!(rig.ask(|manager, _, cluster| manager.is_saved(cluster)));
 }
+
+#[test]
+fn a_look_at_the_store_that_the_hosts_do_not_live_to_make_is_not_taken_as_made() {
+    let mut rig = Rig::new(2, 1);
+    rig.run_to(15);
+    for (dead, is_unchecked) in [(0..0, false), (0..2, true)] {
+        rig.wait(5);
+        rig.ask(|manager, _, cluster| manager.confirm_store(cluster));
+        rig.kill(dead);
+        rig.wait(5);
+        assert!(!rig.checkpoint_manager.is_confirming());
+        assert_eq!(rig.checkpoint_manager.is_store_unchecked(), is_unchecked);
+    }
+}
