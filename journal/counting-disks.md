@@ -144,5 +144,4 @@ that ignores a host that has seen more.
 ## What is not covered
 
 - More than M old disks, when nobody who knows of the lost commits can be reached.
-- A mark from a branch that was lost more than 256 terms ago is taken to be in the log.
 - Two machines under one name, a running process that is set back in time, and nodes that lie.

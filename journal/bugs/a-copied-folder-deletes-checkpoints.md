@@ -31,4 +31,4 @@ unless it names another store.
 The new tests are `a_folder_that_has_left_a_link_behind_is_no_copy` and `test_a_folder_from_another_file_system_keeps_its_store_on_an_operators_word`, and the earlier ones have new steps.
 A copy at the same path, and one that only 51cc3b88 has served, have nothing that tells them from a backup or from the original, so they stay as they are. S3, Slurm and Kubernetes were only read.
 
-**Still open.** storage-a9: a copy that was put at the original's path trained on, and removed both of the original's checkpoints from the store. That is [a limit](../../docs/GUARANTEES.md#what-is-not-caught).
+A copy at the same path has [its own page](a-copy-on-another-machine-shares-the-store.md).

@@ -24,5 +24,4 @@ either order is then right. That was wrong for a launcher's announcement, which 
 Both are now refused, and `a_late_command_does_not_discard_what_a_later_one_has_kept` failed before. The assertions about repeated rewinds are back, in `a_rewind_is_made_once_and_not_after_another_that_its_sender_had_not_seen`.
 The changed order in `refusals.rs` has the same three answers, of which one now waits for its log entry. `accept-loss` was only read, and is still not fenced.
 
-**Still open.** commands-a3: the bytes of an `accept-loss` that had been refused were sent again once a loss had appeared, and the coordinator accepted that loss.
-`a_late_copy_of_accept_loss_does_not_accept_a_later_loss` is expected to fail. The request could name the wait that its sender saw.
+`accept-loss` has since been [fenced too](a-late-accept-loss-accepts-a-later-loss.md).

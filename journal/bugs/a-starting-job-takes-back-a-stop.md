@@ -10,4 +10,4 @@ Ids: commands-a1.
 
 **Tests.** `test_a_job_does_not_take_back_a_stop_that_came_while_it_started`, which trained for thousands of steps without the fix.
 
-**Cost.** None. `spareline run --resume` and `spareline resume --if-stopped` are an operator's commands, and still count from when they are sent.
+**Cost.** None. `--resume` and `resume --if-stopped` were [fixed later](a-job-with-resume-takes-back-a-stop.md).

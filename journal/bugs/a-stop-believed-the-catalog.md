@@ -17,6 +17,6 @@ and removes a manifest that has lost them. An export syncs its folder, a new sto
 **Cost.** A new job, two new fields in the status, and one more listing for each upload. A stop takes a few more requests to the store, and the uploads of its pins. If the store is down,
 it now waits for `final_save_s` and fails even if the last step was stored earlier. A write that lands after the run has stopped stays until it resumes.
 
-**Attack.** With every host dead and the checkpoint removed from the store, `save --durable` still exited 0, and a stop looked no further (storage-a6). Both commands now look for it themselves, and only warn if they cannot
+**Attack.** With every host dead and the checkpoint removed from the store, `save --durable` still exited 0, and a stop looked no further (storage-a6). Both commands now look for it themselves, and [fail](a-deleted-store-passes-for-durable.md) if they cannot
 open the store: `without_a_live_host_the_command_itself_looks_at_the_store`. A host that could not list its shards at its start never tried again (storage-a7), and now does:
 `shards_that_cannot_be_listed_at_the_start_are_found_later`. `a_manifest_that_lands_after_its_shards_were_swept_is_taken_back` tests the second check in `publish`. Each of the three fails without its fix. The syncs still have no test.

@@ -25,4 +25,4 @@ and the spare drops its state at the next commit, so it stays. Resizes of real p
 The simulator believed the log's list of hosts that are gone, and now fails if that names a host which has long run undisturbed. 3,000 seeds and 255 with long steps pass with that. The rig judges absence by its own clock, and the simulator is right
 not to bind ranks to domains that no host has named. The audit's excuse now has a test, `copies_share_a_domain_only_once_every_other_has_long_been_away`. It allows 29 s for a host with a slot too, for which only the rig checks the full minute.
 
-**Still open.** known-47: `after_accept_loss_no_checkpoint_is_listed_that_the_lost_commits_removed` is expected to fail.
+The rest of known-47 has [its own page](a-lost-branch-removes-listed-checkpoints.md).

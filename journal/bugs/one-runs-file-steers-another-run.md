@@ -16,4 +16,4 @@ A command also carries the ID from the status that preceded it, so a late copy c
 
 **Attack.** The code was read, and the original case was run again. Nothing new was found.
 
-**Still open.** storage-a8: `the_file_of_a_run_with_the_same_name_and_another_store_does_not_steer_this_one` is expected to fail. Equal files are [a limit](../../docs/GUARANTEES.md#what-is-not-caught).
+Files of the same name have [their own page](a-file-of-the-same-name-steers-another-run.md).

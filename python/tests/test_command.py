@@ -148,6 +148,19 @@ def test_bad_input_gets_a_hint(tmp_path, options, cause):
     assert "hint:" in done.stderr
 
 
+def test_the_file_in_a_copied_folder_does_not_steer_the_original(cluster: Cluster):
+    cluster.start("--groups 2 --coordinators 1")
+    cluster.train(groups=2)
+    (copy := cluster.out / "copy").mkdir()
+    for name in ("run.toml", "nodes.json"):
+        shutil.copy(cluster.dir / name, copy)
+    hold = [SPARELINE, "hold", "--config", copy / "run.toml"]
+    assert "as copied from" in subprocess.run(hold, capture_output=True, text=True).stderr
+    # The file alone is only a way to reach the run.
+    (copy / "nodes.json").unlink()
+    subprocess.run(hold, check=True)
+
+
 def test_a_copy_of_the_folder_leaves_the_originals_store_alone(cluster: Cluster):
     cluster.start("--groups 2 --coordinators 1")
     cluster.train(groups=2)

@@ -87,19 +87,21 @@ def test_the_same_command_takes_back_a_stop_that_was_cut_short(cluster: Cluster)
     cluster.finish(130)
 
 
-@pytest.mark.parametrize("flags", ["", "--resume"])
+@pytest.mark.parametrize("flags", ["", "--resume", "--rewind-to {}"])
 def test_a_job_does_not_take_back_a_stop_that_came_while_it_started(cluster: Cluster, flags):
     cluster.launch("", script := write_script(cluster))
     cluster.train(groups=2)
     cluster.stop()
     (nodes := cluster.dir / "nodes.json").unlink()
-    cluster.launch(flags, script)
+    cluster.launch(flags.format(len(cluster.log())), script)
     cluster.until("the coordinators ran", lambda: nodes.exists() and len(cluster.pids()) >= 3)
     cluster.launcher.send_signal(SIGSTOP)
     cluster.leader()
     cluster.command("stop")
     cluster.launcher.send_signal(SIGCONT)
-    cluster.finish()
+    # A rewind that the stop has overtaken is refused.
+    is_refused = cluster.launcher.wait(PATIENCE_S) != 0
+    assert not is_refused or ("--rewind-to" in flags and "steered otherwise" in cluster.output())
 
 
 @pytest.mark.parametrize("has_launcher", [False, True])

@@ -1,0 +1,16 @@
+# A copy at the same path on another machine used the original's store
+
+Ids: storage-a9.
+
+**How it showed.** A copy that was put at the original's path trained on, and removed the original's checkpoints from the store.
+
+**Cause.** A folder counted as a copy only if its path had changed.
+
+**Fix.** `place.json` also records the machine. Another inode on another machine is a copy, and is refused the original's store. A volume or a shared file system keeps the inode, so Kubernetes and Slurm may still move a coordinator. A store on the folder's own file system has been copied with it, and is allowed.
+
+**Tests.** `a_copy_at_the_same_path_on_another_machine_gets_no_store_that_both_reach`. It writes the other machine's record by hand, and no second machine was used.
+
+**Cost.** A backup that is restored on another machine needs an operator's word if its store is elsewhere. So does a job on other nodes, if its shared file system does not keep inodes.
+
+**What no fix can catch.** A clone of a disk has the same bytes and inodes as a volume that has moved. A copy in the original's own place has those of a restored backup. A fence in the store cannot help,
+because the original is at rest and has written nothing that the copy lacks. Both must go on as the run itself would, which includes retention. The first to publish a checkpoint makes the store veto the other's log.
