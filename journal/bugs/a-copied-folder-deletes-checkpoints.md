@@ -16,7 +16,7 @@ copied from. A new location that has the run is logged before the coordinator ac
 
 **Cost.** A list of jobs has one more field. A move to another file system needs an operator's word if the store is outside the folder. A relative
 `store` in a file used to be relative to the working directory; a stopped run that relied on that is refused until its file names the place.
-A copy at the same path on another machine is not noticed. Nor is a copy of coordinators' folders that were started by hand, and only ever by 51cc3b88,
+A copy of coordinators' folders that were started by hand, and only ever by 51cc3b88, is not noticed
 unless it names another store.
 
 **Attack.** Copies and moves were tried on real processes, and five things broke. Each is fixed, and has a test.

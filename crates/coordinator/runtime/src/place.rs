@@ -112,6 +112,12 @@ fn is_beside(store: &str, folder: &Path) -> bool {
     device(Path::new(store.strip_prefix("file://").unwrap_or(store))) == device(folder)
 }
 
+/// Whether every machine sees the same inode numbers on a file system of this type.
+fn keeps_inodes(kind: u32) -> bool {
+    // FUSE, 9P, CIFS and SMB2 may make them up anew in each mount.
+    ![0x6573_5546, 0x0102_1997, 0xff53_4d42, 0xfe53_4d42].contains(&kind)
+}
+
 /// Records that a coordinator's folder was last used at `former`, unless it has a record of its
 /// own. Those of the first release have none.
 pub fn assume_former_place(folder: &Path, former: &Path) -> io::Result<()> {
@@ -140,12 +146,13 @@ impl Place {
         if let Some(before) = before.filter(|_| self.folder != folder && !is_renamed) {
             self.originals.insert(self.folder.clone(), before.into());
         }
-        // A volume or a shared file system keeps the inode from one machine to the next.
+        // A volume keeps the inode from one machine to the next, as do most shared file systems.
         let here = this_machine();
         let on = |machine: &str| PathBuf::from(format!("{machine}:{}", folder.display()));
         if let Some(before) = before.filter(|_| self.folder == folder && self.inode != inode)
             && let Some(machine) = self.machine.as_deref().filter(|&it| it != here)
             && !is_beside(before, folder)
+            && rustix::fs::statfs(folder).ok().is_none_or(|it| keeps_inodes(it.f_type as u32))
         {
             self.originals.insert(on(machine), before.into());
         }
@@ -309,6 +316,12 @@ mod tests {
         assert!(arrives(&own, "other", inode + 1, &own).await, "a copy with its store");
         assert!(arrives(shared, "other", inode + 1, &own).await, "a copy with a new store");
         assert!(check_place(&folder, Some(shared)).is_err(), "and with the old one again");
+    }
+
+    #[test]
+    fn only_a_file_system_that_keeps_inodes_can_show_a_copy() {
+        let (ext4, nfs, lustre, fuse) = (0xef53, 0x6969, 0x0bd0_0bd0, 0x6573_5546);
+        assert_eq!([ext4, nfs, lustre, fuse].map(keeps_inodes), [true, true, true, false]);
     }
 
     #[tokio::test]
