@@ -12,3 +12,6 @@ A command notices that its folder is a copy from the paths in `nodes.json`, and 
 **Tests.** `the_file_of_a_run_with_the_same_name_and_another_store_does_not_steer_this_one` was an expected failure, and has more steps. `test_the_file_in_a_copied_folder_does_not_steer_the_original` is new.
 
 **Cost.** The protocol changes. A file with a relative store that is copied to a machine without that store needs `run_id`, which the refusal gives. Two runs whose files are equal send equal requests, so nothing can tell those apart.
+
+**Attack.** `spareline launch` sent only the name and the ID, so with such a file, or a copied folder's, it started hosts for the other run (checkpoints-a2). It now checks as a command does, once, before it starts a host.
+A store that is missing or has no run does not count, because a launcher's file need not follow a move of the store. Both tests have new steps.

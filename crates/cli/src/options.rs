@@ -62,7 +62,13 @@ impl Cluster {
     /// A client for the coordinators' admin API.
     pub fn client(&self) -> Result<Client, Refusal> {
         let file = self.resolve()?;
-        let mut run = Addressee::of(&file);
+        let run = self.addressee(&file);
+        Ok(Client::new(file.coordinators.into_values().collect(), self.network()?).only_for(run))
+    }
+
+    /// The run that is meant by `file`, which is what [`Self::resolve`] gives.
+    pub fn addressee(&self, file: &ConfigFile) -> Addressee {
+        let mut run = Addressee::of(file);
         // The copy has the original's ID and addresses, until `spareline run` first starts it.
         if let Some(original) = self.config.as_deref().and_then(config::original_of) {
             run.id = Some(format!(
@@ -71,7 +77,7 @@ impl Cluster {
                 original.display()
             ));
         }
-        Ok(Client::new(file.coordinators.into_values().collect(), self.network()?).only_for(run))
+        run
     }
 
     /// The network through which an operator reaches any node.

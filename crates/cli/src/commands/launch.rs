@@ -16,8 +16,9 @@ use spareline_coordinator::{
 };
 use spareline_net::{Network, Role, Security};
 use spareline_node::{StopSignals, launch_time, local::Port};
-use spareline_protocol::{Refusal, Timeouts};
-use tokio::sync::mpsc;
+use spareline_protocol::{Refusal, RefusalKind, Timeouts};
+use spareline_store::Store;
+use tokio::{sync::mpsc, time::timeout};
 
 use crate::{
     exit::Exit,
@@ -95,7 +96,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         let client = Client::for_launcher(coordinators.clone(), Network::new("launcher", security))
             .only_for(Addressee::named_in(&file));
         let status = tokio::select! {
-            status = first_status(&client) => status?,
+            status = status_of(&client, args.cluster.addressee(&file)) => status?,
             () = signals.next() => return Ok(Exit::Success),
         };
         let mut script = args.script(coordinators, &status)?;
@@ -105,6 +106,26 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         let machine = Machine::new(hosts, client.clone(), args.show_stderr);
         supervise(machine, &client.with_timeout(STATUS_TIMEOUT), signals).await
     })
+}
+
+/// The first status, unless the coordinators have another run than this one.
+///
+/// Hosts take the store from the log, so a launcher's file may name one that has since been moved.
+/// Only a store that has other runs shows that the file is another's.
+async fn status_of(client: &Client, mut run: Addressee) -> Result<Status, Error> {
+    let outcome = first_status(&client.clone().only_for(run.clone())).await;
+    if matches!(&outcome, Err(Error::Refused(why)) if why.kind == RefusalKind::OtherRun)
+        && let Some(store) = run.store.take()
+        && !has_runs(&store).await
+    {
+        return first_status(&client.clone().only_for(run)).await;
+    }
+    outcome
+}
+
+async fn has_runs(store: &str) -> bool {
+    let Ok(store) = Store::open(store) else { return false };
+    matches!(timeout(STATUS_TIMEOUT, store.runs()).await, Ok(Ok(runs)) if !runs.is_empty())
 }
 
 /// The hosts' environment depends on the shape of the run, which any coordinator knows.

@@ -329,6 +329,16 @@ fn the_file_of_a_run_with_the_same_name_and_another_store_does_not_steer_this_on
     assert!(cluster.refusal("hold --config old.toml").contains("old-store"));
     fs::write(cluster.path("seed.toml"), file.replace("[run]", "[run]\nseed = 99")).unwrap();
     assert!(cluster.refusal("hold --config seed.toml").contains("the seed 99"));
+    // A launcher's store may have been moved, so it counts only if it has other runs.
+    let launch = |file: &str| format!("launch --config {file} --dir hosts --no-python touch ran");
+    assert!(cluster.refusal(&launch("seed.toml")).contains("the seed 99"));
+    fs::create_dir_all(cluster.path("old-store/00000000000000ab")).unwrap();
+    assert!(cluster.refusal(&launch("old.toml")).contains("old-store"));
+    fs::remove_dir_all(cluster.path("old-store")).unwrap();
+    let mut launcher = cluster.command(&launch("old.toml")).stderr(Stdio::null()).spawn().unwrap();
+    eventually("a host starts", || cluster.path("ran").exists().then_some(()));
+    launcher.kill().unwrap();
+    launcher.wait().unwrap();
     // An operator's machine may have the run's store under another path.
     std::os::unix::fs::symlink(cluster.path("store"), cluster.path("old-store")).unwrap();
     cluster.run("hold --config old.toml");

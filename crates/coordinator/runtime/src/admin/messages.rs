@@ -38,7 +38,7 @@ impl Addressee {
         }
     }
 
-    /// The run that this file names. Hosts take all else from the log, so this is a launcher's.
+    /// The run that this file names, whatever its seed and store.
     pub fn named_in(file: &ConfigFile) -> Self {
         let name = file.run.as_ref().map(|it| it.name.clone());
         Self { name, id: file.run_id.clone(), ..Self::default() }
