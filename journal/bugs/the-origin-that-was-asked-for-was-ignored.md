@@ -11,3 +11,11 @@ Ids: storage-8.
 **Tests.** `flags_that_ask_for_another_origin_are_refused`.
 
 **Cost.** A coordinator's answer to `init` has one more field. A corrected flag needs a new folder.
+
+**Attack.** Two things broke on real processes, both with status 0.
+
+- checkpoints-a3: coordinators that were killed right after `init`, and restarted without `--from-store`, began the run from random weights. No log had the origin yet.
+- checkpoints-a4: if `spareline run` had begun the run and not yet noted that, the next attempt's `--from-step` was ignored. The marker file was put back by hand to get there.
+
+A coordinator now writes its origin to `begun.json` before it takes the run's ID, and both follow that file. The tests are `a_coordinator_keeps_the_origin_that_init_has_found_before_any_log_has_it` and
+`test_an_attempt_that_was_killed_just_after_init_binds_the_origin`.

@@ -1,5 +1,6 @@
 """`spareline run` from start to end, and the ways in which it can end."""
 
+import json
 import os
 import shlex
 import shutil
@@ -156,9 +157,26 @@ def test_the_file_in_a_copied_folder_does_not_steer_the_original(cluster: Cluste
         shutil.copy(cluster.dir / name, copy)
     hold = [SPARELINE, "hold", "--config", copy / "run.toml"]
     assert "as copied from" in subprocess.run(hold, capture_output=True, text=True).stderr
+    launch = [SPARELINE, "launch", "--config", copy / "run.toml", "--no-python", "true"]
+    assert "as copied from" in subprocess.run(launch, capture_output=True, text=True).stderr
     # The file alone is only a way to reach the run.
     (copy / "nodes.json").unlink()
     subprocess.run(hold, check=True)
+
+
+def test_an_attempt_that_was_killed_just_after_init_binds_the_origin(cluster: Cluster):
+    cluster.start("--groups 2 --coordinators 1 --checkpoint-every 2")
+    cluster.train(groups=2)
+    cluster.stop()
+    store = cluster.dir.rename(cluster.out / "parent") / "store"
+    listed = json.loads(cluster.command("checkpoint", "list", "--json", "--store", store))
+    (broken := cluster.out / "broken.py").write_text("raise SystemExit(3)")
+    cluster.launch(f"--coordinators 1 --from-store {store}", broken)
+    cluster.finish(1)
+    (cluster.dir / "uninitialized").touch()
+    cluster.launch(f"--coordinators 1 --from-store {store} --from-step {listed[0]['step']}", broken)
+    cluster.finish(2)
+    assert f"starts from step {listed[-1]['step']}" in cluster.output()
 
 
 def test_a_copy_of_the_folder_leaves_the_originals_store_alone(cluster: Cluster):

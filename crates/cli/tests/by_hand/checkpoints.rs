@@ -11,7 +11,7 @@ use spareline_node::local::Port;
 use tempfile::tempdir;
 
 use crate::{
-    cluster::Cluster,
+    cluster::{COORDINATORS, Cluster},
     command::{eventually, output, spareline},
 };
 
@@ -367,6 +367,28 @@ fn flags_that_ask_for_another_origin_are_refused() {
     cluster.start_with("c0", &format!("--from-store {}", parent.join("store").display()));
     cluster.start(&["c1", "c2"]);
     assert!(cluster.refusal("init").contains("c1 has no --from-store"));
+}
+
+#[test]
+fn a_coordinator_keeps_the_origin_that_init_has_found_before_any_log_has_it() {
+    let parent = tempdir().unwrap();
+    Run::start(parent.path(), 1, "", "--steps 2").finish();
+    let from = format!("--from-store {}", parent.path().join("store").display());
+    let mut cluster = Cluster::new();
+    COORDINATORS.iter().for_each(|name| cluster.start_with(name, &from));
+    // Nobody is elected, because `init` gets no further than c0.
+    cluster.until("they wait", |status| status.has_no_log);
+    eventually("c1 has its folder", || cluster.path("c1/origin.json").exists().then_some(()));
+    fs::create_dir(cluster.path("c1/begun.json")).unwrap();
+    eventually("c0 has the run's id", || {
+        cluster.try_run("init --timeout-s 1");
+        cluster.log_of("c0").contains("an operator begins").then_some(())
+    });
+    cluster.kill(&["c0"]);
+    cluster.start(&["c0"]);
+    fs::remove_dir(cluster.path("c1/begun.json")).unwrap();
+    // This compares the coordinators' origins.
+    cluster.run("init");
 }
 
 #[test]

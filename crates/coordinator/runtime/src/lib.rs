@@ -19,6 +19,7 @@ mod connection_limit;
 mod contain;
 mod disk;
 mod driver;
+mod first_origin;
 mod http;
 mod inbox;
 mod links;
@@ -31,6 +32,7 @@ mod upgrade;
 
 #[cfg(fuzzing)]
 pub use disk::Disk;
+pub use first_origin::first_origin;
 pub use place::{assume_former_place, check_place};
 pub use server::{Config, Error, Server};
 pub use spareline_monitor::status;

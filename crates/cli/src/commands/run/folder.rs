@@ -10,7 +10,7 @@ use anyhow::Context;
 use serde_json::Value;
 use spareline_coordinator::{
     admin::{Span, write_steps},
-    assume_former_place, check_place,
+    assume_former_place, check_place, first_origin,
 };
 use spareline_node::{
     local::{Listing, Port},
@@ -74,7 +74,14 @@ impl RunFolder {
                 args.from_store.check(earlier.origin.as_ref()).await?;
                 check_new_store(earlier, &spec, before.run_id.as_deref()).await?;
             }
-            None => args.from_store.apply(&mut spec, &path).await?,
+            // An attempt may have been killed just after it had begun the run. `init` tells c0 first.
+            None => match first_origin(&path.join("nodes/c0")) {
+                Some(origin) => {
+                    args.from_store.check(origin.as_ref()).await?;
+                    spec.origin = origin;
+                }
+                None => args.from_store.apply(&mut spec, &path).await?,
+            },
         }
         let lock = lock(&path)?;
         let newly_accepts_divergence =

@@ -329,6 +329,8 @@ impl Driver {
             label.check(&self.spec, &self.peers.names, &self.dir)?;
             let _ = self.peers.run.set(label.run);
             self.logged_store = machine::logged_store(&image);
+        } else if image.state.provenance.run.is_some() {
+            crate::first_origin::keep(&self.dir, &mut self.spec)?;
         }
         tracing::info!(entries = image.last().index, "opened the log");
         self.recorder.begin(image.state.commit);

@@ -12,6 +12,7 @@ use tokio::{sync::oneshot, time::Instant};
 use super::Driver;
 use crate::{
     admin::messages::{DiskContents, Reply, StoreRequest},
+    first_origin,
     status::{Detail, Status},
 };
 
@@ -58,6 +59,10 @@ impl Driver {
             Refusal::unavailable(cause, "run `spareline init` again")
         })?;
         if replica.run().is_none() {
+            first_origin::write(&self.dir, &self.spec).map_err(|error| {
+                let cause = format!("cannot write to {}: {error}", self.dir.display());
+                Refusal::unavailable(cause, "free some space on its disk")
+            })?;
             tracing::info!(%run, "an operator begins a new run");
         }
         self.feed(Event::Init(run)).await;
