@@ -157,7 +157,7 @@ def test_the_file_in_a_copied_folder_does_not_steer_the_original(cluster: Cluste
         shutil.copy(cluster.dir / name, copy)
     hold = [SPARELINE, "hold", "--config", copy / "run.toml"]
     assert "as copied from" in subprocess.run(hold, capture_output=True, text=True).stderr
-    launch = [SPARELINE, "launch", "--config", copy / "run.toml", "--no-python", "true"]
+    launch = [SPARELINE, "launch", "--config", copy / "run.toml", "--dir", copy, SCRIPT]
     assert "as copied from" in subprocess.run(launch, capture_output=True, text=True).stderr
     # The file alone is only a way to reach the run.
     (copy / "nodes.json").unlink()
