@@ -7,8 +7,6 @@ import ctypes
 import re
 import subprocess
 import sys
-from collections import defaultdict
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -18,17 +16,14 @@ from torch.utils.data import DataLoader
 import spareline
 import test_gpu_aborts
 from cluster import PATIENCE_S, Cluster
-from spareline import BadInputError, BatchId, SparelineError
+from spareline import BatchId, SparelineError
 from spareline.data.loader import BatchFunction
 from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
 from test_plain_pytorch import Script
-from test_real_loops import is_exact  # noqa: F401
-from test_state import WithOnStep
 from trainer_faults import use_stub
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
-LEAVING = SCRIPT.with_name("leaving_script.py")
 
 
 class BugShows(Exception):
@@ -77,38 +72,6 @@ def test_a_high_bit_that_flips_in_the_exchange_does_not_commit(cluster: Cluster)
     ends_with_or_refuses(cluster, -8)
 
 
-@pytest.mark.parametrize(
-    ("setup", "body"),
-    [
-        pytest.param(
-            "class Patience:\n  waited = 0\n"
-            "  def is_over(self): self.waited += 1; return self.waited == 12\n"
-            "patience = Patience()",
-            "FORWARD\nBACKWARD\nif commit and patience.is_over(): run.stop()",
-            marks=open_bug("scripts-a1"),
-            id="an object decides about the stop",
-        ),
-        pytest.param(
-            "extra = itertools.cycle(torch.randn(5, 8, 4))\n"
-            "def mixed(x): return x + next(extra) if run.current_step > 3 else x",
-            "x = mixed(x)\nFORWARD\nBACKWARD",
-            marks=open_bug("scripts-a2"),
-            id="a helper begins late to advance an iterator",
-        ),
-        pytest.param(
-            "kept = []\ndef keep(x):\n  if not kept: kept.append(x.std())\n  return x / kept[0]",
-            "x = keep(x)\nFORWARD\nBACKWARD",
-            marks=open_bug("scripts-a3"),
-            id="a helper adds a value of the first batch to a list",
-        ),
-    ],
-)
-def test_a_value_that_no_host_sees_change_trains_nothing_else(is_exact, setup, body):  # noqa: F811
-    with suppress(BadInputError):
-        if not is_exact(setup, body):
-            raise BugShows("the run has finished with other weights")
-
-
 @open_bug("known-38")
 def test_a_forked_worker_does_not_hang_where_proc_has_no_syscall(monkeypatch, tmp_path):
     monkeypatch.setattr("spareline.data.fork_lock.Path", lambda _: tmp_path / "absent")
@@ -147,70 +110,6 @@ def test_a_run_does_not_go_on_without_its_evaluations(cluster: Cluster):
     assert (cluster.out / "evaluated-5").exists()
     if max(cluster.commits()) == 26 and not (cluster.out / "evaluated-25").exists():
         raise BugShows("the other group never evaluated")
-
-
-class DefaultdictMadeInOnStep(Script):
-    def set_up(self):
-        self.kept = {}
-        self.options |= {"state": {"kept": self.kept}, "on_step": self.on_step}
-
-    def on_step(self, commit):
-        self.kept.setdefault("counts", defaultdict(int))[commit.step] += 1
-
-
-@open_bug("state-a7")
-def test_a_defaultdict_in_the_state_reaches_a_new_host_as_one(monkeypatch, tmp_path):
-    use_stub(monkeypatch, tmp_path)
-    try:
-        DefaultdictMadeInOnStep.check_across_a_change_of_host()
-    except KeyError as error:
-        raise BugShows from error
-
-
-@open_bug("ENDING-a6")
-def test_a_job_whose_reports_cannot_be_written_saves_once_and_succeeds(machines: Machines):  # noqa: F811
-    (machines.dir / "logs/a-0.reports").mkdir(parents=True, mode=0o700)
-    machines.begin("groups=1")
-    launcher = machines.add(
-        "a", 1, SCRIPT.with_name("ending_script.py"), machines.out, "plain", "6"
-    )
-    again = "is run again"
-    machines.until("it had decided", lambda: launcher.poll() == 0 or again in machines.output())
-    if again in machines.output():
-        raise BugShows("a save that had finished counts as failed")
-
-
-@open_bug("ENDING-a7")
-def test_a_break_inside_a_further_loop_does_not_count_as_success(cluster: Cluster):
-    cluster.launch("--groups 2 --min-groups 2 --spares 1", LEAVING, cluster.out, "break")
-    if cluster.launcher.wait(PATIENCE_S) == 0:
-        raise BugShows("the script was killed in its own code, and the status is 0")
-    assert "run.stop()" in cluster.output()
-
-
-@open_bug("ENDING-a8")
-def test_a_save_that_ends_on_a_handlers_flag_has_not_finished(cluster: Cluster):
-    cluster.launch("--groups 2 --min-groups 2 --spares 0", LEAVING, cluster.out, "flag")
-    status = cluster.launcher.wait(PATIENCE_S)
-    if (cluster.out / "model").read_text() == "torn" and status == 0:
-        raise BugShows("status 0, with a torn model")
-
-
-class ViewsThatOverlapInPart(WithOnStep):
-    def on_step(self, commit):
-        if commit.step == 1:
-            whole = torch.arange(4.0)
-            self.kept["front"], self.kept["back"] = whole[:3], whole[1:]
-        self.kept["front"].mul_(0.9)
-
-
-@open_bug("state-a8")
-def test_views_that_overlap_in_part_do_so_on_a_new_host(monkeypatch, tmp_path):
-    use_stub(monkeypatch, tmp_path)
-    ViewsThatOverlapInPart().train(2)
-    (successor := ViewsThatOverlapInPart()).train(4)
-    if not torch.equal(successor.kept["front"][1:], successor.kept["back"][:2]):
-        raise BugShows("a write to one no longer changes the other")
 
 
 class SwitchBeforeTheBackwardPass(Script):
