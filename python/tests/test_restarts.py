@@ -98,6 +98,9 @@ def test_a_job_does_not_take_back_a_stop_that_came_while_it_started(cluster: Clu
     cluster.launcher.send_signal(SIGSTOP)
     cluster.leader()
     cluster.command("stop")
+    # The job first hears from a leader of a later term.
+    cluster.send(SIGKILL, first := cluster.leader())
+    cluster.until("another led", lambda: cluster.status().get("leader") not in (None, first))
     cluster.launcher.send_signal(SIGCONT)
     # A rewind that the stop has overtaken is refused.
     is_refused = cluster.launcher.wait(PATIENCE_S) != 0

@@ -162,8 +162,9 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                 if if_stopped || before_this_job =>
             {
                 let client = options.cluster.client()?;
-                let Status { term, index, .. } = client.current_status(Detail::Summary).await?;
-                let began_at = LogId { term, index: if before_this_job { 0 } else { index } };
+                let status = client.current_status(Detail::Summary).await?;
+                let now = LogId { term: status.term, index: status.index };
+                let began_at = if before_this_job { start_of_job(&status) } else { now };
                 announce_job(&client, began_at, !if_stopped).await?;
                 eprintln!("the next hosts may go on, unless the run has been stopped meanwhile");
                 Ok(())
@@ -222,6 +223,11 @@ impl Options {
             tokio::time::sleep(POLL_GAP).await;
         }
     }
+}
+
+/// The place in the log at which a job began that has started the coordinators itself.
+pub fn start_of_job(status: &Status) -> LogId {
+    LogId { term: status.first_term, index: 0 }
 }
 
 /// Tells the leader of a job that began at this place in the log, and that `resumes` the run or only

@@ -48,7 +48,7 @@ pub struct Supervisor<'a> {
     has_trained: bool,
     /// Whether the log knows that the next hosts are a new job. None starts before that.
     is_announced: bool,
-    /// The beginning of the first term in which this job has seen its coordinators lead.
+    /// See [`steer::start_of_job`].
     began_at: Option<LogId>,
 }
 
@@ -205,7 +205,7 @@ impl<'a> Supervisor<'a> {
         }
         let is_accepted =
             self.status.state == State::Halted && self.folder.newly_accepts_divergence;
-        let began_at = *self.began_at.get_or_insert(LogId { term: self.status.term, index: 0 });
+        let began_at = *self.began_at.get_or_insert(steer::start_of_job(&self.status));
         let resumes = self.args.resume || is_accepted;
         if !resumes && self.status.state == State::Stopped && self.status.is_finished {
             eprintln!(
@@ -347,7 +347,7 @@ async fn change_plan(
     new_settings: bool,
 ) -> anyhow::Result<()> {
     let client = cluster.client()?.with_timeout(INIT_TIMEOUT);
-    let mut seen = LogId { term: client.current_status(Detail::Summary).await?.term, index: 0 };
+    let mut seen = steer::start_of_job(&client.current_status(Detail::Summary).await?);
     if let Some(to) = rewind_to {
         // A run that was killed has not ended, and only one that has can be rewound without hosts.
         seen = client.command_as_of(Command::StopNow, seen).await?;

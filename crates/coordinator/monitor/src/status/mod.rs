@@ -67,6 +67,9 @@ pub struct Status {
     pub leader: Option<String>,
     /// This coordinator's Raft term.
     pub term: u64,
+    /// The first term in which this process has known a leader.
+    #[serde(default)]
+    pub first_term: u64,
     /// The last log entry that this coordinator has applied.
     pub index: u64,
     /// Every coordinator, as this one sees it.

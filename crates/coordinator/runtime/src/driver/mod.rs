@@ -65,6 +65,8 @@ pub struct Driver {
     record_task: Option<((Option<bool>, usize), Instant)>,
     /// The ending that the folder has the time of.
     known_ending: Option<LogId>,
+    /// See [`crate::status::Status::first_term`].
+    first_term: Option<u64>,
     /// Set once a leader has been told to stop.
     hand_over_by: Option<Instant>,
     is_stopping: bool,
@@ -118,6 +120,7 @@ impl Driver {
             startup: Startup::default(),
             record_task: None,
             known_ending: None,
+            first_term: None,
             hand_over_by: None,
             is_stopping: false,
         };
@@ -169,6 +172,7 @@ impl Driver {
             }
             self.update_run_record().await;
             self.remember_ending();
+            self.remember_first_term();
             self.log_wait();
             self.serve_admin_handler();
         }
@@ -184,6 +188,13 @@ impl Driver {
             tracing::warn!("a later release could not go on from this folder: {error}");
         }
         Ok(())
+    }
+
+    fn remember_first_term(&mut self) {
+        if let (None, Ok(instance)) = (self.first_term, &self.instance) {
+            let replica = instance.coordinator.replica().status();
+            self.first_term = replica.leader.map(|_| replica.term);
+        }
     }
 
     fn remember_ending(&mut self) {

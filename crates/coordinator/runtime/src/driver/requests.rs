@@ -177,6 +177,7 @@ impl Driver {
             unix_s: unix_seconds(),
         };
         let mut status = contain("status", || builder.status(detail))?;
+        status.first_term = self.first_term.unwrap_or(status.term);
         status.warnings.extend(self.refusals().map(|refusal| refusal.cause.clone()));
         Ok(status)
     }
