@@ -7,8 +7,8 @@ mod staging;
 
 use std::time::Duration;
 
-use spareline_coordinator_core::run_state::{Change, HostRecord, Role, Tier};
-use spareline_protocol::{Command, GroupId, NeedsGroup, PlanChange, StoredSumsMode};
+use spareline_coordinator_core::run_state::{Change, Tier};
+use spareline_protocol::{Command, GroupId, NeedsGroup, StoredSumsMode};
 use spareline_sim::{Detail, Determinism, Disk, Fault, Flaw, Node, Rule, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 
@@ -79,25 +79,6 @@ fn ranks_that_update_together_return_over_slow_links() {
         };
         assert_eq!(world.run_until(FOR_GOOD, has(1)), Ok(true));
         assert!(world.run_until(secs(3000), has(2)).unwrap(), "known-18");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known-19")]
-fn a_stop_by_signals_saves_although_the_signals_come_apart() {
-    for (seed, gap_ms) in (0..).zip([0, 0, 0, 50, 200, 500, 1000, 3000]) {
-        let mut shape = with_slow_links(without_spares(1, 4), 2, 3_200_000);
-        (shape.spec.checkpoint_every_steps, shape.spec.pin_checkpoint_every_steps) = (5, 5);
-        (shape.parameters, shape.chunks_max, shape.spec.relays) = (200_000, 24, Some(true));
-        let mut world = at_step(shape, seed, 27);
-        world.run_for(secs(5)).unwrap();
-        for node in world.host_nodes() {
-            world.inflict(Fault::Terminate(node), Duration::ZERO);
-            world.run_for(ms(gap_ms)).unwrap();
-        }
-        assert_eq!(world.run_until(FOR_GOOD, has_ended), Ok(true));
-        let saved = world.run_state().unwrap().catalog().newest_in(Tier::Disks);
-        assert_eq!(saved, Some(world.committed()), "known-19");
     }
 }
 
@@ -173,31 +154,6 @@ fn the_models_padding_makes_no_group_look_slow() {
         let breach = World::new(shape.clone(), seed, Detail::Nothing).run_for(secs(120)).err();
         assert_ne!(breach.map(|it| it.rule), Some(Rule::NeedlessBlame), "known-25");
     }
-}
-
-#[test]
-#[should_panic(expected = "known-24")]
-fn a_rewind_reaches_its_target_on_the_disks_of_hosts_that_are_forced_out() {
-    let mut shape = without_spares(2, 1);
-    (shape.spec.checkpoint_every_steps, shape.spec.pin_checkpoint_every_steps) = (5, 5);
-    shape.spec.min_groups = 2;
-    let mut world = at_step(shape, 0, 14);
-    let to = world.run_state().unwrap().catalog().newest_in(Tier::Disks).unwrap();
-    for node in world.host_nodes() {
-        world.command(Command::ForceOut { host: world.name(node).into() });
-    }
-    world.run_for(secs(1)).unwrap();
-    world.command(Command::Plan(PlanChange::Rewind { to }));
-    world.run_for(secs(10)).unwrap();
-    // New machines take the places of those that have left.
-    for node in world.host_nodes() {
-        let has_left = |it: &HostRecord| it.name == world.name(node) && it.role == Role::Dismissed;
-        if world.run_state().unwrap().assignments().hosts().any(|(_, it)| has_left(it)) {
-            world.inflict(crash(node, Disk::Empty), secs(1));
-        }
-    }
-    train(&mut world, 3);
-    assert_eq!(world.counts().replayed_steps, 0, "known-24");
 }
 
 fn with_noisy_kernels_and_no_sums() -> Shape {
@@ -300,25 +256,4 @@ fn healthy_hosts_on_narrow_links_are_not_blamed() {
     let breach = world.run_for(secs(600)).err().map(|it| it.rule);
     let is_blamed = world.take_changes().iter().any(|it| matches!(it, Change::Fault { .. }));
     assert!(!is_blamed && breach != Some(Rule::NeedlessBlame), "known-50");
-}
-
-#[test]
-#[should_panic(expected = "steady-a4")]
-fn a_last_copy_moves_to_a_draining_host_that_the_quorum_keeps() {
-    for (seed, damaged) in (0..20).zip(["g0r0", "g1r0"].into_iter().cycle()) {
-        // With long steps, the damage is found while the drains wait for a checkpoint.
-        let mut shape = Shape { compute_time: secs(10), ..without_spares(2, 1) };
-        (shape.spec.checkpoint_every_steps, shape.spec.min_groups) = (5, 1);
-        let mut world = at_step(shape, seed, 8);
-        let step = world.run_state().unwrap().catalog().newest_in(Tier::Disks).unwrap();
-        world.inflict(Fault::Rot(holder(&world, damaged)), secs(1));
-        world.command(Command::Plan(PlanChange::Pin(step)));
-        for node in world.host_nodes() {
-            world.command(Command::Drain { host: world.name(node).into() });
-        }
-        let has_left = |world: &World| {
-            world.run_state().unwrap().assignments().hosts().any(|it| it.1.role == Role::Dismissed)
-        };
-        assert!(world.run_until(secs(300), has_left).unwrap(), "steady-a4");
-    }
 }

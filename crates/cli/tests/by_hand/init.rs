@@ -4,11 +4,10 @@
 use std::{
     fs,
     io::{self, Read, Write},
-    net::{TcpListener, TcpStream},
+    net::{Shutdown, TcpListener, TcpStream},
     process::Stdio,
     sync::mpsc,
     thread,
-    time::Duration,
 };
 
 use spareline_coordinator::status::State;
@@ -291,7 +290,6 @@ fn wiretap(target: String) -> (String, mpsc::Receiver<Vec<u8>>) {
 }
 
 #[test]
-#[should_panic(expected = "commands-a3")]
 fn a_late_copy_of_accept_loss_does_not_accept_a_later_loss() {
     let (mut cluster, _) = with_old_logs_of_a_stopped_run();
     let file = fs::read_to_string(cluster.path("run.toml")).unwrap();
@@ -306,17 +304,21 @@ fn a_late_copy_of_accept_loss_does_not_accept_a_later_loss() {
 
     cluster.start(&["c1", "c2"]);
     until_the_store_vetoes(&cluster);
-    // A copy that is refused leaves no trace to wait for.
-    for _ in 0..60 {
+    eventually("c0 waits for the lost commits", || {
+        cluster.log_of("c0").contains("the store shows").then_some(())
+    });
+    // The coordinator closes the connection only when it has answered all that was sent.
+    for _ in 0..3 {
         let mut late = TcpStream::connect(address).unwrap();
         late.write_all(&request).unwrap();
-        thread::sleep(Duration::from_secs(1));
-        assert!(!cluster.log_of("c0").contains("an operator accepts"), "commands-a3");
+        late.shutdown(Shutdown::Write).unwrap();
+        late.read_to_end(&mut Vec::new()).unwrap();
     }
+    assert!(!cluster.log_of("c0").contains("an operator accepts"));
+    cluster.run("accept-loss --yes");
 }
 
 #[test]
-#[should_panic(expected = "storage-a8")]
 fn the_file_of_a_run_with_the_same_name_and_another_store_does_not_steer_this_one() {
     let mut cluster = with_store("store");
     cluster.start(&COORDINATORS);
@@ -324,11 +326,25 @@ fn the_file_of_a_run_with_the_same_name_and_another_store_does_not_steer_this_on
     cluster.until("a coordinator leads", |status| status.current);
     let file = fs::read_to_string(cluster.path("run.toml")).unwrap();
     fs::write(cluster.path("old.toml"), file.replace("'store'", "'old-store'")).unwrap();
-    assert!(!cluster.try_run("hold --config old.toml").status.success(), "storage-a8");
+    assert!(cluster.refusal("hold --config old.toml").contains("old-store"));
+    fs::write(cluster.path("seed.toml"), file.replace("[run]", "[run]\nseed = 99")).unwrap();
+    assert!(cluster.refusal("hold --config seed.toml").contains("the seed 99"));
+    // A launcher's store may have been moved, so it counts only if it has other runs.
+    let launch = |file: &str| format!("launch --config {file} --dir hosts --no-python touch ran");
+    assert!(cluster.refusal(&launch("seed.toml")).contains("the seed 99"));
+    fs::create_dir_all(cluster.path("old-store/00000000000000ab")).unwrap();
+    assert!(cluster.refusal(&launch("old.toml")).contains("old-store"));
+    fs::remove_dir_all(cluster.path("old-store")).unwrap();
+    let mut launcher = cluster.command(&launch("old.toml")).stderr(Stdio::null()).spawn().unwrap();
+    eventually("a host starts", || cluster.path("ran").exists().then_some(()));
+    launcher.kill().unwrap();
+    launcher.wait().unwrap();
+    // An operator's machine may have the run's store under another path.
+    std::os::unix::fs::symlink(cluster.path("store"), cluster.path("old-store")).unwrap();
+    cluster.run("hold --config old.toml");
 }
 
 #[test]
-#[should_panic(expected = "known-47")]
 fn after_accept_loss_no_checkpoint_is_listed_that_the_lost_commits_removed() {
     let steps = |listed: String| -> Vec<u64> {
         listed.lines().filter_map(|it| it.split_whitespace().next()?.parse().ok()).collect()
@@ -359,5 +375,5 @@ fn after_accept_loss_no_checkpoint_is_listed_that_the_lost_commits_removed() {
     cluster.run("accept-loss --yes");
     cluster.until("a coordinator leads", |status| status.current);
     let stored = stored(&cluster);
-    assert!(steps(cluster.run("checkpoint list")).iter().all(|it| stored.contains(it)), "known-47");
+    assert!(steps(cluster.run("checkpoint list")).iter().all(|it| stored.contains(it)));
 }
