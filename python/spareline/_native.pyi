@@ -210,7 +210,7 @@ class Done:
         digest: int
         def __init__(
             self,
-            summary: tuple[float, float],
+            summary: tuple[float, float, int],
             digest: int,
             loss: float | None,
             stop_asked_in: int | None,

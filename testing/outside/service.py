@@ -6,7 +6,6 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from record import Record
-from shortcuts import needless_passes
 
 DISABLING = ("kill", "pause", "isolate", "hang", "nan", "miscompute", "slow", "drain")
 # What noticing a fault and recovering from it may take, beyond the work itself.
@@ -194,13 +193,7 @@ def drains_cost_nothing(record: Record) -> Iterator[str]:
                 yield f"step {step} has only the groups {groups}"
 
 
-def last_sum_is_used(record: Record) -> Iterator[str]:
-    """On a busy machine, a blackout can come between a commit and the entry that lists its sum."""
-    return needless_passes(record, of_last_step=True)
-
-
 CHECKS = (
-    last_sum_is_used,
     drains_cost_nothing,
     stalls_are_explained,
     returns_to_full_strength,

@@ -64,20 +64,13 @@ def replays_take_their_time(record: Record) -> Iterator[str]:
 def stored_sums_are_used(record: Record) -> Iterator[str]:
     """After kills that keep every disk, no step with a stored sum is computed again.
 
-    The last step is exempt unless its votes waited for the disks, and so are the steps before the
-    second newest checkpoint.
+    Only the steps before the second newest checkpoint are exempt.
     """
-    return needless_passes(record, of_last_step=False)
-
-
-def needless_passes(record: Record, of_last_step: bool) -> Iterator[str]:
-    """Either for the last step before a restore, if its votes may not have waited, or the rest."""
-    is_sync = record.scenario["checkpoint"].get("stored_sums") == "sync"
     if any(f.do != "bad-batch" and not is_short_kill(f) for f in record.faults):
         return
     stripes: dict[tuple, set[int]] = {}
     for e in record.events("stored_sum"):
-        if e["t"] < record.commit_t.get(e["step"] + (not is_sync), 0):
+        if e["t"] < record.commit_t.get(e["step"] + 1, 0):
             stripes.setdefault((e["step"], e["rank"], e["stripes"]), set()).add(e["stripe"])
     whole = {key[:2] for key, written in stripes.items() if len(written) == key[2]}
     for restore, later in pairwise([*record.restores, {"index": math.inf}]):
@@ -87,8 +80,6 @@ def needless_passes(record: Record, of_last_step: bool) -> Iterator[str]:
             for step in replayed_steps(record, restore)
             if step > [0, 0, *complete][-2] and all((step, r) in whole for r in range(record.ranks))
         }
-        exempt = set() if is_sync else {record.head_at(restore["index"])}
-        due = due & exempt if of_last_step else due - exempt
         for e in record.events("applied"):
             is_in_replay = restore["index"] <= e["index"] < later["index"]
             if is_in_replay and e["contributed"] and e["step"] in due:

@@ -89,6 +89,10 @@ pub struct Summary {
     pub norm_squared: f64,
     /// The sum of all elements. It shows errors that hardly change the norm, such as wrong signs.
     pub sum: f64,
+    /// A hash of all bits, or 0 if the trainer has none. Machines are not compared by it, because
+    /// kernels are noisy. It shows whether a replay has computed the very same gradient.
+    #[serde(default)]
+    pub hash: u64,
 }
 
 impl Summary {
@@ -103,6 +107,7 @@ impl std::iter::Sum for Summary {
         pieces.fold(Self::default(), |all, piece| Self {
             norm_squared: all.norm_squared + piece.norm_squared,
             sum: all.sum + piece.sum,
+            hash: all.hash.wrapping_add(piece.hash),
         })
     }
 }

@@ -42,7 +42,7 @@ pub enum SumDiskTask {
         /// Its contents.
         bytes: Bytes,
     },
-    /// The open file has all of its blocks. Gives `Written` and then `Synced`, or `Failed`.
+    /// The open file has all of its blocks. Gives `Written` or `Failed`.
     Finish(SumFile),
     /// Remove one file.
     Remove(SumFile),
@@ -66,15 +66,13 @@ pub enum SumDiskTask {
 pub enum SumDiskEvent {
     /// The files that earlier processes have left. This comes first, once the host has joined.
     Listed(Vec<SumFile>),
-    /// The operating system has the whole file.
+    /// The whole file is synced, and would now survive a loss of power.
     Written {
         /// The file that was open.
         file: SumFile,
         /// The sum of the checksums of its blocks.
         checksum: u32,
     },
-    /// The file would now survive a loss of power.
-    Synced(SumFile),
     /// The file could not be written, and has been removed.
     Failed {
         /// The file that was open.

@@ -100,11 +100,10 @@ pub struct Origin {
 pub enum StoredSumsMode {
     /// No sum is stored, and a replay computes every step again.
     Off,
-    /// A host syncs a sum before it votes for the step, as long as that costs at most 1% of a step.
-    /// Otherwise it syncs the sum before it votes for the next step.
+    /// A step commits once its sum is synced.
     #[default]
     Auto,
-    /// A host syncs a sum before it votes for the step, even if that slows training down.
+    /// The same, and a replay waits for absent holders of a sum before it tries to compute the step.
     Sync,
 }
 

@@ -15,10 +15,7 @@ pub enum SumHandling {
     #[default]
     Compute,
     /// The participants compute the sum, and store it.
-    Store {
-        /// Whether the run's mode is `"sync"`.
-        always_syncs: bool,
-    },
+    Store,
     /// The participants read the sum that was stored when the step first ran.
     Load(StoredSum),
 }
@@ -101,13 +98,15 @@ pub struct SumSource {
 /// What a host tells the leader about stored sums.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SumReport {
-    /// The host has written a whole stripe.
+    /// The host has written and synced a whole stripe.
     Written {
         /// The stripe's file.
         file: SumFile,
         /// The wrapping sum of the checksums of its blocks.
         checksum: u32,
     },
+    /// The host votes although its disk is still writing this file.
+    Writing(SumFile),
     /// The host could not store its stripe, for this reason.
     NotWritten(String),
     /// All files on the host's disk. It is sent in each session and after each restore.

@@ -237,14 +237,13 @@ impl Disk {
         self.config.hooks.check_disk()?;
         open.file.write_all_at(&END_MARK, open.file.metadata()?.len())?;
         open.unsynced_bytes += END_MARK.len();
+        open.sync(&self.config)?;
+        self.last_error = None;
         let SumFile { step, rank, stripe: Chunk { index: stripe, of: stripes }, .. } = file;
         let event = Event::StoredSum { step, rank, stripe, stripes, path: &self.path(file) };
         self.config.history.record(log_index, event);
         let checksum = open.checksums.values().fold(0u32, |sum, it| sum.wrapping_add(*it));
         (self.on_event)(SumDiskEvent::Written { file, checksum });
-        open.sync(&self.config)?;
-        self.last_error = None;
-        (self.on_event)(SumDiskEvent::Synced(file));
         // A sum is hardly ever read, so its pages should not push others out of the cache.
         let _ = rustix::fs::fadvise(&open.file, 0, None, rustix::fs::Advice::DontNeed);
         Ok(())
@@ -408,7 +407,6 @@ mod tests {
             let SumDiskEvent::Written { checksum, .. } = self.1.recv().unwrap() else {
                 return None;
             };
-            assert!(matches!(self.1.recv(), Ok(SumDiskEvent::Synced(_))));
             Some(checksum)
         }
 

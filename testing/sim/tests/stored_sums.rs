@@ -60,15 +60,20 @@ fn a_power_loss_right_after_a_commit_costs_no_recomputation() {
 }
 
 #[test]
-fn a_slow_disk_does_not_delay_votes_and_risks_only_the_last_step() {
-    let shape = Shape { sum_sync_time: SECOND / 2, determinism: Determinism::Always, ..shape() };
-    let mut world = trained(shape, 20);
-    // Waiting for the disk would stretch these steps to 31 s.
-    let has_kept_pace = world.run_until(SECOND * 23, |it| it.committed() >= Step(40));
-    assert_eq!(has_kept_pace, Ok(true));
-    black_out(&mut world, |_| (Disk::Kept, SECOND));
-    train(&mut world, 2);
-    assert_eq!((world.counts().loaded_steps, world.counts().replayed_steps), (39, 40));
+fn a_step_commits_only_once_a_slow_disk_has_its_sum() {
+    for sum_sync_time in [SECOND / 2, SECOND * 3, SECOND * 15] {
+        let mut world = trained(Shape { sum_sync_time, ..shape() }, 5);
+        black_out(&mut world, |_| (Disk::Kept, SECOND));
+        train(&mut world, 2);
+        assert_eq!((restores(&mut world), world.counts().loaded_steps), (1, 5));
+    }
+}
+
+#[test]
+fn disks_that_hang_hold_up_the_run_once_and_are_warned_of() {
+    let mut world = trained(Shape { sum_sync_time: SECOND * 10_000, ..shape() }, 0);
+    assert_eq!(world.run_until(SECOND * 50, |it| it.committed() >= Step(20)), Ok(true));
+    assert!(world.warnings().iter().any(|it| it.contains("too slow")));
 }
 
 #[test]
@@ -123,15 +128,11 @@ fn late_holders_are_waited_for_at_once_for_the_last_step_or_if_sums_are_synced()
     }
 }
 
-fn changed(world: &World) -> Option<Step> {
-    world.run_state().unwrap().stored_sums().changed()
-}
-
 #[test]
-fn a_last_step_that_comes_out_otherwise_waits_for_its_holders_and_never_stands_silently() {
+fn a_last_step_that_comes_out_otherwise_waits_for_its_holders_and_then_halts_the_run() {
     use Determinism::{Always, Never, Until};
-    // The kernels, the steps, when the holders return and with what; whether the weights change.
-    for (determinism, steps, late_s, disk, has_changed) in [
+    // The kernels, the steps, when the holders return and with what; whether the run halts.
+    for (determinism, steps, late_s, disk, halts) in [
         (Never, 1, 60, Disk::Kept, false),
         (Until(Step(2)), 3, 60, Disk::Kept, false),
         (Never, 1, 150, Disk::Kept, true),
@@ -144,10 +145,30 @@ fn a_last_step_that_comes_out_otherwise_waits_for_its_holders_and_never_stands_s
             true => (disk, SECOND * late_s),
             false => (Disk::Kept, SECOND),
         });
-        train(&mut world, 2);
-        assert_eq!(changed(&world), has_changed.then_some(Step(steps)), "{determinism:?} {late_s}");
+        let is_over = |it: &World| it.committed() > Step(steps) || halt(it).is_some();
+        assert_eq!(world.run_until(LIMIT, is_over), Ok(true));
+        let has_halted = halt(&world).is_some_and(|it| it.contains("gave other gradients"));
+        assert_eq!(has_halted, halts, "{determinism:?} {late_s}");
         assert_eq!(world.counts().loaded_steps, u64::from(late_s == 60));
         assert_eq!(restores(&mut world), 1);
+    }
+}
+
+fn halt(world: &World) -> Option<&str> {
+    let Ending::Failed(Refusal { cause, .. }) = world.run_state()?.ending()? else { return None };
+    Some(cause)
+}
+
+#[test]
+fn a_last_step_without_a_sum_gets_other_weights_only_with_accept_divergence() {
+    for accepts in [false, true] {
+        let mut shape = shape();
+        (shape.spec.stored_sums, shape.spec.accept_divergence) = (StoredSumsMode::Off, accepts);
+        let mut world = trained(shape, 1);
+        black_out(&mut world, |_| (Disk::Kept, SECOND));
+        assert_eq!(world.run_for(SECOND * 30), Ok(()));
+        let changed = world.run_state().unwrap().stored_sums().changed();
+        assert_eq!((halt(&world).is_none(), changed), (accepts, accepts.then_some(Step(1))));
     }
 }
 

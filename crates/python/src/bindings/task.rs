@@ -101,8 +101,8 @@ pub enum Done {
     },
     Rendezvous {},
     Computed {
-        /// The squared norm and the sum of the gradient.
-        summary: (f64, f64),
+        /// The squared norm, the sum and the hash of the gradient.
+        summary: (f64, f64, u64),
         digest: u64,
         loss: Option<f32>,
         stop_asked_in: Option<u64>,
@@ -315,11 +315,11 @@ impl From<Done> for host::Done {
             Done::Changed {} => Self::Changed,
             Done::Digest { digest } => Self::Digest(Digest(digest)),
             Done::Rendezvous {} => Self::Rendezvous { after: Duration::ZERO },
-            Done::Computed { summary: (norm_squared, sum), digest, loss, stop_asked_in } => {
+            Done::Computed { summary: (norm_squared, sum, hash), digest, loss, stop_asked_in } => {
                 let stop_asked_in = stop_asked_in.map(protocol::Step);
                 Self::Computed {
                     gradient: bytes::Bytes::new(),
-                    summary: protocol::Summary { norm_squared, sum },
+                    summary: protocol::Summary { norm_squared, sum, hash },
                     digest: Digest(digest),
                     loss,
                     stop_asked_in,

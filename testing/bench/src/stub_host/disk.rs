@@ -48,7 +48,5 @@ impl Disk {
 
 pub(super) fn store_sum(task: &SumDiskTask) -> Vec<Event> {
     let &SumDiskTask::Finish(file) = task else { return Vec::new() };
-    [SumDiskEvent::Written { file, checksum: 0 }, SumDiskEvent::Synced(file)]
-        .map(Event::SumDisk)
-        .into()
+    vec![Event::SumDisk(SumDiskEvent::Written { file, checksum: 0 })]
 }

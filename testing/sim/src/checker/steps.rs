@@ -129,17 +129,19 @@ impl World {
         }
     }
 
-    /// A replay may end with other weights than were first applied only if the status says so.
+    /// A replay may end with other weights than were first applied only under
+    /// `accept_divergence`, and only if the status says so.
     fn check_change_is_told(&mut self, by: Node, log_id: LogId, step: Step) {
         let Some(run_state) = self.run_state_of(by).filter(|it| it.log_id() == log_id) else {
             return;
         };
-        let is_told = run_state.stored_sums().changed() == Some(step)
+        let is_told = run_state.spec().accept_divergence
+            && run_state.stored_sums().changed() == Some(step)
             || self.checker.diverged.is_some()
             || run_state.steps().digests(step).is_some();
         let has_changed = self.checker.drift.as_ref().is_some_and(|it| it.has_changed(step));
         if step == self.committed() && has_changed && !is_told {
-            self.breach(Rule::Log, format!("step {step} gets other weights, and nothing says so"));
+            self.breach(Rule::Log, format!("step {step} gets other weights, unasked or untold"));
         }
     }
 

@@ -56,13 +56,12 @@ impl World {
         }
     }
 
-    /// A host syncs the sum of one step before it votes for the next, or in `"sync"` mode for the
-    /// step itself, unless the disk takes longer than `sum_write`.
+    /// A host syncs the sum of a step before it votes for it, unless the disk takes longer than
+    /// `sum_write`.
     pub(super) fn check_sum_is_synced(&mut self, node: Node, vote: &Vote) {
         let Some(&(file, since)) = self.hosts[node.0].unsynced_sums.first() else { return };
         let is_due = file.step.next() == vote.step
-            || self.shape.spec.stored_sums == StoredSumsMode::Sync
-                && (file.step, file.generation) == (vote.step, vote.generation);
+            || (file.step, file.generation) == (vote.step, vote.generation);
         // A clock may run a little fast.
         let has_waited = self.now > since + self.shape.spec.timeouts.sum_write.mul_f64(0.98);
         if is_due && !has_waited && vote.step > self.committed() && self.is_calm(node) {

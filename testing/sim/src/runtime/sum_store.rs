@@ -97,7 +97,9 @@ impl World {
         self.hosts[node.0].unsynced_sums.retain(|(other, _)| *other != file);
         if let Some(content) = self.hosts[node.0].disk.sums.files.get_mut(&file) {
             content.is_synced = true;
-            self.tell_host(node, Event::SumDisk(SumDiskEvent::Synced(file)));
+            let checksums = std::mem::take(&mut content.checksums).into_values();
+            let checksum = checksums.fold(0, u32::wrapping_add);
+            self.tell_host(node, Event::SumDisk(SumDiskEvent::Written { file, checksum }));
         }
     }
 
@@ -124,8 +126,7 @@ impl World {
                 content.is_finished = true;
                 content.is_whole = content.blocks.len() == content.block_count;
                 self.checker.sum_copies.insert((file, node));
-                let checksums = std::mem::take(&mut content.checksums).into_values();
-                SumDiskEvent::Written { file, checksum: checksums.fold(0, u32::wrapping_add) }
+                return;
             }
             SumDiskTask::Remove(file) => {
                 files.remove(&file);

@@ -514,7 +514,8 @@ impl World {
         let is_noisy = self.has(|it| *it == Fault::Noisy(node));
         let scale = if is_noisy { scale * (0.95 + draw as f64 / 1e4) } else { scale };
         let floats = floats.iter().map(|&word| f64::from(f32::from_bits(word)) * scale);
-        let mut summary: Summary = floats.map(|sum| Summary { norm_squared: sum * sum, sum }).sum();
+        let mut summary: Summary =
+            floats.map(|sum| Summary { norm_squared: sum * sum, sum, hash: 0 }).sum();
         if !is_finite {
             // A slice may have no floats that could show it.
             summary.sum = f64::NAN;

@@ -64,6 +64,7 @@ impl Leader {
                 Need::Entry(entry) => return Some(*entry),
                 Need::Nothing
                     if self.votes.is_complete()
+                        && !self.sums.delays_commit(view)
                         && !self.transfers.delays_commit(view, &self.votes) =>
                 {
                     return Some(self.tally_votes(now, run_state, &results));
@@ -117,8 +118,8 @@ impl Leader {
             }
             DigestCheck::Agreed(digests) => {
                 let view = self.sessions.view(now, run_state);
-                if self.sums.must_await(view, results.fingerprint()) {
-                    return Entry::AwaitSum(step.next());
+                if let Some(entry) = self.sums.on_changed_last_step(view, results.fingerprint()) {
+                    return entry;
                 }
                 let figures = Baseline::of_step(results.norm_range(), self.votes.loss());
                 let usual = view.timing().step.get();
@@ -238,7 +239,8 @@ impl Leader {
         }
         let has_change =
             !membership.faults.is_empty() || membership.participants != *run_state.participants();
-        membership.redo = !has_change && is_reduction_stalled(view);
+        let awaits_disk = self.votes.is_complete() && self.sums.delays_commit(view);
+        membership.redo = !has_change && !awaits_disk && is_reduction_stalled(view);
         (has_change || membership.redo).then(|| reconfigure(run_state, membership))
     }
 

@@ -50,6 +50,10 @@ impl Leader {
                 let view = self.sessions.view(now, run_state);
                 self.sum_holders.on_report(view, host, &report);
                 self.sums.on_report(view, host, report);
+                // The commit may have been waiting for this report.
+                if self.votes.is_complete() && self.proposal.is_none() {
+                    self.wake_now();
+                }
             }
             (Request::UpdateFailed(step, why), Some(host)) => {
                 let (restore, record) =

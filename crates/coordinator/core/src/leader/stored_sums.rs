@@ -1,14 +1,15 @@
 //! The leader's part in stored sums: logging the ones that hosts have written, and deciding in a
 //! replay whether to load a sum, to wait for it, or to compute the step again.
 //!
+//! A step commits only once its sum is on a disk, unless every disk for some stripe is full or stuck.
+//!
 //! Computing a step again is safe if the result is checked against a logged digest. So the first
 //! replay hardly waits for a missing sum, unless it is the last step's or sums are synced. If that
 //! check fails, the kernels are not deterministic. The run then restores once more, and waits for
 //! the hosts that may have the sum.
 //!
 //! The last committed step has no digest, so the fingerprint of its gradients stands in. If that
-//! differs, the run waits in the same way. After that it goes on from the new result, on which
-//! nothing has been built, and the status says so.
+//! differs, the run waits in the same way, and halts in the end as for any other step.
 //!
 //! The backend's own all-reduce is known not to be deterministic, so such a run waits from the start.
 
@@ -32,6 +33,8 @@ const STEPS_BEFORE_SAVE: u64 = 3;
 const STEPS_BETWEEN_SAVES: u64 = 20;
 /// How long a host's failure to write stays among the warnings.
 const FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
+/// A commit waits this many times `sum_write_s` for a stripe that no disk has yet.
+const FIRST_COPY_PATIENCE: u32 = 20;
 const FAILURES_SHOWN_MAX: usize = 8;
 const ACCEPT: &str = "set accept_divergence to go on from the replayed state";
 const BACKEND_VARIES: &str = "with reduction = \"backend\" the order of addition varies";
@@ -73,6 +76,8 @@ enum Obstacle {
 pub(super) struct SumTracker {
     /// The rounds whose sums the log does not list yet.
     written: BTreeMap<(Step, Generation), Stripes>,
+    /// The files that hosts were still writing when they voted, and when they said so.
+    writing: BTreeMap<HostId, (SumFile, Now)>,
     failures: BTreeMap<HostId, (Now, String)>,
     /// The latest step without a stored sum that no save has been requested for.
     unsaved_gap: Option<Step>,
@@ -108,7 +113,11 @@ impl SumTracker {
                     stripes.has_conflict |= other.is_some_and(|other| other != checksum);
                 }
             }
-            SumReport::NotWritten(why) => drop(self.failures.insert(host, (view.now, why))),
+            SumReport::Writing(file) => drop(self.writing.insert(host, (file, view.now))),
+            SumReport::NotWritten(why) => {
+                self.writing.remove(&host);
+                self.failures.insert(host, (view.now, why));
+            }
             SumReport::Inventory { restore, spans } => {
                 let source = SumSource { holder: record.peer, spans };
                 let former = self.inventories.insert(host, (restore, source.clone()));
@@ -123,6 +132,20 @@ impl SumTracker {
             SumReport::Unreadable { has_progressed: true, .. } => self.reset_wait(),
             SumReport::Unreadable { step, .. } => self.unreadable = Some((step, view.now)),
         }
+    }
+
+    /// Whether the round in flight must not commit yet, because a slow disk is still writing a stripe
+    /// that no other disk has.
+    pub fn delays_commit(&self, view: View) -> bool {
+        let round = (view.run_state.position().next(), view.run_state.generation());
+        let patience = view.timeouts().sum_write * FIRST_COPY_PATIENCE;
+        let is_written =
+            |file| self.written.get(&round).is_some_and(|it| it.checksums.contains_key(file));
+        self.writing.values().any(|(file, since)| {
+            (file.step, file.generation) == round
+                && !is_written(file)
+                && view.now < *since + patience
+        })
     }
 
     /// The sums of the steps up to `until` that are wholly written, and that the log does not list.
@@ -230,22 +253,26 @@ impl SumTracker {
         sums.is_recomputed(step) && !is_inexact(view.run_state) && !is_lost
     }
 
-    /// Whether the round has computed the last committed step otherwise than at first, although its
-    /// stored sum may still be had.
-    pub fn must_await(&self, view: View, fingerprint: Digest) -> bool {
-        let (run_state, step) = (view.run_state, view.run_state.position().next());
-        run_state.steps().is_undigested(step)
-            && run_state.stored_sums().differs(step, fingerprint)
-            && !run_state.spec().accept_divergence
-            && self.may_yet_load(view, step)
+    /// What the run does instead of a commit, if the round has computed the last committed step
+    /// otherwise than at first.
+    pub fn on_changed_last_step(&self, view: View, fingerprint: Digest) -> Option<Entry> {
+        let step = view.run_state.position().next();
+        view.run_state.would_change_last_step(fingerprint).then(|| {
+            if self.may_yet_load(view, step) {
+                return Entry::AwaitSum(step);
+            }
+            let what = "other gradients than it was committed with";
+            Entry::End(Ending::Failed(divergence(view, step, what)))
+        })
     }
 
     /// What the run does when a whole lane has replayed a step to another state than the log has.
     pub fn on_divergence(&self, view: View, rank: Rank) -> Entry {
         let step = view.run_state.position();
+        let what = format!("rank {} another state than the log has", rank.0);
         match self.may_yet_load(view, step) {
             true => Entry::RetryReplay(step),
-            false => Entry::End(Ending::Failed(divergence(view, rank))),
+            false => Entry::End(Ending::Failed(divergence(view, step, &what))),
         }
     }
 
@@ -350,11 +377,11 @@ fn is_unchecked(run_state: &RunState) -> bool {
 }
 
 /// Says why a replay has reached another state than the log has, and what can be done.
-fn divergence(view: View, rank: Rank) -> Refusal {
+fn divergence(view: View, step: Step, what: &str) -> Refusal {
     const RECOMPUTE: &str = "make the forward and backward pass give the same bits as before: \
         unchanged code, the same kind of hardware, and torch.use_deterministic_algorithms(True) \
         with CUBLAS_WORKSPACE_CONFIG=:4096:8 from the start of the run";
-    let (run_state, step) = (view.run_state, view.run_state.position());
+    let run_state = view.run_state;
     let (sums, is_off) =
         (run_state.stored_sums(), run_state.spec().stored_sums == StoredSumsMode::Off);
     let (how, hint) = if sums.is_recomputed(step) {
@@ -384,9 +411,7 @@ fn divergence(view: View, rank: Rank) -> Refusal {
         );
         ("its stored sum was applied, so the update itself differs", hint)
     };
-    let cause =
-        format!("replaying step {step} gave rank {} another state than the log has: {how}", rank.0);
-    Refusal::halted(cause, hint)
+    Refusal::halted(format!("replaying step {step} gave {what}: {how}"), hint)
 }
 
 #[cfg(test)]

@@ -45,7 +45,7 @@ impl SumHolders {
                     }
                 }
             }
-            SumReport::NotWritten(_) | SumReport::Unreadable { .. } => {}
+            SumReport::Writing(_) | SumReport::NotWritten(_) | SumReport::Unreadable { .. } => {}
         }
     }
 

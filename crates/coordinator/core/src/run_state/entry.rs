@@ -190,7 +190,7 @@ pub struct VoteResult {
     pub loss: Option<f32>,
     /// The smallest and the largest norm of one batch's gradient.
     pub batch_norms: Option<(f64, f64)>,
-    /// A hash of the norm and the sum that each rank got for each batch. The state after the last
+    /// A hash of the summary that each rank got for each batch. The state after the last
     /// committed step has no digest, so a replay of that step is compared with this.
     pub fingerprint: Digest,
     /// The sums of this step and of earlier ones that hosts have written since the last entry.

@@ -25,7 +25,7 @@ pub struct StoredSums {
     /// The last committed step and its [fingerprint](super::VoteResult::fingerprint).
     #[serde(default)]
     last_fingerprint: Option<(Step, Digest)>,
-    /// The latest step that was computed again with another fingerprint, and whose new result stands.
+    /// The latest step that was computed again with another fingerprint, under `accept_divergence`.
     #[serde(default)]
     changed: Option<Step>,
 }

@@ -46,7 +46,6 @@ impl StoredSums {
     /// The round of `view` has taken over from `former`. `layout` is given if the host takes part.
     pub fn begin_round(
         &mut self,
-        now: Now,
         view: &ClusterView,
         former: &Round,
         layout: Option<&Layout>,
@@ -57,7 +56,7 @@ impl StoredSums {
             out.push(Effect::SumDisk(SumDiskTask::Remove(file)));
         }
         if let Some(layout) = layout {
-            self.reports.extend(self.writer.begin_round(now, view, layout, out));
+            self.reports.extend(self.writer.begin_round(view, layout, out));
         }
         self.loader.begin_round(view, layout);
 
@@ -78,14 +77,13 @@ impl StoredSums {
         match event {
             SumDiskEvent::Listed(files) => self.files = Some(BTreeSet::from_iter(files)),
             SumDiskEvent::Written { file, checksum } => {
-                if self.writer.on_written(now, file, checksum) {
+                if self.writer.on_written(file, checksum) {
                     self.files.get_or_insert_default().insert(file);
                     self.reports.push(SumReport::Written { file, checksum });
                     // A slow disk may finish a file only after the restore that needs it.
                     self.reported_for.take_if(|_| file.generation != view.round.generation);
                 }
             }
-            SumDiskEvent::Synced(file) => self.writer.on_synced(now, view, file),
             SumDiskEvent::Failed { file, why } => {
                 self.writer.forget(file);
                 self.files.iter_mut().for_each(|files| _ = files.remove(&file));
@@ -99,6 +97,11 @@ impl StoredSums {
                 self.answer(now, view, reader, file, blocks, out);
             }
         }
+    }
+
+    /// Works out whether the vote must still wait for the disk.
+    pub fn review_wait(&mut self, now: Now, view: &ClusterView) {
+        self.reports.extend(self.writer.review_wait(now, view));
     }
 
     /// Reads blocks for a peer, or for this host itself.
@@ -205,9 +208,9 @@ mod tests {
     /// Has the host finish its stripe of this step's sum, which the disk has yet to write.
     fn finish(sums: &mut StoredSums, step: u64) -> ClusterView {
         let (former, mut view, out) = (view(&[0, 1], step - 1), view(&[0, 1], step), &mut vec![]);
-        view.round.sum = SumHandling::Store { always_syncs: true };
-        sums.begin_round(ms(0), &view, &former.round, Some(&layout()), out);
-        sums.writer.finish(ms(0), ms(1000), out);
+        view.round.sum = SumHandling::Store;
+        sums.begin_round(&view, &former.round, Some(&layout()), out);
+        sums.writer.finish(ms(0), out);
         view
     }
 
@@ -220,13 +223,11 @@ mod tests {
         let mut sums = StoredSums::default();
         for step in 1..=100 {
             let (view, file) = (finish(&mut sums, step), sum_file(step));
-            let synced = match step {
+            let event = match step {
                 99 => SumDiskEvent::Failed { file, why: String::new() },
-                _ => SumDiskEvent::Synced(file),
+                _ => written(step),
             };
-            for event in [written(step), synced] {
-                sums.on_disk_event(ms(0), &view, event, &mut Vec::new());
-            }
+            sums.on_disk_event(ms(0), &view, event, &mut Vec::new());
         }
         let reports: Vec<_> = sums.writer.latest_reports().collect();
         let has =

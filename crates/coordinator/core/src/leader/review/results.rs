@@ -145,8 +145,10 @@ impl StepResults {
     /// See [`VoteResult::fingerprint`](crate::run_state::VoteResult::fingerprint).
     pub fn fingerprint(&self) -> Digest {
         let ranks = self.batches.iter().flat_map(|batch| &batch.own().ranks);
-        let figures = ranks.filter_map(|it| it.summary()).flat_map(|it| [it.norm_squared, it.sum]);
-        let mix = |hash: u64, it: f64| (hash ^ it.to_bits()).wrapping_mul(ODD).rotate_left(29);
+        let summaries = ranks.filter_map(|it| it.summary());
+        let figures =
+            summaries.flat_map(|it| [it.norm_squared.to_bits(), it.sum.to_bits(), it.hash]);
+        let mix = |hash: u64, it: u64| (hash ^ it).wrapping_mul(ODD).rotate_left(29);
         Digest(figures.fold(0, mix))
     }
 

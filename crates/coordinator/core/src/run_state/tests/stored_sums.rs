@@ -59,10 +59,7 @@ fn recomputing_replaces_the_sum_of_the_last_step_only() {
         step(&mut run_state, 9 + nth);
         plan
     });
-    assert_eq!(
-        plans,
-        [SumHandling::Compute, SumHandling::Compute, SumHandling::Store { always_syncs: false }]
-    );
+    assert_eq!(plans, [SumHandling::Compute, SumHandling::Compute, SumHandling::Store]);
     assert_eq!([1, 2, 3].map(|step| checksum(&run_state, step)), [Some(1), Some(2), None]);
 }
 
@@ -106,5 +103,5 @@ fn a_run_that_goes_on_without_a_checkpoint_keeps_its_sums_and_stores_no_more() {
 
     save(&mut run_state);
     step(&mut run_state, 0);
-    assert_eq!(run_state.sum_handling(), SumHandling::Store { always_syncs: false });
+    assert_eq!(run_state.sum_handling(), SumHandling::Store);
 }
