@@ -117,10 +117,10 @@ impl World {
             return true;
         };
         let later: Vec<_> = replay.ancestors().into_iter().filter(|&step| step > from).collect();
-        // A step that neither a later step nor a logged digest depends on may be computed again.
+        // Under `accept_divergence`, a step on which nothing depends may be computed again.
         let is_logged = |step| self.run_state().is_none_or(|it| it.steps().digests(step).is_some());
-        // With the backend's own all-reduce, no step may.
-        let needs_all = self.shape.spec.reduction == Reduction::Backend;
+        let needs_all =
+            !self.shape.spec.accept_divergence || self.shape.spec.reduction == Reduction::Backend;
         let is_binding = |&step: &Step| needs_all || !drift.is_open(step) || is_logged(step);
         let binding = later.iter().rposition(is_binding);
         later[..binding.map_or(0, |last| last + 1)].iter().all(|&step| {
