@@ -19,21 +19,23 @@ pub struct Snapshot {
     pub digest: Digest,
 }
 
-/// Work on the files that hold this host's stripes of the stored sums. At most one file is open.
+/// Work on the files that hold this host's stripes of the stored sums.
 #[derive(Clone, Debug)]
 pub enum SumDiskTask {
     /// Open a new file.
     Create {
         /// Its name.
         file: SumFile,
-        /// The blocks that it will have, each with its range in the sum.
-        blocks: Vec<(u32, Range<usize>)>,
+        /// How many blocks it will have.
+        block_count: u32,
+        /// Those blocks, each with its range in the sum. Empty if they come from another host.
+        own_blocks: Vec<(u32, Range<usize>)>,
         /// The size of the sum's largest block.
         block_bytes_max: u32,
         /// The task fails if it would leave less than this of the disk free.
         reserved_bytes: u64,
     },
-    /// Write a block into the open file. It replaces an earlier version of that block.
+    /// Write a block into an open file. It replaces an earlier version of that block.
     Write {
         /// The open file.
         file: SumFile,

@@ -99,6 +99,26 @@ pub enum PeerMessage {
     },
     /// The sender does not have this file, or has found it damaged.
     NoStoredBlocks(SumFile),
+    /// Asks a host, usually of another lane, to store a copy of this stripe. Its blocks follow in order.
+    KeepStripe {
+        /// The stripe's file.
+        file: SumFile,
+        /// How many blocks it has.
+        block_count: u32,
+        /// The size of the sum's largest block.
+        block_bytes_max: u32,
+        /// The copy must leave this much of the disk free.
+        reserved_bytes: u64,
+    },
+    /// Carries one block of such a stripe.
+    KeepBlock {
+        /// The stripe's file.
+        file: SumFile,
+        /// The number of the block.
+        block: u32,
+    },
+    /// Answers `KeepStripe`: the copy is synced, or has been given up.
+    DoneKeeping(SumFile),
 }
 
 /// Identifies one rank's state after one step, and the reduced gradient of that step.

@@ -60,7 +60,7 @@ impl SumStore {
         on_event: impl Fn(SumDiskEvent) + Send + 'static,
     ) -> io::Result<Self> {
         let is_used = config.folder.exists();
-        let (sizes, open, on_event) = (BTreeMap::new(), None, Box::new(on_event));
+        let (sizes, open, on_event) = (BTreeMap::new(), BTreeMap::new(), Box::new(on_event));
         let disk = Disk { config, on_event, sizes, used_bytes: 0, open, last_error: None };
         if is_used {
             return Ok(Self(State::Running(spawn(disk, Disk::list)?)));
@@ -98,7 +98,7 @@ fn spawn(mut disk: Disk, begin: fn(&mut Disk)) -> io::Result<mpsc::Sender<(u64, 
     Ok(tasks)
 }
 
-/// The file that is being written.
+/// A file that is being written.
 struct OpenFile {
     name: SumFile,
     file: File,
@@ -115,7 +115,7 @@ struct Disk {
     /// Every file in the folder, with its size.
     sizes: BTreeMap<SumFile, u64>,
     used_bytes: u64,
-    open: Option<OpenFile>,
+    open: BTreeMap<SumFile, OpenFile>,
     /// A full disk fails in every step, and the log needs to say so only once.
     last_error: Option<io::ErrorKind>,
 }
@@ -139,12 +139,12 @@ impl Disk {
 
     fn perform(&mut self, log_index: u64, task: SumDiskTask) {
         match task {
-            SumDiskTask::Create { file, blocks, block_bytes_max, reserved_bytes } => {
-                let created = self.create(file, blocks.len(), block_bytes_max, reserved_bytes);
+            SumDiskTask::Create { file, block_count, block_bytes_max, reserved_bytes, .. } => {
+                let created = self.create(file, block_count, block_bytes_max, reserved_bytes);
                 self.check(file, created);
             }
             SumDiskTask::Write { file, block, bytes } => {
-                let open = self.open.as_mut().filter(|open| open.name == file);
+                let open = self.open.get_mut(&file);
                 let written = open.map_or(Ok(()), |open| open.write(block, &bytes));
                 self.check(file, written);
             }
@@ -180,14 +180,14 @@ impl Disk {
     fn create(
         &mut self,
         name: SumFile,
-        block_count: usize,
+        block_count: u32,
         block_bytes_max: u32,
         reserved_bytes: u64,
     ) -> io::Result<()> {
         self.config.hooks.check_disk()?;
         self.make_folder()?;
         self.remove(name);
-        let size_bytes = block_count as u64 * slot_bytes(block_bytes_max);
+        let size_bytes = u64::from(block_count) * slot_bytes(block_bytes_max.min(BLOCK_BYTES_MAX));
         let space = rustix::fs::statvfs(&self.config.folder)?;
         let [disk_bytes, free_bytes] =
             [space.f_blocks, space.f_bavail].map(|it| it.saturating_mul(space.f_frsize));
@@ -203,14 +203,17 @@ impl Disk {
             File::options().write(true).create_new(true).mode(0o600).open(self.path(name))?;
         self.sizes.insert(name, size_bytes);
         self.used_bytes += size_bytes;
-        self.open = Some(OpenFile {
+        self.open.insert(
             name,
-            file,
-            block_bytes_max,
-            checksums: BTreeMap::new(),
-            unsynced_bytes: 0,
-            is_name_synced: false,
-        });
+            OpenFile {
+                name,
+                file,
+                block_bytes_max,
+                checksums: BTreeMap::new(),
+                unsynced_bytes: 0,
+                is_name_synced: false,
+            },
+        );
         Ok(())
     }
 
@@ -226,14 +229,14 @@ impl Disk {
     fn sync_early(&mut self) {
         let is_due =
             |open: &&mut OpenFile| !open.is_name_synced || open.unsynced_bytes >= EARLY_SYNC_BYTES;
-        if let Some(open) = self.open.as_mut().filter(is_due) {
+        if let Some(open) = self.open.values_mut().find(is_due) {
             let (name, synced) = (open.name, open.sync(&self.config));
             self.check(name, synced);
         }
     }
 
     fn finish(&mut self, log_index: u64, file: SumFile) -> io::Result<()> {
-        let Some(mut open) = self.open.take_if(|open| open.name == file) else { return Ok(()) };
+        let Some(mut open) = self.open.remove(&file) else { return Ok(()) };
         self.config.hooks.check_disk()?;
         open.file.write_all_at(&END_MARK, open.file.metadata()?.len())?;
         open.unsynced_bytes += END_MARK.len();
@@ -250,7 +253,7 @@ impl Disk {
     }
 
     fn remove(&mut self, file: SumFile) {
-        self.open.take_if(|open| open.name == file);
+        self.open.remove(&file);
         if let Some(size_bytes) = self.sizes.remove(&file) {
             self.used_bytes -= size_bytes;
             if let Err(error) = fs::remove_file(self.path(file)) {
@@ -393,7 +396,8 @@ mod tests {
             for task in [
                 SumDiskTask::Create {
                     file,
-                    blocks: vec![(1, 0..3), (3, 3..8)],
+                    block_count: 2,
+                    own_blocks: vec![(1, 0..3), (3, 3..8)],
                     block_bytes_max: 5,
                     reserved_bytes,
                 },
@@ -441,7 +445,13 @@ mod tests {
         let ((mut rig, _), file) = (Rig::start(temp.path()), file(7));
         let blocks = vec![(1, 0..3), (3, 3..8)];
         for task in [
-            SumDiskTask::Create { file, blocks, block_bytes_max: 5, reserved_bytes: 0 },
+            SumDiskTask::Create {
+                file,
+                block_count: 2,
+                own_blocks: blocks,
+                block_bytes_max: 5,
+                reserved_bytes: 0,
+            },
             SumDiskTask::Write { file, block: 3, bytes: Bytes::from("three") },
         ] {
             rig.0.submit(0, task).unwrap();

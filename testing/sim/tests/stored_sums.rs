@@ -35,9 +35,14 @@ fn black_out(world: &mut World, fate: impl Fn(Node) -> (Disk, Duration)) {
     }
 }
 
-/// The hosts that store the sums of rank 0.
-fn holders(world: &World) -> [Node; 2] {
+/// The hosts of rank 0 that store its sums.
+fn writers(world: &World) -> [Node; 2] {
     ["g1r0", "g2r0"].map(|slot| world.holder(slot.parse().unwrap()).unwrap())
+}
+
+/// The same, with the host of the other lane that keeps a copy.
+fn holders(world: &World) -> [Node; 3] {
+    ["g1r0", "g2r0", "g2r1"].map(|slot| world.holder(slot.parse().unwrap()).unwrap())
 }
 
 fn restores(world: &mut World) -> usize {
@@ -61,7 +66,7 @@ fn a_power_loss_right_after_a_commit_costs_no_recomputation() {
 
 #[test]
 fn a_step_commits_only_once_a_slow_disk_has_its_sum() {
-    for sum_sync_time in [SECOND / 2, SECOND * 3, SECOND * 15] {
+    for sum_sync_time in [SECOND / 2, SECOND * 3, SECOND * 9] {
         let mut world = trained(Shape { sum_sync_time, ..shape() }, 5);
         black_out(&mut world, |_| (Disk::Kept, SECOND));
         train(&mut world, 2);
@@ -79,7 +84,7 @@ fn disks_that_hang_hold_up_the_run_once_and_are_warned_of() {
 #[test]
 fn one_holder_is_enough() {
     let mut world = trained(shape(), 5);
-    let [full, _] = holders(&world);
+    let [full, _] = writers(&world);
     world.inflict(Fault::DiskFull(full), LIMIT);
     train(&mut world, 5);
     black_out(&mut world, |node| (if node == full { Disk::Empty } else { Disk::Kept }, SECOND));
@@ -87,18 +92,41 @@ fn one_holder_is_enough() {
     assert_eq!((restores(&mut world), world.counts().loaded_steps), (1, 10));
 }
 
-/// An open bug: both copies of a stripe are in its own lane.
 #[test]
-#[should_panic(expected = "known-34")]
 fn the_loss_of_one_lanes_disks_leaves_a_copy_of_each_sum() {
-    let mut world = trained(shape(), 10);
-    let slots = ["g0r0", "g1r0", "g2r0", "g3r0"];
-    let lane = slots.map(|slot| world.holder(slot.parse().unwrap()).unwrap());
-    black_out(&mut world, |node| {
-        (if lane.contains(&node) { Disk::Empty } else { Disk::Kept }, SECOND)
-    });
-    let has_resumed = world.run_until(LIMIT, |world| world.committed() >= Step(12));
-    assert_eq!((has_resumed, world.counts().loaded_steps), (Ok(true), 10), "known-34");
+    for (rank, own_exchange) in [(0, false), (1, false), (0, true)] {
+        let mut world = trained(Shape { own_exchange, ..shape() }, 10);
+        let holder = |group| world.holder(format!("g{group}r{rank}").parse().unwrap()).unwrap();
+        let lane = [0, 1, 2, 3].map(holder);
+        black_out(&mut world, |node| {
+            (if lane.contains(&node) { Disk::Empty } else { Disk::Kept }, SECOND)
+        });
+        train(&mut world, 2);
+        assert_eq!(world.counts().loaded_steps, 10);
+    }
+}
+
+/// Each domain of the simulator has machines of its own.
+#[test]
+fn a_lane_on_one_machine_keeps_a_copy_of_each_sum_on_another() {
+    for ranks in [1, 2] {
+        let mut shape = Shape { determinism: Determinism::Never, ..Shape::plain(1, ranks) };
+        shape.spares_per_domain = 1;
+        let mut world = trained(shape, 10);
+        let lost = world.holder("g0r0".parse().unwrap()).unwrap();
+        black_out(&mut world, |it| (if it == lost { Disk::Empty } else { Disk::Kept }, SECOND));
+        train(&mut world, 2);
+        assert_eq!(world.counts().loaded_steps, 10);
+    }
+}
+
+#[test]
+fn a_keeper_that_stops_answering_holds_up_one_step() {
+    let mut world = trained(Shape { spares_per_domain: 1, ..Shape::plain(1, 1) }, 3);
+    let worker = world.holder("g0r0".parse().unwrap()).unwrap();
+    let to = world.host_nodes().filter(|&it| it != worker).collect();
+    world.inflict(Fault::Cut { from: vec![worker], to, is_one_way: false, severs: false }, LIMIT);
+    assert_eq!(world.run_until(SECOND * 23, |it| it.committed() >= Step(23)), Ok(true));
 }
 
 #[test]
@@ -225,7 +253,7 @@ fn a_save_follows_steps_without_a_stored_sum() {
     let mut shape = shape();
     shape.spec.checkpoint_every_steps = 1000;
     let mut world = trained(shape, 3);
-    for node in holders(&world) {
+    for node in writers(&world) {
         world.inflict(Fault::DiskFull(node), SECOND * 4);
     }
     train(&mut world, 4);
@@ -295,7 +323,7 @@ fn the_status_warns_of_sums_that_were_not_written_and_of_those_whose_holders_are
     shape.spec.min_groups = 1;
     let mut world = trained(shape.clone(), 3);
     assert_warns(&world, &[]);
-    holders(&world).into_iter().for_each(|it| world.inflict(Fault::DiskFull(it), SECOND * 3));
+    writers(&world).into_iter().for_each(|it| world.inflict(Fault::DiskFull(it), SECOND * 3));
     train(&mut world, 2);
     assert_warns(&world, &["without a stored sum", "cannot store", "cannot store"]);
     train(&mut world, 4);

@@ -46,9 +46,14 @@ impl World {
     }
 
     pub(super) fn queue_sum_task(&mut self, node: Node, task: SumDiskTask) {
+        if let SumDiskTask::Create { file, own_blocks, .. } = &task
+            && !own_blocks.is_empty()
+        {
+            self.hosts[node.0].own_sum = Some(*file);
+        }
         // A trainer with its own exchange offers blocks early, and they may be wrong.
-        if let SumDiskTask::Create { file, blocks, .. } = &task
-            && let Some((block, _)) = blocks.first().filter(|_| self.shape.own_exchange)
+        if let SumDiskTask::Create { file, own_blocks, .. } = &task
+            && let Some((block, _)) = own_blocks.first().filter(|_| self.shape.own_exchange)
         {
             let guess = Event::EarlyBlock(*file, *block, "a wrong guess".into());
             self.after(
@@ -65,7 +70,10 @@ impl World {
         let is_idle = host.sum_tasks_queued == 0 && host.sum_disk_busy_until < self.now;
         match task {
             SumDiskTask::Finish(file) => {
-                self.hosts[node.0].unsynced_sums.push((file, self.now));
+                // No vote of this host's waits for a copy that it keeps for another.
+                if self.hosts[node.0].own_sum == Some(file) {
+                    self.hosts[node.0].unsynced_sums.push((file, self.now));
+                }
                 self.after_sum_disk(node, sync_time / 8, BackgroundWork::SumTask(Box::new(task)));
                 self.after_sum_disk(node, sync_time, BackgroundWork::SumSynced(file));
             }
@@ -111,8 +119,9 @@ impl World {
                 files.remove(&file);
                 SumDiskEvent::Failed { file, why: "the disk is full".into() }
             }
-            SumDiskTask::Create { file, blocks, .. } => {
-                let content = SumFileContent { block_count: blocks.len(), ..Default::default() };
+            SumDiskTask::Create { file, block_count, .. } => {
+                let content =
+                    SumFileContent { block_count: block_count as usize, ..Default::default() };
                 return drop(files.insert(file, content));
             }
             SumDiskTask::Write { file, block, bytes } => {

@@ -74,6 +74,8 @@ pub struct HostNode {
     pub unsynced_sums: Vec<(SumFile, Time)>,
     /// The sums that a backup has brought back since its last process, of which nobody can know.
     pub unreported_sums: Vec<SumFile>,
+    /// The latest file that the host has begun for a stripe of its own.
+    pub own_sum: Option<SumFile>,
 }
 
 impl HostNode {

@@ -72,6 +72,7 @@ pub struct Session {
     pub(super) told_relay: Option<Option<Incarnation>>,
     pub(super) told_rendezvous: Option<u64>,
     pub(super) told_resync: Option<u64>,
+    pub(super) told_sum_keeper: Option<Option<Peer>>,
     pub(super) told_witness: Option<Peer>,
 }
 

@@ -1,13 +1,14 @@
 //! Which hosts have the stored sums that a replay would need.
 //!
-//! Sums are never copied. When their holders leave or die, a new checkpoint makes them needless.
+//! Sums are copied only as they are written. When their holders leave or die, a new checkpoint makes them needless.
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use spareline_protocol::{HostId, Now, Peer, Step, SumFile, SumReport, SumSpan};
+use spareline_protocol::{HostId, Now, Peer, Slot, Step, SumFile, SumReport, SumSpan};
 
 use super::{Presence, View};
 use crate::run_state::RunState;
@@ -171,6 +172,35 @@ impl SumHolders {
             files.filter_map(|file| last_gap(spans(file), first, last)).max()
         })
     }
+}
+
+/// Each participant with the host that should keep a copy of its stripes, if all participants of its
+/// lane are on one machine. That host is on another machine, and has another rank if possible.
+pub(super) fn keepers(view: View) -> Vec<(HostId, Option<HostId>)> {
+    let (assignments, participants) = (view.run_state.assignments(), view.run_state.participants());
+    let place = |host| (assignments.host(host).domain, assignments.host(host).machine);
+    let rank_of = |host| assignments.host(host).role.target_slot().map(|slot| slot.rank);
+    let able = LazyCell::new(|| {
+        let stays = |&it: &_| view.is_alive(it) && !view.is_leaving(it) && !view.is_dismissed(it);
+        let mut able = Vec::from_iter(assignments.hosts().map(|(host, _)| host).filter(stays));
+        able.sort_by_key(|&host| (place(host), host));
+        able
+    });
+    // Going half way round spreads the copies evenly, and usually reaches another domain.
+    let keeper = |host| {
+        let at = able.partition_point(|&it| (place(it), it) < (place(host), host));
+        let in_turn = (0..able.len()).map(|nth| able[(at + able.len() / 2 + nth) % able.len()]);
+        let mut apart = in_turn.filter(|&it| place(it) != place(host));
+        apart.clone().find(|&it| rank_of(it) != rank_of(host)).or_else(|| apart.next())
+    };
+    let mut keepers = Vec::new();
+    for rank in view.run_state.spec().ranks() {
+        let lane = participants.iter().filter_map(|group| assignments.holder(Slot { group, rank }));
+        let first = lane.clone().next().map(place);
+        let is_on_one = lane.clone().all(|host| Some(place(host)) == first);
+        keepers.extend(lane.map(|host| (host, is_on_one.then(|| keeper(host)).flatten())));
+    }
+    keepers
 }
 
 fn stripe_of(file: SumFile) -> SumFile {

@@ -1,26 +1,76 @@
 //! The sums on this host's disk, from which a restore replays steps without computing them.
 //!
 //! In a live round, `placement` decides which stripe of the sum the host stores, and `writer` stores
-//! it and decides how long the vote waits for the disk. In a replay, `loader` gathers a sum from the
-//! hosts that have its stripes. Any host serves the files that it has, whatever its slot is by then.
+//! it and decides how long the vote waits for the disk. `copies` puts it on a host of another lane too.
+//! In a replay, `loader` gathers a sum from the hosts that have its stripes. Any host serves the files
+//! that it has, whatever its slot is by then.
 
+mod copies;
 mod loader;
 mod placement;
 mod writer;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use spareline_protocol::{
     Now, Peer, PeerMessage, RestoreId, Round, Step, StoredBlock, SumDiskEvent, SumDiskTask,
-    SumFile, SumReport, SumSpan,
+    SumFile, SumHandling, SumReport, SumSpan,
 };
 
-use self::{loader::Loader, writer::Writer};
-use super::{io::Effect, task::Layout, view::ClusterView};
+use self::{
+    copies::{Keeper, Sender},
+    loader::Loader,
+    placement::{stripe_of, stripes_wanted},
+    writer::Writer,
+};
+use super::{blocks::Blocks, io::Effect, task::Layout, view::ClusterView};
 
 /// A disk that is stuck gets no more requests to read than this.
 const READS_MAX: usize = 1024;
+/// A file keeps its blocks in memory until it is synced, so a disk with this many gets no more.
+const FILES_IN_FLIGHT_MAX: usize = 2;
+/// The room that sums leave on the disk for checkpoint shards, in multiples of this host's shard.
+const SHARDS_RESERVED: u64 = 8;
+
+/// This host's part of the sum of the round in flight.
+#[derive(Clone, Copy, Debug)]
+struct Stripe {
+    file: SumFile,
+    blocks: Blocks,
+    reserved_bytes: u64,
+}
+
+impl Stripe {
+    /// Also returns whether the host sends the stripe to a keeper.
+    fn of(view: &ClusterView, layout: &Layout) -> Option<(Self, bool)> {
+        let (round, slot) = (&view.round, view.active_slot()?);
+        let SumHandling::Store = round.sum else { return None };
+        let (hosts, link_mbit) = (round.participants.len(), view.spec()?.link_mbit);
+        let blocks = view.blocks(layout, slot.rank, hosts)?;
+        let lane = view.lane();
+        let place = |at: usize| lane.domains.get(at)?.zip(*lane.machines.get(at)?);
+        let places = round.participants.iter().map(|group| place(group.index()));
+        let places: Vec<_> = places.collect::<Option<_>>()?;
+        let me = round.participants.iter().position(|group| group == slot.group)?;
+        let wanted = stripes_wanted(layout.gradient_bytes(), hosts, link_mbit);
+        let (stripe, is_sender) = stripe_of(me, &places, blocks.first_served(), wanted)?;
+        let file =
+            SumFile { step: round.step, generation: round.generation, rank: slot.rank, stripe };
+        let reserved_bytes = layout.state_bytes / hosts as u64 * SHARDS_RESERVED;
+        Some((Self { file, blocks, reserved_bytes }, is_sender))
+    }
+
+    /// The blocks that belong in the file, each with its place in the sum.
+    fn ranges(self) -> impl Iterator<Item = (u32, Range<usize>)> {
+        let (first, stride) = (self.file.stripe.index as usize, self.file.stripe.of as usize);
+        let own = (first..self.blocks.count()).step_by(stride);
+        own.map(move |block| (block as u32, self.blocks.range(block)))
+    }
+}
 
 #[derive(Debug, Default)]
 pub struct StoredSums {
@@ -30,7 +80,12 @@ pub struct StoredSums {
     reported_for: Option<RestoreId>,
     retired: Step,
     reads_in_flight: usize,
+    stripe: Option<Stripe>,
+    /// The vote waits until then at most for the stripe's keeper.
+    keeper_awaited_until: Option<Now>,
     pub writer: Writer,
+    pub sender: Sender,
+    pub keeper: Keeper,
     pub loader: Loader,
     /// What the leader has yet to be told.
     reports: Vec<SumReport>,
@@ -46,6 +101,7 @@ impl StoredSums {
     /// The round of `view` has taken over from `former`. `layout` is given if the host takes part.
     pub fn begin_round(
         &mut self,
+        now: Now,
         view: &ClusterView,
         former: &Round,
         layout: Option<&Layout>,
@@ -55,9 +111,14 @@ impl StoredSums {
             self.files.iter_mut().for_each(|files| _ = files.remove(&file));
             out.push(Effect::SumDisk(SumDiskTask::Remove(file)));
         }
-        if let Some(layout) = layout {
-            self.reports.extend(self.writer.begin_round(view, layout, out));
+        for file in self.keeper.end_round(former, &view.round, out) {
+            self.files.iter_mut().for_each(|files| _ = files.remove(&file));
         }
+        let own = layout.and_then(|layout| Stripe::of(view, layout));
+        (self.stripe, self.keeper_awaited_until) = (own.map(|(stripe, _)| stripe), None);
+        self.reports.extend(self.stripe.and_then(|stripe| self.writer.begin_round(stripe, out)));
+        let sent = own.and_then(|(stripe, is_sender)| is_sender.then_some(stripe));
+        self.sender.begin_round(now, view, sent, out);
         self.loader.begin_round(view, layout);
 
         let retired = view.round.sums_retired;
@@ -77,7 +138,7 @@ impl StoredSums {
         match event {
             SumDiskEvent::Listed(files) => self.files = Some(BTreeSet::from_iter(files)),
             SumDiskEvent::Written { file, checksum } => {
-                if self.writer.on_written(file, checksum) {
+                if self.writer.on_written(file, checksum) || self.keeper.on_done(file, out) {
                     self.files.get_or_insert_default().insert(file);
                     self.reports.push(SumReport::Written { file, checksum });
                     // A slow disk may finish a file only after the restore that needs it.
@@ -86,6 +147,7 @@ impl StoredSums {
             }
             SumDiskEvent::Failed { file, why } => {
                 self.writer.forget(file);
+                self.keeper.on_done(file, out);
                 self.files.iter_mut().for_each(|files| _ = files.remove(&file));
                 self.reports.push(SumReport::NotWritten(why));
             }
@@ -99,9 +161,33 @@ impl StoredSums {
         }
     }
 
-    /// Works out whether the vote must still wait for the disk.
-    pub fn review_wait(&mut self, now: Now, view: &ClusterView) {
+    /// The bytes of the round's sum that this host stores, or `None` if it stores all.
+    pub fn stripe(&self) -> Option<Vec<Range<usize>>> {
+        let ranges = self.stripe.into_iter().flat_map(Stripe::ranges).map(|(_, range)| range);
+        self.stripe.is_none_or(|it| it.file.stripe.of > 1).then(|| ranges.collect())
+    }
+
+    /// Stores the blocks of the round's sum that `block` has ready, and works out whether the vote
+    /// must still wait.
+    pub fn store(
+        &mut self,
+        now: Now,
+        view: &ClusterView,
+        block: impl Fn(usize) -> Option<Bytes>,
+        is_whole: bool,
+        out: &mut Vec<Effect>,
+    ) {
+        self.writer.write(&block, out);
+        if is_whole {
+            self.writer.finish(now, out);
+            self.sender.send(now, &block, out);
+        }
         self.reports.extend(self.writer.review_wait(now, view));
+        self.keeper_awaited_until = self.sender.deadline(view).filter(|&deadline| now < deadline);
+    }
+
+    pub fn vote_delayed_until(&self) -> Option<Now> {
+        self.writer.vote_delayed_until().or(self.keeper_awaited_until)
     }
 
     /// Reads blocks for a peer, or for this host itself.
@@ -192,7 +278,7 @@ fn spans(files: &BTreeSet<SumFile>) -> Vec<SumSpan> {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::{Generation, SumHandling};
+    use spareline_protocol::Generation;
 
     use super::*;
     use crate::testing::{layout, ms, sum_file, view};
@@ -209,7 +295,7 @@ mod tests {
     fn finish(sums: &mut StoredSums, step: u64) -> ClusterView {
         let (former, mut view, out) = (view(&[0, 1], step - 1), view(&[0, 1], step), &mut vec![]);
         view.round.sum = SumHandling::Store;
-        sums.begin_round(&view, &former.round, Some(&layout()), out);
+        sums.begin_round(ms(0), &view, &former.round, Some(&layout()), out);
         sums.writer.finish(ms(0), out);
         view
     }

@@ -18,14 +18,15 @@ pub fn stripes_wanted(sum_bytes: usize, hosts: usize, link_mbit: u64) -> usize {
     (sum_bytes / STRIPE_BYTES_MIN).max(for_links).max(1)
 }
 
-/// The stripe that the participant `me` stores, if any. `places` has the domain and the machine of
-/// each participant, and hosts are chosen in turn from the participant `first` on.
+/// The stripe that the participant `me` stores, if any, and whether it also sends that to a keeper.
+/// `places` has the domain and the machine of each participant, and hosts are chosen in turn from the
+/// participant `first` on.
 pub fn stripe_of(
     me: usize,
     places: &[(DomainId, MachineId)],
     first: usize,
     wanted: usize,
-) -> Option<Chunk> {
+) -> Option<(Chunk, bool)> {
     let (mut pairs, mut unpaired) = (Vec::new(), Vec::<usize>::new());
     let in_turn = || (0..places.len()).map(|nth| (first + nth) % places.len());
     let has_domains = places.iter().any(|place| place.0 != places[0].0);
@@ -41,13 +42,13 @@ pub fn stripe_of(
             None => unpaired.push(host),
         }
     }
-    // A single group can store only one copy.
+    // A single group has only one host in the lane.
     if pairs.is_empty() {
         pairs.push([me, me]);
     }
     pairs.truncate(wanted);
     let index = pairs.iter().position(|pair| pair.contains(&me))?;
-    Some(Chunk { index: index as u32, of: pairs.len() as u32 })
+    Some((Chunk { index: index as u32, of: pairs.len() as u32 }, pairs[index][1] == me))
 }
 
 #[cfg(test)]
@@ -65,8 +66,9 @@ mod tests {
 
     #[test]
     fn hosts_of_one_machine_share_the_stripes() {
-        let stripe =
-            |me| stripe_of(me, &[(DomainId(0), MachineId(0)); 4], 0, 2).map(|it| (it.index, it.of));
+        let stripe = |me| {
+            stripe_of(me, &[(DomainId(0), MachineId(0)); 4], 0, 2).map(|(it, _)| (it.index, it.of))
+        };
         assert_eq!([0, 1, 2, 3].map(stripe), [(0, 2), (0, 2), (1, 2), (1, 2)].map(Some));
     }
 
@@ -79,7 +81,7 @@ mod tests {
             let place = |&machine| (DomainId(machine / machines_per_domain), MachineId(machine));
             let places: Vec<_> = machines.iter().map(place).collect();
             let stripes: Vec<_> =
-                (0..places.len()).map(|me| stripe_of(me, &places, first, wanted)).collect();
+                (0..places.len()).map(|me| stripe_of(me, &places, first, wanted).map(|it| it.0)).collect();
             let of = stripes.iter().flatten().next().unwrap().of;
             for index in 0..of {
                 let hosts = stripes.iter().zip(&places).filter(|it| *it.0 == Some(Chunk { index, of }));

@@ -173,8 +173,10 @@ impl Driver {
             }
             Effect::StorageTask(storage_task) => self.shard_store().storage_task(storage_task),
             Effect::SumDisk(task) => {
-                if let SumDiskTask::Create { file, blocks, .. } = &task {
-                    self.task_queue.early_blocks.want(*file, blocks);
+                if let SumDiskTask::Create { file, own_blocks, .. } = &task
+                    && !own_blocks.is_empty()
+                {
+                    self.task_queue.early_blocks.want(*file, own_blocks);
                 }
                 let store = self.sum_store.as_mut();
                 if let Some(Err(error)) = store.map(|store| store.submit(self.log_index, task)) {

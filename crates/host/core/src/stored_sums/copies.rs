@@ -1,0 +1,200 @@
+//! The copy of a stripe outside its lane, which outlives the loss of the lane with all of its disks.
+//!
+//! One of a stripe's two hosts sends it to a *keeper*. That is the next rank of its own group, unless
+//! the leader names another because the whole lane is on one machine. The sender's vote waits until
+//! the keeper has synced the copy, but for no longer than `sum_write_s`. Nothing is sent twice.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use spareline_protocol::{Incarnation, Now, Peer, PeerMessage, Round, SumDiskTask, SumFile};
+
+use super::{FILES_IN_FLIGHT_MAX, Stripe};
+use crate::{io::Effect, view::ClusterView};
+
+/// A keeper that has not answered for this long is tried again.
+const ANSWER_LOST_AFTER: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Default)]
+pub struct Sender {
+    /// See [`spareline_protocol::Notice::SumKeeper`].
+    pub named_keeper: Option<Peer>,
+    /// The stripe of the round in flight and its keeper.
+    current: Option<(Stripe, Peer)>,
+    /// The files that were sent whole, each with its keeper and the time.
+    unanswered: BTreeMap<SumFile, (Incarnation, Now)>,
+}
+
+impl Sender {
+    /// `stripe` is given if this host is the one to send it.
+    pub(super) fn begin_round(
+        &mut self,
+        now: Now,
+        view: &ClusterView,
+        stripe: Option<Stripe>,
+        out: &mut Vec<Effect>,
+    ) {
+        self.current = None;
+        let Some(stripe @ Stripe { file, blocks, reserved_bytes }) = stripe else { return };
+        let mates = view.group_peers();
+        let mate = mates.iter().cycle().nth(file.rank.index() + 1).copied();
+        let is_outside = |peer: &Peer| view.participants().all(|it| it != *peer);
+        let Some(keeper) = self.named_keeper.or(mate).filter(is_outside) else { return };
+        self.unanswered
+            .retain(|_, (to, at)| *to == keeper.incarnation && now < *at + ANSWER_LOST_AFTER);
+        if self.unanswered.len() < FILES_IN_FLIGHT_MAX {
+            let (block_count, block_bytes_max) =
+                (stripe.ranges().count() as u32, blocks.bytes_max() as u32);
+            let message =
+                PeerMessage::KeepStripe { file, block_count, block_bytes_max, reserved_bytes };
+            out.push(Effect::message(keeper, message));
+            self.current = Some((stripe, keeper));
+        }
+    }
+
+    /// Sends the stripe. `block` has the whole sum.
+    pub(super) fn send(
+        &mut self,
+        now: Now,
+        block: impl Fn(usize) -> Option<Bytes>,
+        out: &mut Vec<Effect>,
+    ) {
+        let Some((stripe @ Stripe { file, .. }, peer)) = self.current else { return };
+        if !self.unanswered.contains_key(&file) {
+            self.unanswered.insert(file, (peer.incarnation, now));
+            out.extend(stripe.ranges().filter_map(|(nth, _)| {
+                let message = PeerMessage::KeepBlock { file, block: nth };
+                Some(Effect::ToPeer { peer, message, payload: block(nth as usize)? })
+            }));
+        }
+    }
+
+    /// Until when the vote waits for the keeper. It does not wait for one that owes an earlier answer.
+    pub(super) fn deadline(&self, view: &ClusterView) -> Option<Now> {
+        let (_, sent_at) = self.unanswered.get(&self.current.as_ref()?.0.file)?;
+        (self.unanswered.len() == 1).then(|| *sent_at + view.timeouts().sum_write)
+    }
+
+    pub fn on_answer(&mut self, file: SumFile) {
+        self.unanswered.remove(&file);
+        self.current.take_if(|(stripe, _)| stripe.file == file);
+    }
+
+    pub fn on_connection_lost(&mut self, peer: Incarnation) {
+        self.unanswered.retain(|_, (keeper, _)| *keeper != peer);
+        self.current.take_if(|(_, keeper)| keeper.incarnation == peer);
+    }
+}
+
+#[derive(Debug)]
+struct Kept {
+    sender: Peer,
+    block_count: u32,
+    block_bytes_max: u32,
+    received: u32,
+    is_synced: bool,
+}
+
+/// Writes what other hosts send. Each copy is answered when it is synced or has been given up.
+#[derive(Debug, Default)]
+pub struct Keeper {
+    /// The copies that are not synced yet, and those whose rounds may still be aborted.
+    files: BTreeMap<SumFile, Kept>,
+}
+
+impl Keeper {
+    pub fn on_stripe(
+        &mut self,
+        view: &ClusterView,
+        sender: Peer,
+        file: SumFile,
+        (block_count, block_bytes_max, reserved_bytes): (u32, u32, u64),
+        out: &mut Vec<Effect>,
+    ) {
+        let round = &view.round;
+        // A sender that begins a file has given up any that it has not finished.
+        self.remove(|_, it| it.sender == sender && it.received < it.block_count, out);
+        let queued = self.files.values().filter(|it| it.sender == sender && !it.is_synced).count();
+        let is_stale = file.step <= round.sums_retired
+            || file.step >= round.step && file.generation < round.generation;
+        if is_stale || queued >= FILES_IN_FLIGHT_MAX || file.stripe.index >= file.stripe.of {
+            return out.push(Effect::message(sender, PeerMessage::DoneKeeping(file)));
+        }
+        if self.files.contains_key(&file) {
+            return;
+        }
+        self.files.insert(
+            file,
+            Kept { sender, block_count, block_bytes_max, received: 0, is_synced: false },
+        );
+        out.push(Effect::SumDisk(SumDiskTask::Create {
+            file,
+            block_count,
+            own_blocks: Vec::new(),
+            block_bytes_max,
+            reserved_bytes,
+        }));
+        out.extend((block_count == 0).then_some(Effect::SumDisk(SumDiskTask::Finish(file))));
+    }
+
+    pub fn on_block(&mut self, file: SumFile, block: u32, bytes: Bytes, out: &mut Vec<Effect>) {
+        let Some(kept) = self.files.get_mut(&file).filter(|it| it.received < it.block_count) else {
+            return;
+        };
+        // A broken connection has lost a block.
+        if (block / file.stripe.of, block % file.stripe.of) != (kept.received, file.stripe.index)
+            || bytes.len() > kept.block_bytes_max as usize
+        {
+            self.remove(|other, _| other == file, out);
+            return;
+        }
+        out.push(Effect::SumDisk(SumDiskTask::Write { file, block, bytes }));
+        kept.received += 1;
+        if kept.received == kept.block_count {
+            out.push(Effect::SumDisk(SumDiskTask::Finish(file)));
+        }
+    }
+
+    /// The disk has synced the file, or has failed to. Returns whether it is a copy that is wanted.
+    pub(super) fn on_done(&mut self, file: SumFile, out: &mut Vec<Effect>) -> bool {
+        let Some(kept) = self.files.get_mut(&file).filter(|it| !it.is_synced) else { return false };
+        (kept.is_synced, kept.received) = (true, kept.block_count);
+        out.push(Effect::message(kept.sender, PeerMessage::DoneKeeping(file)));
+        true
+    }
+
+    /// Removes the copies of a round that has been aborted, and those that will never be finished.
+    pub(super) fn end_round(
+        &mut self,
+        former: &Round,
+        next: &Round,
+        out: &mut Vec<Effect>,
+    ) -> Vec<SumFile> {
+        let is_redone = (former.restore, former.step) == (next.restore, next.step);
+        let is_useless = |file: SumFile, it: &Kept| {
+            let is_stuck = file.step.next().next() < next.step
+                || file.step >= next.step && file.generation < next.generation;
+            is_redone && (file.step, file.generation) == (former.step, former.generation)
+                || is_stuck && it.received < it.block_count
+                || file.step <= next.sums_retired
+        };
+        let removed = self.remove(is_useless, out);
+        self.files.retain(|file, it| {
+            !it.is_synced || file.generation >= next.generation && file.step >= next.step
+        });
+        removed
+    }
+
+    fn remove(
+        &mut self,
+        is_meant: impl Fn(SumFile, &Kept) -> bool,
+        out: &mut Vec<Effect>,
+    ) -> Vec<SumFile> {
+        let remove = |(file, kept): (SumFile, Kept)| {
+            out.push(Effect::SumDisk(SumDiskTask::Remove(file)));
+            out.push(Effect::message(kept.sender, PeerMessage::DoneKeeping(file)));
+            file
+        };
+        self.files.extract_if(.., |&file, it| is_meant(file, it)).map(remove).collect()
+    }
+}
