@@ -207,17 +207,6 @@ fn with_noisy_kernels_and_no_sums() -> Shape {
 }
 
 #[test]
-#[should_panic(expected = "known-32")]
-fn an_absent_store_is_waited_for_before_a_replay_diverges() {
-    let mut shape = with_noisy_kernels_and_no_sums();
-    (shape.spec.store, shape.spec.checkpoint_every_steps) = (Some("store".into()), 5);
-    let mut world = at_step(shape, 0, 12);
-    world.inflict(Fault::StoreAbsent, FOR_GOOD);
-    world.host_nodes().for_each(|node| world.inflict(crash(node, Disk::Empty), secs(1)));
-    assert!(!commits_within(&mut world, secs(600)), "known-32");
-}
-
-#[test]
 #[should_panic(expected = "known-37")]
 fn a_replay_gets_past_an_outlier_that_its_only_checker_cannot_check() {
     let mut shape = Shape { has_collectives: true, ..without_spares(2, 1) };

@@ -389,3 +389,45 @@ fn a_sum_is_not_given_up_while_its_holders_are_sending_it() {
         assert_eq!(restores(&mut world), 1);
     }
 }
+
+fn accepting_divergence() -> Shape {
+    let mut shape =
+        Shape { spares_per_domain: 0, determinism: Determinism::Never, ..Shape::plain(2, 1) };
+    (shape.spec.accept_divergence, shape.spec.stored_sums) = (true, StoredSumsMode::Off);
+    shape
+}
+
+#[test]
+fn an_absent_store_is_waited_for_before_a_replay_diverges() {
+    // The kernels, and whether the run must wait. Step 10 is the newest in the store.
+    for (determinism, waits) in [
+        (Determinism::Never, true),
+        (Determinism::Until(Step(9)), true),
+        (Determinism::Always, false),
+    ] {
+        for fault in [Fault::StoreAbsent, Fault::StoreDown] {
+            let mut shape = Shape { determinism, ..accepting_divergence() };
+            (shape.spec.store, shape.spec.checkpoint_every_steps) = (Some("store".into()), 5);
+            let mut world = trained(shape, 12);
+            world.inflict(fault, SECOND * 600);
+            black_out(&mut world, |_| (Disk::Empty, SECOND));
+            let goes_on = world.run_until(SECOND * 590, |it| it.committed() > Step(12));
+            assert_eq!(goes_on, Ok(!waits), "{determinism:?}");
+            train(&mut world, 2);
+            let run_state = world.run_state().unwrap();
+            assert!(run_state.catalog().divergences().iter().all(|it| it.step > Step(10)));
+        }
+    }
+}
+
+#[test]
+fn a_store_that_an_operator_has_given_up_is_not_waited_for() {
+    let mut shape = accepting_divergence();
+    (shape.spec.store, shape.spec.checkpoint_every_steps) = (Some("store".into()), 5);
+    let mut world = trained(shape, 12);
+    world.inflict(Fault::StoreAbsent, SECOND * 6000);
+    black_out(&mut world, |_| (Disk::Empty, SECOND));
+    assert_eq!(world.run_for(SECOND * 200), Ok(()));
+    world.command(Command::ForgetStore);
+    train(&mut world, 2);
+}

@@ -38,6 +38,8 @@ pub struct ClusterView<'a> {
     pub loading: Option<Step>,
     /// The checkpoint of the last restore, while that must be repeated because its replay diverged.
     pub retried_restore: Option<Step>,
+    /// Whether a replay is likely to give other weights, and the run would go on from them.
+    pub would_diverge: bool,
     /// Whether no group is working on a step.
     pub paused: bool,
     /// How long steps take at present.

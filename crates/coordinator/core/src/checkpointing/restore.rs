@@ -217,7 +217,11 @@ impl CheckpointManager {
             return patience.is_some()
                 || cluster.living().any(|(host, _)| self.inventories.has_reported(host));
         };
+        // A divergence cannot be undone, so only an operator may give up an absent store for one.
+        let must_wait =
+            cluster.would_diverge && self.is_choosing() && self.store_down_since.is_some();
         let time_left = match patience.filter(|_| !is_damaged) {
+            _ if must_wait => None,
             None => Some(Duration::ZERO),
             // Waiting costs nothing while too few hosts are alive to replay.
             Some(_) if self.quorate_since.is_none() => None,

@@ -18,7 +18,7 @@ use super::{
     response::{evict, evict_stragglers, ready_replacements, respond},
     review::{self, Need, StepResults},
     scheduling::Scheduler,
-    stored_sums::check_replay_is_verifiable,
+    stored_sums::{check_replay_is_verifiable, must_await_store},
     votes::DigestCheck,
 };
 use crate::run_state::{
@@ -105,6 +105,9 @@ impl Leader {
                     || self.votes.stop_asked_in().is_some_and(|it| run_state.accepts_stop(it)) =>
             {
                 Entry::Finish(step)
+            }
+            DigestCheck::Agreed(digests) if must_await_store(run_state, &digests) => {
+                Entry::RetryReplay(step)
             }
             // The replay has left the logged states, so the stored sums no longer apply to it.
             DigestCheck::Agreed(digests)
@@ -393,6 +396,9 @@ impl Leader {
         match vote {
             DigestCheck::Agreed(digests) if run_state.steps().digests(step) == Some(&digests) => {
                 None
+            }
+            DigestCheck::Agreed(digests) if must_await_store(run_state, &digests) => {
+                Some(Entry::RetryReplay(step))
             }
             DigestCheck::Agreed(digests) => Some(Entry::LogDigests { step, digests }),
             DigestCheck::Outvoted(hosts) => Some(outvote(view, hosts)),

@@ -343,6 +343,16 @@ impl SumTracker {
     }
 }
 
+/// Whether a replay that has come to these digests must restore once more before it may diverge,
+/// because the store has a checkpoint that would take it past this step. That restore waits for an
+/// absent store without limit.
+pub(super) fn must_await_store(run_state: &RunState, digests: &[Digest]) -> bool {
+    let step = run_state.position();
+    run_state.steps().digests(step).is_some_and(|logged| logged != digests)
+        && run_state.stored_sums().recomputation() == Recomputation::Exact
+        && run_state.catalog().restorable().any(|it| it.step >= step && it.is_durable())
+}
+
 /// Whether computing a step again is known to give other bits.
 fn is_inexact(run_state: &RunState) -> bool {
     run_state.spec().reduction == Reduction::Backend
