@@ -152,8 +152,8 @@ pub enum Job {
         manifest: Box<Manifest>,
         /// The checkpoints of this step that may be overwritten.
         retired: Vec<CheckpointId>,
-        /// The entry of the latest accepted loss. Any other checkpoint of this step from before it
-        /// was given up, and is set aside.
+        /// The entry of the latest accepted loss, or divergence up to this step. Any other checkpoint
+        /// of this step from before it was given up, and is set aside.
         loss: Option<LogId>,
     },
     /// Remove unfinished uploads and `retired` checkpoints from the store, among the steps before

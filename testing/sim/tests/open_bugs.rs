@@ -200,12 +200,6 @@ fn a_rewind_reaches_its_target_on_the_disks_of_hosts_that_are_forced_out() {
     assert_eq!(world.counts().replayed_steps, 0, "known-24");
 }
 
-fn with_noisy_kernels_and_no_sums() -> Shape {
-    let mut shape = Shape { determinism: Determinism::Never, ..without_spares(2, 1) };
-    (shape.spec.accept_divergence, shape.spec.stored_sums) = (true, StoredSumsMode::Off);
-    shape
-}
-
 #[test]
 #[should_panic(expected = "known-37")]
 fn a_replay_gets_past_an_outlier_that_its_only_checker_cannot_check() {
@@ -259,25 +253,6 @@ fn a_new_leader_waits_for_a_live_host_that_is_slow_to_reconnect() {
         train(&mut world, 2);
         assert!(!has_restored(&mut world), "known-46");
     }
-}
-
-#[test]
-#[should_panic(expected = "known-48")]
-fn a_run_that_stops_at_the_step_of_a_diverged_checkpoint_saves_its_weights() {
-    let mut shape = with_noisy_kernels_and_no_sums();
-    shape.spec.store = Some("store".into());
-    let mut world = at_step(shape, 0, 5);
-    for command in [Command::Hold { after: None }, Command::Save] {
-        world.command(command);
-        world.run_for(secs(5)).unwrap();
-    }
-    world.inflict(Fault::StoreDown, secs(300));
-    world.host_nodes().for_each(|node| world.inflict(crash(node, Disk::Empty), secs(1)));
-    world.run_for(secs(320)).unwrap();
-    world.command(Command::Stop);
-    assert_eq!(world.run_until(FOR_GOOD, has_ended), Ok(true));
-    let saved = world.run_state().unwrap().catalog().newest_in(Tier::Store);
-    assert_eq!(saved, Some(world.committed()), "known-48");
 }
 
 #[test]

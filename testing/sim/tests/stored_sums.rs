@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::{Command, Ending, Reduction, Refusal, Step, StoredSumsMode};
+use spareline_protocol::{Command, Ending, PlanChange, Reduction, Refusal, Step, StoredSumsMode};
 use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
 
 const LIMIT: Duration = Duration::from_secs(200);
@@ -430,4 +430,41 @@ fn a_store_that_an_operator_has_given_up_is_not_waited_for() {
     assert_eq!(world.run_for(SECOND * 200), Ok(()));
     world.command(Command::ForgetStore);
     train(&mut world, 2);
+}
+
+#[test]
+fn a_run_that_stops_at_the_step_of_a_diverged_checkpoint_saves_its_weights() {
+    for (has_store, is_pinned) in [(false, false), (true, false), (false, true)] {
+        let mut shape = accepting_divergence();
+        shape.spec.store = has_store.then(|| "store".into());
+        let mut world = trained(shape, 5);
+        let give = |world: &mut World, command| {
+            world.command(command);
+            assert_eq!(world.run_for(SECOND * 5), Ok(()));
+        };
+        // A checkpoint that has not reached the store is lost with the disks.
+        world.inflict(Fault::StoreDown, SECOND * 30);
+        give(&mut world, Command::Hold { after: None });
+        give(&mut world, Command::Save);
+        let step = world.committed();
+        if is_pinned {
+            give(&mut world, Command::Plan(PlanChange::Pin(step)));
+        }
+        black_out(&mut world, |_| (Disk::Empty, SECOND));
+        assert_eq!(world.run_for(SECOND * 60), Ok(()));
+        let listed =
+            |world: &World| world.run_state().unwrap().catalog().get(step).unwrap().clone();
+        assert!(listed(&world).is_diverged);
+        if is_pinned {
+            give(&mut world, Command::Save);
+            assert!(listed(&world).is_diverged);
+            give(&mut world, Command::Plan(PlanChange::Unpin(step)));
+        }
+        give(&mut world, Command::Stop);
+        assert_eq!(world.run_state().unwrap().ending(), Some(&Ending::Stopped(step)));
+        assert_eq!(
+            (listed(&world).is_restorable(), listed(&world).is_durable()),
+            (true, has_store)
+        );
+    }
 }

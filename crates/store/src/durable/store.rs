@@ -275,16 +275,18 @@ impl Store {
         loss: Option<LogId>,
     ) -> Result<(), StoreError> {
         let Manifest { run, step, .. } = *manifest;
-        let is_known = |found| found == Some(manifest.id()) || is_retired(step, found, retired);
-        if self.has_unknown(run, step, is_known).await? {
-            let other = match self.manifest(run, step).await {
-                Ok(other) if Some(other.log_id) < loss => other,
+        if self.has_unknown(run, step, |found| is_retired(step, found, retired)).await? {
+            match self.manifest(run, step).await {
+                // A diverged checkpoint may be of the same term, and so have the same id.
+                Ok(other) if Some(other.log_id) < loss && other.log_id != manifest.log_id => {
+                    let name = format!("{SET_ASIDE}{}.json", other.saved_in_term);
+                    let (path, document) = (folder(run, step).join(name), manifest::encode(&other));
+                    self.client()?.put(&path, document.into()).await.map_err(unavailable)?;
+                }
+                Ok(other) if other.id() == manifest.id() => {}
                 Ok(_) | Err(StoreError::Damaged(_)) => return Err(StoreError::Occupied(step)),
                 Err(error) => return Err(error),
-            };
-            let path = folder(run, step).join(format!("{SET_ASIDE}{}.json", other.saved_in_term));
-            let document = manifest::encode(&other);
-            self.client()?.put(&path, document.into()).await.map_err(unavailable)?;
+            }
         }
         self.check_shards(manifest).await?;
         let (path, document) = (folder(run, step).join(MANIFEST), manifest::encode(manifest));

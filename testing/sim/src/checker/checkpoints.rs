@@ -47,7 +47,10 @@ impl World {
         if checker.replay.state(step) != Some(&state) && !is_diverged {
             self.breach(Rule::Checkpoint, format!("checkpoint {step} is not the replay's state"));
         }
-        let is_lost = |it: &Confirmed| it.is_owed() && self.state_of(&it.shards) != state;
+        // Weights that the run has left behind give way to the new ones, unless they are pinned.
+        let is_lost = |it: &Confirmed| {
+            it.is_owed() && (it.is_pinned || !it.is_diverged) && self.state_of(&it.shards) != state
+        };
         if self.checker.ledger.get(step).is_some_and(is_lost) {
             self.breach_promise(format!("checkpoint {step} is replaced by other weights"));
         }

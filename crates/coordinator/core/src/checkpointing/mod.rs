@@ -249,7 +249,10 @@ impl CheckpointManager {
         };
         let is_pointless = cluster.position == Step(0)
             || !cluster.has_two_disks()
-            || cluster.catalog.get(cluster.position).is_some_and(|listed| listed.is_diverged);
+            || cluster
+                .catalog
+                .get(cluster.position)
+                .is_some_and(|it| it.is_diverged && it.is_pinned);
         // The state of a rewind is in the checkpoint that it went back to.
         let is_present = |it: &&Checkpoint| cluster.rewinds.resumes_at(it.step) == cluster.position;
         is_pointless || cluster.catalog.restorable().filter(is_present).any(is_kept)

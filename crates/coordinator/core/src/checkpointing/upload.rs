@@ -41,7 +41,7 @@ impl CheckpointManager {
                 let retired = cluster.catalog.retired().filter(|id| id.step == manifest.step);
                 // The checkpoint's own manifest may be there, and damaged.
                 let retired = retired.chain(checkpoint.in_store.then(|| checkpoint.id())).collect();
-                let loss = cluster.catalog.latest_loss();
+                let loss = cluster.catalog.given_up_at(checkpoint.step);
                 self.assign_store_job(now, cluster, Job::Publish { manifest, retired, loss });
             }
             return;

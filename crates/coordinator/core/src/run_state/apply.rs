@@ -66,6 +66,10 @@ impl RunState {
             // have changed its slot or been dismissed, or a second machine may have joined, since
             // the entry was proposed.
             Entry::Catalog(CatalogEntry::Complete { shards, .. }) if !self.are_apart(&shards) => {}
+            // Only the weights that the run has now may take the place of a diverged checkpoint.
+            Entry::Catalog(CatalogEntry::Complete { step, shards, .. })
+                if self.catalog.get(step).is_some_and(|listed| listed.is_diverged)
+                    && self.steps.digests(step) != Some(&super::catalog::digests_of(&shards)) => {}
             Entry::ForgetStore => self.catalog.forget_store(),
             Entry::Catalog(entry) => {
                 let change = self.catalog.apply(log_id, entry);
