@@ -201,21 +201,6 @@ fn a_rewind_reaches_its_target_on_the_disks_of_hosts_that_are_forced_out() {
 }
 
 #[test]
-#[should_panic(expected = "known-37")]
-fn a_replay_gets_past_an_outlier_that_its_only_checker_cannot_check() {
-    let mut shape = Shape { has_collectives: true, ..without_spares(2, 1) };
-    (shape.spec.stored_sums, shape.spec.timeouts.step_retry) = (StoredSumsMode::Off, secs(5));
-    let mut world = at_step(shape, 0, 3);
-    world.inflict(crash(holder(&world, "g1r0"), Disk::Kept), secs(8));
-    world.inflict(Fault::BadBatch(GroupId(0), Flaw::Outlier), Duration::ZERO);
-    // The limits forget the outlier over a few hundred steps.
-    train(&mut world, 360);
-    world.inflict(Fault::Nan(holder(&world, "g1r0")), FOR_GOOD);
-    world.host_nodes().for_each(|node| world.inflict(crash(node, Disk::Kept), secs(1)));
-    assert!(!world.run_until(secs(60), has_ended).unwrap(), "known-37");
-}
-
-#[test]
 #[should_panic(expected = "known-39")]
 fn a_rank_that_hangs_in_every_group_costs_minutes_at_most() {
     let mut world = at_step(Shape { has_collectives: true, ..Shape::plain(2, 2) }, 0, 5);

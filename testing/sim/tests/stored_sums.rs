@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::{Command, Ending, PlanChange, Reduction, Refusal, Step, StoredSumsMode};
-use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
+use spareline_protocol::{
+    Command, Ending, GroupId, PlanChange, Reduction, Refusal, Step, StoredSumsMode,
+};
+use spareline_sim::{Detail, Determinism, Disk, Fault, Flaw, Node, Shape, World};
 
 const LIMIT: Duration = Duration::from_secs(200);
 const SECOND: Duration = Duration::from_secs(1);
@@ -467,4 +469,22 @@ fn a_run_that_stops_at_the_step_of_a_diverged_checkpoint_saves_its_weights() {
             (true, has_store)
         );
     }
+}
+
+#[test]
+fn a_replay_gets_past_an_outlier_that_its_only_checker_cannot_check() {
+    let mut shape = Shape { has_collectives: true, spares_per_domain: 0, ..Shape::plain(2, 1) };
+    (shape.spec.stored_sums, shape.spec.timeouts.step_retry) = (StoredSumsMode::Off, SECOND * 5);
+    let mut world = trained(shape, 3);
+    let checker = |world: &World| world.holder("g1r0".parse().unwrap()).unwrap();
+    let crash = Fault::Crash { node: checker(&world), disk: Disk::Kept, loses_power: false };
+    world.inflict(crash, SECOND * 8);
+    world.inflict(Fault::BadBatch(GroupId(0), Flaw::Outlier), Duration::ZERO);
+    // The limits forget the outlier over a few hundred steps.
+    (0..3).for_each(|_| train(&mut world, 120));
+    world.inflict(Fault::Nan(checker(&world)), SECOND * 10_000);
+    black_out(&mut world, |_| (Disk::Kept, SECOND));
+    assert_eq!(world.run_for(SECOND * 60), Ok(()));
+    assert_eq!(halt(&world), None);
+    assert!(world.counts().replayed_steps > 10);
 }
