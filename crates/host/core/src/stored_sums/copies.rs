@@ -36,6 +36,14 @@ impl Sender {
     ) {
         self.current = None;
         let Some(stripe @ Stripe { file, blocks, reserved_bytes }) = stripe else { return };
+        // A lone group exchanges nothing, so its link may be far too narrow for a gradient in every
+        // step. The copies would then hold up checkpoints and resyncs for ever.
+        let mbit = view.spec().map_or(0, |spec| spec.link_mbit);
+        let bits = stripe.ranges().map(|(_, range)| range.len() as u64 * 8).sum::<u64>();
+        let takes = Duration::from_micros(bits.checked_div(mbit).unwrap_or(0));
+        if view.has_one_participant() && takes > view.timeouts().sum_write {
+            return;
+        }
         let mates = view.group_peers();
         let mate = mates.iter().cycle().nth(file.rank.index() + 1).copied();
         let is_outside = |peer: &Peer| view.participants().all(|it| it != *peer);
