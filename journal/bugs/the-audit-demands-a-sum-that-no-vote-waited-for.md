@@ -13,4 +13,4 @@ Ids: steady-a3.
 **Cost.** In `"auto"`, CI no longer fails on a last step that is computed again.
 
 **Review.** A second reader compared the change with the checker's description and with CHECKPOINTS.md, and agrees that the old rule demanded more than `"auto"` offers.
-That a vote need not wait for its sum is the cause of known-11, which is open. Its fix should make this finding a breach again.
+That a vote need not wait for its sum is the cause of known-11, which was open then. [Its fix](the-last-step-gets-other-weights.md) has made this finding a breach again, and `last_sum_is_used` is gone.

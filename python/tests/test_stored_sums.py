@@ -6,8 +6,7 @@ import pytest
 
 from cluster import Cluster, lines
 
-# In the default mode the last step may lack its sum if the disk is slow, as when tests share it.
-OPTIONS = "--stored-sums sync --groups 2"
+OPTIONS = "--groups 2"
 
 
 def digests(cluster: Cluster) -> dict[tuple[int, int], set[str]]:
@@ -61,3 +60,40 @@ def test_one_copy_is_enough_and_a_sum_without_any_is_named(cluster: Cluster):
     cluster.finish(3)
     assert "replaying step 3" in cluster.output()
     assert "stored sum could not be read" in cluster.output()
+
+
+SWAPPING = """
+import pathlib, sys, time
+import torch, spareline
+
+out, device = pathlib.Path(sys.argv[1]), sys.argv[2]
+model = torch.nn.Linear(2, 1, bias=False, device=device)
+torch.nn.init.zeros_(model.weight)
+signs = torch.tensor([-1.0, 1.0] if (out / "swapped").exists() else [1.0, -1.0], device=device)
+run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=0.1))
+for _ in run.batches(lambda batch_id: batch_id.batch, steps=2):
+    model(signs).sum().backward()
+    if run.step() and (out / "waits").exists():
+        with run.evaluating():
+            time.sleep(600)
+"""
+
+
+def test_a_last_step_with_the_same_norm_and_sum_but_other_bits_halts_the_run(cluster: Cluster):
+    options = "--groups 1 --coordinators 1 --checkpoint-every 0 --stored-sums off"
+    (cluster.out / "swapping.py").write_text(SWAPPING)
+    script = cluster.out / "swapping.py", cluster.out, "cpu"
+    (cluster.out / "waits").touch()
+    cluster.launch(options, *script)
+    cluster.until("a step had committed", cluster.commits)
+    cluster.black_out()
+
+    (cluster.out / "waits").rename(cluster.out / "swapped")
+    cluster.launch(options, *script)
+    cluster.finish(3)
+    assert "replaying step 1 gave other gradients" in cluster.output()
+
+    (cluster.out / "swapped").unlink()
+    cluster.launch(f"{options} --resume", *script)
+    cluster.finish()
+    assert all(len(found) == 1 for found in digests(cluster).values())

@@ -100,8 +100,8 @@ timeouts! {
     /// 0.
     store_wait, "store_wait_s" = 120_000;
 
-    /// The longest that a commit waits for every copy of a reduced gradient to be synced. It waits 20
-    /// times as long for the first copy.
+    /// The longest that a commit waits for every copy of a reduced gradient to be synced. It waits 20 s
+    /// more for the first copy.
     sum_write, "sum_write_s" = 1_000;
 }
 

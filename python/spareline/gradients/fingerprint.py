@@ -1,6 +1,7 @@
 """Hashes of buckets, which show whether a gradient has changed since it was sent.
 
-They are compared only within one process, so a GPU and a CPU need not give the same hash.
+The leader also compares a replay of the last committed step by them, so they must not depend on the
+process. A GPU and a CPU need not give the same hash.
 """
 
 from collections.abc import Sequence

@@ -78,9 +78,47 @@ fn a_step_commits_only_once_a_slow_disk_has_its_sum() {
 
 #[test]
 fn disks_that_hang_hold_up_the_run_once_and_are_warned_of() {
-    let mut world = trained(Shape { sum_sync_time: SECOND * 10_000, ..shape() }, 0);
-    assert_eq!(world.run_until(SECOND * 50, |it| it.committed() >= Step(20)), Ok(true));
-    assert!(world.warnings().iter().any(|it| it.contains("too slow")));
+    for (groups, ranks, sum_write_s) in [(4, 2, 1), (1, 1, 1), (1, 2, 1), (2, 1, 3)] {
+        let mut shape = Shape { sum_sync_time: SECOND * 10_000, ..Shape::plain(groups, ranks) };
+        shape.spec.timeouts.sum_write = SECOND * sum_write_s;
+        let mut world = trained(shape, 0);
+        assert_eq!(world.run_for(SECOND * 15), Ok(()));
+        assert!(world.warnings().iter().any(|it| it.contains("waits for the slow disk")));
+        assert_eq!(world.run_until(SECOND * 35, |it| it.committed() >= Step(20)), Ok(true));
+        assert!(world.warnings().iter().any(|it| it.contains("too slow")));
+    }
+}
+
+/// One holder is fast, so the other is still writing the previous step's sum when the fast one fails.
+#[test]
+fn a_commit_waits_for_a_disk_that_is_one_step_behind_if_the_other_is_full() {
+    let mut shape = Shape { sum_sync_time: SECOND / 2, compute_time: SECOND / 100, ..shape() };
+    shape.spec.min_groups = 4;
+    let mut world = trained(shape, 3);
+    let [slow, fast] = writers(&world);
+    world.inflict(Fault::Slow(slow, 8), LIMIT);
+    train(&mut world, 1);
+    world.inflict(Fault::DiskFull(fast), LIMIT);
+    for _ in 0..3 {
+        train(&mut world, 1);
+        assert!(world.run_state().unwrap().stored_sums().get(world.committed()).is_some());
+    }
+}
+
+#[test]
+fn a_blackout_at_any_moment_of_a_step_on_slow_disks_changes_no_weights() {
+    for (groups, ranks, own_exchange) in [(1, 1, false), (1, 2, true), (4, 2, false)] {
+        for delay_ms in (0..4200).step_by(150) {
+            let shape = Shape { own_exchange, sum_sync_time: SECOND * 2, ..shape() };
+            let Shape { spec, .. } = Shape::plain(groups, ranks);
+            let mut world = trained(Shape { spec, ..shape }, 2);
+            assert_eq!(world.run_for(Duration::from_millis(delay_ms)), Ok(()));
+            let committed = world.committed();
+            black_out(&mut world, |_| (Disk::Kept, SECOND));
+            train(&mut world, 2);
+            assert!(world.counts().loaded_steps >= committed.0);
+        }
+    }
 }
 
 #[test]

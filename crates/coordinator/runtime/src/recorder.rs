@@ -159,7 +159,7 @@ fn log(run_state: &RunState, change: &Change) {
         Change::RecomputedLastStep { step, has_changed: false } => {
             info!(
                 step = step.0,
-                "the last committed step was computed again; its gradients' norms and sums match"
+                "the last committed step was computed again; its gradients match"
             )
         }
         Change::Restore { id, step } => {

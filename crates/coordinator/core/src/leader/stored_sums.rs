@@ -33,8 +33,9 @@ const STEPS_BEFORE_SAVE: u64 = 3;
 const STEPS_BETWEEN_SAVES: u64 = 20;
 /// How long a host's failure to write stays among the warnings.
 const FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
-/// A commit waits this many times `sum_write_s` for a stripe that no disk has yet.
-const FIRST_COPY_PATIENCE: u32 = 20;
+/// How much longer than the votes a commit waits for a stripe that no disk has yet. It does not grow
+/// with `sum_write_s`, so that a disk that hangs costs under 30 s.
+const FIRST_COPY_WAIT: Duration = Duration::from_secs(20);
 const FAILURES_SHOWN_MAX: usize = 8;
 const ACCEPT: &str = "set accept_divergence to go on from the replayed state";
 const BACKEND_VARIES: &str = "with reduction = \"backend\" the order of addition varies";
@@ -72,12 +73,20 @@ enum Obstacle {
     Unreadable,
 }
 
+/// A file that a host was still writing when it voted.
+#[derive(Clone, Copy, Debug)]
+struct LateFile {
+    file: SumFile,
+    awaited_until: Now,
+    /// Whether the host's disk has synced any file since.
+    has_progressed: bool,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct SumTracker {
     /// The rounds whose sums the log does not list yet.
     written: BTreeMap<(Step, Generation), Stripes>,
-    /// The files that hosts were still writing when they voted, and when they said so.
-    writing: BTreeMap<HostId, (SumFile, Now)>,
+    writing: BTreeMap<HostId, LateFile>,
     failures: BTreeMap<HostId, (Now, String)>,
     /// The latest step without a stored sum that no save has been requested for.
     unsaved_gap: Option<Step>,
@@ -102,6 +111,7 @@ impl SumTracker {
         match report {
             SumReport::Written { file, checksum } => {
                 self.failures.remove(&host);
+                self.writing.entry(host).and_modify(|it| it.has_progressed = true);
                 let round = (file.step, file.generation);
                 let is_own = record.slot().is_some_and(|slot| slot.rank == file.rank);
                 if is_own
@@ -113,7 +123,14 @@ impl SumTracker {
                     stripes.has_conflict |= other.is_some_and(|other| other != checksum);
                 }
             }
-            SumReport::Writing(file) => drop(self.writing.insert(host, (file, view.now))),
+            SumReport::Writing(file) => {
+                // A disk that hangs gets one wait, and not another for the next step.
+                let is_stuck =
+                    |it: &&LateFile| !it.has_progressed && it.file.step.next() == file.step;
+                let stuck = self.writing.get(&host).filter(is_stuck);
+                let awaited_until = stuck.map_or(view.now + FIRST_COPY_WAIT, |it| it.awaited_until);
+                self.writing.insert(host, LateFile { file, awaited_until, has_progressed: false });
+            }
             SumReport::NotWritten(why) => {
                 self.writing.remove(&host);
                 self.failures.insert(host, (view.now, why));
@@ -137,14 +154,16 @@ impl SumTracker {
     /// Whether the round in flight must not commit yet, because a slow disk is still writing a stripe
     /// that no other disk has.
     pub fn delays_commit(&self, view: View) -> bool {
+        self.awaited_disk(view).is_some()
+    }
+
+    fn awaited_disk(&self, view: View) -> Option<HostId> {
         let round = (view.run_state.position().next(), view.run_state.generation());
-        let patience = view.timeouts().sum_write * FIRST_COPY_PATIENCE;
         let is_written =
-            |file| self.written.get(&round).is_some_and(|it| it.checksums.contains_key(file));
-        self.writing.values().any(|(file, since)| {
-            (file.step, file.generation) == round
-                && !is_written(file)
-                && view.now < *since + patience
+            |file| self.written.get(&round).is_some_and(|it| it.checksums.contains_key(&file));
+        self.writing.iter().find_map(|(&host, &LateFile { file, awaited_until, .. })| {
+            let is_due = (file.step, file.generation) == round && !is_written(file);
+            (is_due && view.now < awaited_until).then_some(host)
         })
     }
 
@@ -339,7 +358,11 @@ impl SumTracker {
             let step = run_state.position().next();
             format!("the replay waits for the stored sum of step {step}: {why}")
         });
-        waiting.into_iter().chain(gap).chain(failures).collect()
+        let slow = self.awaited_disk(view).map(|host| {
+            let name = &run_state.assignments().host(host).name;
+            format!("the commit waits for the slow disk of {name} to sync the step's sum")
+        });
+        waiting.into_iter().chain(slow).chain(gap).chain(failures).collect()
     }
 }
 

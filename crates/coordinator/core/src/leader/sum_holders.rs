@@ -188,6 +188,8 @@ pub(super) fn keepers(view: View) -> Vec<(HostId, Option<HostId>)> {
     });
     // Going half way round spreads the copies evenly, and usually reaches another domain.
     let keeper = |host| {
+        // With one machine, each search would visit every host in vain.
+        [able.first()?, able.last()?].into_iter().find(|&&it| place(it) != place(host))?;
         let at = able.partition_point(|&it| (place(it), it) < (place(host), host));
         let in_turn = (0..able.len()).map(|nth| able[(at + able.len() / 2 + nth) % able.len()]);
         let mut apart = in_turn.filter(|&it| place(it) != place(host));

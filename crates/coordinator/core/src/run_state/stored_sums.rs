@@ -8,6 +8,8 @@ use spareline_protocol::{Digest, Generation, Step, StepRecord, StoredLane, Store
 /// The run stores no sum of a step that is further than this from its newest checkpoint. That bounds
 /// the list without giving up a sum that it has.
 const STEPS_MAX: u64 = 10_000;
+/// The bits of a fingerprint that depend only on the norms and sums, as all did up to log format 35.
+pub const ROUNDED_BITS: u64 = u64::MAX << 32;
 
 /// The stored sums that a replay may use.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -25,6 +27,9 @@ pub struct StoredSums {
     /// The last committed step and its [fingerprint](super::VoteResult::fingerprint).
     #[serde(default)]
     last_fingerprint: Option<(Step, Digest)>,
+    /// False if that fingerprint was carried over from log format 35 or earlier.
+    #[serde(default)]
+    is_fingerprint_exact: bool,
     /// The latest step that was computed again with another fingerprint, under `accept_divergence`.
     #[serde(default)]
     changed: Option<Step>,
@@ -87,7 +92,9 @@ impl StoredSums {
 
     /// Whether `step` is the last committed one, and its batches first gave other gradients.
     pub fn differs(&self, step: Step, fingerprint: Digest) -> bool {
-        self.last_fingerprint.is_some_and(|(last, first)| last == step && first != fingerprint)
+        let compared = if self.is_fingerprint_exact { u64::MAX } else { ROUNDED_BITS };
+        self.last_fingerprint
+            .is_some_and(|(last, first)| last == step && (first.0 ^ fingerprint.0) & compared != 0)
     }
 
     /// The latest step whose weights a replay has changed before the log had a digest of them.
@@ -99,7 +106,7 @@ impl StoredSums {
     pub(super) fn note_fingerprint(&mut self, step: Step, fingerprint: Digest) -> bool {
         let has_changed = self.differs(step, fingerprint);
         self.changed = has_changed.then_some(step).or(self.changed);
-        self.last_fingerprint = Some((step, fingerprint));
+        (self.last_fingerprint, self.is_fingerprint_exact) = (Some((step, fingerprint)), true);
         has_changed
     }
 
@@ -158,5 +165,20 @@ impl StoredSums {
         if self.recomputation == Recomputation::Diverged {
             self.recomputation = Recomputation::Inexact;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fingerprint_from_an_earlier_format_is_compared_by_its_norms_and_sums() {
+        let (step, first) = (Step(1), Digest(0x1234_5678_9abc_def0));
+        let mut sums = StoredSums { last_fingerprint: Some((step, first)), ..Default::default() };
+        let others = [Digest(first.0 ^ 1), Digest(first.0 ^ 1 << 32)];
+        assert_eq!(others.map(|it| sums.differs(step, it)), [false, true]);
+        sums.note_fingerprint(step, first);
+        assert_eq!(others.map(|it| sums.differs(step, it)), [true, true]);
     }
 }

@@ -7,7 +7,7 @@ use spareline_protocol::{
 };
 
 use super::compare::{GroupResult, Limits};
-use crate::leader::View;
+use crate::{leader::View, run_state::ROUNDED_BITS};
 
 /// Multiplying by an odd number loses no bit of a hash.
 const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -146,10 +146,11 @@ impl StepResults {
     pub fn fingerprint(&self) -> Digest {
         let ranks = self.batches.iter().flat_map(|batch| &batch.own().ranks);
         let summaries = ranks.filter_map(|it| it.summary());
-        let figures =
-            summaries.flat_map(|it| [it.norm_squared.to_bits(), it.sum.to_bits(), it.hash]);
         let mix = |hash: u64, it: u64| (hash ^ it).wrapping_mul(ODD).rotate_left(29);
-        Digest(figures.fold(0, mix))
+        let figures = summaries.clone().flat_map(|it| [it.norm_squared, it.sum]);
+        let rounded = figures.map(f64::to_bits).fold(0, mix);
+        let exact = summaries.map(|it| it.hash).fold(rounded, mix);
+        Digest(rounded & ROUNDED_BITS | (exact ^ exact >> 32) & !ROUNDED_BITS)
     }
 
     /// The smallest and the largest norm among the gradients that go into the sum.
