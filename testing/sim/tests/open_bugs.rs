@@ -131,7 +131,7 @@ fn a_bad_batch_costs_under_30_s_beside_a_host_that_owes_a_check() {
 #[should_panic(expected = "known-22")]
 fn a_resync_that_ends_just_before_a_restore_prevents_it() {
     let kill = |node| Fault::Crash { node, disk: Disk::Kept, loses_power: false };
-    for (seed, after_ms) in (0..).zip((200..2200).step_by(4)) {
+    for (seed, after_ms) in (0..5000).zip((200..2200).step_by(4).cycle()) {
         let shape = Shape { latency: ms(25), chunk_time: secs(1), ..Shape::plain(2, 1) };
         let mut world = at_step(Shape { chunks_max: 1, coordinators: 1, ..shape }, seed, 8);
         let [first, source] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));

@@ -278,12 +278,16 @@ impl Store {
         if self.has_unknown(run, step, |found| is_retired(step, found, retired)).await? {
             match self.manifest(run, step).await {
                 // A diverged checkpoint may be of the same term, and so have the same id.
-                Ok(other) if Some(other.log_id) < loss && other.log_id != manifest.log_id => {
+                Ok(other)
+                    if Some(other.log_id) < loss
+                        && (other.id(), other.log_id) != (manifest.id(), manifest.log_id) =>
+                {
                     let name = format!("{SET_ASIDE}{}.json", other.saved_in_term);
                     let (path, document) = (folder(run, step).join(name), manifest::encode(&other));
                     self.client()?.put(&path, document.into()).await.map_err(unavailable)?;
                 }
-                Ok(other) if other.id() == manifest.id() => {}
+                // A delayed job for such a checkpoint must not replace the one that took its place.
+                Ok(other) if other.id() == manifest.id() && other.log_id <= manifest.log_id => {}
                 Ok(_) | Err(StoreError::Damaged(_)) => return Err(StoreError::Occupied(step)),
                 Err(error) => return Err(error),
             }

@@ -84,6 +84,16 @@ async fn exercise(store: &Store) {
         assert!(store.check_shards(&lost).await.is_ok() && !store.has(RUN, &again).await.unwrap());
     }
 
+    // The weights after a divergence take the place of a checkpoint of the same term.
+    let (divergence, log_id) = (LogId { term: 9, index: 1 }, LogId { term: 9, index: 2 });
+    let (old, new) = (saved.clone(), Manifest { log_id, shards: lost.shards.clone(), ..saved });
+    store.upload(RUN, &again, ranges_of(shard(2, 2000).1.bytes), &rate_limit).await.unwrap();
+    store.publish(&old, &[], None).await.unwrap();
+    store.publish(&new, &[], Some(divergence)).await.unwrap();
+    assert!(matches!(store.publish(&old, &[], None).await, Err(StoreError::Occupied(_))));
+    store.sweep(RUN, &[Step(3), Step(4)], &[new.id()]).await.unwrap();
+    assert!(store.check_shards(&old).await.is_ok());
+
     let (sound, _) = shard(4, 1000);
     let short = spareline_protocol::Shard { size_bytes: 500, ..sound };
     store.upload(RUN, &short, ranges_of(shard(4, 1000).1.bytes), &rate_limit).await.unwrap();
