@@ -157,10 +157,7 @@ fn log(run_state: &RunState, change: &Change) {
             warn!(step = step.0, "the last committed step was computed again, with another result")
         }
         Change::RecomputedLastStep { step, has_changed: false } => {
-            info!(
-                step = step.0,
-                "the last committed step was computed again; its gradients match"
-            )
+            info!(step = step.0, "the last committed step was computed again; its gradients match")
         }
         Change::Restore { id, step } => {
             warn!(id = id.0, step = step.0, "restoring from a checkpoint")
