@@ -1,16 +1,20 @@
 """The state comes back as it was, and Spareline writes into nothing else of the script's."""
 
+from collections import OrderedDict, defaultdict
 from types import SimpleNamespace
 from typing import NamedTuple
 
 import numpy as np
 import pytest
 import torch
+import torch.distributed as dist
 from torch import nn
+from torch.distributed.tensor import Shard, distribute_tensor, init_device_mesh
 from torch.nn.utils import parametrizations, prune
 from torch.optim.lr_scheduler import LambdaLR
 
 from spareline import BadInputError
+from spareline.state import aliases
 from stub_host import StubRun
 from test_plain_pytorch import STEPS, Script, stub_run  # noqa: F401
 
@@ -393,6 +397,99 @@ class ViewsThatOnStepMakes(WithOnStep):
 
 
 @supported
+class ViewsThatOverlapInPart(WithOnStep):
+    def views(self, whole):
+        return whole[1:4], whole[2:]
+
+    def on_step(self, commit):
+        if commit.step == 1:
+            self.kept["front"], self.kept["back"] = self.views(torch.arange(6.0))
+        self.kept["front"].mul_(0.9)
+
+    def result(self):
+        return super().result(), self.kept
+
+
+@supported
+class ARowAndAColumn(ViewsThatOverlapInPart):
+    def views(self, whole):
+        return whole.view(3, 2)[:, 1], whole.view(3, 2)[1].expand(2, 2)
+
+
+@supported
+class ViewsOfTwoTypes(ViewsThatOverlapInPart):
+    def views(self, whole):
+        return whole[1:], whole.view(torch.int16)[3:7]
+
+
+@supported
+class ParameterThatOnStepMakesAView(ViewsThatOverlapInPart):
+    def views(self, whole):
+        self.model[0].bias.data = whole[:4]
+        return whole[2:], whole[5:]
+
+
+class Best(NamedTuple):
+    step: int
+    recent: dict
+
+
+@supported
+class ContainersThatOnStepMakes(WithOnStep):
+    def on_step(self, commit):
+        self.kept.setdefault("counts", defaultdict(int))[commit.step] += 1
+        self.kept.setdefault("pairs", defaultdict(lambda: [1.0, 2]))[str(commit.step)][0] /= 2
+        best = self.kept.setdefault("best", Best(commit.step, OrderedDict(a=1, b=2, c=3)))
+        best.recent.move_to_end("abc"[commit.step % 2])
+
+    def result(self):
+        return self.kept, [ord(key) for key in self.kept["best"].recent]
+
+
+@supported
+class ObjectThatBeginsADefaultdictAnew(WithOnStep):
+    class Seen:
+        def __init__(self) -> None:
+            self.steps = defaultdict(list)
+
+        def state_dict(self):
+            return {"steps": self.steps}
+
+        def load_state_dict(self, saved):
+            self.steps = saved["steps"]
+
+    def set_up(self):
+        self.seen = self.Seen()
+        self.options |= {"state": {"seen": self.seen}, "on_step": self.on_step}
+
+    def on_step(self, commit):
+        if commit.step == 2:
+            self.seen.steps = defaultdict(list)
+        self.seen.steps[commit.step].append(1)
+
+    def result(self):
+        return self.seen.steps
+
+
+@supported
+class StateThatOperatorsChangeInPlace(WithOnStep):
+    def set_up(self):
+        super().set_up()
+        self.scale, self.steps, self.shift = torch.ones(()), [], np.zeros(1)
+        self.kept |= {"factor": 1, "scale": self.scale, "steps": self.steps, "shift": self.shift}
+
+    def on_step(self, commit):
+        self.kept |= {"factor": 1 / commit.step}
+        self.scale *= 0.9
+        self.steps += [commit.step]
+        self.shift += 0.1
+
+    def loss(self, batch):
+        factor = self.kept["factor"] * self.scale * (1 + len(self.steps))
+        return super().loss(batch + self.shift.item()) * factor
+
+
+@supported
 class ObjectThatLoadsByAssigning(WithOnStep):
     class Decay:
         def __init__(self) -> None:
@@ -504,3 +601,44 @@ def test_an_optimizer_that_counts_in_a_helper_is_refused(first_step: int):
     script.optimizer.helper = SimpleNamespace(count=0)
     with pytest.raises(BadInputError, match=r"the values in `Descent\.helper`"):
         script.train(STEPS)
+
+
+def test_sharded_tensors_share_memory_again():
+    dist.init_process_group("gloo", store=dist.HashStore(), rank=0, world_size=1)
+    try:
+        mesh = init_device_mesh("cpu", (1,))
+        weight, mean, *apart = (
+            distribute_tensor(torch.ones(4), mesh, [Shard(0)]) for _ in range(6)
+        )
+        weight = nn.Parameter(weight)
+        noted = aliases.find({"w": weight, "w2": weight.detach(), "m": mean, "m2": mean})
+        new = dict(zip(("w", "w2", "m", "m2"), (nn.Parameter(apart[0]), *apart[1:]), strict=True))
+        aliases.join(new, noted)
+        new["w"].detach().mul_(2)
+        new["m"].mul_(3)
+        assert [new[name].to_local().tolist() for name in ("w2", "m2")] == [[2] * 4, [3] * 4]
+    finally:
+        dist.destroy_process_group()
+
+
+def test_the_aliases_that_an_earlier_version_has_noted_are_joined():
+    tensors = {"whole": torch.arange(4.0), "odd": torch.tensor([1.0, 3.0])}
+    aliases.join(tensors, {"odd": ("whole", 1, [2])})
+    tensors["whole"].neg_()
+    assert tensors["odd"].tolist() == [-1, -3]
+
+
+def test_a_factory_that_cannot_be_saved_must_exist_before_the_run():
+    def train(kept: dict, steps: int) -> None:
+        def on_step(commit):
+            kept.setdefault("sums", defaultdict(lambda: torch.zeros(2)))[commit.step] += 1
+
+        script = Script()
+        script.options |= {"state": {"kept": kept}, "on_step": on_step}
+        script.train(steps)
+
+    with pytest.raises(BadInputError, match=r"a defaultdict into `kept\['sums'\]`"):
+        train({}, 2)
+    for steps in (2, 4):
+        train(kept := {"sums": defaultdict(lambda: torch.zeros(2))}, steps)
+    assert list(kept["sums"]) == [1, 2, 3, 4]
