@@ -4,7 +4,10 @@
 //! the leader names another because the whole lane is on one machine. The sender's vote waits until
 //! the keeper has synced the copy, but for no longer than `sum_write_s`. Nothing is sent twice.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use spareline_protocol::{Incarnation, Now, Peer, PeerMessage, Round, SumDiskTask, SumFile};
@@ -68,8 +71,8 @@ impl Sender {
         out: &mut Vec<Effect>,
     ) {
         let Some((stripe @ Stripe { file, .. }, peer)) = self.current else { return };
-        if !self.unanswered.contains_key(&file) {
-            self.unanswered.insert(file, (peer.incarnation, now));
+        if let Entry::Vacant(unsent) = self.unanswered.entry(file) {
+            unsent.insert((peer.incarnation, now));
             out.extend(stripe.ranges().filter_map(|(nth, _)| {
                 let message = PeerMessage::KeepBlock { file, block: nth };
                 Some(Effect::ToPeer { peer, message, payload: block(nth as usize)? })
