@@ -13,7 +13,7 @@ import spareline
 from spareline.gradients.lane import Lane
 
 out, trouble, steps = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])
-is_sharded = trouble in ("local-rank", "all-to-all", "secret")
+is_sharded = trouble in ("local-rank", "secret")
 note, killed = out / f"{os.getpid()}.note", out / "killed"
 is_replacement = killed.exists()
 
@@ -25,9 +25,6 @@ class Model(torch.nn.Module):
         self.unsharded = torch.nn.Parameter(torch.zeros(1), requires_grad=False)
 
     def forward(self, inputs: torch.Tensor) -> torch.Tensor:
-        if trouble == "all-to-all":
-            inputs, sent = torch.empty_like(inputs), inputs
-            dist.all_to_all_single(inputs, sent)
         return self.weight.sum() * inputs.mean()
 
 

@@ -204,6 +204,28 @@ def test_context_parallelism_over_all_of_fsdps_ranks_is_refused(cluster: Cluster
     assert "exchange activations, as for context parallelism" in cluster.output()
 
 
+@pytest.mark.parametrize(
+    ("layout", "words"),
+    [
+        ("all-to-all", "Run(data_parallel="),
+        ("all-to-all before the model", "Run(data_parallel="),
+        ("stages", "their gradients for it differ"),
+        ("identical stages", "they are stages of a pipeline"),
+    ],
+)
+def test_a_layout_that_looks_like_another_is_refused(cluster: Cluster, layout: str, words: str):
+    cluster.launch("--groups 1 --hosts-per-group 2 --spares 0", HERE / "layouts_script.py", layout)
+    assert cluster.launcher.wait(PATIENCE_S) != 0
+    assert words in cluster.output()
+
+
+def test_stages_may_tie_a_weight(cluster: Cluster):
+    options = "--groups 1 --hosts-per-group 2 --spares 0"
+    cluster.launch(options, HERE / "layouts_script.py", "tied stages")
+    cluster.finish()
+    assert cluster.export().keys() == {"weight", "bias"}
+
+
 def test_context_parallelism_over_all_ranks_trains_once_it_is_declared(cluster: Cluster):
     options = "--groups 1 --hosts-per-group 2 --spares 0"
     cluster.launch(options, shared_context_script.__file__, "said")

@@ -62,15 +62,6 @@ def test_a_spare_with_another_local_rank_trains_nothing_else(cluster: Cluster):
     ends_with_or_refuses(cluster, -12)
 
 
-@open_bug("known-29")
-def test_an_all_to_all_beside_an_unsharded_parameter_is_not_taken_for_experts(cluster: Cluster):
-    options = "--groups 1 --hosts-per-group 2 --spares 0"
-    cluster.launch(options, SCRIPT, cluster.out, "all-to-all", "2")
-    if cluster.launcher.wait(PATIENCE_S) == 0:
-        raise BugShows("each rank got a batch of its own")
-    assert "data_parallel=" in cluster.output()
-
-
 @open_bug("known-30")
 def test_a_high_bit_that_flips_in_the_exchange_does_not_commit(cluster: Cluster):
     cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, cluster.out, "flip", "8")

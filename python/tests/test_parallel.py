@@ -215,12 +215,18 @@ def test_replicas_count_once_and_ranks_are_seeded_as_the_script_seeded_them():
     [
         ([described((0, 1), a=1), described((0, 1), a=2)], "different tensors .* `a`"),
         ([described((0, 2), a=1), described((1, 2), gradient=2, a=1)], "`a` .* not averaged"),
+        ([described((0, 1), a=1), described((0, 1), gradient=2, a=1)], "`a`, but their gradients"),
         ([described((0, 2), a=1), described((0, 2), a=1)], "some samples would never be used"),
     ],
 )
 def test_a_layout_that_would_train_or_save_wrongly_is_refused(ranks, words):
     with pytest.raises(BadInputError, match=words):
         Topology.of_rank(1, ranks)
+
+
+def test_the_gradients_of_replicas_may_differ_by_rounding():
+    ranks = [described((0, 1), a=1), described((0, 1), gradient=1 + 2**-8, a=1)]
+    assert Topology.of_rank(1, ranks).replicas == ["a"]
 
 
 def test_the_parts_of_a_model_keep_their_names():

@@ -49,8 +49,9 @@ class Sharding:
         # Spareline seeds every pass, so only now can it see which ranks were seeded alike.
         self._seed = torch.initial_seed()
         self.data = topology.DataRank(0, 1)
-        #: Only if the data-parallel rank is a guess, which the first pass then tests.
-        self._traffic: topology.ActivationTraffic | None = None
+        #: Whether `data` comes from FSDP2's mesh alone, which the first pass must then bear out.
+        self._is_data_inferred = False
+        self._traffic = topology.Traffic(model)
         self.topology = Topology(replicas=[], first_index=0, rng_stream=0)
         #: Whether the optimizer or `on_step` communicates, so that all ranks must update together.
         self.collective_update = collective_update and group.size > 1
@@ -65,8 +66,7 @@ class Sharding:
 
     def assign_data(self, sampler: DistributedSampler[Any] | None) -> None:
         self.data = topology.data_rank(self._model, sampler, self._data_parallel)
-        if self._data_parallel is None and sampler is None:
-            self._traffic = topology.ActivationTraffic(self._model)
+        self._is_data_inferred = self._data_parallel is None and sampler is None
 
     def end_setup(self) -> Any:
         """Returns the findings of the first warm-up pass, unless this process must run it."""
@@ -76,7 +76,7 @@ class Sharding:
         if findings is not None:
             self._adopt(Topology(**findings["topology"]))
             self.collective_update = findings["collective_update"]
-        elif self._traffic is not None:
+        else:
             self.group.router.observer = self._traffic.observe
         return findings
 
@@ -86,10 +86,11 @@ class Sharding:
         Returns every rank's `ours`, and the ranks that compute on the same tokens as this one.
         """
         self.group.router.observer = None
-        if self._traffic is not None:
-            self._traffic.check()
+        if self._is_data_inferred:
+            self._traffic.check_own_batches()
         tokens = [self.data.rank, topology.fsdp_rank(self._model).rank]
-        part = Topology.describe(self._state.parameters, self.data, self._seed)
+        traffic = self._traffic.describe()
+        part = Topology.describe(self._state.parameters, self.data, self._seed, traffic)
         parts, all_tokens, theirs = zip(*self.group.gather([part, tokens, ours]), strict=True)
         self._adopt(Topology.of_rank(self.group.rank, parts))
         return list(theirs), [rank for rank, each in enumerate(all_tokens) if each == tokens]

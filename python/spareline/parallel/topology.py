@@ -4,7 +4,8 @@ import re
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
-from math import prod
+from math import dist as distance
+from math import hypot, prod
 from typing import Any, NamedTuple, TypeAlias
 
 import torch
@@ -16,16 +17,22 @@ from torch.utils.data import DistributedSampler
 from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.heuristics import Check
-from spareline.parallel.process_group import STATISTICS_MAX, Call, ProxyGroup
+from spareline.parallel.process_group import STATISTICS_MAX, Call, Flow, ProxyGroup
 from spareline.state import digest
 from spareline.state.boxes import ranges_of, shape_of
+from spareline.tensors import local
 from spareline.torch_compat import FsdpGroup, fsdp_groups, fsdp_modules, fsdp_phases
 
 #: The data-parallel dimensions of the script's mesh, their process group, or `(rank, size)`.
 DataParallel: TypeAlias = DeviceMesh | dist.ProcessGroup | tuple[int, int]
 
 _CONTEXT_PARALLEL = re.compile(r"(^|_)(cp|context|ring|ulysses|seq|sequence)($|_)")
-_DATA_PARALLEL = re.compile(r"dp|data|replicate|shard|(^|_)(ep|experts?)($|_)")
+_DATA_PARALLEL = re.compile(r"dp|data|replicate|shard")
+_EXPERT_PARALLEL = re.compile(r"(^|_)(ep|experts?)($|_)")
+#: By how much of its norm a gradient may differ between replicas, whose kernels round differently.
+_ROUNDING = 0.01
+_SKETCH_SUMS = 13
+_NAME_THE_LAYERS = "if the ranks hold different layers, give each layer its name in the whole model"
 _SAY_WHICH = (
     'pass Run(data_parallel=mesh["dp"]), with the mesh dimensions along which batches differ'
 )
@@ -66,27 +73,43 @@ def data_rank(
     return inferred
 
 
-class ActivationTraffic:
-    """Tests a guess by FSDP2's mesh: ranks that exchange activations probably share their batch.
-
-    That is how context parallelism shows when its mesh dimension has no name.
-    """
+class Traffic:
+    """What this rank sends in the first pass, which shows how the ranks divide their work."""
 
     def __init__(self, model: nn.Module) -> None:
         self._model, self._fsdp = model, fsdp_modules(model)
         #: The names of the subgroups over which many floats were sent.
         self._senders: set[str] = set()
-        #: The subgroup and the method of each call that the model's own forward pass made.
-        self._of_forward: set[tuple[str, str]] = set()
+        #: Those in which this was certainly not FSDP2's doing.
+        self._of_script: set[str] = set()
+        self._sends: set[tuple[int, tuple[int, ...]]] = set()
+        self._collectives: dict[tuple[int, ...], int] = {}
 
     def observe(self, call: Call) -> None:
-        if any(t.is_floating_point() and t.numel() > STATISTICS_MAX for t in call.inputs()):
+        floats, ranks = [t for t in call.inputs() if t.is_floating_point()], call.subgroup.ranks
+        if call.flow is Flow.SEND:
+            self._sends |= {(ranks[call.args[1]], tuple(each.shape)) for each in floats}
+        elif floats:
+            size = sum(each.numel() for each in floats)
+            self._collectives[ranks] = max(size, self._collectives.get(ranks, 0))
+        is_all_to_all = "alltoall" in call.method.replace("_", "")
+        if any(is_all_to_all or each.numel() > STATISTICS_MAX for each in floats):
             self._senders.add(call.subgroup.name)
             # In a forward pass FSDP2 itself only gathers parameters, and does that in place.
-            if not call.gathers_in_place and "FORWARD" in fsdp_phases(self._fsdp):
-                self._of_forward.add((call.subgroup.name, call.method))
+            is_in_forward = not call.gathers_in_place and "FORWARD" in fsdp_phases(self._fsdp)
+            if is_in_forward or is_all_to_all or call.flow is Flow.SEND:
+                self._of_script.add(call.subgroup.name)
 
-    def check(self) -> None:
+    def describe(self) -> Any:
+        """Each send's peer and shape, and the most floats in a collective of each set of ranks."""
+        return {"sends": list(self._sends), "collectives": list(self._collectives.items())}
+
+    def check_own_batches(self) -> None:
+        """Ranks that exchange activations may share their batch, although FSDP2 shards over them.
+
+        Nothing in the traffic tells context parallelism from expert parallelism, in which they do
+        not. Only the name that the script gave the mesh dimension does.
+        """
         if (fsdp := _widest_fsdp_group(self._model)) is None:
             return
         meshes = {mesh for group in fsdp_groups(self._model) for mesh in group.meshes}
@@ -94,24 +117,18 @@ class ActivationTraffic:
         of_fsdp = [set(dist.get_process_group_ranks(g)) for m in meshes for g in m.get_all_groups()]
         for group in torch_compat.process_groups():
             if isinstance(group, ProxyGroup) and group.subgroup.name in self._senders:
-                ranks = set(group.subgroup.ranks)
+                ranks, name = set(group.subgroup.ranks), group.getGroupDesc()
                 if ranks in [sharded_over, *of_fsdp]:
-                    is_explained = self._is_explained(group.subgroup.name, fsdp.mesh)
+                    is_explained = group.subgroup.name not in self._of_script
                 else:
-                    is_explained = bool(_DATA_PARALLEL.search(group.getGroupDesc()))
+                    is_explained = bool(_DATA_PARALLEL.search(name))
+                is_explained |= bool(_EXPERT_PARALLEL.search(name))
                 if len(ranks) > 1 and ranks <= sharded_over and not is_explained:
                     Check.CONTEXT_PARALLEL.refuse(
-                        f"ranks {sorted(ranks)} exchange activations, as for context parallelism, "
-                        "but FSDP2 shards over them, so each would get a batch of its own",
+                        f"ranks {sorted(ranks)} exchange activations, as for context parallelism "
+                        "or for experts, and Spareline cannot tell whether they share a batch",
                         f"{_SAY_WHICH}, or Run(data_parallel=(rank, size))",
                     )
-
-    def _is_explained(self, subgroup: str, widest: DeviceMesh) -> bool:
-        """Whether only FSDP2 and expert parallelism have used a subgroup with FSDP2's ranks."""
-        dense = sum(each.parameters for each in fsdp_groups(self._model) if each.mesh == widest)
-        has_experts = dense < len(list(self._model.parameters()))
-        methods = [method for name, method in self._of_forward if name == subgroup]
-        return all(has_experts and "alltoall" in method.replace("_", "") for method in methods)
 
 
 def fsdp_rank(model: nn.Module) -> DataRank:
@@ -134,15 +151,23 @@ class Topology:
     elsewhere: Sequence[str] = ()
 
     @staticmethod
-    def describe(parameters: Mapping[str, nn.Parameter], data: DataRank, seed: int) -> Any:
+    def describe(
+        parameters: Mapping[str, nn.Parameter], data: DataRank, seed: int, traffic: Any = None
+    ) -> Any:
         """One rank's input to `of_rank`, as JSON. `seed` is the one that the script had set."""
         held = {
             name: [list(p.shape), ranges_of(p, name), digest.of_tensors({name: p})]
             for name, p in parameters.items()
         }
         with_gradient = {name: p.grad for name, p in parameters.items() if p.grad is not None}
-        gradients = {name: digest.of_tensors({name: g}) for name, g in with_gradient.items()}
-        return {"parameters": held, "gradients": gradients, "data": data, "seed": seed}
+        return {
+            "parameters": held,
+            "gradients": {name: digest.of_tensors({name: g}) for name, g in with_gradient.items()},
+            "sketches": {name: _sketch(gradient) for name, gradient in with_gradient.items()},
+            "data": data,
+            "seed": seed,
+            **(traffic or {"sends": [], "collectives": []}),
+        }
 
     @classmethod
     def of_rank(cls, rank: int, ranks: Sequence[Any]) -> "Topology":
@@ -150,6 +175,7 @@ class Topology:
         ours = ranks[rank]
         for name in ours["gradients"]:
             _check_averaged(name, ours, ranks)
+            _check_replicas(name, rank, ranks)
         sizes = (sum(_count(held) for held in each["parameters"].values()) for each in ranks)
         seeds = [each["seed"] for each in ranks if each["data"] == ours["data"]]
         return cls(
@@ -183,8 +209,8 @@ def _first_holder(name: str, rank: int, ranks: Sequence[Any]) -> int:
             raise refusal(
                 f"ranks {other} and {rank} hold different tensors as the same part of `{name}`, "
                 "so a checkpoint could keep only one of them",
-                "if it is sharded, make it a DTensor; if the ranks hold different layers, give "
-                "each layer its name in the whole model; if it is replicated, seed the ranks alike",
+                f"if it is sharded, make it a DTensor; {_NAME_THE_LAYERS}; if it is replicated, "
+                "seed the ranks alike",
             )
         return other
     return rank
@@ -205,6 +231,44 @@ def _check_averaged(name: str, ours: Any, ranks: Sequence[Any]) -> None:
             "shard it with fully_shard, all-reduce its gradient before run.step(), or run with "
             "one host in each group",
         )
+
+
+def _check_replicas(name: str, rank: int, ranks: Sequence[Any]) -> None:
+    """Equal names and values make no replicas: layers that are built after one seed have both."""
+    ours = ranks[rank]
+    held, sketch = ours["parameters"][name], ours["sketches"][name]
+    for other, theirs in enumerate(ranks):
+        is_alike = theirs["data"] == ours["data"] and theirs["parameters"].get(name) == held
+        if other == rank or not is_alike or not _count(held):
+            continue
+        difference = distance(sketch, theirs["sketches"].get(name, [0] * len(sketch)))
+        if difference > _ROUNDING * hypot(*sketch):
+            how = "their gradients for it differ"
+        elif _are_untied_stages(held, ours, other):
+            how = "they are stages of a pipeline that do not add up its gradients"
+        else:
+            continue
+        Check.REPLICAS.refuse(
+            f"ranks {rank} and {other} both hold `{name}`, but {how}, so their copies would drift "
+            "apart and a checkpoint could keep only one",
+            f"{_NAME_THE_LAYERS}; if it is sharded, make it a DTensor; if it is replicated or "
+            "tied, all-reduce its gradient before run.step()",
+        )
+
+
+def _are_untied_stages(held: Any, ours: Any, other: int) -> bool:
+    """Stages can have equal first gradients too, as when each block begins as the identity."""
+    sent = [tuple(shape) for peer, shape in ours["sends"] if peer == other]
+    is_summed = any(other in ranks and size >= _count(held) for ranks, size in ours["collectives"])
+    return bool(sent) and not is_summed and tuple(shape_of(held[1])) not in sent
+
+
+def _sketch(gradient: torch.Tensor) -> list[float]:
+    """The norm and a few sums. Two sketches are about as far apart as their gradients."""
+    piece = local(torch_compat.awaited(gradient))
+    flat = (piece.to_dense() if piece.is_sparse else piece).flatten().float()
+    padded = nn.functional.pad(flat, (0, -len(flat) % _SKETCH_SUMS))
+    return torch.cat([flat.norm()[None], padded.view(-1, _SKETCH_SUMS).sum(0)]).tolist()
 
 
 def _check_data_ranks(ranks: Sequence[DataRank]) -> None:
