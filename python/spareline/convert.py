@@ -9,16 +9,23 @@ The export is mapped into memory, so it may be larger than the machine's.
 
 import argparse
 import json
+import re
 import warnings
 from collections.abc import Mapping
 from pathlib import Path
+from typing import Any
 
 import torch.distributed.checkpoint as dcp
+from safetensors import safe_open
 from safetensors.torch import load_file, save_file
 from torch import Tensor
 
+from spareline import tree
+from spareline.state.model import is_optimizers
+
 _OPTIMIZER = "optimizer."
 _PRIVATE = "spareline."
+_LARGE_VALUES = re.compile(r"spareline\.values\.[0-9a-f]{16}")
 
 
 def to_dcp(export: Path, folder: Path, *, model_key: str = "model") -> None:
@@ -27,10 +34,17 @@ def to_dcp(export: Path, folder: Path, *, model_key: str = "model") -> None:
     With an empty `model_key` the model's tensors are at the top level, as torchtitan has them.
     """
     tensors, prefix = load_file(export), f"{model_key}." if model_key else ""
-    flat = {prefix + name: tensor for name, tensor in _model_of(tensors).items()}
-    for name, tensor in tensors.items():
-        if name.startswith(_OPTIMIZER):
-            flat[f"optimizer.state.{name.removeprefix(_OPTIMIZER)}"] = tensor
+    flat: dict[str, Any] = {prefix + name: tensor for name, tensor in _model_of(tensors).items()}
+    for path, node in (values := _values_of(export, tensors)).items():
+        name = path.partition(".")[2]
+        if path.startswith(_OPTIMIZER):
+            for key, value in tree.decode(node, lambda name, _: tensors[name]).items():
+                flat[f"optimizer.state.{name}.{key}"] = value
+        elif path.endswith("._extra_state") and name not in tensors:
+            flat[prefix + name] = tree.decode(node, lambda name, _: tensors[name])
+    if not values:  # An earlier version's file has only the tensors.
+        for name in (each for each in tensors if is_optimizers(each, tensors)):
+            flat[f"optimizer.state.{name.removeprefix(_OPTIMIZER)}"] = tensors[name]
     folder.mkdir(parents=True)
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "torch.distributed is disabled")
@@ -58,7 +72,20 @@ def to_hugging_face(export: Path, folder: Path, *, file_bytes_max: int = 5 * 10*
 
 
 def _model_of(tensors: Mapping[str, Tensor]) -> dict[str, Tensor]:
-    return {k: tensor for k, tensor in tensors.items() if not k.startswith((_OPTIMIZER, _PRIVATE))}
+    public = {name: tensor for name, tensor in tensors.items() if not name.startswith(_PRIVATE)}
+    return {name: tensor for name, tensor in public.items() if not is_optimizers(name, tensors)}
+
+
+def _values_of(export: Path, tensors: Mapping[str, Tensor]) -> dict[str, Any]:
+    """The optimizer's entries and the modules' extra state, as `tree.encode` wrote them."""
+    with safe_open(export, "pt") as file:
+        metadata = file.metadata() or {}
+    wanted = (it for it in metadata if it.startswith(_OPTIMIZER) or it.endswith("._extra_state"))
+    values = {path: json.loads(metadata[path]) for path in wanted}
+    for name, tensor in tensors.items():
+        if _LARGE_VALUES.fullmatch(name):
+            values = json.loads(tensor.numpy().tobytes()) | values
+    return values
 
 
 def main() -> None:

@@ -5,10 +5,13 @@ from contextlib import closing
 
 import pytest
 import torch
+import torch.distributed.checkpoint as dcp
+from safetensors.torch import load_file
 from torch import nn
 
 import spareline
 from cluster import Cluster
+from spareline import convert
 from trainer_faults import start_from_store, use_stub
 
 
@@ -116,3 +119,77 @@ def test_each_rank_gets_its_own_state_or_is_refused(cluster: Cluster, tmp_path_f
         new.launch(f"{shape} 1 {origin}", script, new.out)
         new.finish(1)
         assert "state['own'] differed between the ranks" in new.output()
+
+
+# The ranks' copies of the weight drift apart, because their rates differ. Its argument is a folder.
+DRIFTING = """
+import sys, torch, spareline
+spareline.init_process_group()
+rank, model = torch.distributed.get_rank(), torch.nn.Linear(1, 1, bias=False)
+torch.nn.init.zeros_(model.weight)
+run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=1.0 + rank))
+for batch in run.batches(lambda _: torch.ones(1), steps=2):
+    model(batch).backward()
+    run.step()
+open(f"{sys.argv[1]}/{rank}.json", "w").write(str(model.weight.item()))
+"""
+
+
+def test_each_rank_gets_its_own_copy_or_is_refused(cluster: Cluster, tmp_path_factory):
+    script, file, store = cluster.out / "drifting.py", cluster.out / "model", cluster.dir / "store"
+    script.write_text(DRIFTING)
+    shape = "--groups 1 --spares 0 --coordinators 1 --hosts-per-group"
+    cluster.launch(f"{shape} 2", script, cluster.out)
+    cluster.finish()
+    cluster.command("checkpoint", "export", file, "--store", store, check=False)
+    assert not file.exists()
+    cluster.command("checkpoint", "export", file, "--store", store, "--first-copy")
+    assert load_file(file)["weight"] == -2
+    with closing(Cluster(tmp_path_factory.mktemp("same"))) as new:
+        new.launch(f"{shape} 2 --from-store {store}", script, new.out)
+        new.finish()
+        assert [json.loads((new.out / f"{rank}.json").read_text()) for rank in (0, 1)] == [-4, -8]
+    with closing(Cluster(tmp_path_factory.mktemp("other"))) as new:
+        new.launch(f"{shape} 1 --from-store {store}", script, new.out)
+        new.finish(1)
+        assert "`weight` differed between the ranks" in new.output()
+
+
+NAMED_OPTIMIZER = """
+import torch, spareline
+class Counting(torch.optim.SGD):
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            state = self.state[parameter]
+            state.update(count=state.get("count", 0) + 1, best=float("inf"), last=parameter.grad + 0)
+class Layer(torch.nn.Linear):
+    def get_extra_state(self): return {"version": 2}
+    def set_extra_state(self, _): pass
+model = torch.nn.ModuleDict({"optimizer": Layer(1, 1, bias=False)})
+run = spareline.Run(model, Counting(model.parameters()))
+for batch in run.batches(lambda _: torch.ones(1), steps=3):
+    model.optimizer(batch).backward()
+    run.step()
+"""
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
+def test_an_export_has_a_submodule_named_optimizer_and_what_is_no_tensor(cluster: Cluster):
+    script, file, store = cluster.out / "named.py", cluster.out / "all", cluster.dir / "store"
+    script.write_text(NAMED_OPTIMIZER)
+    cluster.launch("--groups 1 --spares 0 --coordinators 1", script)
+    cluster.finish()
+    assert list(cluster.export()) == ["optimizer.weight"]
+    cluster.command("checkpoint", "export", file, "--store", store, "--optimizer")
+    convert.to_dcp(file, cluster.out / "dcp")
+    state = {"count": 0, "best": 0.0, "last": torch.zeros(1, 1)}
+    model = {"optimizer.weight": torch.zeros(1, 1), "optimizer._extra_state": {"version": 0}}
+    loaded = {"model": model, "optimizer": {"state": {"optimizer.weight": state}}}
+    dcp.load(loaded, checkpoint_id=cluster.out / "dcp", no_dist=True)
+    assert state == {"count": 3, "best": float("inf"), "last": 1}
+    assert model["optimizer._extra_state"] == {"version": 2}
+
+
+def test_a_name_that_a_checkpoint_uses_for_other_state_is_refused(stub):
+    with pytest.raises(spareline.BadInputError, match="submodule `spareline` another name"):
+        train(build("spareline"))

@@ -26,7 +26,7 @@ mod transfer;
 pub use crate::durable::manifest;
 pub use crate::{
     durable::{RateLimit, RunIndex, Store, StoreError, StoredRun, absolute_store, is_same_store},
-    export::{Contents, Export},
+    export::{Contents, Export, Omissions},
     origin::read_origin,
     piece::{PIECES_KEY, Piece, pieces},
     shard_store::{ShardStore, ShardStoreEvent, check_local},

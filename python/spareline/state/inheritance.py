@@ -1,5 +1,6 @@
 """Takes over the checkpoint of another run, which may have had other ranks and another script."""
 
+import zlib
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -13,7 +14,7 @@ from spareline.heuristics import Check
 from spareline.state.boxes import Ranges, ranges_of
 from spareline.state.extras import ATTRIBUTES, entry_path, merge
 from spareline.state.schedules import digests_in
-from spareline.state.shard import Content, Shard
+from spareline.state.shard import Content, Piece, Shard
 from spareline.state.state import SETUP, State, optimizer_path
 from spareline.tree import decode, tensor_names
 
@@ -60,6 +61,9 @@ class Inheritance:
         self._ranks: list[_Rank] = []
         self._copies: dict[int, Content] = {}
         self._model_tensors: dict[str, bool] = {}
+        #: The checksum of the first copy of each piece, and the tensors with another copy too.
+        self._checksums: dict[tuple[str, Ranges], int] = {}
+        self._differing: set[str] = set()
         self._is_same_optimizer = True
         groups = [group for each in heir.optimizers for group in each.param_groups]
         keys = zip(groups, heir.optimizer_keys, strict=False)
@@ -78,10 +82,13 @@ class Inheritance:
         for path, node in source.values.items():
             if not path.startswith(_PRIVATE):
                 of_optimizers |= set(tensor_names(node))
-        for name, piece in source.pieces.items():
+        for name, piece in list(source.pieces.items()):
             if name not in of_optimizers and not name.startswith(_PRIVATE):
                 self._model_tensors[name] = optimizer_path(name) in source.values
                 rank.parts[name] = piece.ranges
+                if not self._is_wanted_copy(piece):
+                    del source.pieces[name]
+                    source.values.pop(optimizer_path(name), None)
         for name in self._state.parameters:
             node = source.values.get(optimizer_path(name))
             if node is not None and not self._fits_optimizer(name, node):
@@ -106,6 +113,14 @@ class Inheritance:
                 "no more steps than it has left",
             )
         extras.begin_new_run()
+
+    def _is_wanted_copy(self, piece: Piece) -> bool:
+        """Of several ranks' copies a host takes its own rank's, or else the first."""
+        key, checksum = (piece.name, piece.ranges), zlib.crc32(piece.data.data)
+        is_first = key not in self._checksums
+        if self._checksums.setdefault(key, checksum) != checksum:
+            self._differing.add(piece.name)
+        return is_first or len(self._ranks) - 1 == self._heir.rank
 
     def _add_rank(self, source: Shard) -> None:
         self._ranks.append(rank := _Rank(source.values[SETUP]))
@@ -142,6 +157,8 @@ class Inheritance:
         # Another stage's buffers are not known here.
         left = sorted(name for name in unused if theirs[name] or not elsewhere)
         _refuse_mismatch("tensors", missing, left)
+        if (differing := self._differing & state.parameters.keys()) and self._own_rank() is None:
+            _refuse_ranks(_list(sorted(differing)))
 
     def _check_entries(self, initial: Mapping[str, Content]) -> None:
         theirs = {path: it for rank in self._ranks for path, it in rank.entries.items()}

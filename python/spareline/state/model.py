@@ -1,6 +1,6 @@
 """A model's tensors under the names of its `state_dict`, and the facts that hosts must share."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
 import torch
 from torch import Tensor, nn
@@ -59,6 +59,23 @@ def parameters(model: nn.Module) -> dict[str, nn.Parameter]:
                 "train in float32, bfloat16 or float16",
             )
     return found
+
+
+def is_optimizers(name: str, names: Collection[str]) -> bool:
+    """Whether `name` is `optimizer.PARAMETER.KEY`, and not a submodule's that is named so."""
+    first, *words = name.split(".")
+    owners = (".".join(words[:count]) for count in range(1, len(words)))
+    return first == "optimizer" and any(owner in names for owner in owners)
+
+
+def check_names(names: Collection[str]) -> None:
+    """A checkpoint has the model's tensors and all others under one set of names."""
+    for name in names:
+        if name.startswith("spareline.") or is_optimizers(name, names):
+            raise refusal(
+                f"a checkpoint could not tell the model's `{name}` from the rest of the state",
+                f"give the submodule `{name.partition('.')[0]}` another name",
+            )
 
 
 def modules(model: nn.Module) -> Iterator[tuple[str, nn.Module]]:

@@ -69,6 +69,46 @@ fn a_gap_or_a_piece_out_of_bounds_is_an_error() {
     assert!(pieces(&shard(4..6)).is_err());
 }
 
+/// A shard as PyTorch writes it, in which each tensor is this one byte.
+fn of_pytorch(names: &[&str], byte: u8, values: &str) -> Vec<u8> {
+    let data = [byte];
+    let tensors = names.iter().map(|it| (it, TensorView::new(Dtype::U8, vec![], &data).unwrap()));
+    safetensors::serialize(tensors, Some([("spareline.values".into(), values.into())].into()))
+        .unwrap()
+}
+
+#[test]
+fn a_submodule_named_optimizer_and_extra_state_belong_to_the_model() {
+    let names = ["optimizer.w", "optimizer.optimizer.w.m", "optimizer.b", "spareline._extra_state"];
+    let shard = of_pytorch(&names, 0, r#"{"optimizer.optimizer.w": {}}"#);
+    let bytes = export(&[shard], Contents::Model).unwrap();
+    let file = SafeTensors::deserialize(&bytes).unwrap();
+    let mut names = file.names();
+    names.sort_unstable();
+    assert_eq!(names, ["_extra_state", "optimizer.b", "optimizer.w"]);
+}
+
+#[test]
+fn entries_that_are_no_tensors_are_kept_to_the_letter() {
+    let entry = r#"{"dict": {"step": 36893488147419103233, "a\"},": [NaN, -Infinity]}}"#;
+    let shard = of_pytorch(&["w"], 0, &format!(r#"{{"optimizer.w": {entry}, "spareline.n": 1}}"#));
+    let bytes = export(&[shard], Contents::Everything).unwrap();
+    let metadata = SafeTensors::read_metadata(&bytes).unwrap().1.metadata().clone().unwrap();
+    assert_eq!((&*metadata["optimizer.w"], &*metadata["spareline.n"]), (entry, "1"));
+}
+
+#[test]
+fn copies_of_a_parameter_must_agree() {
+    let dir = tempdir().unwrap();
+    let mut export = Export::begin(&dir.path().join("model"), Contents::Model).unwrap();
+    for (byte, differing) in [(1, 0), (1, 0), (2, 1)] {
+        export.add(&of_pytorch(&["w", "mean"], byte, r#"{"optimizer.w": {}}"#)).unwrap();
+        let omissions = export.omissions();
+        assert_eq!(Vec::from_iter(&omissions.parameters), ["w"][..differing]);
+        assert_eq!(Vec::from_iter(&omissions.others), ["mean"][..differing]);
+    }
+}
+
 proptest! {
     #[test]
     fn garbage_and_mutations_do_not_panic(

@@ -1,8 +1,8 @@
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::Context;
 use spareline_protocol::Refusal;
-use spareline_store::{Contents, Export};
+use spareline_store::{Contents, Export, Omissions};
 
 use super::{
     locator::{Location, describe},
@@ -28,6 +28,9 @@ pub struct Args {
     /// Include the optimizer's state
     #[arg(long)]
     optimizer: bool,
+    /// If the ranks' copies of a parameter differ, take the lowest rank's
+    #[arg(long)]
+    first_copy: bool,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
@@ -50,12 +53,33 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         })?;
         bar.inc(shard.size_bytes);
     }
+    bar.finish_and_clear();
+    let Omissions { parameters, others, extra_state } = export.omissions();
+    if !parameters.is_empty() && !args.first_copy {
+        let cause = format!("the ranks hold different copies of {}", some_of(parameters));
+        let hint = "a name must mean one tensor on all ranks; if these are replicas that differ \
+                    only by rounding, pass --first-copy";
+        return Err(Refusal::new(cause, hint).into());
+    }
+    for names in [parameters, others].into_iter().filter(|names| !names.is_empty()) {
+        eprintln!("the ranks differ in {}; the file has the lowest rank's", some_of(names));
+    }
+    if !extra_state.is_empty() {
+        eprintln!("only --optimizer exports {}, which is no tensor", some_of(extra_state));
+    }
     let (run, step) = (found.run.to_string(), found.step.to_string());
     // Loaders of PyTorch models look for `format`.
     let metadata = [("format", "pt"), ("spareline.run", &run), ("spareline.step", &step)];
     let metadata = metadata.map(|(key, value)| (key.to_owned(), value.to_owned()));
     let count = export.finish(metadata.into()).with_context(|| format!("cannot write {out}"))?;
-    bar.finish_and_clear();
     eprintln!("wrote step {step} of run {run} to {out} (tensors: {count})");
     Ok(Exit::Success)
+}
+
+fn some_of(names: &BTreeSet<String>) -> String {
+    let shown: Vec<_> = names.iter().take(5).map(|name| format!("`{name}`")).collect();
+    match names.len() - shown.len() {
+        0 => shown.join(", "),
+        more => format!("{} and {more} more", shown.join(", ")),
+    }
 }
