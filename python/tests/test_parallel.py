@@ -261,3 +261,23 @@ def test_the_padding_of_a_gathered_object_is_not_recorded(save):
     padded = np.frombuffer(file.getvalue() + b"stale bytes" + file.getvalue(), np.uint8)
     assert _without_padding(padded).tobytes() == file.getvalue()
     assert len(_without_padding(padded[1:])) == len(padded) - 1
+
+
+BATCH = """
+import torch, torch.distributed as dist
+from torch.distributed import batch_isend_irecv
+from unittest.mock import Mock
+from spareline import torch_compat
+from spareline.parallel.process_group import GroupFactory
+handler = Mock(**{"call.return_value": torch_compat.finished_work([])})
+GroupFactory(handler)
+dist.init_process_group("gloo", store=dist.HashStore(), rank=0, world_size=2)
+dist.group.WORLD._backend_names = {"cpu": "nccl"}
+batch_isend_irecv([dist.P2POp(each, torch.ones(1), 1) for each in (dist.isend, dist.irecv)])
+print(*(each.args[0].flow.name for each in handler.call.call_args_list))
+"""
+
+
+def test_sends_are_one_batch():
+    done = subprocess.run([sys.executable, "-c", BATCH], capture_output=True, text=True)
+    assert done.stdout.split() == ["BATCH", "SEND", "RECEIVE", "BATCH"], done.stderr

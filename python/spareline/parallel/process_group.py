@@ -265,6 +265,7 @@ class GroupFactory:
             _PROXY_BACKEND, self._create_requested, extended_api=True, devices=["cpu", "cuda"]
         )
         torch_compat.redirect_new_groups(_PROXY_BACKEND, self._note_request)
+        torch_compat.batch_sends()
 
     def create(
         self, ranks: tuple[int, ...], rank: int, backends: Backends, name: str

@@ -65,6 +65,8 @@ class GroupSetup:
         self._record: Record | None = None
         #: The entries that are still to be replayed. `None` unless set-up runs from a record.
         self._replay: Iterator[Entry] | None = None
+        #: The calls of the batch that is open. Their results come only with its end.
+        self._batch: list[tuple[Entry, Call]] | None = None
         self._signer = Signer()
         self._counts: Counter[str] = Counter()
         self._finished_ranks: set[int] = set()
@@ -80,19 +82,27 @@ class GroupSetup:
         self._begin()
         if self._replay is not None:
             return self._replay_call(call, self._replay)
-        if call.flow is Flow.BATCH or self._record is None:
+        if self._record is None:
             return self._router.call(call)
-        signature = self._signer.sign(call)
-        if signature is None:
+        if call.method == torch_compat.START_BATCH:
+            self._batch = []
+            return self._router.call(call)
+        if call.flow is Flow.BATCH:
+            entries, self._batch = self._batch or [], None
+        elif (signature := self._signer.sign(call)) is None:
             self._record = None
             return self._router.call(call)
-        entry = Entry(signature)
-        self._record.entries.append(entry)
+        else:
+            self._record.entries.append(entry := Entry(signature))
+            entries = [(entry, call)]
         work = self._router.call(call)
-        if work is None:
-            entry.keep(call)
-            return None
-        return GuardedWork(work, partial(_wait_and_keep, work, entry, call))
+        if self._batch is not None:
+            self._batch += entries
+        elif work is None:
+            _keep(entries)
+        else:
+            return GuardedWork(work, partial(_wait_and_keep, work, entries))
+        return work
 
     def recorded_findings(self) -> Any:
         """Ends the script's own set-up. Returns `None` if the group must now warm up together."""
@@ -314,8 +324,13 @@ def session_to_keep(sessions: Sequence[str], met_at: Sequence[int]) -> str:
     return sessions[max(range(len(sessions)), key=lambda r: (met_at[r], counts[sessions[r]]))]
 
 
-def _wait_and_keep(work: dist.Work, entry: Entry, call: Call, timeout: timedelta) -> bool:
+def _wait_and_keep(work: dist.Work, entries: list[tuple[Entry, Call]], timeout: timedelta) -> bool:
     is_done = work.wait(timeout)
-    if entry.outputs is None:
-        entry.keep(call)
+    _keep(entries)
     return is_done
+
+
+def _keep(entries: list[tuple[Entry, Call]]) -> None:
+    for entry, call in entries:
+        if entry.outputs is None:
+            entry.keep(call)
