@@ -158,6 +158,13 @@ def test_collectives_work_before_in_and_after_the_loop_also_for_a_replacement(cl
     assert_identical(torch.load(cluster.out / "final.pt"), saved)
 
 
+def test_groups_that_the_loop_makes_work_after_a_rank_is_replaced(cluster: Cluster):
+    options = "--groups 1 --hosts-per-group 2 --spares 1"
+    cluster.launch(options, HERE / "late_groups_script.py", cluster.out, "cpu")
+    cluster.finish()
+    assert (cluster.out / "killed").exists() and len(cluster.log()) == 5
+
+
 def test_a_checkpoint_moves_between_layouts_and_formats(tmp_path: Path):
     """A step at a learning rate of 0 changes no weight, so both runs must end alike."""
     exports, origin = [], ""

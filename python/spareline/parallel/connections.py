@@ -40,6 +40,8 @@ class Connections:
         self._lock = threading.Lock()
         self._gloo: dict[str, Communicator] = {}
         self._nccl: dict[str, Communicator] = {}
+        #: For each backend, the last of the communicators that connect in order.
+        self._last: dict[str, Communicator] = {}
 
     def communicator(self, subgroup: Subgroup, *, on_nccl: bool) -> Communicator:
         return (self._nccl if on_nccl else self._gloo)[subgroup.name]
@@ -47,12 +49,15 @@ class Connections:
     def communicators(self, subgroup: Subgroup) -> list[Communicator]:
         return [each[subgroup.name] for each in (self._gloo, self._nccl) if subgroup.name in each]
 
-    def add(self, subgroup: Subgroup, gpu: torch.device | None) -> None:
-        """Opens what this process group still lacks. NCCL has to wait until the GPU is known."""
+    def add(self, subgroup: Subgroup, gpu: torch.device | None, *, in_order: bool = True) -> None:
+        """Opens what this process group still lacks. NCCL has to wait until the GPU is known.
+
+        Without `in_order` it waits for no other group, and no other waits for it.
+        """
         if subgroup.backends.uses_gloo:
-            self._open("gloo", self._gloo, subgroup, None)
+            self._open("gloo", self._gloo, subgroup, None, in_order)
         if subgroup.backends.uses_nccl and gpu is not None:
-            self._open("nccl", self._nccl, subgroup, gpu)
+            self._open("nccl", self._nccl, subgroup, gpu, in_order)
 
     def poll(self) -> str | None:
         """Returns `failure`, after asking NCCL whether it has noted an error."""
@@ -74,6 +79,7 @@ class Connections:
         opened: dict[str, Communicator],
         subgroup: Subgroup,
         gpu: torch.device | None,
+        in_order: bool,
     ) -> None:
         with self._lock:
             if subgroup.name in opened:
@@ -85,8 +91,10 @@ class Connections:
                 len(subgroup.ranks),
                 replace(subgroup.backends, own_ip=self._peers[subgroup.ranks[subgroup.rank]].ip),
                 gpu,
-                after=next(reversed(opened.values()), None),
-                store_user=backend,
+                after=self._last.get(backend) if in_order else None,
+                store_user=backend if in_order else (backend, subgroup.name),
             )
+            if in_order:
+                self._last[backend] = communicator
         if self.failure is not None:
             communicator.abort(self.failure)

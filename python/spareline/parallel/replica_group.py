@@ -19,6 +19,7 @@ from spareline.connection import Connection
 from spareline.errors import GroupBroken, RestartRequired, refusal
 from spareline.parallel import lockstep
 from spareline.parallel.backends import Backends
+from spareline.parallel.connections import identify
 from spareline.parallel.process_group import Call, GroupFactory, ProxyGroup, Subgroup
 from spareline.parallel.router import Router
 from spareline.parallel.setup import GroupSetup, session_to_keep
@@ -80,9 +81,11 @@ class ReplicaGroup:
         self._setup_subgroups: list[Subgroup] = []
         #: The group of this process's last successful rendezvous.
         self._last_met: GroupMembers | None = None
+        #: Names the processes of its first.
+        self._first_met: str | None = None
 
     def add(self, subgroup: Subgroup) -> None:
-        self.router.add(subgroup)
+        self.router.add(subgroup, is_late=self._phase is _Phase.TRAINING)
 
     def remove(self, subgroup: Subgroup) -> None:
         self.router.remove(subgroup)
@@ -118,8 +121,9 @@ class ReplicaGroup:
         self.router.wait_until_connected([each for each in self._setup_subgroups if each in alive])
         last = self._last_met
         version = last.version if last is not None and last.group == members.group else -1
-        ranks = self.gather([self.setup.session, version, needs_warmup])
-        sessions, met_at, needs = zip(*ranks, strict=True)
+        first = self._first_met or identify(members.peers)
+        ranks = self.gather([self.setup.session, version, needs_warmup, first])
+        sessions, met_at, needs, firsts = zip(*ranks, strict=True)
         if self.setup.session != session_to_keep(sessions, met_at):
             raise RestartRequired("it did not run set-up with the group that it has now joined")
         if len(set(sessions)) > 1:
@@ -127,7 +131,8 @@ class ReplicaGroup:
             # Aborting at once could interrupt their gather, and they would not learn to leave.
             self.all_have()
             raise GroupBroken("a rank did not run set-up with this group")
-        self._last_met = members
+        self._last_met, self._first_met = members, first
+        self.router.expect_late_groups(has_replacement=len(set(firsts)) > 1)
         self.setup.settle(members.peers)
         return any(needs)
 
