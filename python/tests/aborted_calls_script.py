@@ -1,7 +1,7 @@
 """Rank 0 makes each kind of call, which rank 1 never joins, and aborts it after its launch."""
 
+import io
 import os
-import sys
 import threading
 import time
 from functools import partial
@@ -71,6 +71,7 @@ CALLS = {
     "irecv": lambda it: dist.irecv(it, 1).wait(),
     "batch": batched,
     "module": Reducing(),
+    "unawaited": lambda it: (dist.all_reduce(it, async_op=True), torch.cuda.synchronize()),
 }
 
 
@@ -125,15 +126,26 @@ def raises_after_the_leaders_word() -> bool:
     return has_raised(call, peer_joins=True)
 
 
-if sys.argv[1:] == ["unawaited"]:
-    is_safe = has_raised(lambda it: (dist.all_reduce(it, async_op=True), torch.cuda.synchronize()))
-    print("it raised" if is_safe else "it raised nothing", flush=True)
-    os._exit(0)
+def copied(tensor: torch.Tensor) -> None:
+    torch.empty(4, pin_memory=True).copy_(tensor, non_blocking=True)
+    torch.cuda.current_stream().synchronize()
+
+
+READS = {
+    "item": lambda it: it.sum().item(),
+    "if": lambda it: bool(it.sum() > 0),
+    "print": str,
+    "to": lambda it: it.to("cpu"),
+    "copy": copied,
+    "save": lambda it: torch.save(it, io.BytesIO()),
+}
 
 silent = [name for name, call in CALLS.items() if not has_raised(call)]
 router.overlap.begin_pass(CALLS["module"])
 # Only the model's own pass must not wait.
 silent += [f"{it} in a pass" for it in ("synchronous", "module") if not has_raised(CALLS[it])]
+for name, read in READS.items():
+    silent += [] if has_raised(lambda it, read=read: (CALLS["module"](it), read(it))) else [name]
 CALLS["module"].eval()
 silent += [] if has_raised(CALLS["module"]) else ["module in eval mode"]
 silent += [] if raises_after_the_leaders_word() else ["aborted first by a peer"]

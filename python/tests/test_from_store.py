@@ -161,7 +161,7 @@ class Counting(torch.optim.SGD):
     def step(self):
         for parameter in self.param_groups[0]["params"]:
             state = self.state[parameter]
-            state.update(count=state.get("count", 0) + 1, best=float("inf"), last=parameter.grad + 0)
+            state.update(count=state.get("count", 0) + 1, best=1e999, last=parameter.grad + 0)
 class Layer(torch.nn.Linear):
     def get_extra_state(self): return {"version": 2}
     def set_extra_state(self, _): pass

@@ -18,7 +18,7 @@ def test_every_kind_of_call_raises_if_it_is_aborted_after_its_launch():
     assert done.returncode == 0, done.stdout + done.stderr
 
 
-@pytest.mark.parametrize("where", ["evaluation", "pass"])
+@pytest.mark.parametrize("where", ["evaluation", "pass", "module"])
 def test_the_loss_of_a_rank_gives_its_mate_no_garbage(cluster: Cluster, where: str):
     cluster.launch(f"--groups 1 --hosts-per-group 2 {OPTIONS}", SCRIPT, cluster.out, where)
     cluster.finish()

@@ -6,7 +6,6 @@ The fix moves its test to the file of its subject. `testing/bugs/` has the other
 import ctypes
 import re
 import subprocess
-import sys
 from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
@@ -16,7 +15,6 @@ import torch
 from torch.utils.data import DataLoader
 
 import spareline
-import test_gpu_aborts
 from cluster import PATIENCE_S, Cluster
 from spareline import BadInputError, BatchId, SparelineError
 from spareline.data.loader import BatchFunction
@@ -229,25 +227,6 @@ def test_a_switch_before_the_backward_pass_is_undone_for_a_repeat(monkeypatch, t
     assert len(losses) > 1
     if len(set(losses)) > 1:
         raise BugShows(f"the passes of one step have the losses {losses}")
-
-
-@test_gpu_aborts.pytestmark
-@open_bug("data-a1")
-def test_a_gpu_collective_that_is_aborted_inside_a_forward_pass_shows_no_garbage(cluster: Cluster):
-    options = f"--groups 1 --hosts-per-group 2 {test_gpu_aborts.OPTIONS}"
-    cluster.launch(options, test_gpu_aborts.SCRIPT, cluster.out, "module")
-    cluster.finish()
-    if (sums := set((cluster.out / "sums").read_text().split())) != {"2.0"}:
-        raise BugShows(f"the script read the sums {sums}")
-
-
-@test_gpu_aborts.pytestmark
-@open_bug("data-a2")
-def test_an_aborted_gpu_collective_raises_if_the_script_waits_for_the_whole_device():
-    command = [sys.executable, SCRIPT.with_name("aborted_calls_script.py"), "unawaited"]
-    done = subprocess.run(command, timeout=PATIENCE_S, capture_output=True, text=True, check=True)
-    if "it raised nothing" in done.stdout:
-        raise BugShows("torch.cuda.synchronize() returned")
 
 
 @open_bug("data-a3")

@@ -1,7 +1,7 @@
 """Names for the process groups that a script makes after its set-up, as for an evaluation.
 
-A replacement has missed the earlier evaluations, so the ranks have made different numbers of groups.
-They therefore count anew on each set of connections. A group gets its number when it is made. One
+A replacement has missed the earlier evaluations, so it has made fewer groups than its mates.
+All therefore count anew on each set of connections. A group gets its number when it is made. One
 from before gets it at its next use, which is where a replacement makes the group that the others
 have kept.
 """

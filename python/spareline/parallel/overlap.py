@@ -3,7 +3,8 @@
 NCCL only queues a collective, and an aborted one ends with garbage and no error. So a wait for a
 collective blocks until the GPU has finished it, and raises if it was aborted. The exceptions are
 those of training itself, which has to overlap them with computation. Their results go into a
-gradient or an update, which Spareline checks before it uses them.
+gradient or an update, which Spareline checks before it uses them. `reads` checks what the script
+reads of them.
 """
 
 import sys
@@ -35,6 +36,10 @@ class Overlap:
         #: The model of the pass in progress, and whether it began that pass in training mode.
         self._pass: tuple[nn.Module, bool] | None = None
         self._is_forced = False
+
+    @property
+    def is_in_pass(self) -> bool:
+        return self._pass is not None
 
     def begin_pass(self, model: nn.Module) -> None:
         self._pass = model, model.training

@@ -132,7 +132,8 @@ class Sharding:
         try:
             if not (task.whole and is_due and self.group.all_have(task.step, _UPDATE_BEGINS)):
                 return Done.OutOfStep()
-            done = update()
+            with self.group.router.reads.in_update():
+                done = update()
             # A rank whose NCCL kernels were aborted may have sent garbage, and fails here.
             if self.group.all_have(task.step, _UPDATE_ENDS):
                 return done
