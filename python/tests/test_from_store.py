@@ -165,6 +165,7 @@ class Counting(torch.optim.SGD):
 class Layer(torch.nn.Linear):
     def get_extra_state(self): return {"version": 2}
     def set_extra_state(self, _): pass
+torch.manual_seed(0)
 model = torch.nn.ModuleDict({"optimizer": Layer(1, 1, bias=False)})
 run = spareline.Run(model, Counting(model.parameters()))
 for batch in run.batches(lambda _: torch.ones(1), steps=3):
@@ -177,7 +178,7 @@ for batch in run.batches(lambda _: torch.ones(1), steps=3):
 def test_an_export_has_a_submodule_named_optimizer_and_what_is_no_tensor(cluster: Cluster):
     script, file, store = cluster.out / "named.py", cluster.out / "all", cluster.dir / "store"
     script.write_text(NAMED_OPTIMIZER)
-    cluster.launch("--groups 1 --spares 0 --coordinators 1", script)
+    cluster.launch("--groups 1 --spares 1 --coordinators 1", script)
     cluster.finish()
     assert list(cluster.export()) == ["optimizer.weight"]
     cluster.command("checkpoint", "export", file, "--store", store, "--optimizer")

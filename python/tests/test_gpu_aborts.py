@@ -25,3 +25,10 @@ def test_the_loss_of_a_rank_gives_its_mate_no_garbage(cluster: Cluster, where: s
     assert (cluster.out / "died").exists()
     assert set((cluster.out / "sums").read_text().split()) == {"2.0"}
     assert len(cluster.log()) == 4
+
+
+def test_gpu_groups_that_the_loop_makes_work_after_a_rank_is_replaced(cluster: Cluster):
+    script = SCRIPT.with_name("late_groups_script.py")
+    cluster.launch(f"--groups 1 --hosts-per-group 2 {OPTIONS}", script, cluster.out, "cuda")
+    cluster.finish()
+    assert (cluster.out / "killed").exists() and len(cluster.log()) == 5

@@ -17,7 +17,7 @@ import torch
 import spareline
 from spareline.parallel.process_group import Subgroup
 
-_LIBRARIES = (f"{torch.__path__[0]}/", f"{spareline.__path__[0]}/parallel/")
+_LIBRARIES = (f"{torch.__path__[0]}/", f"{spareline.__path__[0]}/")
 #: A script may make a group for each evaluation, and never destroy one.
 _EXPECTED_MAX = 4
 
