@@ -179,7 +179,8 @@ impl Export {
             let data = rest.split_off(..range.len()).context("the piece is too short")?;
             for part in tensor.filled_in(range.clone()) {
                 let mut earlier = vec![0; part.len()];
-                self.scratch.read_exact_at(&mut earlier, tensor.scratch_offset + part.start as u64)?;
+                self.scratch
+                    .read_exact_at(&mut earlier, tensor.scratch_offset + part.start as u64)?;
                 agrees &= data[part.start - range.start..].starts_with(&earlier);
             }
             if tensor.fill(range.clone()) {
