@@ -13,3 +13,7 @@ pass, needs `data_parallel=`, unless the script has named that mesh dimension `e
 **Tests.** `test_a_layout_that_looks_like_another_is_refused` in `python/tests/test_mesh.py`.
 
 **Cost.** Expert parallelism over a process group without such a name needs one more argument.
+
+**Attack.** Two holes were found and closed, each with a test in `test_mesh.py`. `examples/mesh.py --layout fsdp+ep` on two ranks was refused, because a mesh dimension
+that spans all ranks has the default group, which lacks its name. The name is now also taken from the parameters' meshes. And with FSDP2 around the layers only, an all-gather or all-reduce
+between them still passed for FSDP2's. Such traffic now counts if it comes from a module and also from the backward pass. Ranks that split a batch and exchange nothing in a module still cannot be told apart.

@@ -18,3 +18,6 @@ weights FSDP2 had failed to gather. Spareline's own reads are left alone, becaus
 
 **Cost.** With NCCL inside a group, those methods of `torch.Tensor` are replaced by wrappers in Python. A `for` loop that reads from its GPU after a `run.step` whose pass was aborted now
 restarts its process. A read on another thread, or through a function such as `torch.equal`, is not checked.
+
+**Attack.** The wrappers were tried with `torch.compile`, `torch.export`, `vmap`, tensor subclasses, and nested and masked tensors, on PyTorch 2.11 and 2.16. They broke `fullgraph=True` under
+`with torch.device(...)`, and on 2.11 for a subclass's `to`. They could not be pickled either. The compiler now sees the original methods (`test_guarded_reads_can_be_compiled_and_pickled`).

@@ -216,6 +216,7 @@ def test_context_parallelism_over_all_of_fsdps_ranks_is_refused(cluster: Cluster
     [
         ("all-to-all", "Run(data_parallel="),
         ("all-to-all before the model", "Run(data_parallel="),
+        ("between the layers", "Run(data_parallel="),
         ("stages", "their gradients for it differ"),
         ("identical stages", "they are stages of a pipeline"),
     ],
@@ -224,6 +225,13 @@ def test_a_layout_that_looks_like_another_is_refused(cluster: Cluster, layout: s
     cluster.launch("--groups 1 --hosts-per-group 2 --spares 0", HERE / "layouts_script.py", layout)
     assert cluster.launcher.wait(PATIENCE_S) != 0
     assert words in cluster.output()
+
+
+def test_experts_may_span_all_ranks(cluster: Cluster):
+    script = HERE.parents[1] / "examples" / "mesh.py"
+    options = "--groups 1 --hosts-per-group 2 --spares 0"
+    cluster.launch(options, script, "--layout", "fsdp+ep", "--steps", "2")
+    cluster.finish()
 
 
 def test_stages_may_tie_a_weight(cluster: Cluster):

@@ -201,6 +201,13 @@ def described(data: tuple[int, int], seed: int = 0, gradient: float = 1, **value
     return Topology.describe(named, DataRank(*data), seed)
 
 
+def test_replicas_may_differ_in_a_gradient_that_is_only_rounding():
+    ranks = [described((0, 1), a=1, bias=0), described((0, 1), a=1, bias=0)]
+    for rank, noise in zip(ranks, [1e-9, -2e-9], strict=True):
+        rank["sketches"]["bias"] = described((0, 1), gradient=noise, bias=0)["sketches"]["bias"]
+    assert Topology.of_rank(1, ranks).replicas == ["a", "bias"]
+
+
 def test_replicas_count_once_and_ranks_are_seeded_as_the_script_seeded_them():
     ranks = [described((0, 1), 5, a=1, b=2), described((0, 1), 5, a=1), described((0, 1), 6, c=3)]
     assert [Topology.of_rank(rank, ranks) for rank in range(3)] == [
@@ -281,3 +288,22 @@ print(*(each.args[0].flow.name for each in handler.call.call_args_list))
 def test_sends_are_one_batch():
     done = subprocess.run([sys.executable, "-c", BATCH], capture_output=True, text=True)
     assert done.stdout.split() == ["BATCH", "SEND", "RECEIVE", "BATCH"], done.stderr
+
+
+GUARDED = """
+import pickle, torch, torch._dynamo
+from spareline.parallel.reads import Reads
+Reads(lambda: None).note()
+class Subclass(torch.Tensor): pass
+halved = torch.compile(lambda x: x.to(torch.half), fullgraph=True, backend="eager")
+halved(torch.ones(1).as_subclass(Subclass))
+with torch.device("cpu"):
+    halved(torch.ones(1))
+for function in torch.Tensor.item, torch.cuda.synchronize:
+    assert pickle.loads(pickle.dumps(function)) is function
+"""
+
+
+def test_guarded_reads_can_be_compiled_and_pickled():
+    done = subprocess.run([sys.executable, "-c", GUARDED], capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr

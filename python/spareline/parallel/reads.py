@@ -4,6 +4,7 @@ Some collectives are not waited for on the CPU: those that overlap with a pass, 
 ones. While any is unconfirmed, each way for a value to leave the GPU ends with a check.
 """
 
+import pkgutil
 import sys
 import threading
 from collections.abc import Callable, Iterator
@@ -48,9 +49,10 @@ class Reads:
             self._works.append((work, owner))
         if not self._is_guarding:
             self._is_guarding = True
+            torch_compat.list_tensor_methods_for_compiler()
             for holder, names in _READS.items():
                 for name in names.split():
-                    setattr(holder, name, _Guarded(getattr(holder, name), self))
+                    setattr(holder, name, _Guarded(holder, name, self))
 
     @contextmanager
     def confirming(self) -> Iterator[None]:
@@ -97,18 +99,29 @@ class Reads:
 class _Guarded:
     """It equals the function that it stands for, which subclasses of tensors look up in tables."""
 
-    def __init__(self, function: Any, reads: Reads) -> None:
-        self.__wrapped__, self._reads = function, reads
+    def __init__(self, holder: object, name: str, reads: Reads) -> None:
+        function = getattr(holder, name)
+        self.__wrapped__, self._reads, self._holder = function, reads, holder
         self.__name__, self.__qualname__ = function.__name__, function.__qualname__
 
-    def __get__(self, instance: object, _: object = None) -> Any:
+    def __get__(self, instance: object, owner: type | None = None) -> Any:
+        if torch_compat.is_being_traced():  # torch.compile knows only the original.
+            return self.__wrapped__.__get__(instance, owner)
         return self if instance is None else MethodType(self, instance)
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
-        result = self.__wrapped__(*args, **kwargs)
         if not torch.compiler.is_dynamo_compiling():
+            result = self.__wrapped__(*args, **kwargs)
             self._reads.after(args, result)
-        return result
+            return result
+        if args and isinstance(args[0], Tensor):  # PyTorch 2.11 cannot trace the other form.
+            return getattr(args[0], self.__name__)(*args[1:], **kwargs)
+        return self.__wrapped__(*args, **kwargs)
+
+    def __reduce__(self) -> Any:
+        if isinstance(self._holder, type):
+            return getattr, (self._holder, self.__name__)
+        return pkgutil.resolve_name, (f"{self.__wrapped__.__module__}:{self.__name__}",)
 
     def __eq__(self, other: object) -> bool:
         return other is self or other is self.__wrapped__

@@ -1,11 +1,13 @@
 """How the ranks of a group divide the data and the model, as far as Spareline must know."""
 
 import re
+import sys
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
 from math import dist as distance
 from math import hypot, prod
+from types import FrameType
 from typing import Any, NamedTuple, TypeAlias
 
 import torch
@@ -31,7 +33,10 @@ _DATA_PARALLEL = re.compile(r"dp|data|replicate|shard")
 _EXPERT_PARALLEL = re.compile(r"(^|_)(ep|experts?)($|_)")
 #: By how much of its norm a gradient may differ between replicas, whose kernels round differently.
 _ROUNDING = 0.01
+#: A gradient below this share of the rank's whole may be nothing but rounding, as a key's bias is.
+_NEGLIGIBLE = 1e-3
 _SKETCH_SUMS = 13
+_FSDP = f"{torch.__path__[0]}/distributed/fsdp/"
 _NAME_THE_LAYERS = "if the ranks hold different layers, give each layer its name in the whole model"
 _SAY_WHICH = (
     'pass Run(data_parallel=mesh["dp"]), with the mesh dimensions along which batches differ'
@@ -82,6 +87,9 @@ class Traffic:
         self._senders: set[str] = set()
         #: Those in which this was certainly not FSDP2's doing.
         self._of_script: set[str] = set()
+        #: Those that others than FSDP2 have used in any module's forward pass, and in autograd.
+        self._of_modules: set[str] = set()
+        self._of_backward: set[str] = set()
         self._sends: set[tuple[int, tuple[int, ...]]] = set()
         self._collectives: dict[tuple[int, ...], int] = {}
 
@@ -99,6 +107,10 @@ class Traffic:
             is_in_forward = not call.gathers_in_place and "FORWARD" in fsdp_phases(self._fsdp)
             if is_in_forward or is_all_to_all or call.flow is Flow.SEND:
                 self._of_script.add(call.subgroup.name)
+            elif (caller := _caller()) != "fsdp" and torch_compat.is_in_backward():
+                self._of_backward.add(call.subgroup.name)
+            elif caller == "module":
+                self._of_modules.add(call.subgroup.name)
 
     def describe(self) -> Any:
         """Each send's peer and shape, and the most floats in a collective of each set of ranks."""
@@ -115,20 +127,44 @@ class Traffic:
         meshes = {mesh for group in fsdp_groups(self._model) for mesh in group.meshes}
         sharded_over = set(fsdp.mesh.mesh.flatten().tolist())
         of_fsdp = [set(dist.get_process_group_ranks(g)) for m in meshes for g in m.get_all_groups()]
+        # FSDP2 may wrap only the layers. What is exchanged between them comes back as a gradient.
+        of_script = self._of_script | (self._of_modules & self._of_backward)
+        of_experts = _groups_of_experts(self._model)
         for group in torch_compat.process_groups():
             if isinstance(group, ProxyGroup) and group.subgroup.name in self._senders:
                 ranks, name = set(group.subgroup.ranks), group.getGroupDesc()
                 if ranks in [sharded_over, *of_fsdp]:
-                    is_explained = group.subgroup.name not in self._of_script
+                    is_explained = group.subgroup.name not in of_script
                 else:
                     is_explained = bool(_DATA_PARALLEL.search(name))
-                is_explained |= bool(_EXPERT_PARALLEL.search(name))
+                is_explained |= (
+                    bool(_EXPERT_PARALLEL.search(name)) or group.group_name in of_experts
+                )
                 if len(ranks) > 1 and ranks <= sharded_over and not is_explained:
                     Check.CONTEXT_PARALLEL.refuse(
                         f"ranks {sorted(ranks)} exchange activations, as for context parallelism "
                         "or for experts, and Spareline cannot tell whether they share a batch",
                         f"{_SAY_WHICH}, or Run(data_parallel=(rank, size))",
                     )
+
+
+def _caller() -> str | None:
+    """Which is nearer on the stack: FSDP2's own code, or the call of a module."""
+    frame: FrameType | None = sys._getframe()
+    while frame is not None:
+        if frame.f_code.co_filename.startswith(_FSDP):
+            return "fsdp"
+        if frame.f_code is nn.Module.__call__.__code__:
+            return "module"
+        frame = frame.f_back
+    return None
+
+
+def _groups_of_experts(model: nn.Module) -> set[str]:
+    """A mesh dimension that spans all ranks has the default group, which lacks its name."""
+    meshes = {getattr(parameter, "device_mesh", None) for parameter in model.parameters()}
+    named = ((mesh, name) for mesh in meshes if mesh for name in mesh.mesh_dim_names or ())
+    return {mesh.get_group(it).group_name for mesh, it in named if _EXPERT_PARALLEL.search(it)}
 
 
 def fsdp_rank(model: nn.Module) -> DataRank:
@@ -173,9 +209,10 @@ class Topology:
     def of_rank(cls, rank: int, ranks: Sequence[Any]) -> "Topology":
         _check_data_ranks([DataRank(*each["data"]) for each in ranks])
         ours = ranks[rank]
+        floor = _NEGLIGIBLE * hypot(*(sketch[0] for sketch in ours["sketches"].values()))
         for name in ours["gradients"]:
             _check_averaged(name, ours, ranks)
-            _check_replicas(name, rank, ranks)
+            _check_replicas(name, rank, ranks, floor)
         sizes = (sum(_count(held) for held in each["parameters"].values()) for each in ranks)
         seeds = [each["seed"] for each in ranks if each["data"] == ours["data"]]
         return cls(
@@ -233,7 +270,7 @@ def _check_averaged(name: str, ours: Any, ranks: Sequence[Any]) -> None:
         )
 
 
-def _check_replicas(name: str, rank: int, ranks: Sequence[Any]) -> None:
+def _check_replicas(name: str, rank: int, ranks: Sequence[Any], floor: float) -> None:
     """Equal names and values make no replicas: layers that are built after one seed have both."""
     ours = ranks[rank]
     held, sketch = ours["parameters"][name], ours["sketches"][name]
@@ -242,7 +279,7 @@ def _check_replicas(name: str, rank: int, ranks: Sequence[Any]) -> None:
         if other == rank or not is_alike or not _count(held):
             continue
         difference = distance(sketch, theirs["sketches"].get(name, [0] * len(sketch)))
-        if difference > _ROUNDING * hypot(*sketch):
+        if difference > _ROUNDING * max(hypot(*sketch), floor):
             how = "their gradients for it differ"
         elif _are_untied_stages(held, ours, other):
             how = "they are stages of a pipeline that do not add up its gradients"
