@@ -34,6 +34,8 @@ _DEVICE_FAULTS = re.compile(
 )
 #: How an error begins that may only mean that another rank has gone.
 LATE_COLLECTIVE = "a collective failed after the loop had ended"
+#: CUDA's words, by which the leader knows it too. Libraries such as cuBLAS fail with their own.
+DEVICE_ASSERT = "device-side assert"
 _MESSAGE_CHARACTERS_MAX = 300
 # A trainer may enter a block in every step.
 _EVALUATED_EVERY_S = 10.0
@@ -88,7 +90,12 @@ def after_step(step: int) -> Activity:
 
 
 def report_error(
-    error: BaseException, during: Activity, *, is_caught: bool, block: str | None = None
+    error: BaseException,
+    during: Activity,
+    *,
+    is_caught: bool,
+    block: str | None = None,
+    follows_assert: bool = False,
 ) -> None:
     """`block` is the main group's `run.evaluating()` that the error has left, if any."""
     if not is_present():
@@ -97,13 +104,15 @@ def report_error(
     # Many mistakes raise in the same line of a library, so its callers are part of the origin.
     origin = " ".join([name, *(f"{frame.name}:{frame.lineno}" for frame in frames[-8:])])
     message = f"{name}: {error}".partition("\n")[0][:_MESSAGE_CHARACTERS_MAX]
+    if follows_assert and DEVICE_ASSERT not in message:
+        message += f" (after a {DEVICE_ASSERT})"
     fields = {
         "origin": origin,
         "message": message,
         "traceback": "".join(traceback.format_exception(error)) if frames else "",
         # The same machine may evaluate every time, so waiting for a second would lose them all.
         "may_be_machine": isinstance(error, _MAY_BE_MACHINE) and block is None,
-        "during": None if _is_not_the_scripts(error) else during,
+        "during": None if _is_not_the_scripts(error) and not follows_assert else during,
         "is_caught": is_caught,
         "block": block,
         "is_from_a_peer": any(LATE_COLLECTIVE in str(it) for it in _causes(error)),
@@ -120,8 +129,12 @@ def halt_run(refusal: SparelineError) -> None:
 class CrashReporter:
     """Reports the exception that ends the process. A `for` loop hides it from its iterator."""
 
-    def __init__(self, activity: Callable[[], Activity]) -> None:
-        self._activity = activity
+    def __init__(
+        self, activity: Callable[[], Activity], look_for_assert: Callable[[], object]
+    ) -> None:
+        self._activity, self._look_for_assert = activity, look_for_assert
+        #: The pass that has tripped a device-side assert, and the error that has shown it.
+        self.tripped: tuple[Activity, Exception] | None = None
         #: An exception on its way up. Libraries such as Hydra catch it and call `sys.exit(1)`.
         self.escaping: BaseException | None = None
         #: The main group's innermost `run.evaluating()` that has raised since the last pass.
@@ -136,8 +149,17 @@ class CrashReporter:
             self._reported_at[block] = time.monotonic()
             report({"evaluated": block})
 
+    def note_assert(self, during: Activity, error: Exception) -> None:
+        """It reports at once, because on a ruined GPU a destructor may abort the process."""
+        self.tripped = during, error
+        report_error(error, during, is_caught=False, follows_assert=True)
+
     def _report(self) -> None:
         error, during = getattr(sys, "last_value", None) or self.escaping, self._activity()
+        self._look_for_assert()
+        if self.tripped is not None:
+            during, shown_by = self.tripped
+            return report_error(error or shown_by, during, is_caught=False, follows_assert=True)
         if error is None and during is not None and "pass" in during:
             error = RuntimeError("the script exited in the middle of a step")
         if error is None and during is not None:

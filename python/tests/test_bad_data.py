@@ -1,5 +1,6 @@
 """Runs with bad batches and bad machines must end with the weights of plain PyTorch."""
 
+from importlib.util import find_spec
 from pathlib import Path
 from signal import SIGKILL
 
@@ -8,6 +9,7 @@ import pytest
 import reference
 from cluster import Cluster, lines
 from test_faults import assert_identical
+from test_gpu_faults import OPTIONS as GPU_OPTIONS
 
 SCRIPT = Path(__file__).with_name("bad_data_script.py")
 
@@ -125,3 +127,21 @@ def test_a_spare_shows_which_of_two_groups_is_wrong(cluster: Cluster):
     cluster.stop()
     assert not cluster.skipped()
     check(cluster, groups=2)
+
+
+@pytest.mark.parametrize(
+    ("device", "how"), [("cuda", "train"), ("cuda", "for"), ("cuda", "sharded"), ("cpu", "for")]
+)
+def test_a_batch_that_ends_its_process_is_skipped(cluster: Cluster, device: str, how: str):
+    if device == "cuda" and not find_spec("fakegpu"):
+        pytest.skip("this needs testing/fakegpu/run")
+    ranks = 1 + (how == "sharded")
+    options = f"--groups 2 --min-groups 1 --hosts-per-group {ranks} --spares {ranks} {GPU_OPTIONS}"
+    cluster.launch(options, SCRIPT.with_name("fatal_batch_script.py"), device, how)
+    cluster.until("the batch was skipped", cluster.skipped)
+    cluster.train(groups=2, steps=3)
+    closed = [it for it in cluster.status()["evictions"] if "closed" in it["reason"]]
+    assert {it["slot"]["group"] for it in closed if it["slot"]} == {1}
+    cluster.stop()
+    assert cluster.skipped().keys() == {(1, 5)}
+    cluster.command("audit", cluster.dir)

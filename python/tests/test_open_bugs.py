@@ -46,6 +46,16 @@ def ends_with_or_refuses(cluster: Cluster, weight: float) -> None:
         assert "hint:" in cluster.output()
 
 
+@open_bug("gpu-a1")
+def test_a_batch_that_crashes_its_hosts_is_skipped(cluster: Cluster):
+    script = SCRIPT.with_name("fatal_batch_script.py")
+    cluster.launch("--groups 2 --min-groups 1 --spares 2", script, "cpu", "crash")
+    crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731
+    cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
+    if not cluster.skipped():
+        raise BugShows("the batch has ended three hosts")
+
+
 @open_bug("known-27")
 def test_a_new_host_that_lacks_state_in_a_file_trains_nothing_else(cluster: Cluster):
     cluster.launch("--groups 2 --min-groups 2 --spares 1", SCRIPT, cluster.out, "file", "12")

@@ -80,6 +80,10 @@ impl Leader {
         self.fence(now, run_state, &mut suspicions)
             .or_else(|| self.transfers.decide(self.sessions.view(now, run_state)))
             .or_else(|| review::check_early(self.sessions.view(now, run_state)))
+            .or_else(|| {
+                let groups = self.fatal_batches.proven(run_state);
+                review::skip_fatal(self.sessions.view(now, run_state), groups)
+            })
             .or_else(|| self.take_back_stop(now, run_state))
             .or_else(|| self.log_script(now, run_state))
             .or_else(|| self.admit(now, run_state))
@@ -88,6 +92,7 @@ impl Leader {
             .or_else(|| self.restore(now, run_state))
             .or_else(|| {
                 suspicions.extend(review::wants_spares(self.sessions.view(now, run_state)));
+                suspicions.extend(self.fatal_batches.wants_spares(run_state));
                 self.schedule(now, run_state, &suspicions)
             })
             .or_else(|| self.unpause(now, run_state))

@@ -194,6 +194,7 @@ impl Leader {
                 } else {
                     !run_state.is_held() && run_state.ending().is_none()
                 };
+                self.fatal_batches.note(run_state, &error);
                 match self.script_errors.note(self.now(), run_state, error) {
                     Some(why) if needs_halt => Ok(Entry::End(Ending::Failed(why))),
                     _ => return self.actions.push(Action::Answer(id, Ok(()))),

@@ -23,7 +23,7 @@ pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-fn identity(n: usize) -> Identity {
+pub fn identity(n: usize) -> Identity {
     Identity {
         name: format!("h{n}"),
         domain: "d".into(),
