@@ -6,7 +6,6 @@ The fix moves its test to the file of its subject. `testing/bugs/` has the other
 import ctypes
 import re
 import subprocess
-import sys
 from pathlib import Path
 
 import pytest
@@ -14,7 +13,6 @@ import torch
 from torch.utils.data import DataLoader
 
 import spareline
-import test_gpu_aborts
 from cluster import PATIENCE_S, Cluster
 from spareline import BatchId, SparelineError
 from spareline.data.loader import BatchFunction
@@ -43,6 +41,16 @@ def ends_with_or_refuses(cluster: Cluster, weight: float) -> None:
         assert "hint:" in cluster.output()
 
 
+@open_bug("gpu-a1")
+def test_a_batch_that_crashes_its_hosts_is_skipped(cluster: Cluster):
+    script = SCRIPT.with_name("fatal_batch_script.py")
+    cluster.launch("--groups 2 --min-groups 1 --spares 2", script, "cpu", "crash")
+    crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731
+    cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
+    if not cluster.skipped():
+        raise BugShows("the batch has ended three hosts")
+
+
 @open_bug("known-27")
 def test_a_new_host_that_lacks_state_in_a_file_trains_nothing_else(cluster: Cluster):
     cluster.launch("--groups 2 --min-groups 2 --spares 1", SCRIPT, cluster.out, "file", "12")
@@ -55,15 +63,6 @@ def test_a_spare_with_another_local_rank_trains_nothing_else(cluster: Cluster):
     options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 1"
     cluster.launch(options, SCRIPT, cluster.out, "local-rank", "12")
     ends_with_or_refuses(cluster, -12)
-
-
-@open_bug("known-29")
-def test_an_all_to_all_beside_an_unsharded_parameter_is_not_taken_for_experts(cluster: Cluster):
-    options = "--groups 1 --hosts-per-group 2 --spares 0"
-    cluster.launch(options, SCRIPT, cluster.out, "all-to-all", "2")
-    if cluster.launcher.wait(PATIENCE_S) == 0:
-        raise BugShows("each rank got a batch of its own")
-    assert "data_parallel=" in cluster.output()
 
 
 @open_bug("known-30")
@@ -137,25 +136,6 @@ def test_a_switch_before_the_backward_pass_is_undone_for_a_repeat(monkeypatch, t
     assert len(losses) > 1
     if len(set(losses)) > 1:
         raise BugShows(f"the passes of one step have the losses {losses}")
-
-
-@test_gpu_aborts.pytestmark
-@open_bug("data-a1")
-def test_a_gpu_collective_that_is_aborted_inside_a_forward_pass_shows_no_garbage(cluster: Cluster):
-    options = f"--groups 1 --hosts-per-group 2 {test_gpu_aborts.OPTIONS}"
-    cluster.launch(options, test_gpu_aborts.SCRIPT, cluster.out, "module")
-    cluster.finish()
-    if (sums := set((cluster.out / "sums").read_text().split())) != {"2.0"}:
-        raise BugShows(f"the script read the sums {sums}")
-
-
-@test_gpu_aborts.pytestmark
-@open_bug("data-a2")
-def test_an_aborted_gpu_collective_raises_if_the_script_waits_for_the_whole_device():
-    command = [sys.executable, SCRIPT.with_name("aborted_calls_script.py"), "unawaited"]
-    done = subprocess.run(command, timeout=PATIENCE_S, capture_output=True, text=True, check=True)
-    if "it raised nothing" in done.stdout:
-        raise BugShows("torch.cuda.synchronize() returned")
 
 
 @open_bug("data-a3")
