@@ -31,12 +31,12 @@ class Model(torch.nn.Module):
         return self.weight.sum() * inputs.mean()
 
 
-def flipping(all_to_all):
-    def flip(lane, received, sent, *rest, **options):
+def flipping(collective, argument: int, bit: int):
+    def flip(lane, *arguments):
         if run.current_step == 5 and run.group == 1 and not note.exists():
             note.touch()
-            sent.view(torch.uint8).view(torch.int32).view(-1)[0] ^= 1 << 27
-        return all_to_all(lane, received, sent, *rest, **options)
+            arguments[argument].view(torch.int32).view(-1)[0] ^= 1 << bit
+        return collective(lane, *arguments)
 
     return flip
 
@@ -49,7 +49,9 @@ if is_sharded:
 if trouble == "secret":
     dist.broadcast_object_list([os.urandom(8)])
 if trouble == "flip":
-    Lane.all_to_all = flipping(Lane.all_to_all)
+    Lane.all_to_all = flipping(Lane.all_to_all, 1, 27)
+if trouble == "flip-low":
+    Lane.all_reduce = flipping(Lane.all_reduce, 0, 6)
 run = spareline.Run(model, torch.optim.SGD([model.weight], lr=1.0))
 
 
@@ -58,7 +60,11 @@ def step(inputs: torch.Tensor) -> None:
     if is_due and trouble in ("file", "local-rank", "evaluation") and not killed.exists():
         killed.touch()
         os.kill(os.getpid(), 9)
-    if trouble == "file" and note.exists():
+    mark = out / f"killed-{run.group}"
+    if trouble == "file-everywhere" and run.current_step == 8 and not mark.exists():
+        mark.touch()
+        os.kill(os.getpid(), 9)
+    if trouble.startswith("file") and note.exists():
         inputs = inputs / 2
     if trouble == "local-rank":
         # The two ranks' mean is 1.
@@ -67,7 +73,7 @@ def step(inputs: torch.Tensor) -> None:
     loss.backward()
     time.sleep(0.05)
     commit = run.step(loss)
-    if commit and commit.step == 4 and trouble == "file":
+    if commit and commit.step == 4 and trouble.startswith("file"):
         note.touch()
     if commit and commit.step % 5 == 0 and run.is_main and trouble == "evaluation":
         with run.evaluating():

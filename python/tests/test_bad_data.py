@@ -125,3 +125,10 @@ def test_a_spare_shows_which_of_two_groups_is_wrong(cluster: Cluster):
     cluster.stop()
     assert not cluster.skipped()
     check(cluster, groups=2)
+
+
+def test_a_bit_that_flips_in_the_exchange_does_not_commit(cluster: Cluster):
+    script = SCRIPT.with_name("open_bugs_script.py")
+    cluster.launch("--groups 2 --min-groups 2 --spares 0", script, cluster.out, "flip", "8")
+    cluster.finish(0)
+    assert list(cluster.out.glob("*.note")) and cluster.export()["weight"].eq(-8).all()

@@ -6,11 +6,12 @@ import sys
 import threading
 import time
 import weakref
+from collections.abc import Container
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import nullcontext
-from functools import reduce
+from functools import partial, reduce
 from importlib import import_module
-from itertools import combinations
+from itertools import combinations, count
 from queue import SimpleQueue
 
 import numpy as np
@@ -19,9 +20,11 @@ import torch
 from torch import nn
 
 from conftest import NEEDS_GPU
+from spareline import RestartRequired, timeouts
 from spareline._native import BadInputError, Bytes, Done, Peer, Roster, Sum
 from spareline.gradients import layout, probe, reduction, transfer
 from spareline.gradients.averaging import Gradients
+from spareline.gradients.lane import Lane as Collectives
 from spareline.gradients.reduction import Reduction
 from spareline.gradients.stream import SideStream
 from spareline.parallel.communicator import Backends, PeerLostError
@@ -309,6 +312,88 @@ def test_a_wrong_guess_on_one_host_is_corrected_and_explained(lane_of, surprise,
     lane.run_step(lambda host: (host.backward(), SURPRISES[surprise](host)), only_on=1)
     assert len(lane.hosts[0].sends) == len(lane.hosts[0].gradients.layout.buckets)
     lane.run_step(lambda host: host.backward(2))
+
+
+def flip_in_calls(monkeypatch, name: str, calls: Container[int], bit: int) -> None:
+    """Damages the first word that one host sends in these calls of a collective."""
+    collective, numbers = getattr(Collectives, name), count()
+
+    def flipping(lane, *arguments):
+        if lane.rank == (0 if name == "broadcast" else 1) and next(numbers) in calls:
+            sent = arguments[1 if name == "all_to_all" else 0]
+            sent.view(torch.uint8).view(-1)[bit // 8].bitwise_xor_(1 << bit % 8)
+        return collective(lane, *arguments)
+
+    monkeypatch.setattr(Collectives, name, flipping)
+
+
+@pytest.mark.parametrize("wire_dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("workers", [[0, 1, 2], [1, 0, 1, 1, 0]])
+def test_any_bit_that_flips_in_a_block_is_sent_again(lane_of, workers, wire_dtype, monkeypatch):
+    lane = lane_of(3, wire_dtype=wire_dtype)
+    for call, bit in enumerate([0, 31, 14, 1, 30, 0]):
+        with monkeypatch.context() as patch:
+            flip_in_calls(patch, "all_to_all", [call], bit)
+            lane.run_step(workers=workers)
+
+
+@pytest.mark.parametrize("bit", [30, 31])
+def test_a_high_bit_that_flips_in_the_backends_sum_is_sent_again(lane_of, bit, monkeypatch):
+    def body(host: Host) -> None:
+        host.backward()
+        for parameter in host.model.parameters():
+            parameter.grad.fill_(1)
+
+    lane = lane_of(2)
+    lane.is_ordered = False
+    flip_in_calls(monkeypatch, "all_reduce", [0], bit)
+    lane.run_step(body)
+
+
+@pytest.mark.parametrize("is_ordered", [True, False])
+def test_rounding_is_never_taken_for_damage(lane_of, is_ordered, caplog):
+    def body(host: Host, scale: float) -> None:
+        host.backward()
+        for parameter in host.model.parameters():
+            parameter.grad = torch.randn_like(parameter).mul(4).exp().clamp(max=1e4) * scale
+
+    lane = lane_of(4)
+    lane.is_ordered = is_ordered
+    for lane.step, scale in enumerate([1e-44, 1e-38, 1, 1e30], 1):
+        results = lane.exchange(lane.announce(), partial(body, scale=scale))
+        assert all(isinstance(each, Done.Exchanged) for each in results)
+    assert "damaged" not in caplog.text
+
+
+def test_a_path_that_damages_every_block_is_reported_by_its_ends(lane_of, monkeypatch):
+    monkeypatch.setattr(layout, "_BUCKET_FLOATS_MIN", 1 << 20)
+    monkeypatch.setattr(timeouts, "VERDICT_S", 0)
+    lane = lane_of(3)
+    flip_in_calls(monkeypatch, "all_to_all", range(0, 99, 3), 0)
+    results = lane.exchange(lane.announce())
+    assert list(map(type, results)) == [Done.Unreachable, Done.Unreachable, Done.Failed]
+
+
+@pytest.mark.parametrize(("name", "call"), [("all_to_all", 2), ("broadcast", 0)])
+def test_a_damaged_report_or_buffer_fails_the_round(lane_of, name, call, monkeypatch):
+    monkeypatch.setattr(layout, "_BUCKET_FLOATS_MIN", 1 << 20)
+    monkeypatch.setattr(timeouts, "VERDICT_S", 0)
+    lane = lane_of(2)
+    lane.run_step()
+    flip_in_calls(monkeypatch, name, [call], 20)
+    assert isinstance(lane.exchange(lane.announce())[0], Done.Failed)
+
+
+def test_a_gradient_that_flips_after_it_was_measured_gives_no_sum(lane_of):
+    lane = lane_of(1)
+    (host,) = lane.hosts
+    host.rosters.put(Roster((0, 0, 1), None, None, [], []))
+    host.compute(1, 0)
+    next(host.gradients._gradient.tensors()).view(-1).view(torch.int32)[0].bitwise_xor_(1)
+    host.gradients.set_aside(1)
+    lane.generation = 1
+    with pytest.raises(RestartRequired, match="since it was measured"):
+        lane.exchange(lane.announce(), body=None)
 
 
 @ONLY_ON_NCCL

@@ -6,6 +6,7 @@ Start with `averaging`, which follows one gradient from the backward pass to the
 - `schedule`, which learns when each bucket is ready, so that a lane can agree on when it leaves.
 - `rounds`, which follows the leader, and aborts whatever waits for a round that has ended.
 - `reduction`, the arithmetic and the collectives of one round, which ends with a `report`.
+- `checksums`, which find a bit that has flipped on the way.
 - `lane`, the communicator, and `probe`, which finds the broken path when that does not work.
 - `stream`, on which all of this runs, and `sum_buffer`, which holds the result until its commit.
 - `transfer`, which sends the state and that sum to a returning group, after the exchange.

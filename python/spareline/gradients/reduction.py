@@ -11,6 +11,7 @@ That moves as many bytes as a ring. `BackendAllReduce` leaves all that to NCCL o
 launch for a slice and only two peers, but its order of addition depends on the communicator.
 
 A last small collective, the report, carries the notes and names the buckets to be sent again.
+Those are the guesses that were wrong, and all of them if the `checksums` show damage.
 """
 
 from abc import ABC, abstractmethod
@@ -26,14 +27,16 @@ import torch.distributed as dist
 from torch import Tensor
 
 from spareline import torch_compat
+from spareline.gradients.checksums import Checksums, add_blocks, of_words
 from spareline.gradients.fingerprint import fingerprint
 from spareline.gradients.gradient import Gradient, Offer
 from spareline.gradients.lane import Lane
 from spareline.gradients.layout import Layout
-from spareline.gradients.report import SEAL, Header, Report
+from spareline.gradients.report import Header, Report, seal_of
 from spareline.gradients.schedule import Schedule
 from spareline.gradients.stream import Progress, wait_for_device
 from spareline.gradients.sum_buffer import SumBuffer
+from spareline.parallel.communicator import PeerLostError
 from spareline.tensors import all_finite, to_device
 
 # Over Gloo, an ordinary round has this many slices on their way.
@@ -69,9 +72,9 @@ class Settings:
 class _Sent(NamedTuple):
     #: The `Offer.serial` for each of this host's gradients.
     serials: list[int]
-    #: Only for a guess: which parameters it had, and the fingerprint of the packed copy. That is
-    #: right even if the loop raced the copy.
-    guess: tuple[list[bool], Tensor] | None
+    #: Only for a lone gradient: which parameters it had, and the fingerprint of the packed copy. That
+    #: is right even if the loop raced the copy.
+    packed: tuple[list[bool], Tensor] | None
 
 
 class Reduction(ABC):
@@ -104,11 +107,13 @@ class Reduction(ABC):
         self._extremes: dict[int, Sequence[Tensor]] = {}
         #: By slice: the squared norm of the average.
         self._squares: dict[int, Tensor] = {}
+        self._checksums = Checksums(lane.size, self._buffer.device, settings.wire_dtype)
         #: The slices that are on their way, oldest first, each with the works that it waits for.
         self._in_flight: deque[tuple[_Steps, list[dist.Work | None]]] = deque()
 
     def send(self, index: int, offers: Sequence[Offer], *, is_guess: bool) -> None:
         """Starts to reduce one bucket. `offers` has it for each of this host's gradients."""
+        assert len(offers) == 1 or not is_guess, "only a lone gradient's copy is compared with it"
         layout, bucket = self._layout, self._layout.buckets[index]
         for offer in offers:
             self._buffer.stream.wait_for(offer.event)
@@ -118,7 +123,7 @@ class Reduction(ABC):
         sources = [
             torch.zeros_like(target, device="cpu") if nth else target for nth in range(len(offers))
         ]
-        guess = None
+        packed = None
         for source, offer in zip(sources, offers, strict=True):
             if source is target:
                 in_buffer = self._buffer.views(self._staging()).plain
@@ -126,8 +131,9 @@ class Reduction(ABC):
             else:
                 views = layout.views(source, bucket.members, bucket.start)
             copies = _pack(views, offer.tensors)
-            guess = (offer.reached, fingerprint(copies, target.device)) if is_guess else None
-        self._sent[index] = _Sent([offer.serial for offer in offers], guess)
+            if len(offers) == 1:
+                packed = offer.reached, fingerprint(copies, target.device)
+        self._sent[index] = _Sent([offer.serial for offer in offers], packed)
         # A very large parameter goes in slices, which bounds the memory for incoming blocks.
         for start in range(0, len(target), layout.slice_floats):
             piece = slice(start, start + layout.slice_floats)
@@ -149,28 +155,34 @@ class Reduction(ABC):
         summaries = [each.summary for each in gradients if each.summary is not None]
         notes, carried = layout.notes(flat), layout.carried(flat)
         extremes = list(chain.from_iterable(self._extremes.values())) or [notes.new_zeros(())]
+        if len(carried) and self._lane.rank == self._workers[0]:
+            carried.copy_(summaries[0].carried)
         header = Header(
             is_stale=self._stale(gradients),
             places=self._integers(wish.places),
             turns=self._integers(wish.turns),
             is_finite=all_finite(torch.stack(extremes)),
-            seal=self._integers([SEAL]),
+            carried=of_words(summaries[0].carried if summaries else carried[:0]),
+            checksums=self._checksums.take(),
         ).encode()
         all_notes = [each.notes for each in summaries]
         all_notes += [torch.zeros_like(notes)] * (max(self._counts) - len(summaries))
         row = torch.cat([header, *(each.view(torch.int32) for each in all_notes)])
-        if len(carried) and self._lane.rank == self._workers[0]:
-            carried.copy_(summaries[0].carried)
+        row = torch.cat([row, seal_of(row).view(1)])
         rows = row.new_zeros(self._lane.size, len(row))
         self._start(self._share(row, rows, carried))
         self.finish_slices()
 
-        by_rank = rows.view(torch.float32)[:, len(header) :].unflatten(1, (-1, len(notes)))
+        is_sealed = (seal_of(rows[:, :-1]) == rows[:, -1]).all()
+        by_rank = rows.view(torch.float32)[:, len(header) : -1].unflatten(1, (-1, len(notes)))
         notes.copy_(_add_up([by_rank[rank, turn] for rank, turn in self._parts]))
         squares = [notes.new_zeros((), dtype=torch.float64)]
         squares += [self._squares[start] for start in sorted(self._squares)]
         results = rows[:, : len(header)], all_finite(notes), torch.stack(squares).sum()
-        headers, has_finite_notes, norm_squared = (x.to("cpu", non_blocking=True) for x in results)
+        headers, has_finite_notes, norm_squared, is_sealed, arrived = (
+            each.to("cpu", non_blocking=True)
+            for each in (*results, is_sealed, of_words(carried).to(torch.int32))
+        )
         # The copies to host memory follow this stream, so their last event ends all of the round.
         is_done = self._buffer.mark_final(4 * layout.gradient_floats, layout.size_bytes)
 
@@ -178,7 +190,12 @@ class Reduction(ABC):
             wait_for_device(is_done, self._lane.check)
             self._lane.check()
             decoded = Header.decode(headers, buckets)
-            return Report.of(decoded, self._lane.rank, bool(has_finite_notes), float(norm_squared))
+            # NCCL may give up by itself, and then raises nothing.
+            if not (is_sealed and arrived == decoded.carried[self._workers[0]]):
+                raise PeerLostError("a peer's report did not arrive intact")
+            damage = self._checksums.compare(decoded.checksums, len(self._workers))
+            figures = bool(has_finite_notes), float(norm_squared)
+            return Report.of(decoded, self._lane.rank, *figures, *damage)
 
         return wait
 
@@ -200,7 +217,9 @@ class Reduction(ABC):
     def _reduce(self, index: int, start: int, sources: list[Tensor], target: Tensor) -> _Steps:
         wire = self._settings.wire_dtype
         if self._lane.size > 1:
+            self._checksums.note_parts(start, sources)
             yield from self._average(start, sources, target)
+            self._checksums.note_average(start, target, len(self._workers))
         elif len(sources) > 1 or wire != torch.float32:
             self._mean([source.to(wire) for source in sources], out=target)
             self._extremes[start] = target.copy_(target.to(wire)).aminmax()
@@ -263,18 +282,18 @@ class Reduction(ABC):
 
     def _stale(self, gradients: Sequence[Gradient]) -> Tensor:
         """For each bucket, 1 if what this host has sent is not its final gradient."""
-        known, guesses = [0] * len(self._layout.buckets), {}
-        for index, (serials, guess) in self._sent.items():
+        known, copies = [0] * len(self._layout.buckets), {}
+        for index, (serials, packed) in self._sent.items():
             final = [each.final[index] for each in gradients]
-            if guess is not None and guess[0] == final[0].reached:
-                guesses[index] = guess[1]
+            if packed is not None and packed[0] == final[0].reached:
+                copies[index] = packed[1]
             elif serials != [offer.serial for offer in final]:
                 known[index] = 1
         stale = self._integers(known)
-        if guesses:
+        if copies:
             assert gradients[0].summary is not None
             actual = gradients[0].summary.fingerprints
-            sent = [guesses.get(index, same) for index, same in enumerate(actual)]
+            sent = [copies.get(index, same) for index, same in enumerate(actual)]
             stale += torch.stack(sent) != actual
         return stale
 
@@ -298,7 +317,7 @@ class OrderedExchange(Reduction):
         lane, wire = self._lane, self._settings.wire_dtype
         width = -(-len(target) // lane.size)
         widths = [max(0, min(width, len(target) - rank * width)) for rank in range(lane.size)]
-        mine = widths[lane.rank]
+        mine, checksums = widths[lane.rank], self._checksums
         with self._buffer.scratch() as floats:
             scratch, used, arrived, works = floats.view(wire), 0, [], []
             for turn in range(max(self._counts)):
@@ -308,17 +327,26 @@ class OrderedExchange(Reduction):
                 has_part = turn < len(sources)
                 outgoing = (sources[turn] if has_part else target[:0]).to(target.device, wire)
                 sent = widths if has_part else [0] * lane.size
+                add_blocks(checksums.sent, outgoing, width)
                 works.append(lane.all_to_all(incoming, outgoing, expected, sent))
                 arrived.append(incoming.split(expected))
             yield works
 
+            if self._counts == [1] * lane.size:
+                add_blocks(checksums.received, scratch[:used], mine)
+            else:
+                for rank, turn in self._parts:
+                    checksums.received[rank] += of_words(arrived[turn][rank])
             average = target.narrow(0, sum(widths[: lane.rank]), mine)
             self._mean([arrived[turn][rank] for rank, turn in self._parts], out=average)
             copies = scratch[: lane.size * mine].view(lane.size, mine).copy_(average)
             if mine:
-                self._extremes[start] = (average if wire == torch.float32 else copies[0]).aminmax()
+                rounded = average if wire == torch.float32 else copies[0]
+                self._extremes[start] = rounded.aminmax()
+                checksums.sent.add_(of_words(rounded))
             result = target if wire == torch.float32 else torch.empty_like(target, dtype=wire)
             yield [lane.all_to_all(result, copies.view(-1), widths, [mine] * lane.size)]
+        add_blocks(checksums.received, result, width)
         if result is not target:
             target.copy_(result)
 

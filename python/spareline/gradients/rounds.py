@@ -19,6 +19,7 @@ import torch
 from spareline import timeouts, torch_compat
 from spareline._native import Done, Peer, Roster
 from spareline.background import exiting, in_background
+from spareline.errors import RestartRequired
 from spareline.gradients.gradient import Gradient, Offer
 from spareline.gradients.lane import Lane, Lanes
 from spareline.gradients.probe import PathProbe
@@ -216,6 +217,11 @@ class Rounds:
                     return
                 self._changed.wait(_POLL_S)
 
+    def computed_by(self, step: int, group: int) -> Peer | None:
+        """The host of this lane that computes the group's batch, if the step still has that."""
+        self.wait_for(lambda roster: roster.round[2] >= step)
+        return None if self._roster is None else self._roster.computed_by.get(group)
+
     def overlapping(self, batch: tuple[int, int]) -> Round | None:
         """The round to which this step's batch of this group goes during its pass, if any."""
         round, (step, group) = self._announced, batch
@@ -251,6 +257,17 @@ class Rounds:
                 self._patience *= 2
         if probe is None or probe.has_everyone:
             self._wait_for_verdict(round)
+        return Done.Failed()
+
+    def explain_damage(self, round: Round, report: Report) -> Done:
+        """The answer to a round whose sum stays wrong, however often it is sent."""
+        rank, peers = round.lane.rank, round.lane.peers
+        if report.own_stale or [rank, rank] in report.damaged_paths:
+            raise RestartRequired("its gradient has changed in its memory since it was measured")
+        ends = {end for path in report.damaged_paths if rank in path for end in path} - {rank}
+        if ends:
+            return Done.Unreachable([peers[end].incarnation for end in sorted(ends)])
+        self._wait_for_verdict(round)
         return Done.Failed()
 
     def release_buffer(self) -> None:

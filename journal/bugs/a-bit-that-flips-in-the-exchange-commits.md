@@ -1,0 +1,18 @@
+# A bit that flips in the exchange commits
+
+Ids: known-30. newhosts-b2 is open.
+
+**How it showed.** One bit of a gradient was flipped as it was handed to the all-to-all. All hosts applied the same wrong sum, so their digests agreed.
+
+**Cause.** A host measures its gradient before it sends it, and `torch.distributed` has no checksum.
+
+**Fix.** The copy that is sent is compared with the measured gradient. Both ends of each path add up the words of their blocks as integers, and compare them in the round's report, which has a checksum of its own.
+The sum of each averaged slice is compared with those of its parts, up to the most that rounding could explain. Damaged gradients are sent again, up to four times in all, and then the path's ends report it.
+
+**Tests.** `test_a_bit_that_flips_in_the_exchange_does_not_commit` in `python/tests/test_bad_data.py`, and six tests in `python/tests/test_exchange.py`, from `test_any_bit_that_flips_in_a_block_is_sent_again` on. They also ran on the fake GPU.
+
+**Cost.** Each gradient is read several times more, and a GPU converts one slice at a time to 64 bits. The time has not been measured.
+
+**Attack.** A second reader went through the bound on rounding, for subnormal numbers, overflow and both wire types, and found no healthy round that it refuses. That reader built no new case.
+
+**Still open.** newhosts-b2: the backend's own all-reduce shows no blocks, and adds in an order of its own. Only the comparison of sums applies, and a change within its bound on rounding, which grows with the slice, is also what a sound all-reduce might give.
