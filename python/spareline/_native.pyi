@@ -97,6 +97,7 @@ class Roster:
     lane: _Members | None
     workers: list[int]
     own_groups: list[int]
+    computed_by: dict[int, Peer]
     is_ordered: bool
     connected_in: int
     next_generation: int

@@ -64,6 +64,8 @@ STORE_WAIT = timedelta(minutes=30)
 WITNESS_S = 1.0
 #: A check of the script waits longer, because without an answer it could only warn.
 WITNESS_OF_SCRIPT_S = 10.0
+#: A host that checks a batch of a stream waits this long for it to come from its owner.
+BORROW_S = 10.0
 #: At the end of a run, the batches that are left in a stream are counted for this long.
 COUNT_UNREAD_S = 2.0
 #: Threads get this long to end, which is just longer than a DNS lookup without an answer.

@@ -5,6 +5,8 @@ import json
 import os
 import time
 from collections.abc import Iterator
+from functools import partial
+from itertools import count
 from pathlib import Path
 
 import torch
@@ -63,6 +65,24 @@ def shuffled_in_blocks(folder: Path, workers: int):
     return build
 
 
+def without_a_state(notes: Path, shard: spareline.StreamShard) -> Iterator[torch.Tensor]:
+    """Notes the shard and the number of each batch that is read."""
+    for batch in count():
+        with notes.open("a") as file:
+            print(json.dumps([shard.index, batch]), file=file)
+        yield torch.arange(BATCH_SIZE) + BATCH_SIZE * (batch * shard.count + shard.index)
+
+
+def unlendable(folder: Path, shard: spareline.StreamShard) -> Iterator[tuple[torch.Tensor, set]]:
+    """The second reader of a shard hangs at batch 20."""
+    for batch in count():
+        if batch == 20:
+            marker = folder / f"{shard.index}.passed"
+            time.sleep(600 * marker.exists())
+            marker.touch()
+        yield torch.arange(BATCH_SIZE) + BATCH_SIZE * (batch * shard.count + shard.index), {1}
+
+
 def build_model() -> nn.Module:
     torch.manual_seed(0)
     return nn.Linear(4, 2)
@@ -79,6 +99,8 @@ def main() -> None:
     parser.add_argument("--epochs", type=int)
     parser.add_argument("--fsdp", action="store_true")
     parser.add_argument("--nan-at", type=int, help="the batch of group 1 that is not finite")
+    parser.add_argument("--stateless", action="store_true")
+    parser.add_argument("--unlendable", action="store_true")
     args = parser.parse_args()
     # As on GPUs, so that a returning group must seek before it has the state.
     TRANSFER_BACKENDS.add("gloo")
@@ -93,13 +115,17 @@ def main() -> None:
         spareline.init_process_group("gloo")
         fully_shard(model, mesh=init_device_mesh("cpu", (2,)))
         source = DataLoader(Numbers(), BATCH_SIZE)
+    elif args.unlendable:
+        source = partial(unlendable, args.out)
+    elif args.stateless:
+        source = partial(without_a_state, args.out / f"{name}.read")
     else:
         source = shuffled_in_blocks(args.out, workers=2)
     run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
     seen = open(args.out / f"{name}.seen.jsonl", "a", buffering=1)  # noqa: SIM115
 
-    def step(numbers: torch.Tensor) -> None:
-        batch_id = run.batch_id
+    def step(batch) -> None:
+        batch_id, numbers = run.batch_id, batch[0] if args.unlendable else batch
         line = [batch_id.group, batch_id.batch, batch_id.rank, numbers.tolist(), run.group]
         is_bad = (batch_id.group, batch_id.batch) == (1, args.nan_at)
         (loss_of(model, numbers) * (torch.nan if is_bad else 1)).backward()

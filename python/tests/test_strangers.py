@@ -60,7 +60,9 @@ def test_a_record_that_a_stranger_has_touched_is_absent(secured: SecuredCluster)
 
 
 def test_the_package_unpickles_nothing():
-    unpickles = re.compile(r"pickle\.loads?\(|(?<!\.)torch\.load\(|dist\.\w+_object(_list)?\(")
+    unpickles = re.compile(
+        r"pickle\.(loads?|Unpickler)|(?<!\.)torch\.load\(|dist\.\w+_object(_list)?\("
+    )
     files = Path(spareline.__file__).parent.rglob("*.py")
     assert not [file.name for file in files if unpickles.search(file.read_text())]
 

@@ -4,11 +4,15 @@ import os
 import random
 import re
 import signal
+from collections import OrderedDict, UserDict, defaultdict
 from contextlib import closing
+from dataclasses import dataclass
 from functools import cache, reduce
+from http import HTTPStatus
 from itertools import count, islice
 from pathlib import Path
 
+import numpy as np
 import pytest
 import torch
 from torch.utils.data import DataLoader, IterableDataset
@@ -20,6 +24,7 @@ from cluster import Cluster, lines
 from reference import parts_of
 from spareline import BadInputError, BatchId, Stream, StreamShard
 from spareline.data.loader import open_source
+from spareline.data.packing import pack, unpack
 from spareline.data.resume_points import ResumePoints, floats_for
 from spareline.data.source import EndOfStream
 from streams import BATCH_SIZE, SAMPLES, Numbers
@@ -329,6 +334,67 @@ def test_kills_a_long_absence_and_a_blackout(cluster: Cluster):
     seen = check(cluster, 3, 1, lambda index, epoch: build(StreamShard(index, 3, epoch, 0)))
     assert any(group != computed_by for group, *_, computed_by in seen)
     assert not re.search("did not resume|has no state", logs(cluster))
+
+
+def test_a_check_of_a_stream_without_a_state_does_not_read_the_epoch(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --spares 0 --set checks.sample_share=0.1"
+    cluster.launch(options, streams.__file__, cluster.out, "--stateless", "--nan-at=60")
+    cluster.until("the batch was skipped", cluster.skipped)
+    cluster.train(groups=2)
+    checks = cluster.status()["checks"]
+    cluster.stop()
+    assert list(cluster.skipped()) == [(1, 60)] and checks["inconclusive"] == checks["caught"] == 0
+    read = [tuple(line) for path in cluster.out.glob("*.read") for line in lines(path)]
+    assert read.count((1, 50)) == read.count((0, 50)) == 1
+    seen = [line for path in cluster.out.glob("*.seen.jsonl") for line in lines(path)]
+    assert [1, 60, 0, [484, 485, 486, 487], 0] in seen
+
+
+class Tokens(UserDict):
+    pass
+
+
+@dataclass(frozen=True, slots=True)
+class Pair:
+    first: object
+    second: object
+
+
+def test_a_borrowed_batch_keeps_its_types_and_strides():
+    image = torch.rand(2, 3, 4, 5).to(memory_format=torch.channels_last)
+    batch = Tokens(image=image, more=(np.arange(3, dtype=np.uint16), np.float32(2), "text", None))
+    batch["odd"] = torch.tensor(True), torch.empty(0, 3), torch.ones(2, 1).bfloat16().expand(2, 2)
+    batch["objects"] = [Pair(image.shape, b"\0"), OrderedDict({1: float("nan")}), HTTPStatus.OK]
+    copy = unpack(pack(batch), like=batch)
+    assert type(copy) is Tokens and repr(copy) == repr(batch)
+    assert copy["image"].stride() == image.stride()
+
+
+def test_an_edit_of_a_borrowed_batch_shows_wherever_it_would_in_the_owners():
+    tokens, array = torch.arange(10).view(2, 5), np.zeros(3)
+    batch = {"inputs": tokens[:, :-1], "labels": tokens[:, 1:], "arrays": [array, array]}
+    copy = unpack(pack(batch), like=batch)
+    for each in batch, copy:
+        each["labels"][:, 1] = each["arrays"][0][0] = -100
+    assert repr(copy) == repr(batch)
+
+
+def test_a_borrowed_batch_brings_no_other_class_and_loses_no_state():
+    with pytest.raises(KeyError):
+        unpack(pack(Tokens()), like={"image": torch.ones(1)})
+    for opaque in os.system, lambda: 0, defaultdict(list), {1}, Path(), torch.Generator():
+        with pytest.raises(TypeError):
+            pack([opaque])
+
+
+def test_a_checker_that_cannot_find_a_batch_in_time_keeps_its_slot(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --spares 0 --set timeouts.load_batch_s=1"
+    arguments = streams.__file__, cluster.out, "--unlendable"
+    cluster.launch(f"{options} --set checks.sample_share=0.1", *arguments)
+    cluster.until("a check had failed", lambda: "did not load within" in logs(cluster))
+    cluster.train(groups=2)
+    cluster.stop()
+    assert "evicted" not in cluster.output() and not cluster.skipped()
 
 
 def test_a_skipped_batch_moves_the_position_and_a_check_does_not(cluster: Cluster):

@@ -13,10 +13,12 @@ from torch import Tensor
 from spareline import timeouts
 from spareline.data.batch import BatchId
 from spareline.data.fingerprint import checksum, fingerprint
+from spareline.data.packing import unpack
 from spareline.data.resume_points import ResumePoint, ResumePoints
 from spareline.data.shard_reader import ShardReader
 from spareline.data.source import EndOfStream, Source
 from spareline.data.stream import USE_A_FACTORY, Stream, StreamShard
+from spareline.data.timeout import LoaderTimeout
 from spareline.errors import refusal
 
 #: A group makes a resume point at most once in this many batches.
@@ -127,7 +129,7 @@ class StreamSource(Source):
             return self._load(batch_id)
         except EndOfStream:
             raise
-        except Exception:
+        except (LoaderTimeout, Exception):
             # A generator that has raised looks like one that has ended, so it is opened anew.
             if (shard := self._shards.pop(batch_id.group, None)) is not None:
                 shard.reader.close()
@@ -147,6 +149,31 @@ class StreamSource(Source):
         batch = self._read(shard)
         shard.latest = batch_id.batch, copy.deepcopy(batch)
         return batch
+
+    def for_check(self, batch_id: BatchId, borrow: Callable[[], bytes]) -> Any:
+        """The batch, from its owner if this host would have to read far to find it."""
+        shard, point = self._shards.get(batch_id.group), self._points.of(batch_id.group)
+        is_behind = shard is not None and shard.reader.batch <= batch_id.batch + 1
+        start = shard.reader.batch if shard is not None and is_behind else 0
+        has_state = point is not None and point.state
+        if not has_state and batch_id.batch - start > POINT_EVERY_BATCHES and (data := borrow()):
+            try:
+                return unpack(data, [*self._warmup_batches, *self._latest_batches()])
+            except Exception as error:
+                _log.warning(
+                    "a borrowed batch is unusable, so this host reads the epoch: %r", error
+                )
+        return self(batch_id)
+
+    def latest(self, group: int, batch: int) -> Any:
+        """Any thread may call this. It raises `LookupError` unless that batch was read last."""
+        latest = self._shards[group].latest
+        if latest is None or latest[0] != batch:
+            raise LookupError(f"batch {batch} of group {group} has not been read here")
+        return latest[1]
+
+    def _latest_batches(self) -> list[Any]:
+        return [each.latest[1] for each in self._shards.values() if each.latest is not None]
 
     def prepare(self, batch_id: BatchId) -> None:
         """Seeks to the group's resume point now, so that its next step will not wait for that.

@@ -23,6 +23,8 @@ pub struct Roster {
     workers: Vec<usize>,
     /// The groups whose gradients this host computes, in that order.
     own_groups: Vec<u32>,
+    /// For each group whose batch is in the sum, the host of the lane that computes it.
+    computed_by: BTreeMap<u32, Peer>,
     /// False if the run uses the backend's own all-reduce.
     is_ordered: bool,
     /// The generation whose communicator the round uses.
@@ -62,6 +64,10 @@ impl Roster {
             lane: next().map(peer).collect::<Option<_>>().and_then(members),
             workers: round.parts().filter_map(|(_, worker)| rank(worker)).collect(),
             own_groups: own_parts.map(|(part, _)| part.group.0).collect(),
+            computed_by: round
+                .parts()
+                .filter_map(|(part, by)| Some((part.group.0, peer(by)?.into())))
+                .collect(),
             is_ordered: *reduction == protocol::Reduction::Ordered,
             connected_in: round.connected_in.0,
             next_generation: round.next_generation.0,
@@ -94,6 +100,7 @@ impl Roster {
             lane,
             workers,
             own_groups,
+            computed_by: BTreeMap::new(),
             is_ordered,
             connected_in,
             next_generation,

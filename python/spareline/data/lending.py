@@ -1,0 +1,86 @@
+"""Lends a stream's latest batch to the host that is to check it.
+
+Without a loader's state, that host would have to read the other group's epoch from its beginning,
+while every group waits.
+"""
+
+import json
+import logging
+import time
+from collections.abc import Callable
+from concurrent.futures import wait
+from hashlib import blake2b
+from typing import Any
+
+from spareline import timeouts
+from spareline._native import Peer
+from spareline.background import exiting, in_background
+from spareline.connection import Connection
+from spareline.data.packing import pack
+from spareline.tcp_store import SealedStore, store_of
+
+# Keys in the lender's store.
+_WANTED, _REQUESTS, _ANSWER, _PIECE = "batch/wanted", "batch/requests", "batch/answer", "batch/{}"
+# A TCPStore takes values of up to 8 MiB.
+_PIECE_BYTES = 8_000_000
+_POLL_S = 0.05
+
+_log = logging.getLogger(__name__)
+
+
+def serve(connection: Connection, latest: Callable[[int, int], Any]) -> None:
+    """`latest` gives a batch by its group and its number, or raises `LookupError`."""
+    server = connection.store
+
+    def answer_requests() -> None:
+        answered = 0
+        while not (exiting.wait(_POLL_S) or connection.host.has_ended()):
+            if (requests := server.store.add(_REQUESTS, 0)) == answered:
+                continue
+            if (slot := connection.host.assignment()) is None or not slot.peers:
+                continue
+            store = SealedStore(server.store, slot.peers[slot.rank], server.seal)
+            answered, wanted = requests, store.get(_WANTED) or b""
+            try:
+                data = pack(latest(*json.loads(wanted)))
+            except Exception as error:
+                _log.warning("a batch cannot be lent, so its checker reads the epoch: %r", error)
+                data = b""
+            starts = range(0, len(data), _PIECE_BYTES)
+            for nth, start in enumerate(starts):
+                store.set(_PIECE.format(nth), data[start : start + _PIECE_BYTES])
+            store.set(_ANSWER, json.dumps([answered, len(starts), _hash(wanted, data)]).encode())
+
+    in_background("batch lender", answer_requests)
+
+
+def borrow(connection: Connection, lender: Peer | None, group: int, batch: int) -> bytes:
+    """The packed batch, or nothing if the lender cannot give it. Raises if that has gone."""
+    wanted, is_wanted = json.dumps([group, batch]).encode(), True
+
+    def fetch(lender: Peer) -> bytes:
+        with store_of(lender, lambda: is_wanted, "batch") as plain:
+            store = SealedStore(plain, lender, connection.store.seal)
+            store.set(_WANTED, wanted)
+            request = plain.add(_REQUESTS, 1)
+            while is_wanted and not exiting.wait(_POLL_S / 5):
+                answered, pieces, expected = json.loads(store.get(_ANSWER) or "[0, 0, 0]")
+                if answered >= request:
+                    data = b"".join(store.get(_PIECE.format(it)) or b"" for it in range(pieces))
+                    return data if _hash(wanted, data) == expected else b""
+        return b""
+
+    if lender is not None:
+        fetched, deadline = in_background("batch", lambda: fetch(lender)), timeouts.BORROW_S
+        deadline += time.monotonic()
+        try:
+            while not (connection.host.cancelled() or time.monotonic() > deadline):
+                if wait([fetched], _POLL_S).done:
+                    return fetched.result()
+        finally:
+            is_wanted = False
+    raise ConnectionError("the host whose batch is to be checked does not answer")
+
+
+def _hash(wanted: bytes, data: bytes) -> str:
+    return blake2b(wanted + data).hexdigest()
