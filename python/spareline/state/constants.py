@@ -40,6 +40,8 @@ class Constants:
                     self._places[prefix + key] = (module, key)
         self._reader = digest.Reader()
         self._known = {name: getattr(*place) for name, place in self._places.items()}
+        #: The memory of these is also a numpy array's, or a file's. A digest would hide that.
+        self.shared = {n for n, t in self._known.items() if not t.untyped_storage().resizable()}
         self._versions = {name: count_writes(tensor) for name, tensor in self._known.items()}
         self._digests = {name: digest.of_tensors({name: t}) for name, t in self._known.items()}
         #: Copies of the initial values, kept only until the warm-up pass has ended.

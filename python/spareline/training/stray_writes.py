@@ -11,10 +11,10 @@ import ast
 import re
 from collections import deque
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 
 from spareline import script, timeouts
-from spareline._native import BadInputError
+from spareline.connection import host_folder
 from spareline.errors import RestartRequired
 from spareline.heuristics import Check
 from spareline.state.digest import is_one_bit
@@ -24,6 +24,7 @@ from spareline.training.witness import Witness
 _CHANGES_MAX = 3
 _WITHIN_DIGESTS = 16
 _LISTED_MAX = 5
+_UNTRACKED = r"\.(data\b|numpy\(\))"
 
 
 class StrayWrites:
@@ -57,18 +58,30 @@ class StrayWrites:
             halts_run=halts_run,
         )
 
-    @contextmanager
-    def excusing_damaged_constants(self) -> Iterator[None]:
-        """No peer can repair a tensor outside the state, but a new process builds it anew."""
-        try:
-            yield
-        except BadInputError:
-            if len(self._witness.peers) < 2 or not (flip := self._state.constants.flipped_bit()):
-                raise
-            name, found = flip
-            is_named = any(name.rpartition(".")[2] in each for each in _find_writes())
-            if is_named or self._witness.confirms(f"changed/{name}/{found}", timeouts.WITNESS_S):
-                raise
+
+def restart_if_flipped(state: State, witness: Witness) -> None:
+    """Precedes a refusal. No peer can repair a constant tensor, but a new process builds it anew.
+
+    The flip is the script's if its source may write to the tensor, or if it has happened before,
+    here or on another host.
+    """
+    if not (flip := state.constants.flipped_bit()):
+        return
+    name, found = flip
+    key, finding = name.rpartition(".")[2], f"changed/{name}/{found}"
+    untracked = re.compile(rf"\b{re.escape(key)}\b[^\s,=]*{_UNTRACKED}")
+    may_write = any(map(untracked.search, script.sources().values()))
+    if len(witness.peers) < 2:
+        # Without a witness, a write under another name counts too, unless that is a parameter's.
+        names = "|".join({re.escape(each.rpartition(".")[2]) for each in state.parameters})
+        may_write |= name in state.constants.shared
+        may_write |= not all(re.search(rf"\.({names}){_UNTRACKED}", it) for it in _find_writes())
+    if may_write or witness.confirms(finding, timeouts.WITNESS_S):
+        return
+    with suppress(OSError), open(host_folder() / "flipped-bits", "a+") as earlier:
+        earlier.seek(0)
+        if finding not in earlier.read().splitlines():
+            print(finding, file=earlier, flush=True)
             raise RestartRequired(f"one bit of `{name}` has flipped on this host") from None
 
 
@@ -87,7 +100,7 @@ def _find_writes() -> list[str]:
             found += [
                 f"`{text}` in line {line} of {file.name}"
                 for text, line in named
-                if re.search(r"\.(data\b|numpy\(\))", text) and ".grad." not in text
+                if re.search(_UNTRACKED, text) and ".grad." not in text
             ]
     return found
 
