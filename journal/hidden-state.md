@@ -96,6 +96,8 @@ So it is left to the sampled checks. When they catch newer hosts twice in a row,
 
 ## A new process beside an old one
 
+This choice [was later reversed](bugs/a-new-host-trains-something-else.md): every new process is now checked.
+
 None of the checks above sees a plain variable that first matters at step 30. Only a comparison with a process that has not
 run step 30 does.
 

@@ -21,6 +21,7 @@ from test_plain_pytorch import STEPS, Script, stub_run  # noqa: F401
 SUPPORTED: list[type["Stepped"]] = []
 REFUSED: dict[type["Stepped"], str] = {}
 SCRIPT = Path(__file__).with_name("hidden_state_script.py")
+TROUBLES = SCRIPT.with_name("open_bugs_script.py")
 DIFFERS = "the same batch and weights gave gradients that differ"
 
 
@@ -607,13 +608,30 @@ def test_a_halt_outlasts_the_same_command(cluster: Cluster):
         assert max(cluster.commits()) == 29
 
 
-@pytest.mark.parametrize(("mistake", "status"), [("flip", 0), ("flip-everywhere", 3)])
+@pytest.mark.parametrize(
+    ("mistake", "status"), [("flip", 0), ("flip-small", 0), ("flip-everywhere", 3)]
+)
 def test_a_flipped_bit_in_a_constant_costs_only_its_host(cluster: Cluster, mistake, status: int):
     """Two hosts with the very same change have it from the script."""
     cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, mistake, cluster.out)
     cluster.finish(status)
     assert (cluster.out / "flipped-1").exists()
     assert max(cluster.commits()) == (29 if status else 100)
+
+
+@pytest.mark.parametrize(("mistake", "status"), [("flip-everywhere", 0), ("flip-always", 3)])
+def test_a_lone_group_starts_over_after_a_flip_unless_it_recurs(cluster: Cluster, mistake, status):
+    cluster.launch("--groups 1 --spares 1", SCRIPT, mistake, cluster.out)
+    cluster.finish(status)
+    assert "one bit of `table` has flipped" in cluster.output()
+    assert max(cluster.commits()) == (29 if status else 100)
+
+
+def test_a_lone_groups_write_through_an_array_is_not_taken_for_a_flip(cluster: Cluster):
+    """1 and 0.5 differ in one bit, and no new process would repeat the write."""
+    cluster.launch("--groups 1 --spares 1", SCRIPT, "halve-array")
+    cluster.finish(3)
+    assert max(cluster.commits()) == 30
 
 
 def test_one_rank_of_a_group_finds_a_late_change(cluster: Cluster):
@@ -628,15 +646,30 @@ def test_one_rank_of_a_group_finds_a_late_change(cluster: Cluster):
 @pytest.mark.parametrize("groups", [2, 3])
 def test_a_variable_that_a_new_host_lacks_shows_when_that_host_joins(cluster: Cluster, groups):
     cluster.launch(f"--groups {groups} --spares 2", SCRIPT, "variable")
-    cluster.until("a sample could be brought forward", lambda: len(cluster.commits()) > 100)
+    cluster.until("the variable had changed", lambda: len(cluster.commits()) > 30)
     cluster.send(SIGKILL, cluster.holder(1))
-    cause = "the script probably keeps a value outside"
-    if groups == 2:
-        # No majority of older processes says which gradient is right, so neither may commit.
-        cluster.finish(3)
-        assert cause in cluster.output()
-        assert f"at step {max(cluster.commits()) + 1}, the hosts" in cluster.output()
+    cluster.finish(3)
+    assert "the script probably keeps a value outside" in cluster.output()
+    assert f"at step {max(cluster.commits()) + 1}, the hosts" in cluster.output()
+
+
+@pytest.mark.parametrize("groups", [2, 3])
+def test_new_hosts_that_lack_state_in_a_file_halt_the_run(cluster: Cluster, groups: int):
+    options = f"--groups {groups} --min-groups {groups} --spares 2"
+    cluster.launch(options, TROUBLES, cluster.out, "file", "12")
+    cluster.finish(3)
+    assert "the script probably keeps a value outside" in cluster.output()
+    assert max(cluster.commits()) == 7
+
+
+def test_a_spare_with_another_local_rank_trains_nothing_else(cluster: Cluster):
+    """The restarted host has the old number. If it gets its slot back, the run can finish."""
+    options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 1"
+    cluster.launch(
+        f"{options} --set timeouts.step_retry_s=1", TROUBLES, cluster.out, "local-rank", "12"
+    )
+    if cluster.launcher.wait(PATIENCE_S) == 0:
+        assert cluster.export()["weight"].eq(-12).all()
     else:
-        cluster.until("the terminal had named the script", lambda: cause in cluster.output())
-        cluster.train(groups=groups)
-        cluster.stop()
+        assert "got different gradients" in cluster.output()
+        assert max(cluster.commits()) == 7

@@ -48,18 +48,18 @@ def ends_with_or_refuses(cluster: Cluster, weight: float) -> None:
         assert "hint:" in cluster.output()
 
 
-@open_bug("known-27")
-def test_a_new_host_that_lacks_state_in_a_file_trains_nothing_else(cluster: Cluster):
-    cluster.launch("--groups 2 --min-groups 2 --spares 1", SCRIPT, cluster.out, "file", "12")
+@open_bug("newhosts-b1")
+def test_hosts_that_all_lack_state_in_a_file_train_nothing_else(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --spares 0 --stored-sums sync"
+    cluster.launch(options, SCRIPT, cluster.out, "file-everywhere", "12")
     ends_with_or_refuses(cluster, -4 - 8 / 2)
 
 
-# The restarted host has the old number, and may be ready before the spare.
-@open_bug("known-28", strict=False)
-def test_a_spare_with_another_local_rank_trains_nothing_else(cluster: Cluster):
-    options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 1"
-    cluster.launch(options, SCRIPT, cluster.out, "local-rank", "12")
-    ends_with_or_refuses(cluster, -12)
+@open_bug("newhosts-b2")
+def test_a_low_bit_that_flips_in_the_backends_all_reduce_does_not_commit(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --spares 0 --stored-sums sync --set reduction=backend"
+    cluster.launch(options, SCRIPT, cluster.out, "flip-low", "8")
+    ends_with_or_refuses(cluster, -8)
 
 
 @open_bug("known-29")
@@ -69,12 +69,6 @@ def test_an_all_to_all_beside_an_unsharded_parameter_is_not_taken_for_experts(cl
     if cluster.launcher.wait(PATIENCE_S) == 0:
         raise BugShows("each rank got a batch of its own")
     assert "data_parallel=" in cluster.output()
-
-
-@open_bug("known-30")
-def test_a_high_bit_that_flips_in_the_exchange_does_not_commit(cluster: Cluster):
-    cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, cluster.out, "flip", "8")
-    ends_with_or_refuses(cluster, -8)
 
 
 @pytest.mark.parametrize(

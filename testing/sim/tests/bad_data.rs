@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Cause, Change, Evidence, Review, SkipReason};
-use spareline_protocol::{Ending, GroupId, RefusalKind, Step, StoredSumsMode};
+use spareline_protocol::{Command, Ending, GroupId, PlanChange, RefusalKind, Step, StoredSumsMode};
 use spareline_sim::{Detail, Disk, Fault, Flaw, Node, Shape, World};
 
 const LIMIT: Duration = Duration::from_secs(120);
@@ -231,26 +231,152 @@ fn the_log_names_the_steps_that_a_caught_machine_has_worked_on() {
     assert_eq!(unchecked, Some((Step(1), Step(3))));
 }
 
-/// Each new host lacks a value that the script keeps outside the run's state.
 #[test]
-fn a_difference_that_follows_the_age_of_the_hosts_is_put_down_to_the_script() {
-    let blames_the_script = |slots: [&str; 3]| {
+fn machines_that_go_wrong_after_they_have_agreed_with_older_ones_halt_nothing() {
+    for slots in [["g2r1"; 3], ["g2r1", "g1r0", "g0r1"]] {
         let mut shape = Shape { spares_per_domain: 4, ..shape() };
         shape.spec.checks.sample_share = 1.0;
         let mut world = start(shape);
-        slots.map(|slot| {
+        for slot in slots {
             world.inflict(Fault::WrongSign(holder(&world, slot)), FOR_GOOD);
-            commit(&mut world, 8).iter().any(|change| {
-                matches!(change, Change::Fault { fault, .. } if fault.reason().contains("script"))
-            })
-        })
-    };
-    assert_eq!(blames_the_script(["g2r1"; 3]), [false, false, true]);
-    assert_eq!(blames_the_script(["g2r1", "g1r0", "g0r1"]), [false; 3]);
+            assert_eq!(blamed(&commit(&mut world, 8)), [(slot.into(), Cause::Miscomputed)]);
+        }
+    }
+}
+
+fn spares(world: &World) -> Vec<Node> {
+    let spec = world.run_state().unwrap().spec();
+    let slots = spec.group_ids().flat_map(|group| spec.members(group));
+    let holders = Vec::from_iter(slots.filter_map(|slot| world.holder(slot)));
+    world.host_nodes().filter(|node| !holders.contains(node)).collect()
+}
+
+fn kill(world: &mut World, slot: &str) {
+    let node = holder(world, slot);
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+}
+
+/// Each new host lacks a value outside the run's state. The checker allows no wrong step.
+#[test]
+fn a_difference_that_follows_the_age_of_the_hosts_halts_the_run_before_it_commits() {
+    for (groups, killed) in [(2, 1), (3, 1), (3, 2), (4, 2), (4, 3)] {
+        for min_groups in [1, groups] {
+            let mut shape = Shape { spares_per_domain: 4, ..all_needed(groups) };
+            (shape.spec.min_groups, shape.spec.checks.sample_share) = (min_groups, 0.0);
+            let mut world = start(shape);
+            let old = holder(&world, "g0r1");
+            spares(&world).iter().for_each(|&it| world.inflict(Fault::Scale(it, 1), FOR_GOOD));
+            (1..=killed).for_each(|group| kill(&mut world, &format!("g{group}r1")));
+            let names_script = |it: &World| {
+                let ending = it.run_state().and_then(|it| it.ending());
+                matches!(ending, Some(Ending::Failed(why)) if why.hint.contains("the script"))
+            };
+            let case = format!("{killed} of {groups} groups, quorum {min_groups}");
+            assert_eq!(world.run_until(LIMIT, names_script), Ok(true), "{case}");
+            assert!(!caught(&world).contains(&old), "{case}");
+        }
+    }
 }
 
 #[test]
-fn a_return_brings_the_next_sample_forward_and_the_one_after_it_back() {
+fn a_new_host_that_differs_alone_is_evicted_before_its_gradient_commits() {
+    for groups in [2, 3, 4] {
+        let mut shape = Shape { spares_per_domain: 4, ..all_needed(groups) };
+        (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 0.0);
+        let mut world = start(shape);
+        let mut faulty = Vec::new();
+        // A replacement that has passed shows that the script is not the cause of the next case.
+        for _ in 0..2 {
+            let former = holder(&world, "g1r1");
+            kill(&mut world, "g1r1");
+            let is_replaced =
+                |it: &World| it.holder("g1r1".parse().unwrap()).is_some_and(|it| it != former);
+            assert_eq!(world.run_until(LIMIT, is_replaced), Ok(true));
+            faulty.push(holder(&world, "g1r1"));
+            world.inflict(Fault::Scale(holder(&world, "g1r1"), 1), FOR_GOOD);
+            commit(&mut world, 12);
+        }
+        faulty.sort();
+        assert_eq!(caught(&world), faulty, "{groups} groups");
+    }
+}
+
+/// After `fault`, g1 misses a step, and its process then gives other gradients.
+fn is_caught_on_its_return(fault: impl Fn(&World) -> Fault, lasts: Duration) -> bool {
+    let mut shape = Shape { spares_per_domain: 0, ..shape() };
+    shape.spec.checks.sample_share = 0.0;
+    let mut world = start(shape);
+    let node = holder(&world, "g1r1");
+    world.inflict(fault(&world), lasts);
+    let has_missed = |it: &World| {
+        let groups = it.run_state().and_then(|it| it.steps().groups(it.committed()));
+        groups.is_some_and(|it| !it.contains(GroupId(1)))
+    };
+    assert_eq!(world.run_until(LIMIT, has_missed), Ok(true));
+    world.inflict(Fault::Scale(node, 1), FOR_GOOD);
+    world.run_until(LIMIT, |it| it.run_state().is_some() && caught(it) == [node]) == Ok(true)
+}
+
+#[test]
+fn a_process_that_has_missed_a_step_is_checked_like_a_new_one() {
+    let pause = |it: &World| Fault::Pause(holder(it, "g1r1"));
+    assert!(is_caught_on_its_return(pause, Duration::from_secs(20)));
+}
+
+#[test]
+#[should_panic(expected = "newhosts-b3")]
+fn a_process_that_has_missed_a_step_for_a_skip_is_checked_like_a_new_one() {
+    let bad_batch = |_: &World| Fault::BadBatch(GroupId(1), Flaw::NotFinite);
+    assert!(is_caught_on_its_return(bad_batch, Duration::ZERO), "newhosts-b3");
+}
+
+#[test]
+fn a_restore_does_not_spare_a_new_process_its_check() {
+    let mut shape = all_needed(3);
+    shape.spec.checks.sample_share = 0.0;
+    let mut world = start(shape);
+    commit(&mut world, 4);
+    let to = world.run_state().unwrap().catalog().iter().last().unwrap().step;
+    let former = holder(&world, "g1r1");
+    kill(&mut world, "g1r1");
+    let is_replaced =
+        |it: &World| it.holder("g1r1".parse().unwrap()).is_some_and(|it| it != former);
+    assert_eq!(world.run_until(LIMIT, is_replaced), Ok(true));
+    let node = holder(&world, "g1r1");
+    world.inflict(Fault::Scale(node, 1), FOR_GOOD);
+    world.command(Command::Plan(PlanChange::Rewind { to }));
+    let is_restored = |it: &World| it.run_state().is_some_and(|it| it.restored_from() == to);
+    assert_eq!(world.run_until(LIMIT, is_restored), Ok(true));
+    commit(&mut world, 4);
+    assert_eq!(caught(&world), [node]);
+}
+
+#[test]
+fn noise_costs_no_new_host() {
+    for (groups, seed) in [2, 3, 4].into_iter().flat_map(|it| (0..3).map(move |seed| (it, seed))) {
+        let mut world = noisy(groups, seed, 0.0);
+        for slot in ["g0r0", "g1r1"] {
+            kill(&mut world, slot);
+            assert_eq!(skips(&commit(&mut world, 8)), []);
+        }
+        assert_eq!(caught(&world), [], "{groups} groups, seed {seed}");
+    }
+}
+
+#[test]
+fn a_step_that_a_hang_has_made_late_does_not_wait_for_the_check_of_a_new_host() {
+    let pass = Duration::from_secs(20);
+    let mut world = start(Shape { compute_time: pass, ..shape() });
+    kill(&mut world, "g1r0");
+    let has_all = |it: &World| it.run_state().is_some_and(|it| it.participants().len() == 4);
+    assert_eq!(world.run_for(pass / 2), Ok(()));
+    assert_eq!(world.run_until(LIMIT, has_all), Ok(true));
+    world.inflict(Fault::Hang { node: holder(&world, "g2r0"), is_deaf: false }, FOR_GOOD);
+    (0..6).for_each(|nth| commit_in_time(&mut world, pass, &format!("step {nth}")));
+}
+
+#[test]
+fn each_new_host_is_sampled_at_once_and_the_next_sample_comes_that_much_later() {
     let mut shape = Shape { spares_per_domain: 2, ..shape() };
     shape.spec.checks.sample_share = 0.02;
     let mut world = start(shape);
@@ -262,12 +388,12 @@ fn a_return_brings_the_next_sample_forward_and_the_one_after_it_back() {
     // Without a fault, a sample would be due about every 50 to 75 steps.
     assert_eq!(samples(&mut world, 10), 0);
     let after_kills = ["g2r1", "g1r0"].map(|slot| {
-        let node = holder(&world, slot);
-        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+        kill(&mut world, slot);
         samples(&mut world, 10)
     });
-    assert_eq!(after_kills, [1, 0]);
+    assert_eq!(after_kills, [1, 1]);
     assert_eq!(samples(&mut world, 60), 0);
+    assert_eq!(samples(&mut world, 50), 0);
     assert_eq!(samples(&mut world, 70), 1);
 }
 

@@ -45,14 +45,18 @@ fn is_whole(world: &World) -> bool {
     world.run_state().is_some_and(|it| it.participants().len() == 4)
 }
 
-/// Runs until all groups have committed a step together. Returns the longest time without a commit.
+/// Runs until all groups have committed a step together. Returns the longest time without a commit,
+/// apart from the one pass in which new processes are compared with the old ones.
 fn finish(world: &mut World) -> Duration {
     let (mut longest, mut waited) = (Duration::ZERO, Duration::ZERO);
+    let mut checking = Duration::ZERO;
     for _ in 0..6000 {
         let (step, was_whole) = (world.committed(), is_whole(world));
         assert_eq!(world.run_for(ms(10)), Ok(()));
-        waited += ms(10);
+        let is_checking = world.run_state().is_some_and(|it| !it.reviews().checks.is_empty());
+        *(if is_checking && checking < ms(1100) { &mut checking } else { &mut waited }) += ms(10);
         if world.committed() > step {
+            checking = Duration::ZERO;
             longest = longest.max(std::mem::take(&mut waited));
             if was_whole {
                 return longest;

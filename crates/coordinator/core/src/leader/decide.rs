@@ -124,7 +124,7 @@ impl Leader {
                 let usual = view.timing().step.get();
                 let has_time = self.step_began.is_none_or(|at| now < at + usual + SAMPLE_DELAY_MAX);
                 review::skip_spike(view, figures)
-                    .or_else(|| review::sample(view, self.sample_cost).filter(|_| has_time))
+                    .or_else(|| review::sample(view, results, self.sample_cost, has_time))
                     .unwrap_or_else(|| self.commit(now, run_state, digests, results))
             }
             DigestCheck::Outvoted(hosts) => outvote(self.sessions.view(now, run_state), hosts),

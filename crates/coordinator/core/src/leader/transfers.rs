@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{Generation, GroupId, GroupSet, HostId, HostPhase, Now, Reception};
 
-use super::{View, votes::Votes};
+use super::{View, review::has_new_beside_old, votes::Votes};
 use crate::run_state::{Entry, Phase, TransferProgress};
 
 /// A transfer may keep failing, and new generations may cancel it faster than it can connect.
@@ -23,6 +23,8 @@ const SLOW_LINKS_MEMORY: Duration = Duration::from_secs(3600);
 pub(super) struct Transfers {
     /// For each group, one of its versions and how many transfers to it have begun.
     attempts: BTreeMap<GroupId, (u64, u32)>,
+    /// The latest transfer that `attempts` includes.
+    counted: Option<Generation>,
     /// Since when the leader has been waiting for the receivers: to connect, or after the last vote
     /// to report. It is named by the transfer's generation and by whether that is due.
     waiting_since: Option<((Generation, bool), Now)>,
@@ -34,15 +36,23 @@ impl Transfers {
     /// The entry that begins a transfer, or that cancels one which cannot succeed or takes too long.
     pub fn decide(&mut self, view: View) -> Option<Entry> {
         let Some(transfer) = view.run_state.transfer() else {
+            // The check of new processes starts a generation, which would cancel a transfer.
+            if has_new_beside_old(view) {
+                return None;
+            }
             let is_due = |&group: &GroupId| {
                 !self.must_resync(view, group)
                     && view.is_every_rank(group, |host| view.can_receive(host))
                     && view.members(group).any(|host| view.holding(host).is_none())
             };
             let to: GroupSet = view.absent_groups().filter(is_due).collect();
-            to.iter().for_each(|group| *self.attempts_mut(view, group) += 1);
             return (!to.is_empty()).then_some(Entry::BeginTransfer(to));
         };
+        // Counted before it is in the log, the last attempt would send its receivers to a resync.
+        let name = view.run_state.next_generation();
+        if self.counted.replace(name) != Some(name) {
+            transfer.to.iter().for_each(|group| *self.attempts_mut(view, group) += 1);
+        }
         let is_overdue = if transfer.is_due {
             // The clock of a sender stands still while it connects to a peer for the first time.
             let senders = view.workers().map(|(_, host)| view.activity(host));

@@ -279,6 +279,14 @@ impl RunState {
             logged.clone()
         } else {
             self.steps.append(step, &participants);
+            for group in self.spec.group_ids() {
+                // A review has taken its passes already, and a further one could make a step too late.
+                let is_in_review = self.assignments.is_on_probation(group)
+                    || self.reviews.deferred.iter().any(|it| it.check.of == group);
+                if participants.contains(group) || !is_in_review {
+                    self.assignments.set_group_untried(group, !participants.contains(group));
+                }
+            }
             out.push(Change::Committed { step, groups: participants.clone(), loss });
             participants.clone()
         };
@@ -397,7 +405,7 @@ impl RunState {
             self.assignments.named(&identity.name).map(|it| self.assignments.host(it).clone());
         let host = self.assignments.join(identity, self.script_version(), self.log_id.index);
         out.push(Change::Joined(host));
-        self.assignments.set_untried(host, !self.loading && !self.starting_up);
+        self.assignments.set_untried(host, self.has_begun_training());
         // Hosts that cannot read the run's origin exit, perhaps before they have verified any shard.
         // So when one comes back, the leader chooses again what to restore.
         let loads_origin = self.spec.origin.is_some() && self.restored_from == Step(0);
@@ -418,8 +426,17 @@ impl RunState {
     }
 
     fn change_membership(&mut self, membership: Membership, out: &mut Vec<Change>) {
-        let Membership { participants, redo, faults, cut_off, moves, replacements, dismissed } =
-            membership;
+        let Membership {
+            participants,
+            redo,
+            faults,
+            cut_off,
+            moves,
+            replacements,
+            dismissed,
+            tried,
+        } = membership;
+        tried.iter().for_each(|group| self.assignments.set_group_untried(group, false));
         let index = self.log_id.index;
         for fault in faults {
             let slot = self.assignments.host(fault.host).slot();
@@ -468,6 +485,10 @@ impl RunState {
         );
     }
 
+    fn has_begun_training(&self) -> bool {
+        self.committed() > Step(0) || !self.loading && !self.starting_up
+    }
+
     fn record_fault(&mut self, fault: Fault) {
         let number = 1 + self.faults.back().map_or(0, |last| last.number);
         let slot = self.assignments.host(fault.host).role.target_slot();
@@ -487,7 +508,7 @@ impl RunState {
             self.log_id.index,
         );
         self.assignments.note_unchecked(host, self.committed().next());
-        self.assignments.set_untried(host, !self.loading && !self.starting_up);
+        self.assignments.set_untried(host, self.has_begun_training());
         // This host's next step cannot show that the host before it was sound when it checked a batch.
         self.reviews.deferred.retain(|it| it.check.by != slot.group);
         out.push(Change::Assigned { host, slot: Some(slot) });
@@ -563,8 +584,6 @@ impl RunState {
     pub(super) fn restore_from(&mut self, step: Step, out: &mut Vec<Change>) {
         self.move_to(step);
         self.loading = true;
-        let hosts = 0..self.assignments.hosts().len() as u32;
-        hosts.for_each(|host| self.assignments.set_untried(HostId(host), false));
         out.push(Change::Restore { id: self.restore, step });
         self.set_participants(GroupSet::default(), true, out);
     }

@@ -63,8 +63,9 @@ pub struct Trust {
     /// Whether `caught` counts a catch, and not only a check that is owed.
     #[serde(default)]
     pub is_convicted: bool,
-    /// Whether its process has got the state from others that had trained already, and no check has
-    /// confirmed it since.
+    /// Whether its process is new: it has missed a step or has only just come to its slot, and has
+    /// neither agreed with an older one nor had a gradient in a new step since. It may lack what the
+    /// script keeps outside the run's state.
     #[serde(default)]
     pub is_untried: bool,
 }
@@ -412,13 +413,23 @@ impl Assignments {
             let trust = &mut self.hosts[host.index()].trust;
             trust.caught = trust.caught.saturating_sub(1);
             trust.is_convicted &= trust.caught > 0;
-            trust.is_untried &= confirmed.is_none();
             trust.unchecked_since = trust.unchecked_since.max(confirmed.map(Step::next));
         }
     }
 
     pub(super) fn set_untried(&mut self, host: HostId, is_untried: bool) {
         self.hosts[host.index()].trust.is_untried = is_untried;
+    }
+
+    pub(super) fn set_group_untried(&mut self, group: GroupId, is_untried: bool) {
+        for host in self.assigned_slots[group.index()].iter().flatten() {
+            self.hosts[host.index()].trust.is_untried = is_untried;
+        }
+    }
+
+    /// Whether a host of the group has been caught, and has not passed as many checks since.
+    pub fn is_on_probation(&self, group: GroupId) -> bool {
+        self.members(group).iter().flatten().any(|&host| self.host(host).trust.caught > 0)
     }
 
     /// Whether a host of the group was caught computing wrongly, and is still on probation.

@@ -246,6 +246,9 @@ pub struct Membership {
     pub replacements: Vec<(Slot, Option<HostId>)>,
     /// Drained hosts that may now leave.
     pub dismissed: Vec<HostId>,
+    /// Groups with new processes that have got the same gradient from a batch as older ones.
+    #[serde(default)]
+    pub tried: GroupSet,
 }
 
 /// A consequence of applying an entry. The leader reacts to these, and operators are shown them.

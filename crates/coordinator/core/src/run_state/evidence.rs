@@ -195,8 +195,8 @@ pub enum Evidence {
         error_permille: Option<u64>,
         /// The first and the last committed step that may hold unchecked gradients of the host.
         unchecked: Option<(Step, Step)>,
-        /// How many machines in a row, this one included, were caught by a group that had been
-        /// working for longer. A difference that follows the hosts' age comes from the script.
+        /// Not 0 if a new process was caught by older ones. The next that differs halts the run, since
+        /// a difference that follows the hosts' age comes from the script.
         newer_in_a_row: u32,
     },
     /// The host's state differs from the logged one, or has no majority in its lane.
@@ -264,14 +264,9 @@ impl Evidence {
                 let shown = format!("{error}, as {by} showed on batch {batch} of {group}");
                 match newer_in_a_row {
                     0 => format!("{cause}{shown}{touched}"),
-                    1 => format!(
+                    _ => format!(
                         "its gradient differed from an older host's{shown}; its replacement will \
                          show whether the machine is at fault{touched}"
-                    ),
-                    count => format!(
-                        "its gradient differed from an older host's{shown}; {count} new hosts in \
-                         a row have, so the script probably keeps a value outside the run's \
-                         state{touched}"
                     ),
                 }
             }

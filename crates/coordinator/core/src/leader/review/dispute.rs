@@ -5,15 +5,16 @@
 //! about as much as from each other, the cause is noise. Otherwise a spare takes one side's slot for
 //! the next try, and gives the third opinion. If that changes nothing, the other side is replaced.
 
-use spareline_protocol::{GroupId, HostId, Rank};
+use spareline_protocol::{GroupId, HostId, Step};
 
 use super::{
     compare::{GroupResult, MARGIN},
     results::{Batch, StepResults},
+    sampling::is_new,
 };
 use crate::{
     leader::View,
-    run_state::{Opinion, Role},
+    run_state::{Evidence, Opinion, Role},
 };
 
 /// What the results of all tries say about one batch.
@@ -24,7 +25,7 @@ pub enum Ruling {
     Noise,
     /// The hosts of `wrong` are at fault, and those of `right` show it.
     Wrong { wrong: Opinion, right: Opinion },
-    /// Two processes that are newer than a third agree with each other, and not with that one.
+    /// New processes on two hosts differ from an older one.
     NewAgainstOld,
     /// It takes another try, or another machine.
     Open,
@@ -49,15 +50,18 @@ impl Opinion {
 
 /// The finite results of this try, the batch's own first.
 pub fn opinions(view: View, batch: &Batch) -> Vec<Opinion> {
-    let is_new = |host| view.run_state.assignments().host(host).trust.is_untried;
-    let opinion = |it: &GroupResult| Opinion {
+    let finite = batch.results.iter().filter(|it| it.norm().is_some());
+    finite.map(|it| opinion(view, batch, it)).collect()
+}
+
+pub fn opinion(view: View, batch: &Batch, result: &GroupResult) -> Opinion {
+    Opinion {
         part: batch.part,
-        by: it.by,
-        hosts: view.members(it.by).collect(),
-        ranks: it.ranks.clone(),
-        is_new: view.members(it.by).any(is_new),
-    };
-    batch.results.iter().filter(|it| it.norm().is_some()).map(opinion).collect()
+        by: result.by,
+        hosts: view.members(result.by).collect(),
+        ranks: result.ranks.clone(),
+        is_new: is_new(view, result.by),
+    }
 }
 
 /// The results of earlier tries.
@@ -115,7 +119,8 @@ pub fn rule(view: View, step: &StepResults, batch: &Batch, noise: f64) -> Ruling
                 && it.error(right) * MARGIN < error
         };
         let seconds = Vec::from_iter(all.iter().filter(seconds));
-        if !seconds.is_empty() && seconds.iter().all(|it| is_older(view, wrong, [right, it])) {
+        if !seconds.is_empty() && is_older(wrong, seconds.iter().copied().chain([&right]).copied())
+        {
             return Ruling::NewAgainstOld;
         }
         let is_outranked = suspects.iter().any(is_convicted)
@@ -133,9 +138,29 @@ pub fn rule(view: View, step: &StepResults, batch: &Batch, noise: f64) -> Ruling
 }
 
 /// Whether the hosts of `old` may hold a value outside the run's state that those of `new` lack. They
-/// would then be the ones that are right. Only a script has settings, and such values.
-fn is_older(view: View, old: &Opinion, new: [&Opinion; 2]) -> bool {
-    view.run_state.settings(Rank(0)).is_some() && !old.is_new && new.iter().all(|it| it.is_new)
+/// would then be the ones that are right.
+pub fn is_older<'a>(old: &Opinion, new: impl IntoIterator<Item = &'a Opinion>) -> bool {
+    !old.is_new && new.into_iter().all(|it| it.is_new)
+}
+
+/// Whether new processes on other hosts than these have differed from older ones, and no replacement
+/// of theirs has done better since.
+pub fn has_precedent(view: View, hosts: &[HostId]) -> bool {
+    let run_state = view.run_state;
+    let catches = run_state.faults().iter().filter_map(|it| match it.fault.evidence {
+        Evidence::Recomputed { newer_in_a_row: 1.., .. } => {
+            Some((it.after, it.slot?.group, it.fault.host))
+        }
+        _ => None,
+    });
+    catches.clone().any(|(after, group, _)| {
+        let has_group =
+            |step| run_state.steps().groups(Step(step)).is_some_and(|it| it.contains(group));
+        // One faulty rank gets the others of its group caught with it.
+        let mut caught = catches.clone().filter(|it| (it.0, it.1) == (after, group));
+        caught.all(|it| !hosts.contains(&it.2))
+            && !(after.0 + 1..=run_state.committed().0).any(has_group)
+    })
 }
 
 /// The hosts whose slots spares are to take for the next try: those on one side of the dispute,
