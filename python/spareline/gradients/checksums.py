@@ -60,8 +60,8 @@ class Checksums:
         slices = words[:, 4 * hosts :].copy().view(np.float64).reshape(hosts, -1, 4)
         with np.errstate(all="ignore"):
             expected, size, elements = slices[..., :3].sum(0).T
-            # Each addition rounds, and so do the wire's type and the division. So does `size`, which
-            # is why this is four times what they can lose.
+            # Each addition rounds, and so do the wire's type and the division. So does `size`,
+            # which is why this is four times what they can lose.
             share = 2 * gradients * np.finfo(np.float32).eps + 4 * self._wire.eps
             is_near = (
                 abs(slices[..., 3] - expected) <= share * size + 4 * self._wire.tiny * elements

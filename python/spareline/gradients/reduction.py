@@ -72,8 +72,8 @@ class Settings:
 class _Sent(NamedTuple):
     #: The `Offer.serial` for each of this host's gradients.
     serials: list[int]
-    #: Only for a lone gradient: which parameters it had, and the fingerprint of the packed copy. That
-    #: is right even if the loop raced the copy.
+    #: Only for a lone gradient: which parameters it had, and the fingerprint of the packed copy.
+    #: That is right even if the loop raced the copy.
     packed: tuple[list[bool], Tensor] | None
 
 
