@@ -94,7 +94,7 @@ class _Packer:
         return [self._seen[id(value)][0]]
 
     def _describe(self, value: Any) -> list[Any]:
-        kind = type(value)
+        kind: Any = type(value)
         if kind is bytes:
             return ["bytes", self._blob(value)]
         if kind is np.ndarray or isinstance(value, np.generic):
