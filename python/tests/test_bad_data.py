@@ -145,3 +145,10 @@ def test_a_batch_that_ends_its_process_is_skipped(cluster: Cluster, device: str,
     cluster.stop()
     assert cluster.skipped().keys() == {(1, 5)}
     cluster.command("audit", cluster.dir)
+
+
+def test_a_bit_that_flips_in_the_exchange_does_not_commit(cluster: Cluster):
+    script = SCRIPT.with_name("open_bugs_script.py")
+    cluster.launch("--groups 2 --min-groups 2 --spares 0", script, cluster.out, "flip", "8")
+    cluster.finish(0)
+    assert list(cluster.out.glob("*.note")) and cluster.export()["weight"].eq(-8).all()

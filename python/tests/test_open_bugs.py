@@ -1,16 +1,20 @@
 """Bugs that are still open. Each test demands the right behaviour, and is expected to fail.
 
+
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
+
 
 import ctypes
 import re
 import subprocess
 from pathlib import Path
 
+
 import pytest
 import torch
 from torch.utils.data import DataLoader
+
 
 import spareline
 from cluster import PATIENCE_S, Cluster
@@ -20,6 +24,7 @@ from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
 from test_plain_pytorch import Script
 from trainer_faults import use_stub
+
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
@@ -49,26 +54,6 @@ def test_a_batch_that_crashes_its_hosts_is_skipped(cluster: Cluster):
     cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
     if not cluster.skipped():
         raise BugShows("the batch has ended three hosts")
-
-
-@open_bug("known-27")
-def test_a_new_host_that_lacks_state_in_a_file_trains_nothing_else(cluster: Cluster):
-    cluster.launch("--groups 2 --min-groups 2 --spares 1", SCRIPT, cluster.out, "file", "12")
-    ends_with_or_refuses(cluster, -4 - 8 / 2)
-
-
-# The restarted host has the old number, and may be ready before the spare.
-@open_bug("known-28", strict=False)
-def test_a_spare_with_another_local_rank_trains_nothing_else(cluster: Cluster):
-    options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 1"
-    cluster.launch(options, SCRIPT, cluster.out, "local-rank", "12")
-    ends_with_or_refuses(cluster, -12)
-
-
-@open_bug("known-30")
-def test_a_high_bit_that_flips_in_the_exchange_does_not_commit(cluster: Cluster):
-    cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, cluster.out, "flip", "8")
-    ends_with_or_refuses(cluster, -8)
 
 
 @open_bug("known-38")
@@ -150,3 +135,17 @@ def test_a_host_may_join_although_the_first_batch_of_a_function_has_become_unrea
 
     if facts() != facts(0):
         raise BugShows("the run would refuse this host for another batch size")
+
+
+@open_bug("newhosts-b1")
+def test_hosts_that_all_lack_state_in_a_file_train_nothing_else(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --spares 0 --stored-sums sync"
+    cluster.launch(options, SCRIPT, cluster.out, "file-everywhere", "12")
+    ends_with_or_refuses(cluster, -4 - 8 / 2)
+
+
+@open_bug("newhosts-b2")
+def test_a_low_bit_that_flips_in_the_backends_all_reduce_does_not_commit(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --spares 0 --stored-sums sync --set reduction=backend"
+    cluster.launch(options, SCRIPT, cluster.out, "flip-low", "8")
+    ends_with_or_refuses(cluster, -8)
