@@ -3,14 +3,26 @@
 The log's history, the best checkpoint and the patience of early stopping hold times and paths,
 which a replay would not reproduce. So they cannot be part of the run's state, whose digest must
 repeat. They are kept in a file beside the trainer's checkpoints instead. No update depends on it.
+
+The trainer's files change only by a replacement of that file, and only its owner can replace it:
+
+- A process that is elected makes a folder, its *claim*, and removes those of earlier steps. New
+  records are renamed out of the claim, so a process that wakes from a pause cannot put any in place.
+- A checkpoint is written into a scratch folder. The records then list the renames that put it in
+  place, or that take an old one away. If their owner dies in between, the next one makes them.
+- The records of each step that has evaluated or saved are kept. After a rewind, the latest that led
+  to the present weights apply, and the files of the other steps are set aside.
 """
 
 import json
 import logging
 import os
-from collections.abc import Callable
+import shutil
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from copy import deepcopy
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple, Protocol
 from uuid import uuid4
 
 import safetensors.torch
@@ -20,34 +32,84 @@ from torch import Tensor
 
 from spareline import tree
 from spareline.errors import refusal
+from spareline.integrations.branch import Branch
 from spareline.run import Run
 
 _log = logging.getLogger(__name__)
 
 
+class Keeper(Protocol):
+    """The trainer's side."""
+
+    #: The keys of the records that a rewind leaves to `forget_after`.
+    NOT_REWOUND: tuple[str, ...]
+
+    def save_records(self) -> dict[str, Any]: ...
+
+    def load_records(self, records: dict[str, Any]) -> None: ...
+
+    def forget_after(self, step: int) -> None:
+        """Drops the log of later steps, and each checkpoint that `Records.has` no longer."""
+
+    def stop_if_asked(self) -> None:
+        """An early stop is in the run's log before the records have what led to it."""
+
+    def resign(self) -> None: ...
+
+
+class _File(NamedTuple):
+    path: str
+    step: int
+    log_step: int
+
+    def place(self, branch: Branch) -> str:
+        if branch.has(self.step, self.log_step):
+            return self.path
+        folder, name = os.path.split(self.path)
+        return os.path.join(folder, "_abandoned", f"step-{self.log_step}", name)
+
+
+class _Moves(NamedTuple):
+    """Renames that can be made again. Most lead into or out of `scratch`, which then goes."""
+
+    pairs: Sequence[Sequence[str]] = ()
+    scratch: str | None = None
+
+    def make(self) -> None:
+        for source, target in self.pairs:
+            if self.scratch is not None:
+                _move(Path(source), Path(target))
+            elif os.path.lexists(source) and not os.path.lexists(target):
+                Path(target).parent.mkdir(parents=True, exist_ok=True)
+                _move(Path(source), Path(target))
+        if self.scratch is not None:
+            shutil.rmtree(self.scratch, ignore_errors=True)
+
+
 class Records:
     def __init__(
-        self,
-        run: Run,
-        folder: str,
-        device: torch.device,
-        save: Callable[[], dict[str, Any]],
-        load: Callable[[dict[str, Any]], None],
+        self, run: Run, counters: dict[str, Any], folder: str, device: torch.device, keeper: Keeper
     ) -> None:
+        """`counters` is in the run's state, has the "step", and gets `branch.note_rewind`."""
         if "://" in folder:
             raise refusal(
                 f"the trainer's folder is {folder}, which is not a path",
                 "use a folder on a file system that all machines share",
             )
-        self._run, self._folder, self._device = run, Path(folder), device
-        self._save, self._load = save, load
-        #: The latest step that this process computed.
-        self._latest = 0
+        self._run, self._folder, self._device = run, Path(folder).absolute(), device
+        self._counters, self._keeper = counters, keeper
+        #: The latest step that this process computed, by its number in the log and by its updates.
+        self._latest = self._updates = 0
+        self._branch = Branch([])
         #: The steps up to this one have been logged, evaluated and saved by some process.
         self._recorded = 0
-        self._was_main_group = False
+        self._files: list[_File] = []
+        #: Only rank 0 has it, but all ranks of its group know that.
+        self._claim: Path | None = None
+        self._has_claimed = self._is_superseded = False
         # A callback whose state cannot be saved is refused now, and not at the first evaluation.
-        tree.encode(save(), "the trainer's records", {})
+        tree.encode(keeper.save_records(), "the trainer's records", {})
+        self._initial = deepcopy(self._rewindable())
 
     def is_next(self, step: int) -> bool:
         """Whether this process is up to date, and the step is not one that is being replayed."""
@@ -60,24 +122,81 @@ class Records:
 
     def catch_up(self, step: int) -> bool:
         """Call it after each commit. Returns whether the step has yet to be logged."""
-        is_elected = self._run.is_main_group and not self._was_main_group
-        if is_elected or step != self._latest + 1:
-            self.read(warn=is_elected and step > 1)
-        self._latest, self._was_main_group = step, self._run.is_main_group
-        return step > self._recorded
+        is_main_group, is_stale = self._run.is_main_group, step != self._latest + 1
+        self._note_step(step)
+        self._has_claimed &= is_main_group and not self._is_superseded
+        if is_stale or (is_main_group and not self._has_claimed and step >= self._recorded):
+            self._read(warn=is_main_group and not self._has_claimed and step > 1)
+        return step > self._recorded and (self._has_claimed or not is_main_group)
 
     def take_over(self) -> None:
         """Call it in the process that goes on after the loop. It may only now be the main one."""
-        if not self._was_main_group:
-            self.read()
+        step = self._run.current_log_step
+        is_stale = step != self._latest or self._is_superseded or not self._has_claimed
+        self._note_step(step)
+        if is_stale:
+            self._read(warn=not self._has_claimed)
 
-    def is_superseded(self) -> bool:
-        """Whether another process has gone further, as it may have while this one was paused."""
-        return bool(
-            self._from_rank_0(lambda: b"yes" if self._step_in_file() > self._latest else b"")
+    def has(self, path: str, *, of_this_step: bool = False) -> bool:
+        """Whether the trainer has saved this on the way to the present weights."""
+        return any(
+            it.path == _absolute(path) and (it.log_step == self._latest or not of_this_step)
+            for it in self._files
+            if self._branch.has(it.step, it.log_step)
         )
 
-    def read(self, *, warn: bool = True) -> None:
+    def write(self, *, keep: bool = False) -> None:
+        """`keep` lets a rewind return to these records."""
+        self._commit(_Moves(), keep=keep)
+
+    def save(self, path: str, write: Callable[[str], None], *, in_place: bool = False) -> bool:
+        """All ranks call it. `write` gets another path, unless the storage cannot rename.
+
+        The keeper's records must refer to `path` when `write` returns. Returns whether it is saved.
+        """
+        path = _absolute(path)
+        if not self._has_claimed:  # A hook saves before its process has seen a step as main.
+            if is_due := bool(self._from_rank_0(self._flag_unless_passed)):
+                write(path)
+            return is_due
+        scratch = self._from_rank_0(lambda: self._make_scratch(None if in_place else path)).decode()
+        if scratch:
+            staged = path if in_place else os.path.join(scratch, os.path.basename(path))
+            try:
+                write(staged)
+            except Exception:
+                # The next owner has removed the scratch folder.
+                if self._claim is None or self._owns():
+                    raise
+            self._wait_for_ranks()
+            self._drop(path)
+            self._files.append(_File(path, self._updates, self._latest))
+            moves = _Moves() if in_place else _Moves([(staged, path)], scratch)
+            if self._from_rank_0(lambda: b"saved" if self._commit(moves, keep=True) else b""):
+                return True
+        self._is_superseded = True
+        self._keeper.resign()
+        return False
+
+    def remove(self, path: str, in_place: Callable[[], None] | None = None) -> None:
+        """Only rank 0 acts. The keeper's records must no longer refer to `path`."""
+        self._drop(path := _absolute(path))
+        if in_place is not None:
+            if self._commit(_Moves()):
+                in_place()
+        elif scratch := self._make_scratch(path).decode():
+            self._commit(_Moves([(path, os.path.join(scratch, "removed"))], scratch))
+
+    def _note_step(self, log_step: int) -> None:
+        self._latest, self._updates = log_step, self._counters["step"]
+        self._branch = Branch.of(self._counters, log_step)
+
+    def _drop(self, path: str) -> None:
+        self._files = [it for it in self._files if it.place(self._branch) != path]
+
+    def _read(self, *, warn: bool) -> None:
+        self._is_superseded = False
+        self._has_claimed = bool(self._from_rank_0(self._try_to_claim))
         content = self._from_rank_0(lambda: self._path.read_bytes() if self._path.exists() else b"")
         if not content:
             if warn:
@@ -87,47 +206,151 @@ class Records:
                     self._path,
                 )
             return
+        header, values = self._decode(content)
+        self._recorded = int(header["step"])
+        self._files = [_File(*it) for it in json.loads(header.get("files", "[]"))]
+        is_earlier = "updates" in header and self._recorded < self._latest
+        if is_earlier and not self._branch.has(int(header["updates"]), self._recorded):
+            self._rewind(values, Branch(json.loads(header["rewinds"])))
+        else:
+            self._keeper.load_records(values)
+
+    def _rewind(self, values: dict[str, Any], old: Branch) -> None:
+        def find_files() -> bytes:
+            left = [it for it in self._files if "://" in it.path or os.path.lexists(it.place(old))]
+            return json.dumps(left).encode()
+
+        def find_records() -> bytes:
+            kept = {_numbers(it): it for it in self._own_folder.glob("step-*")}
+            ours = [it for it in kept if self._branch.has(it[1], it[0])]
+            return kept[max(ours)].read_bytes() if ours else b""
+
+        self._files = [_File(*it) for it in json.loads(self._from_rank_0(find_files))]
+        content = self._from_rank_0(find_records)
+        earlier = self._decode(content)[1] if content else deepcopy(self._initial)
+        self._keeper.load_records(values | earlier)
+        self._keeper.forget_after(self._branch.last_shared_step(old))
+        pairs = [(it.place(old), it.place(self._branch), it.path) for it in self._files]
+        leaving = [(a, b) for a, b, path in pairs if a == path != b]
+        returning = [(a, b) for a, b, path in pairs if a != path == b]
+        self._commit(_Moves(leaving + returning))
+
+    def _try_to_claim(self) -> bytes:
+        self._claim = None
+        if not self._run.is_main or self._step_in_file() > self._latest:
+            return b""
+        claim = self._own_folder / f"claim-{self._latest}-{uuid4().int}"
+        claim.mkdir(parents=True)
+        others = [it for it in self._own_folder.glob("claim-*") if it != claim]
+        if any(_numbers(it)[0] > self._latest for it in others):
+            shutil.rmtree(claim, ignore_errors=True)
+            return b""
+        for other in others:
+            with suppress(FileNotFoundError):
+                shutil.rmtree(other.rename(self._own_folder / f"lost-{other.name}"), True)
+        self._claim = claim
+        _Moves(*json.loads(self._header().get("moves", "[]"))).make()
+        return b"claimed"
+
+    def _owns(self) -> bool:
+        if self._claim is not None and not self._own_folder.exists():
+            self._claim.mkdir(parents=True)  # Somebody has emptied the trainer's folder.
+        return self._claim is not None and self._run.is_main and self._claim.exists()
+
+    def _flag_unless_passed(self) -> bytes:
+        return b"" if self._step_in_file() > self._run.current_log_step else b"due"
+
+    def _make_scratch(self, beside: str | None) -> bytes:
+        """Empty if this process does not own the records."""
+        if beside is None:
+            return b"none" if self._owns() else b""
+        folder, prefix = Path(beside).parent, f"{self._own_folder.name}-scratch-"
+        left_over = list(folder.glob(f"{prefix}*"))
+        if not self._owns():
+            return b""
+        for each in left_over:
+            shutil.rmtree(each, ignore_errors=True)
+        (scratch := folder / f"{prefix}{uuid4().hex}").mkdir(parents=True, exist_ok=True)
+        return str(scratch).encode()
+
+    def _commit(self, moves: _Moves, *, keep: bool = False) -> bool:
+        """Returns whether this process still owns the records."""
+        if self._claim is None:
+            return False
+        try:
+            if self._owns():
+                self._keeper.stop_if_asked()
+            header = {"files": self._files, "moves": moves, "rewinds": self._branch.rewinds}
+            header |= {"step": self._latest, "updates": self._updates}
+            self._replace(self._path, self._keeper.save_records(), header)
+            if keep:
+                name = f"step-{self._latest}-{self._updates}"
+                self._replace(self._own_folder / name, self._rewindable(), {})
+        except FileNotFoundError:
+            if self._claim.exists():
+                raise
+            self._keeper.resign()
+            # The next owner may be making these moves, if the records had been replaced.
+            if moves.scratch is not None and moves.scratch not in self._header().get("moves", ""):
+                shutil.rmtree(moves.scratch, ignore_errors=True)
+            return False
+        moves.make()
+        return True
+
+    def _rewindable(self) -> dict[str, Any]:
+        values = self._keeper.save_records()
+        return {k: v for k, v in values.items() if k not in self._keeper.NOT_REWOUND}
+
+    def _replace(self, path: Path, values: dict[str, Any], header: dict[str, Any]) -> None:
+        assert self._claim is not None
+        tensors: dict[str, Tensor] = {}
+        header = header | {"values": tree.encode(values, "records", tensors)}
+        tensors = {k: v.detach().to("cpu", copy=True).contiguous() for k, v in tensors.items()}
+        with (partial := self._claim / "records").open("wb") as file:
+            file.write(safetensors.torch.save(tensors, {k: json.dumps(header[k]) for k in header}))
+            file.flush()
+            os.fsync(file.fileno())
+        partial.replace(path)
+
+    def _decode(self, content: bytes) -> tuple[dict[str, str], dict[str, Any]]:
         header = json.loads(content[8 : 8 + int.from_bytes(content[:8], "little")])["__metadata__"]
         tensors = safetensors.torch.load(content)
 
         def restore(name: str, on_cpu: bool) -> Tensor:
             return tensors[name].to("cpu" if on_cpu else self._device)
 
-        self._recorded = int(header["step"])
-        self._load(tree.decode(json.loads(header["values"]), restore))
-
-    def write(self) -> None:
-        if not self._run.is_main or self._step_in_file() > self._latest:
-            return
-        tensors: dict[str, Tensor] = {}
-        values = json.dumps(tree.encode(self._save(), "records", tensors))
-        tensors = {k: v.detach().to("cpu", copy=True).contiguous() for k, v in tensors.items()}
-        content = safetensors.torch.save(tensors, {"step": str(self._latest), "values": values})
-        self._folder.mkdir(parents=True, exist_ok=True)
-        partial = self._folder / f".spareline-{uuid4().hex}"
-        with partial.open("wb") as file:
-            file.write(content)
-            file.flush()
-            os.fsync(file.fileno())
-        partial.replace(self._path)
+        return header, tree.decode(json.loads(header["values"]), restore)
 
     @property
     def _path(self) -> Path:
         return self._folder / f"spareline-{self._run.id}.records"
 
-    def _step_in_file(self) -> int:
+    @property
+    def _own_folder(self) -> Path:
+        """An upload to the Hugging Face Hub leaves out names that begin with an underscore."""
+        return self._folder / f"_spareline-{self._run.id}"
+
+    def _header(self) -> dict[str, str]:
         if not self._path.exists():
-            return 0
-        with safetensors.safe_open(self._path, "pt") as file:
-            return int(file.metadata()["step"])
+            return {}
+        with self._path.open("rb") as file:
+            header = json.loads(file.read(int.from_bytes(file.read(8), "little")))
+        return dict(header["__metadata__"])
+
+    def _step_in_file(self) -> int:
+        return int(self._header().get("step", 0))
+
+    def _wait_for_ranks(self) -> None:
+        if device := _device_for_collectives():
+            dist.all_reduce(mark := torch.zeros(1, device=device))
+            mark.item()
 
     def _from_rank_0(self, read: Callable[[], bytes]) -> bytes:
         """The ranks of a group evaluate and save together, so they must act on the same answer."""
-        if not dist.is_initialized() or dist.get_world_size() == 1:
+        if not (device := _device_for_collectives()):
             return read()
         # As tensors, because an object would be unpickled, and anybody may have sent it.
         content = read() if dist.get_rank() == 0 else b""
-        device = "cpu" if "cpu:" in dist.get_backend_config() else "cuda"
         size = torch.tensor([len(content)], device=device)
         dist.broadcast(size, 0)
         if not (length := int(size)):
@@ -140,3 +363,31 @@ class Records:
 def has_records(folder: Path) -> bool:
     """Whether a Spareline run has trained with this as its trainer's folder."""
     return any(folder.glob("spareline-*.records"))
+
+
+def _device_for_collectives() -> str | None:
+    if not dist.is_initialized() or dist.get_world_size() == 1:
+        return None
+    return "cpu" if "cpu:" in dist.get_backend_config() else "cuda"
+
+
+def _move(source: Path, target: Path) -> None:
+    """A folder that exists keeps its other files, as it would if the trainer wrote into it."""
+    with suppress(FileNotFoundError):  # Another process has made this move.
+        if source.is_dir() and target.is_dir() and not target.is_symlink():
+            for each in list(source.iterdir()):
+                _move(each, target / each.name)
+            return
+        if source.is_dir() and os.path.lexists(target):
+            target.unlink()
+        elif source.is_file() and target.is_dir() and not target.is_symlink():
+            target.rename(source.with_name("replaced"))
+        source.replace(target)
+
+
+def _numbers(path: Path) -> tuple[int, ...]:
+    return tuple(map(int, path.name.split("-")[1:]))
+
+
+def _absolute(path: str) -> str:
+    return path if "://" in path else os.path.abspath(path)

@@ -38,6 +38,7 @@ class Counters(dict[str, Any], CountsSteps):
         self._initial = initial
 
     def begin_new_run(self) -> None:
+        self.clear()
         self.update(self._initial)
 
 

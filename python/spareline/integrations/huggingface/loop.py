@@ -5,7 +5,9 @@ A step has three parts. The *pass* computes a gradient, and may be thrown away o
 the callbacks, and the main group logs, evaluates and saves.
 """
 
+import logging
 import math
+import os
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
@@ -15,9 +17,11 @@ import torch
 from torch import Tensor, nn
 from transformers import TrainerCallback
 from transformers.trainer_callback import ExportableState
+from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
 
 from spareline.errors import ExitReason, RunExit, refusal
 from spareline.integrations.batches import TrainingData
+from spareline.integrations.branch import note_rewind
 from spareline.integrations.hooks import (
     EpochStarts,
     HookChecks,
@@ -36,15 +40,19 @@ from spareline.training.update import Commit
 _MAY_RUN_AT_COMMIT = ("on_step_end", "on_epoch_end", "on_epoch_begin")
 # These need the averaged gradient, which exists only inside the commit.
 _OPTIMIZER_HOOKS = ("on_pre_optimizer_step", "on_optimizer_step")
-_RECORDED_STATE = ("log_history", "best_metric", "best_global_step", "best_model_checkpoint")
+_BEST = ("best_metric", "best_global_step", "best_model_checkpoint")
 _RECORDED_TRAINER = ("_total_loss_scalar", "_globalstep_last_logged")
 # The script's code in these can reach the gradient, so the variables that it reads are watched.
 _IN_A_PASS = ("on_step_begin", "get_batch_samples", "training_step", "compute_loss")
 # A hook that changes the weights in every step shows itself at once.
 _THOROUGH_STEPS = 2
 
+_log = logging.getLogger(__name__)
+
 
 class Loop:
+    NOT_REWOUND: tuple[str, ...] = ("log_history", "trainer", "logged_totals", "observed")
+
     def __init__(
         self,
         trainer: Any,
@@ -78,7 +86,10 @@ class Loop:
         #: The latest step whose log, evaluation and save a main group is known to have finished.
         self._observed = 0
         self._was_elected = False
-        self._is_stopping = False
+        #: For each step that logged a loss, the sum of all losses until then.
+        self._logged_totals: list[tuple[int, float]] = []
+        #: The step with which a hook at the start of an epoch has asked to end.
+        self._stops_at = 1 if trainer.control.should_training_stop else 0
         self.is_running = False
 
         self._call_at_commit("on_epoch_begin")
@@ -102,7 +113,7 @@ class Loop:
         # The trainer has begun the first epoch itself.
         self._epochs = EpochStarts(self._checks, self._begin_epoch, latest=0)
         folder, device = self._args.output_dir, self._args.device
-        self.records = Records(self.run, folder, device, self._save_records, self._load_records)
+        self.records = Records(self.run, self._totals, folder, device, self)
 
     def train(self) -> None:
         self.is_running = True
@@ -121,8 +132,9 @@ class Loop:
 
     def _make_up_for_last_step(self) -> None:
         """The main process has died in that step's evaluation or save, and no other will follow."""
-        self.records.catch_up(self.run.current_log_step)
-        self._trainer.control.should_training_stop = False
+        step, history = self._totals["step"], self._state.log_history
+        history[:] = [it for it in history if it["step"] != step or not _is_evaluation(it)]
+        self._trainer.control.should_training_stop = True
         self._observe(Commit(self._totals["step"], groups=0, loss=math.nan, grad_norm=None))
 
     @contextmanager
@@ -141,7 +153,7 @@ class Loop:
         if not run.is_warmup_pass:
             self._epochs.reach((step - 1) // self._steps_per_epoch)
         self._seek(step - 1)
-        self._trainer.control.should_training_stop = False
+        self._trainer.control.should_training_stop = step == self._stops_at
         self._checks.accept_changes()
         self._call("on_step_begin")
         self._checks.check("on_step_begin")
@@ -152,8 +164,14 @@ class Loop:
             return
         if self.records.catch_up(commit.log_step):
             self._observe(commit)
-        if self._is_stopping and run.is_main_group:
-            run.stop()
+
+    def stop_if_asked(self) -> None:
+        is_early = self._totals["step"] < self._state.max_steps
+        if self._trainer.control.should_training_stop and is_early and self.run.is_main_group:
+            self.run.stop()
+
+    def resign(self) -> None:
+        self._set_main(False)
 
     def _compute_gradient(self, batches: list[Any]) -> tuple[Tensor, Tensor | None, dict[str, Any]]:
         """Returns the arguments of `Run.step`."""
@@ -193,6 +211,7 @@ class Loop:
     def _commit(self, commit: Commit) -> None:
         totals = self._totals
         totals["step"] = commit.step
+        note_rewind(totals, commit)
         totals["loss"] += commit.loss
         totals["flos"] += commit.stats["flos"]
         totals["tokens"] += commit.stats["tokens"]
@@ -215,6 +234,7 @@ class Loop:
         self._call("on_step_end")
         self._steps_observed += 1
         self._checks.check("on_step_end", thorough=self._steps_observed <= _THOROUGH_STEPS)
+        is_milestone = trainer.control.should_evaluate or trainer.control.should_save
         has_news = self._log_evaluate_save(commit) or is_first_record
         if trainer.control.should_epoch_stop:
             raise refusal(
@@ -225,14 +245,14 @@ class Loop:
             with self.run.evaluating():
                 self._call("on_epoch_end")
                 self._checks.check("on_epoch_end", thorough=True)
-            has_news |= self._log_evaluate_save(commit)
-        is_early = trainer.control.should_training_stop and commit.step < self._state.max_steps
-        self._is_stopping = is_early or (self._is_stopping and self.run.is_main_group)
+            self._log_evaluate_save(commit)
+            has_news = is_milestone = True
+        self.stop_if_asked()
         if self.run.is_main_group:
             self._observed = commit.step
-        if has_news or self._is_stopping or commit.step == self._state.max_steps:
+        if has_news:
             with self.run.evaluating():
-                self.records.write()
+                self.records.write(keep=is_milestone)
 
     def _log_evaluate_save(self, commit: Commit) -> bool:
         trainer, options, control = self._trainer, self._options, self._trainer.control
@@ -246,6 +266,7 @@ class Loop:
             # If this process died after the loggers had seen a loss, its successor would
             # otherwise count those steps again in the next one.
             if "loss" in logs:
+                self._logged_totals.append((commit.step, trainer._total_loss_scalar))
                 self.records.write()
             return on_log(args, state, control, logs, **options)
 
@@ -275,13 +296,13 @@ class Loop:
             self._trainer._initial_num_input_tokens_seen = self._totals["tokens"]
         # Callbacks open their logs in `on_train_begin`, if they are on the main process. At the
         # start no process was. The call must not reset what they have counted since.
-        counted = self._save_records()
+        counted = self.save_records()
         with self.run.evaluating():
             self._call("on_train_begin", self._observers + self._reporters)
             if self._state.global_step == 1:
                 for logs in self._state.log_history:  # These are from `eval_on_start`.
                     self._log_initial(logs)
-        self._load_records(counted)
+        self.load_records(counted)
         self._handler.callbacks += self._reporters
         return True
 
@@ -293,7 +314,10 @@ class Loop:
 
     def _begin_epoch(self, epoch: int) -> None:
         self._seek(epoch * self._steps_per_epoch)
+        self._trainer.control.should_training_stop = False
         self._call("on_epoch_begin")
+        if self._trainer.control.should_training_stop:
+            self._stops_at = self._state.global_step + 1
 
     def _seek(self, step: int) -> None:
         """Sets the trainer's counters to what they are once this step is complete."""
@@ -318,22 +342,51 @@ class Loop:
         with deferring(False):
             self._call(hook, [each for each in self._committers if runs_at_commit(each, hook)])
 
-    def _save_records(self) -> dict[str, Any]:
+    def save_records(self) -> dict[str, Any]:
         return {
-            "state": {name: getattr(self._state, name) for name in _RECORDED_STATE},
+            "state": {name: getattr(self._state, name) for name in _BEST},
+            "log_history": self._state.log_history,
+            "logged_totals": self._logged_totals,
             "trainer": {name: getattr(self._trainer, name) for name in _RECORDED_TRAINER},
             "callbacks": {k: v.state_dict() for k, v in _saved_states(self._observers).items()},
-            "is_stopping": self._is_stopping,
             "observed": self._observed,
         }
 
-    def _load_records(self, records: dict[str, Any]) -> None:
-        vars(self._state).update(records["state"])
+    def load_records(self, records: dict[str, Any]) -> None:
+        vars(self._state).update({"log_history": records.get("log_history")} | records["state"])
         vars(self._trainer).update(records["trainer"])
         for name, holder in _saved_states(self._observers).items():
             if name in records["callbacks"]:
                 holder.load_state_dict(records["callbacks"][name])
-        self._is_stopping, self._observed = records["is_stopping"], records.get("observed", 0)
+        self._logged_totals = records.get("logged_totals", [])
+        self._observed = records.get("observed", 0)
+
+    def forget_after(self, step: int) -> None:
+        trainer, state = self._trainer, self._state
+        state.log_history = [it for it in state.log_history if it["step"] <= step]
+        self._logged_totals = [it for it in self._logged_totals if it[0] <= step]
+        latest = max(self._logged_totals, default=(0, 0.0))
+        trainer._globalstep_last_logged, trainer._total_loss_scalar = latest
+        self._observed = 0
+        if (best := state.best_model_checkpoint) and not self.records.has(best):
+            _log.warning("an abandoned step has removed %s, so the best of the rest counts", best)
+            vars(state).update(dict.fromkeys(_BEST))
+            self._find_best()
+
+    def _find_best(self) -> None:
+        key = f"eval_{self._args.metric_for_best_model.removeprefix('eval_')}"
+        saved = [
+            (line[key], line["step"], path)
+            for line in self._state.log_history
+            if key in line and not math.isnan(line[key])
+            if self.records.has(path := self.checkpoint_path(line["step"]))
+        ]
+        if saved:
+            best = (max if self._args.greater_is_better else min)(saved, key=lambda it: it[0])
+            vars(self._state).update(zip(_BEST, best, strict=True))
+
+    def checkpoint_path(self, step: int) -> str:
+        return os.path.join(self._trainer._get_output_dir(None), f"{PREFIX_CHECKPOINT_DIR}-{step}")
 
 
 class _Exported:
@@ -359,6 +412,10 @@ def _saved_states(callbacks: list[Any]) -> dict[str, Any]:
         elif isinstance(callback, ExportableState):
             states[name] = _Exported(callback)
     return states
+
+
+def _is_evaluation(line: Mapping[str, Any]) -> bool:
+    return any(key.startswith("eval_") and key.endswith("_runtime") for key in line)
 
 
 def _has_commit_hook(callback: object) -> bool:

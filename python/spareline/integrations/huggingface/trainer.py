@@ -13,6 +13,7 @@ from spareline.errors import refusal
 from spareline.integrations.batches import TrainingData
 from spareline.integrations.hooks import deferring, replaced
 from spareline.integrations.huggingface.arguments import check_arguments
+from spareline.integrations.huggingface.checkpoints import saving_through
 from spareline.integrations.huggingface.loop import Loop
 from spareline.integrations.records import has_records
 from spareline.run import Run
@@ -93,13 +94,9 @@ class Trainer(transformers.Trainer):
     def _run_epoch(self, *_: Any, model: Any = None, **options: Any) -> None:
         """Runs all epochs, because a host may join in any of them."""
         self._loop = Loop(self, model, options, self._set_main, self._reporters)
-        self._loop.train()
+        with saving_through(self._loop):
+            self._loop.train()
         self.control.should_training_stop = True
-
-    def _save_checkpoint(self, *args: Any, **kwargs: Any) -> None:
-        # A process that wakes up from a pause would delete newer checkpoints to make room.
-        if self._loop is None or not self._loop.records.is_superseded():
-            super()._save_checkpoint(*args, **kwargs)
 
     def _set_main(self, is_main: bool) -> None:
         self._is_main = is_main

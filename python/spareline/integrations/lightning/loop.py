@@ -7,19 +7,20 @@ on with Lightning's hooks and its validation, and the main process logs and save
 
 import math
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from typing import Any
 
 import torch
 from lightning.pytorch import Callback, LightningModule
-from lightning.pytorch.callbacks import ModelCheckpoint, WeightAveraging
+from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint, WeightAveraging
 from lightning.pytorch.loggers.utilities import _log_hyperparams
 from torch import Tensor
 from torchmetrics import Metric
 
 from spareline.errors import ExitReason, RunExit, refusal
 from spareline.integrations.batches import TrainingData
+from spareline.integrations.branch import note_rewind
 from spareline.integrations.hooks import (
     EpochStarts,
     HookChecks,
@@ -75,6 +76,8 @@ class _MicroBatches:
 
 
 class Loop:
+    NOT_REWOUND: tuple[str, ...] = ("versions", "folders", "observed")
+
     def __init__(
         self,
         trainer: Any,
@@ -103,6 +106,9 @@ class Loop:
         self._was_main = self._was_elected = False
         self._is_validation_checked = False
         self._recorded = ""
+        #: Whether this process has missed a step since its latest validation.
+        self._may_lack_metrics = False
+        self._loaded_metrics: dict[str, Any] = {}
         self.is_running = False
 
         device = trainer.strategy.root_device
@@ -143,7 +149,7 @@ class Loop:
         self._checks.watch_variables([trainer.datamodule, *trainer.callbacks], _IN_A_PASS)
         self._epochs = EpochStarts(self._checks, self._begin_epoch, latest=-1)
         folder = trainer.default_root_dir
-        self.records = Records(self.run, folder, device, self._save_records, self._load_records)
+        self.records = Records(self.run, self._progress, folder, device, self)
 
     def train(self) -> None:
         loop = self._fit.epoch_loop
@@ -175,25 +181,43 @@ class Loop:
             self._trainer,
             _MicroBatches([], ends_epoch=self._position.ends_epoch(step)),
         )
-        self.records.catch_up(self.run.current_log_step)
+        trainer.should_stop |= step != self._last_step
         self._position.after_batch(step)
         self._elect(self.run.is_main)
         self._checks.accept_changes()
         self.is_running = True
-        with ExitStack() as lenient:
-            # A metric of training may exist only in the processes that computed the step.
-            for callback in trainer.early_stopping_callbacks:
-                lenient.enter_context(replaced(callback, "strict", False))
+        with self._tolerating_missing_metrics():
             for callback in trainer.checkpoint_callbacks:
                 callback._last_global_step_saved = step - 1
                 if isinstance(callback, ModelCheckpoint):
-                    save = partial(_save_if_monitored, callback, callback._save_topk_checkpoint)
-                    lenient.enter_context(replaced(callback, "_save_topk_checkpoint", save))
                     callback.on_train_batch_end(
                         trainer, self._module, None, None, self._fit.batch_idx
                     )
             self._observe(step, fetcher)
         self.is_running = False
+
+    @contextmanager
+    def _tolerating_missing_metrics(self) -> Iterator[None]:
+        """A metric may have existed only in processes that have died since."""
+        with ExitStack() as lenient:
+            for callback in self._trainer.early_stopping_callbacks:
+                lenient.enter_context(replaced(callback, "strict", False))
+            for callback in self._checkpointers():
+                save = partial(self._save_if_due, callback, callback._save_topk_checkpoint)
+                lenient.enter_context(replaced(callback, "_save_topk_checkpoint", save))
+            yield
+
+    def _save_if_due(
+        self, callback: ModelCheckpoint, save: Callable[..., None], trainer: Any, metrics: Any
+    ) -> None:
+        paths = [*callback.best_k_models, callback.best_model_path]
+        if any(self.records.has(path, of_this_step=True) for path in paths):
+            callback._last_global_step_saved = trainer.global_step
+        elif callback.monitor is None or callback.monitor in metrics:
+            save(trainer, metrics)
+
+    def _checkpointers(self) -> list[ModelCheckpoint]:
+        return [it for it in self._observers if isinstance(it, ModelCheckpoint)]
 
     def on_batch_start(self) -> None:
         self._checks.check("on_train_batch_start or on_train_batch_end")
@@ -231,8 +255,10 @@ class Loop:
         if run.is_warmup_pass:
             self.records.note_warmup_pass()
         if run.is_warmup_pass or not self.records.is_next(run.current_log_step):
-            self._resign()
+            self.resign()
             self._modes.forget()
+            self._may_lack_metrics |= step > 1
+            trainer.should_stop = False
         self._logs.discard()
         if not run.is_warmup_pass or run.id is None:
             self._epochs.reach(self._position.epoch_of(step))
@@ -256,8 +282,11 @@ class Loop:
             self._module._current_fx_name = None
         if not run.is_main_group:
             trainer.should_stop = False
-        elif self._is_stopping():
-            run.stop()
+        self.stop_if_asked()
+
+    def stop_if_asked(self) -> None:
+        if self.run.is_main_group and self._is_stopping():
+            self.run.stop()
 
     def _observe(self, step: int, fetcher: _MicroBatches) -> None:
         trainer, loop = self._trainer, self._fit.epoch_loop
@@ -266,20 +295,22 @@ class Loop:
         has_logged = trainer._logger_connector.should_update_logs
         if validates := loop._should_check_val_fx(fetcher):
             self._validate(fetcher)
+            self._may_lack_metrics = False
         else:
             loop.on_advance_end(fetcher)
         if ends_epoch := fetcher.done or step == self._last_step or self._is_stopping():
-            with self.run.evaluating():
+            lenient = self._tolerating_missing_metrics if self._may_lack_metrics else nullcontext
+            with self.run.evaluating(), lenient():
                 self._fit.on_advance_end()
                 self._checks.check("on_train_epoch_end", thorough=True)
         if self.run.is_main_group and ends_epoch:
             self._observed = step
         if self.run.is_main:
             # Tensors print with few digits, so this alone could miss a change.
-            records = repr(self._save_records())
+            records = repr(self.save_records() | {"metrics": None})
             if has_logged or validates or ends_epoch or records != self._recorded:
                 with self.run.evaluating():
-                    self.records.write()
+                    self.records.write(keep=validates or ends_epoch)
             self._recorded = records
 
     def _validate(self, fetcher: _MicroBatches) -> None:
@@ -303,12 +334,13 @@ class Loop:
         self._logs.discard()
         self._position.before_update(self._progress["step"] + 1)
         if not self.run.is_main:
-            self._resign()
+            self.resign()
         if self._clip_norm is None:
             self._trainer.precision_plugin._after_closure(self._module, optimizer)
 
     def _commit(self, commit: Commit) -> None:
         step = self._progress["step"] = commit.step
+        note_rewind(self._progress, commit)
         self._position.after_update(step)
         ends_epoch = self._position.ends_epoch(step)
         self._step_schedulers("step", update_plateau_schedulers=False)
@@ -340,7 +372,7 @@ class Loop:
         with self._modes.allowing_changes():
             self._fit.on_advance_start()
 
-    def _resign(self) -> None:
+    def resign(self) -> None:
         self._was_main = False
         self._set_main(False)
 
@@ -359,37 +391,61 @@ class Loop:
                 _log_hyperparams(trainer)
             # Callbacks open their logs in these hooks, if they are on the main process. At the
             # start no process was. The calls must not reset what they have counted since.
-            counted = self._save_records()
+            counted = self.save_records()
             for callback in self._observers:
                 if not type(callback).__module__.startswith("lightning."):
                     callback.on_fit_start(trainer, self._module)
                     callback.on_train_start(trainer, self._module)
-            self._load_records(counted)
+            self.load_records(counted)
 
-    def _save_records(self) -> dict[str, Any]:
+    def save_records(self) -> dict[str, Any]:
+        trainer, checkpointers = self._trainer, self._checkpointers()
         return {
             "callbacks": {each.state_key: each.state_dict() for each in self._observers},
-            "versions": logs.versions_of(self._trainer),
-            "should_stop": self._trainer.should_stop,
+            "folders": {it.state_key: it.dirpath and str(it.dirpath) for it in checkpointers},
+            "latest_files": {it.state_key: it._last_checkpoint_saved for it in checkpointers},
+            "metrics": dict(trainer._logger_connector._callback_metrics),
+            "versions": logs.versions_of(trainer),
+            # Any other stop is in the run's log, and no longer holds once the run is reopened.
+            "waits_to_stop": trainer.should_stop and not self._is_stopping(),
             "observed": self._observed,
         }
 
-    def _load_records(self, records: dict[str, Any]) -> None:
-        logs.set_versions(self._trainer, records["versions"])
-        self._trainer.should_stop = records["should_stop"]
+    def load_records(self, records: dict[str, Any]) -> None:
+        trainer = self._trainer
+        logs.set_versions(trainer, records["versions"])
+        trainer.should_stop |= records.get("waits_to_stop", False)
+        self._loaded_metrics = records.get("metrics", {})
+        trainer._logger_connector._callback_metrics.update(self._loaded_metrics)
         self._observed = records.get("observed", 0)
         for callback in self._observers:
-            if saved := records["callbacks"].get(callback.state_key):
+            if saved := records["callbacks"].get(key := callback.state_key):
                 if isinstance(callback, ModelCheckpoint):
-                    callback.dirpath = saved["dirpath"]
+                    callback.dirpath = records.get("folders", {}).get(key, saved["dirpath"])
+                    callback._last_checkpoint_saved = records.get("latest_files", {}).get(key, "")
+                    saved = saved | {"dirpath": callback.dirpath}
+                elif isinstance(callback, EarlyStopping):
+                    saved = saved | {"patience": callback.patience}
                 callback.load_state_dict(saved)
 
+    def forget_after(self, step: int) -> None:
+        self._observed = 0
+        self._trainer._logger_connector._callback_metrics = dict(self._loaded_metrics)
+        for callback in self._checkpointers():
+            _keep_only(callback, self.records.has)
 
-def _save_if_monitored(
-    callback: ModelCheckpoint, save: Callable[..., None], trainer: Any, metrics: dict[str, Any]
-) -> None:
-    if callback.monitor is None or callback.monitor in metrics:
-        save(trainer, metrics)
+
+def _keep_only(callback: ModelCheckpoint, exists: Callable[[str], bool]) -> None:
+    """An abandoned step may have removed or replaced a checkpoint that was among the best."""
+    for name in "best_model_path", "last_model_path", "_last_checkpoint_saved":
+        if not exists(getattr(callback, name)):
+            setattr(callback, name, "")
+    left = {path: score for path, score in callback.best_k_models.items() if exists(path)}
+    if len(left) < len(callback.best_k_models):
+        ranked = sorted(left, key=lambda it: float(left[it]), reverse=callback.mode == "max")
+        callback.best_k_models, callback.kth_best_model_path = left, ""
+        callback.best_model_path = ranked[0] if ranked else ""
+        callback.best_model_score = left.get(callback.best_model_path)
 
 
 def _has_commit_hook(callback: Callback | LightningModule) -> bool:

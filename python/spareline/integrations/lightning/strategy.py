@@ -2,14 +2,15 @@
 
 import fcntl
 import os
-from collections.abc import Callable
-from contextlib import ExitStack, nullcontext
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from typing import Any
 
 import torch
 import torch.distributed as dist
 from lightning.pytorch.accelerators import CPUAccelerator, CUDAAccelerator
+from lightning.pytorch.plugins import AsyncCheckpointIO, TorchCheckpointIO
 from lightning.pytorch.plugins.environments import TorchElasticEnvironment
 from lightning.pytorch.strategies import ModelParallelStrategy, SingleDeviceStrategy, Strategy
 from lightning.pytorch.trainer.states import TrainerFn
@@ -21,6 +22,7 @@ from spareline._native import own_folder
 from spareline.connection import host_folder
 from spareline.errors import refusal
 from spareline.integrations.batches import TrainingData
+from spareline.integrations.hooks import replaced
 from spareline.integrations.lightning.loop import Loop
 from spareline.integrations.lightning.support import check_trainer
 from spareline.parallel import replica_group
@@ -115,11 +117,17 @@ class _Strategy(Strategy):
             )
         return super().load_checkpoint(*args, **kwargs)
 
-    def save_checkpoint(self, *args: Any, **kwargs: Any) -> None:
-        self._in_main_group(partial(super().save_checkpoint, *args, **kwargs))
+    def save_checkpoint(self, checkpoint: Any, filepath: Any, storage_options: Any = None) -> None:
+        write = partial(super().save_checkpoint, checkpoint, storage_options=storage_options)
+        with self._changing_files(filepath, partial(write, filepath)) as (loop, is_local):
+            if loop is not None:
+                loop.records.save(str(filepath), write, in_place=not is_local)
 
-    def remove_checkpoint(self, *args: Any, **kwargs: Any) -> None:
-        self._in_main_group(partial(super().remove_checkpoint, *args, **kwargs))
+    def remove_checkpoint(self, filepath: Any) -> None:
+        remove = partial(super().remove_checkpoint, filepath)
+        with self._changing_files(filepath, remove) as (loop, is_local):
+            if loop is not None:
+                loop.records.remove(str(filepath), None if is_local else remove)
 
     def _fit(self, trainer: Any) -> None:
         fit = trainer.fit_loop
@@ -136,15 +144,22 @@ class _Strategy(Strategy):
         self._is_main = None
         fit.on_run_end()
 
-    def _in_main_group(self, write: Callable[[], None]) -> None:
+    @contextmanager
+    def _changing_files(
+        self, path: Any, outside_fit: Callable[[], None]
+    ) -> Iterator[tuple[Loop | None, bool]]:
+        """Yields the loop if its records must make the change, and whether they can rename."""
         loop = self._running_loop()
-        if loop is None:
-            if self._is_main is None:
-                write()
-        # A process that wakes up from a pause must not replace or remove newer checkpoints.
-        elif loop.run.is_main_group and not loop.records.is_superseded():
-            with loop.run.evaluating():
-                write()
+        if loop is None or not loop.run.is_main_group:
+            if loop is None and self._is_main is None:
+                outside_fit()
+            yield None, False
+            return
+        # The records must not name a file that a thread is still writing.
+        io = self.checkpoint_io
+        io = io.checkpoint_io if isinstance(io, AsyncCheckpointIO) and io.checkpoint_io else io
+        with loop.run.evaluating(), replaced(self, "_checkpoint_io", io):
+            yield loop, type(io) is TorchCheckpointIO and "://" not in str(path)
 
     def _running_loop(self) -> Loop | None:
         return self._loop if self._loop is not None and self._loop.is_running else None

@@ -1,0 +1,49 @@
+"""Lets the trainer's own code save and rotate its checkpoints, through the `Records`."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from types import SimpleNamespace
+from typing import Any
+from unittest.mock import patch
+
+import transformers
+from transformers import trainer_utils
+from transformers.trainer import TRAINER_STATE_NAME
+
+from spareline.integrations.hooks import replaced
+from spareline.integrations.huggingface.loop import Loop
+
+
+@contextmanager
+def saving_through(loop: Loop) -> Iterator[None]:
+    """It replaces the base class's method, so that every override finds the files in place."""
+    plain = transformers.Trainer._save_checkpoint
+
+    def save(trainer: Any, model: Any, trial: Any) -> None:
+        state, args = trainer.state, trainer.args
+        path = loop.checkpoint_path(state.global_step)
+
+        def write(staged: str) -> None:
+            with (
+                replaced(trainer, "_get_output_dir", lambda trial: os.path.dirname(staged)),
+                replaced(trainer, "_push_from_checkpoint", lambda _: None),
+            ):
+                plain(trainer, model, trial)
+            if state.best_model_checkpoint == staged:
+                state.best_model_checkpoint = path
+                if args.should_save:
+                    state.save_to_json(os.path.join(staged, TRAINER_STATE_NAME))
+
+        if not loop.records.save(path, write):
+            return
+        if args.push_to_hub:
+            trainer._push_from_checkpoint(path)
+        if args.should_save:
+            remover = SimpleNamespace(rmtree=lambda old, **_: loop.records.remove(old))
+            with patch.object(trainer_utils, "shutil", remover):
+                limit, best = args.save_total_limit, state.best_model_checkpoint
+                trainer_utils.rotate_checkpoints(os.path.dirname(path), limit, best, use_mtime=True)
+
+    with patch.object(transformers.Trainer, "_save_checkpoint", save):
+        yield
