@@ -19,12 +19,19 @@ class StubRun:
 
     def __init__(self) -> None:
         self.step = 0
+        #: By how much the steps' numbers in the log exceed `step`, after rewinds.
+        self.unused_steps = 0
         self.shards: list = []
         self.digest: int | None = None
         #: If not, the run ends as an operator's stop would end it.
         self.may_finish = True
         #: If this is a list, it gets the sums, and the next host replays them from the start.
         self.sums: list[Bytes] | None = None
+
+    def rewind(self, earlier: "StubRun") -> None:
+        """`earlier` is a copy of this run."""
+        self.unused_steps += self.step + 1 - earlier.step
+        self.step, self.shards, self.digest = earlier.step, earlier.shards, earlier.digest
 
     def connect(self, parameters, facts, steps, **_) -> SimpleNamespace:
         """Takes the place of `Connection`."""
@@ -79,23 +86,28 @@ class _Host:
         digest = (yield Task.Digest()).digest
         assert run.digest in (None, digest), "the state was not put together as it was saved"
         members, is_finished = GroupMembers(0, 0, []), False
-        for step in range(run.step + 1, steps + 1):
+        unused = run.unused_steps
+        for step in range(run.step + 1 + unused, steps + 1 + unused):
             self.rosters.put(alone(step))
             # An attempt that is thrown away must leave no trace.
             for _ in range(1 + step % 2):
-                done = yield Task.Compute(step, 0, step - 1, members)
+                done = yield Task.Compute(step, 0, step - 1, members, unused_steps=unused)
                 assert done.digest == digest
             if (done.stop_asked_in or 0) > run.step or self._finish_asked_in < step:
-                steps, is_finished = step - 1, True
+                steps, is_finished = step - 1 - unused, True
                 break
             done = yield Task.Exchange(alone(step))
             if run.sums is not None:
                 run.sums.append(Bytes(bytes(memoryview(done.total))))
-            applied = yield Task.Apply(step, Sum([done.total], 1), 0.0, True, True, True)
+            applied = yield Task.Apply(step, Sum([done.total], 1), 0.0, True, True, True, unused)
             assert applied.before == digest
             digest = applied.after
         run.step, run.digest = steps, digest
         run.shards = [self._view(index, 2).snapshot().bytes for index in range(2)]
         yield Task.End(
-            steps, is_finished, True, steps if is_finished or run.may_finish else None, True
+            steps + unused,
+            is_finished,
+            True,
+            steps if is_finished or run.may_finish else None,
+            True,
         )

@@ -7,7 +7,7 @@ repeat. They are kept in a file beside the trainer's checkpoints instead. No upd
 The trainer's files change only by a replacement of that file, and only its owner can replace it:
 
 - A process that is elected makes a folder, its *claim*, and removes those of earlier steps. New
-  records are renamed out of the claim, so a process that wakes from a pause cannot put any in place.
+  records are renamed out of the claim, so one that wakes from a pause cannot put any in place.
 - A checkpoint is written into a scratch folder. The records then list the renames that put it in
   place, or that take an old one away. If their owner dies in between, the next one makes them.
 - The records of each step that has evaluated or saved are kept. After a rewind, the latest that led
@@ -280,8 +280,8 @@ class Records:
         try:
             if self._owns():
                 self._keeper.stop_if_asked()
-            header = {"files": self._files, "moves": moves, "rewinds": self._branch.rewinds}
-            header |= {"step": self._latest, "updates": self._updates}
+            header: dict[str, Any] = {"step": self._latest, "updates": self._updates}
+            header |= {"files": self._files, "moves": moves, "rewinds": self._branch.rewinds}
             self._replace(self._path, self._keeper.save_records(), header)
             if keep:
                 name = f"step-{self._latest}-{self._updates}"

@@ -1,0 +1,259 @@
+"""A trainer's best model and records, through rewinds and through faults around a save."""
+
+import os
+import shutil
+from copy import copy
+from pathlib import Path
+from typing import NamedTuple
+
+import lightning.pytorch as pl
+import pytest
+import torch
+import transformers
+from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint
+from lightning.pytorch.plugins import AsyncCheckpointIO
+from lightning.pytorch.utilities import rank_zero_only
+from safetensors.torch import load_file
+from torch.utils.data import DataLoader
+
+import trainer_faults
+from spareline.integrations import huggingface
+from spareline.integrations.lightning import SparelineStrategy
+
+pytestmark = pytest.mark.filterwarnings("ignore:::lightning", "ignore:Detected call of")
+PLAIN_SAVE = transformers.Trainer._save_checkpoint
+
+
+@pytest.fixture
+def stub(monkeypatch, tmp_path):
+    yield trainer_faults.use_stub(monkeypatch, tmp_path)
+    rank_zero_only.rank = 0
+    if torch.distributed.is_initialized():
+        torch.distributed.destroy_process_group()
+
+
+class Result(NamedTuple):
+    steps: int
+    best_score: float
+    #: That of the model in the best checkpoint, and in each that is there.
+    best_weight: float
+    weights: list[float]
+
+
+class Climb(NamedTuple):
+    """One weight rises by `push` in each step. Every other one measures how far `aim` is."""
+
+    folder: Path
+    steps: int
+    aim: float
+    push: float = 1.0
+    keep: int = 1
+    patience: int | None = None
+    while_saving: object = lambda step: None
+
+    def huggingface(self, library=huggingface) -> Result:
+        class Model(torch.nn.Linear):
+            def forward(model, labels):
+                weight = model.weight.sum()
+                return {"loss": -weight * self.push if model.training else abs(weight - self.aim)}
+
+        class Trainer(library.Trainer):
+            def _save(trainer, *arguments, **options):
+                self.while_saving(trainer.state.global_step)
+                super()._save(*arguments, **options)
+
+        torch.nn.init.zeros_((model := Model(1, 1, bias=False)).weight)
+        options = dict.fromkeys(["eval_steps", "save_steps", "logging_steps"], 2)
+        options |= {"optim": "sgd", "learning_rate": 1.0, "lr_scheduler_type": "constant"}
+        options |= {"eval_strategy": "steps", "load_best_model_at_end": True, "max_grad_norm": 0}
+        options |= {"max_steps": self.steps, "save_total_limit": self.keep, "logging_steps": 3}
+        options |= {"use_cpu": True, "dataloader_pin_memory": False, "disable_tqdm": True}
+        data = [{"labels": 0}] * 800
+        trainer = Trainer(
+            model,
+            library.TrainingArguments(str(self.folder), **options),
+            train_dataset=data,
+            eval_dataset=data[:1],
+            callbacks=self.patience and [transformers.EarlyStoppingCallback(self.patience)],
+        )
+        trainer.train()
+        Climb.history = trainer.state.log_history
+        files = self.folder.glob("checkpoint-*/model.safetensors")
+        weights = sorted(load_file(it)["weight"].item() for it in files)
+        state = trainer.state
+        return Result(state.global_step, state.best_metric, model.weight.item(), weights)
+
+    def lightning(self, name: str | None = None, **changes) -> Result:
+        class Slow:
+            def __reduce__(_):
+                self.while_saving(trainer.global_step)
+                return int, ()
+
+        class Model(pl.LightningModule):
+            def training_step(model, *_):
+                return -model.weight * self.push
+
+            def validation_step(model, *_):
+                model.log("distance", abs(model.weight - self.aim))
+
+            def configure_optimizers(model):
+                return torch.optim.SGD(model.parameters(), 1.0)
+
+            def on_save_checkpoint(model, checkpoint):
+                checkpoint["slow"] = Slow()
+
+        (model := Model()).weight = torch.nn.Parameter(torch.zeros(()))
+        best = ModelCheckpoint(self.folder, name, "distance", save_top_k=self.keep)
+        trainer = pl.Trainer(
+            strategy=SparelineStrategy(),
+            default_root_dir=self.folder,
+            logger=False,
+            callbacks=[
+                best,
+                *([EarlyStopping("distance", 0, self.patience)] * bool(self.patience)),
+            ],
+            max_steps=self.steps,
+            enable_model_summary=False,
+            **{"accelerator": "cpu", "val_check_interval": 2} | changes,
+        )
+        trainer.fit(model, DataLoader(torch.ones(changes.get("min_steps", 100))), [torch.ones(1)])
+        weights = {
+            str(it): torch.load(it, weights_only=False)["state_dict"]["weight"].item()
+            for it in self.folder.glob("*.ckpt")
+        }
+        found = float(best.best_model_score), weights[best.best_model_path]
+        return Result(trainer.global_step, *found, sorted(weights.values()))
+
+
+@pytest.fixture(
+    params=[Climb.huggingface, Climb.lightning, lambda it: it.lightning("best")],
+    ids=["huggingface", "lightning", "lightning with one name"],
+)
+def train(request, tmp_path, stub):
+    return lambda *values, **options: request.param(Climb(tmp_path / "out", *values, **options))
+
+
+def test_a_rewind_forgets_a_better_model_until_it_is_undone(stub, train):
+    train(4, aim=8, keep=9)
+    target = copy(stub)
+    first = train(10, aim=8, keep=9)
+    assert first == (10, 0, 8, [2, 4, 6, 8, 10])
+    abandoned = copy(stub)
+    stub.rewind(target)
+    assert train(8, aim=8, push=2.5, keep=9) == (8, 1, 9, [2, 4, 9, 14])
+    stub.rewind(abandoned)
+    assert train(12, aim=8, keep=9) == (12, 0, 8, [*first.weights, 12])
+
+
+@pytest.mark.parametrize("steps", [1, 4])
+def test_a_best_model_that_an_abandoned_step_has_removed_no_longer_counts(
+    stub, monkeypatch, train, steps: int
+):
+    with trainer_faults.stopping_after(monkeypatch, stub, steps):
+        train(10, aim=8)
+    target = copy(stub)
+    train(10, aim=8)
+    stub.rewind(target)
+    weight = steps - (steps // 2 * 2 + 2 - steps)
+    assert train(8, aim=8, push=-1) == (8, 8 - weight, weight, [weight])
+
+
+def test_the_log_after_a_rewind_is_that_of_the_plain_trainer(stub, monkeypatch, tmp_path):
+    def log() -> list:
+        keys = "step", "loss", "eval_loss", "train_loss"
+        return [[line.get(key) for key in keys] for line in Climb.history]
+
+    (climb := Climb(tmp_path / "plain", 10, aim=8)).huggingface(transformers)
+    expected, climb = log(), climb._replace(folder=tmp_path / "ours")
+    with trainer_faults.stopping_after(monkeypatch, stub, 4):
+        climb.huggingface()
+    target = copy(stub)
+    climb._replace(push=3).huggingface()
+    stub.rewind(target)
+    climb.huggingface()
+    assert log() == expected
+
+
+def test_a_rewind_takes_back_an_early_stop_and_its_patience(stub, train):
+    train(4, aim=2, patience=3, keep=9)
+    target = copy(stub)
+    assert train(20, aim=2, patience=3, keep=9).steps == 8
+    stub.rewind(target)
+    assert train(20, aim=2, patience=3, keep=9) == (8, 0, 2, [2, 4, 6, 8])
+
+
+@pytest.mark.parametrize(("patience", "steps"), [(None, 12), (4, 10)])
+def test_a_run_that_stopped_early_can_be_reopened(train, patience: int | None, steps: int):
+    assert train(12, aim=2, patience=1).steps == 4
+    assert train(12, aim=2, patience=patience).steps == steps
+
+
+@pytest.mark.parametrize("steps", [4, 8], ids=["in the last step", "before it"])
+def test_a_kill_at_any_moment_of_a_save(stub, monkeypatch, tmp_path, train, steps: int):
+    """Each copy of the folder is what a kill before or after some change would leave."""
+    folder, copies = tmp_path / "out", []
+
+    def copying(change):
+        def wrapper(*arguments, **options):
+            change(*arguments, **options)
+            copies.append(shutil.copytree(folder, tmp_path / f"copy-{len(copies)}"))
+
+        return wrapper
+
+    with trainer_faults.stopping_after(monkeypatch, stub, 3):
+        train(steps, aim=4)
+    with trainer_faults.stopping_after(monkeypatch, stub, 4), monkeypatch.context() as patch:
+        for name in "replace", "rename", "remove":
+            patch.setattr(os, name, copying(getattr(os, name)))
+        patch.setattr(shutil, "rmtree", copying(shutil.rmtree))
+        train(steps, aim=4)
+    killed, found = copy(stub), set()
+    for left in copies:
+        shutil.rmtree(folder)
+        left.rename(folder)
+        vars(stub).update(vars(killed))
+        result = train(steps, aim=4)
+        found.add((result.best_score, result.best_weight))
+    # A save that had not taken effect is made up for only in the last step.
+    assert found == ({(0, 4)} if steps == 4 else {(0, 4), (2, 2)})
+
+
+def test_a_process_that_wakes_in_a_save_changes_nothing(stub, monkeypatch, tmp_path, train):
+    def files() -> dict:
+        return {it: it.read_bytes() for it in (tmp_path / "out").rglob("*") if it.is_file()}
+
+    def pause(step: int) -> None:
+        if step == 4:
+            with monkeypatch.context() as patch:
+                patch.setattr(transformers.Trainer, "_save_checkpoint", PLAIN_SAVE)
+                patch.setattr("spareline.run.Connection", successor.connect)
+                assert train(8, aim=6) == (8, 0, 6, [6])
+            left.update(files())
+
+    with trainer_faults.stopping_after(monkeypatch, stub, 3):
+        train(8, aim=6)
+    successor, left = copy(stub), {}
+    with trainer_faults.stopping_after(monkeypatch, stub, 4):
+        train(8, aim=6, while_saving=pause)
+    assert left and files() == left
+
+
+@pytest.mark.parametrize("loses_records", [False, True])
+def test_a_new_host_ends_inside_an_epoch(stub, monkeypatch, tmp_path, loses_records: bool):
+    """`EarlyStopping` and `ModelCheckpoint` then look at the metrics of the latest validation."""
+    climb = Climb(tmp_path / "out", 7, aim=9, patience=5, keep=2)
+    options = {"val_check_interval": 1.0, "min_steps": 4}
+    with trainer_faults.stopping_after(monkeypatch, stub, 5):
+        climb.lightning(**options)
+    if loses_records:
+        next(climb.folder.glob("*.records")).unlink()
+        with pytest.raises(TypeError, match="NoneType"):  # It has trained, and has no best score.
+            climb.lightning(**options)
+        assert stub.step == 7
+    else:
+        assert climb.lightning(**options) == (7, 5, 4, [4, 7])
+
+
+def test_an_asynchronous_checkpoint_is_whole_when_the_records_name_it(stub, tmp_path):
+    climb = Climb(tmp_path / "out", 8, aim=6)
+    assert climb.lightning(plugins=[AsyncCheckpointIO()]) == (8, 0, 6, [6])
