@@ -25,7 +25,7 @@ def points(samples: int = SAMPLES, seed: int = 0) -> TensorDataset:
 
 
 class Classifier(pl.LightningModule):
-    def __init__(self, interval: str = "step") -> None:
+    def __init__(self, interval: str = "step", rate: float = 3e-3) -> None:
         super().__init__()
         self.save_hyperparameters()
         torch.manual_seed(0)
@@ -48,7 +48,7 @@ class Classifier(pl.LightningModule):
         self.log("val_accuracy", self.val_accuracy)
 
     def configure_optimizers(self):
-        optimizer = torch.optim.AdamW(self.parameters(), lr=3e-3, eps=1e-4)
+        optimizer = torch.optim.AdamW(self.parameters(), lr=self.hparams.rate, eps=1e-4)
         steps = self.trainer.estimated_stepping_batches
         scheduler = torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, steps)
         schedule = {"scheduler": scheduler, "interval": self.hparams.interval}

@@ -3,6 +3,7 @@
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 from signal import SIGKILL, raise_signal
 from types import SimpleNamespace
@@ -88,12 +89,15 @@ def assert_replicas_equal(cluster: Cluster, weights: dict[str, Tensor], *, count
             assert value.equal(weights[name]), (file, name)
 
 
-def global_batches(cluster: Cluster, size: int, samples: int, groups: int, ranks: int = 1) -> list:
+def global_batches(
+    cluster: Cluster, size: int, samples: int, groups: int, ranks: int = 1, seed: int = 0
+) -> list:
     """The indices of each step's samples. `size` is what one rank takes in one step."""
     kept: dict[int, list] = {0: []}
     log = lines(cluster.dir / "steps.jsonl")
     for line, step in zip(log, parts_of(cluster.log(), groups, ranks), strict=True):
-        batch = [index for group in step for part in group for index in part.indices(size, samples)]
+        parts = [replace(part, run_seed=seed) for group in step for part in group]
+        batch = [index for part in parts for index in part.indices(size, samples)]
         is_rewind = "rewound_to" in line
         kept[line["step"]] = (
             kept[line["rewound_to"]] if is_rewind else [*kept[line["step"] - 1], batch]
