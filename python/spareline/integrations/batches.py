@@ -44,7 +44,8 @@ class TrainingData:
                 "use one DataLoader with a batch_size, and no batch_sampler",
             )
         self.dataset: Any = loader.dataset
-        self.batch_size = loader.batch_size
+        self.batch_size, self.sampler = loader.batch_size, loader.sampler
+        self.given, self.collate_fn = loader, loader.collate_fn
         self.accumulation = accumulation
         self.loader = _with_plain_sampler(loader, shuffle=shuffle)
         self._size = data_parallel_size((0, ranks))

@@ -16,6 +16,7 @@ from spareline.parallel import replica_group
 
 _RESUME = "remove it: starting the same run again resumes it"
 _SCHEDULE = "use a schedule that depends only on the step"
+_CLIP = "use max_grad_norm, or change the gradient in a callback's on_pre_optimizer_step"
 _FSDP2 = 'use FSDP2, with fsdp_config={"version": 2}'
 
 #: For each field that must be unset or false: why, and what to do instead.
@@ -78,6 +79,19 @@ def check_arguments(args: Any) -> None:
             "import TrainingArguments from spareline.integrations.huggingface and start one "
             "process for each GPU; for a sharded model, call spareline.init_process_group() first",
         )
+
+
+def check_overrides(trainer: Any, ours: type) -> None:
+    """Spareline's loop takes the place of these methods."""
+    bases = type(trainer).__mro__
+    hidden = bases[bases.index(ours) + 1 :]
+    for name, owners, hint in [
+        ("_run_epoch", hidden, "override training_step or compute_loss, or use callbacks"),
+        ("_clip_grad_norm", [trainer, *bases], _CLIP),
+        ("_get_grad_norm", [trainer, *bases], _CLIP),
+    ]:
+        if any(name in vars(it) and it is not transformers.Trainer for it in owners):
+            raise refusal(f"the trainer's own {name} would not be called", hint)
 
 
 def check_prepared(trainer: Any, optimizer: Any, data: Any) -> None:

@@ -11,6 +11,8 @@ import os
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
+from functools import partial
+from operator import attrgetter
 from typing import Any
 
 import torch
@@ -32,6 +34,7 @@ from spareline.integrations.hooks import (
     runs_at_commit,
 )
 from spareline.integrations.huggingface.arguments import check_prepared
+from spareline.integrations.inputs import Inputs
 from spareline.integrations.records import Records
 from spareline.run import Run
 from spareline.state.extras import Counters
@@ -44,6 +47,14 @@ _BEST = ("best_metric", "best_global_step", "best_model_checkpoint")
 _RECORDED_TRAINER = ("_total_loss_scalar", "_globalstep_last_logged")
 # The script's code in these can reach the gradient, so the variables that it reads are watched.
 _IN_A_PASS = ("on_step_begin", "get_batch_samples", "training_step", "compute_loss")
+_READ_ONCE = (
+    "model_wrapped",
+    "optimizer",
+    "lr_scheduler",
+    "args.gradient_accumulation_steps",
+    "args.max_grad_norm",
+    "state.max_steps",
+)
 # A hook that changes the weights in every step shows itself at once.
 _THOROUGH_STEPS = 2
 
@@ -110,6 +121,8 @@ class Loop:
         )
         self._checks = HookChecks(self.run, model, self._observers)
         self._checks.watch_variables([trainer, trainer.compute_loss_func, *callbacks], _IN_A_PASS)
+        settings = {f"trainer.{it}": partial(attrgetter(it), trainer) for it in _READ_ONCE}
+        self._inputs = Inputs(self.run, self._data, settings)
         # The trainer has begun the first epoch itself.
         self._epochs = EpochStarts(self._checks, self._begin_epoch, latest=0)
         folder, device = self._args.output_dir, self._args.device
@@ -140,11 +153,15 @@ class Loop:
     @contextmanager
     def evaluating(self) -> Iterator[None]:
         self._checks.check("the code before an evaluation", thorough=True)
-        with self.run.evaluating():
+        with self.run.evaluating(), self._inputs.loading():
             yield
         self._checks.accept_changes()
 
     def _step(self, batches: list[Any]) -> None:
+        with self._inputs.unchanged():
+            self._compute_and_observe(batches)
+
+    def _compute_and_observe(self, batches: list[Any]) -> None:
         run, step = self.run, self.run.current_step
         if run.is_warmup_pass:
             self.records.note_warmup_pass()
@@ -159,7 +176,9 @@ class Loop:
         self._checks.check("on_step_begin")
 
         loss, items, stats = self._compute_gradient(batches)
-        commit = run.step(loss, divide_by=items, stats=stats)
+        self._inputs.check()
+        with self._inputs.loading():
+            commit = run.step(loss, divide_by=items, stats=stats)
         if commit is None:
             return
         if self.records.catch_up(commit.log_step):
@@ -206,7 +225,8 @@ class Loop:
 
     def _around_update(self, hook: str) -> None:
         self._seek(self._totals["step"])
-        self._call(hook, self._committers)
+        with self._inputs.unchanged():
+            self._call(hook, self._committers)
 
     def _commit(self, commit: Commit) -> None:
         totals = self._totals
@@ -220,11 +240,12 @@ class Loop:
         self._seek(commit.step)
         if not self.run.is_main:
             self._set_main(False)
-        self._call_at_commit("on_step_end")
-        if commit.step % self._steps_per_epoch == 0:
-            self._call_at_commit("on_epoch_end")
-            if commit.step < self._state.max_steps:
-                self._call_at_commit("on_epoch_begin")
+        with self._inputs.unchanged():
+            self._call_at_commit("on_step_end")
+            if commit.step % self._steps_per_epoch == 0:
+                self._call_at_commit("on_epoch_end")
+                if commit.step < self._state.max_steps:
+                    self._call_at_commit("on_epoch_begin")
 
     def _observe(self, commit: Commit) -> None:
         trainer = self._trainer
@@ -297,7 +318,7 @@ class Loop:
         # Callbacks open their logs in `on_train_begin`, if they are on the main process. At the
         # start no process was. The call must not reset what they have counted since.
         counted = self.save_records()
-        with self.run.evaluating():
+        with self.run.evaluating(), self._inputs.loading():
             self._call("on_train_begin", self._observers + self._reporters)
             if self._state.global_step == 1:
                 for logs in self._state.log_history:  # These are from `eval_on_start`.

@@ -12,7 +12,7 @@ import transformers
 from spareline.errors import refusal
 from spareline.integrations.batches import TrainingData
 from spareline.integrations.hooks import deferring, replaced
-from spareline.integrations.huggingface.arguments import check_arguments
+from spareline.integrations.huggingface.arguments import check_arguments, check_overrides
 from spareline.integrations.huggingface.checkpoints import saving_through
 from spareline.integrations.huggingface.loop import Loop
 from spareline.integrations.records import has_records
@@ -58,7 +58,13 @@ class Trainer(transformers.Trainer):
                 "start one run for each training",
             )
         load = partial(self._get_training_data, self.get_train_dataloader)
-        with self._electing(), deferring(), replaced(self, "get_train_dataloader", load):
+        check_overrides(self, Trainer)
+        with (
+            self._electing(),
+            deferring(),
+            replaced(self, "get_train_dataloader", load),
+            replaced(self.callback_handler, "on_step_begin", self._begin_step),
+        ):
             return super().train(None, None, *a, **k)
 
     def get_total_train_batch_size(self, args: Any) -> int:
@@ -97,6 +103,15 @@ class Trainer(transformers.Trainer):
         with saving_through(self._loop):
             self._loop.train()
         self.control.should_training_stop = True
+
+    def _begin_step(self, *arguments: Any) -> Any:
+        if self._loop is None:
+            raise refusal(
+                "the trainer's _inner_training_loop or _run_epoch has a loop of its own, in which "
+                "each process would train alone",
+                "override training_step or compute_loss, or write the loop with spareline.Run",
+            )
+        return type(self.callback_handler).on_step_begin(self.callback_handler, *arguments)
 
     def _set_main(self, is_main: bool) -> None:
         self._is_main = is_main

@@ -9,6 +9,7 @@ import math
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
+from operator import attrgetter
 from typing import Any
 
 import torch
@@ -30,6 +31,7 @@ from spareline.integrations.hooks import (
     replaced,
     runs_at_commit,
 )
+from spareline.integrations.inputs import Inputs
 from spareline.integrations.lightning import logs
 from spareline.integrations.lightning.averaging import Average
 from spareline.integrations.lightning.modes import Modes
@@ -52,6 +54,15 @@ _IN_A_PASS = (
     "on_before_backward",
     "backward",
     "on_after_backward",
+)
+_READ_ONCE = (
+    "train_dataloader",
+    "accumulate_grad_batches",
+    "gradient_clip_val",
+    "gradient_clip_algorithm",
+    "num_training_batches",
+    "max_steps",
+    "max_epochs",
 )
 # A hook that changes the weights in every step shows itself at once.
 _THOROUGH_STEPS = 2
@@ -147,6 +158,14 @@ class Loop:
         )
         self._checks = HookChecks(self.run, self._module, self._observers)
         self._checks.watch_variables([trainer.datamodule, *trainer.callbacks], _IN_A_PASS)
+        settings: dict[str, Callable[[], object]] = {
+            "trainer.optimizers": lambda: tuple(trainer.optimizers),
+            "trainer.lr_scheduler_configs": lambda: tuple(
+                (it.scheduler, it.interval, it.frequency) for it in trainer.lr_scheduler_configs
+            ),
+        }
+        settings |= {f"trainer.{it}": partial(attrgetter(it), trainer) for it in _READ_ONCE}
+        self._inputs = Inputs(self.run, data, settings)
         self._epochs = EpochStarts(self._checks, self._begin_epoch, latest=-1)
         folder = trainer.default_root_dir
         self.records = Records(self.run, self._progress, folder, device, self)
@@ -231,9 +250,11 @@ class Loop:
 
     def hand_in_gradient(self) -> None:
         """Takes the place of the optimizer's step."""
+        self._inputs.check()
         if len(self._losses) != self._data.accumulation:
             raise _skipped_batch()
-        commit = self.run.step(torch.stack(self._losses).sum(), stats=self._logs.end_pass())
+        with self._inputs.loading():
+            commit = self.run.step(torch.stack(self._losses).sum(), stats=self._logs.end_pass())
         if commit is None or not self.records.catch_up(commit.log_step):
             raise _NothingToObserve
         self._position.before_update(commit.step)
@@ -251,6 +272,10 @@ class Loop:
         self._checks.accept_changes()
 
     def _step(self, batches: list[Any]) -> None:
+        with self._inputs.unchanged():
+            self._compute_and_observe(batches)
+
+    def _compute_and_observe(self, batches: list[Any]) -> None:
         run, trainer, step = self.run, self._trainer, self.run.current_step
         if run.is_warmup_pass:
             self.records.note_warmup_pass()
@@ -317,7 +342,11 @@ class Loop:
         trainer, loop = self._trainer, self._fit.epoch_loop
         self._is_validation_checked = False
         try:
-            with self.run.evaluating():
+            with self.run.evaluating(), ExitStack() as marked:
+                # The validation loads batches, except in its hooks before and after them.
+                for name in "run", "on_run_start", "on_run_end":
+                    call = self._inputs.loading(name == "run")(getattr(loop.val_loop, name))
+                    marked.enter_context(replaced(loop.val_loop, name, call))
                 loop.on_advance_end(fetcher)
         finally:
             if trainer.validating:  # A rank was lost, and this process goes on without it.
@@ -336,9 +365,14 @@ class Loop:
         if not self.run.is_main:
             self.resign()
         if self._clip_norm is None:
-            self._trainer.precision_plugin._after_closure(self._module, optimizer)
+            with self._inputs.unchanged():
+                self._trainer.precision_plugin._after_closure(self._module, optimizer)
 
     def _commit(self, commit: Commit) -> None:
+        with self._inputs.unchanged():
+            self._advance(commit)
+
+    def _advance(self, commit: Commit) -> None:
         step = self._progress["step"] = commit.step
         note_rewind(self._progress, commit)
         self._position.after_update(step)
@@ -371,6 +405,7 @@ class Loop:
         self._position.before_epoch(epoch)
         with self._modes.allowing_changes():
             self._fit.on_advance_start()
+        self._inputs.check()
 
     def resign(self) -> None:
         self._was_main = False
@@ -382,7 +417,7 @@ class Loop:
         self._set_main(is_main)
         if not is_new:
             return
-        with self.run.evaluating():
+        with self.run.evaluating(), self._inputs.loading():
             logs.reopen(trainer)
             if self._was_elected:
                 return
