@@ -7,9 +7,9 @@ mod staging;
 
 use std::time::Duration;
 
-use spareline_coordinator_core::run_state::{Change, HostRecord, Role, Tier};
-use spareline_protocol::{Command, GroupId, NeedsGroup, PlanChange, StoredSumsMode};
-use spareline_sim::{Detail, Determinism, Disk, Fault, Flaw, Node, Rule, Shape, World};
+use spareline_coordinator_core::run_state::Change;
+use spareline_protocol::{GroupId, NeedsGroup};
+use spareline_sim::{Detail, Disk, Fault, Flaw, Node, Rule, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 
 const fn secs(seconds: u64) -> Duration {
@@ -39,10 +39,6 @@ fn is_in_time(world: &mut World, step_time: Duration) -> bool {
 #[track_caller]
 fn train(world: &mut World, steps: u64) {
     (0..steps).for_each(|_| assert!(commits_within(world, FOR_GOOD)));
-}
-
-fn has_ended(world: &World) -> bool {
-    world.run_state().is_some_and(|it| it.ending().is_some())
 }
 
 fn has_restored(world: &mut World) -> bool {
