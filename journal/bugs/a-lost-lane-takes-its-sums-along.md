@@ -14,5 +14,5 @@ The tests that take a sum away now take the keeper's copy too.
 
 **Cost.** With G groups, about 1/G of a gradient goes over each host's link and to its disk in every step, and the vote waits for it. That wait has not been measured. The drain of a spare that keeps copies now waits for a checkpoint. Protocol 44.
 
-**Attack.** A second reader removed the `sums` folders of one lane in a real FSDP run with noisy gradients, and the replay gave the same weights. With one machine, the leader's search for a keeper took time in the square of the hosts, and now ends at once.
+**Attack.** A second reader removed the `sums` folders of one lane in a real FSDP run with noisy gradients, and the replay gave the same weights. On the fake GPU, such a replay computed no step again. With one machine, the leader's search for a keeper took time in the square of the hosts, and now ends at once.
 From reading: the third copy is missing if the keeper is two steps behind, if the blackout comes while a keeper that takes over `sum_write_s` is still writing, or if a lone group's `link_mbit` is too low for it. The loss of the lane then halts the run as before.
