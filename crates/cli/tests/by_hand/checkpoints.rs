@@ -11,7 +11,7 @@ use spareline_node::local::Port;
 use tempfile::tempdir;
 
 use crate::{
-    cluster::Cluster,
+    cluster::{COORDINATORS, Cluster},
     command::{eventually, output, spareline},
 };
 
@@ -370,6 +370,28 @@ fn flags_that_ask_for_another_origin_are_refused() {
 }
 
 #[test]
+fn a_coordinator_keeps_the_origin_that_init_has_found_before_any_log_has_it() {
+    let parent = tempdir().unwrap();
+    Run::start(parent.path(), 1, "", "--steps 2").finish();
+    let from = format!("--from-store {}", parent.path().join("store").display());
+    let mut cluster = Cluster::new();
+    COORDINATORS.iter().for_each(|name| cluster.start_with(name, &from));
+    // Nobody is elected, because `init` gets no further than c0.
+    cluster.until("they wait", |status| status.has_no_log);
+    eventually("c1 has its folder", || cluster.path("c1/origin.json").exists().then_some(()));
+    fs::create_dir(cluster.path("c1/begun.json")).unwrap();
+    eventually("c0 has the run's id", || {
+        cluster.try_run("init --timeout-s 1");
+        cluster.log_of("c0").contains("an operator begins").then_some(())
+    });
+    cluster.kill(&["c0"]);
+    cluster.start(&["c0"]);
+    fs::remove_dir(cluster.path("c1/begun.json")).unwrap();
+    // This compares the coordinators' origins.
+    cluster.run("init");
+}
+
+#[test]
 fn a_copy_made_of_hard_links_leaves_the_originals_log_alone() {
     let temp = tempdir().unwrap();
     let [original, copy] = ["original", "copy"].map(|name| temp.path().join(name));
@@ -397,6 +419,12 @@ fn without_a_live_host_the_command_itself_looks_at_the_store() {
         assert!(said.contains("does not find it there"), "{said}");
     }
     fs::rename(dir.join("lost"), &saved).unwrap();
+    fs::rename(dir.join("store"), dir.join("lost")).unwrap();
+    for command in ["checkpoint save --durable", "stop --wait"] {
+        let said = output(dir, &format!("{command} --config run.toml"), 1);
+        assert!(said.contains("neither a host nor this command"), "{said}");
+    }
+    fs::rename(dir.join("lost"), dir.join("store")).unwrap();
     output(dir, "stop --config run.toml --wait", 0);
 }
 

@@ -81,6 +81,10 @@ impl Leader {
         self.fence(now, run_state, &mut suspicions)
             .or_else(|| self.transfers.decide(self.sessions.view(now, run_state)))
             .or_else(|| review::check_early(self.sessions.view(now, run_state)))
+            .or_else(|| {
+                let groups = self.fatal_batches.proven(run_state);
+                review::skip_fatal(self.sessions.view(now, run_state), groups)
+            })
             .or_else(|| self.take_back_stop(now, run_state))
             .or_else(|| self.log_script(now, run_state))
             .or_else(|| self.admit(now, run_state))
@@ -89,6 +93,7 @@ impl Leader {
             .or_else(|| self.restore(now, run_state))
             .or_else(|| {
                 suspicions.extend(review::wants_spares(self.sessions.view(now, run_state)));
+                suspicions.extend(self.fatal_batches.wants_spares(run_state));
                 self.schedule(now, run_state, &suspicions)
             })
             .or_else(|| self.unpause(now, run_state))
@@ -128,7 +133,7 @@ impl Leader {
                 let usual = view.timing().step.get();
                 let has_time = self.step_began.is_none_or(|at| now < at + usual + SAMPLE_DELAY_MAX);
                 review::skip_spike(view, figures)
-                    .or_else(|| review::sample(view, self.sample_cost).filter(|_| has_time))
+                    .or_else(|| review::sample(view, results, self.sample_cost, has_time))
                     .unwrap_or_else(|| self.commit(now, run_state, digests, results))
             }
             DigestCheck::Outvoted(hosts) => outvote(self.sessions.view(now, run_state), hosts),

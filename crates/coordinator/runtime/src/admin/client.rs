@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use spareline_coordinator_core::run_state::Catalog;
 use spareline_net::{Connection, DialError, Network, Purpose};
 use spareline_protocol::{Command, IssuedCommand, LogId, PlanChange, Refusal, RefusalKind};
+use spareline_store::Store;
 use tokio::{
     sync::{Mutex, mpsc},
     time::{Instant, sleep, timeout, timeout_at},
@@ -18,6 +19,7 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 const LEADER_GRACE: Duration = Duration::from_secs(1);
 /// A leader that takes longer than this has probably been replaced.
 const ATTEMPT: Duration = Duration::from_secs(3);
+const STORE_LOOK_MAX: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(50);
 /// Each time that a command is overtaken, another has got through, so this bounds only contention.
 const OVERTAKEN_MAX: u32 = 100;
@@ -145,14 +147,15 @@ impl Client {
             tries_left -= 1;
             match self.issue(&command, None).await {
                 Err(Error::Refused(it)) if it.kind == RefusalKind::Overtaken && tries_left > 0 => {}
-                outcome => return outcome,
+                outcome => return outcome.map(drop),
             }
         }
     }
 
     /// Like [`Self::command`], for a command that counts as given at this place in the log. It is
     /// refused if it has been overtaken since, and takes effect once however often this is called.
-    pub async fn command_as_of(&self, command: Command, seen: LogId) -> Result<(), Error> {
+    /// Returns its own place, as of which a command that follows from it can be given.
+    pub async fn command_as_of(&self, command: Command, seen: LogId) -> Result<LogId, Error> {
         self.issue(&command, Some(seen)).await
     }
 
@@ -160,7 +163,7 @@ impl Client {
     ///
     /// The leader answers a rewind only when hosts have read its target, which may take minutes. So
     /// that command is repeated for as long as there is a leader.
-    async fn issue(&self, command: &Command, seen: Option<LogId>) -> Result<(), Error> {
+    async fn issue(&self, command: &Command, seen: Option<LogId>) -> Result<LogId, Error> {
         let is_rewind = matches!(command, Command::Plan(PlanChange::Rewind { .. }));
         let mut first = None;
         loop {
@@ -183,14 +186,15 @@ impl Client {
                     let doubt = "the command was sent, and may or may not take effect";
                     return Err(Error::Unavailable(format!("{doubt}: {why}")));
                 }
-                outcome => return outcome.map(drop),
+                Ok(Reply::Logged(log_id)) => return Ok(log_id),
+                outcome => return outcome.and(Err(unexpected())),
             }
         }
     }
 
     /// Lets gated coordinators serve with the logs that they have. Returns their addresses.
     pub async fn accept_loss(&self) -> Result<Vec<String>, Error> {
-        let mut replies = self.ask_all(&AdminRequest::AcceptLoss);
+        let mut replies = self.ask_all(&AdminRequest::AcceptLoss(None));
         let deadline = Instant::now() + self.timeout;
         let (mut told, mut errors) = (Vec::new(), Vec::new());
         while let Ok(Some((nth, reply))) = timeout_at(deadline, replies.recv()).await {
@@ -335,7 +339,11 @@ impl Client {
                         connection = endpoint.connection.lock() => connection,
                         () = sender.closed() => return,
                     };
-                    let reply = endpoint.exchange(&mut connection, &run, &request).await;
+                    let mut reply = endpoint.exchange(&mut connection, &run, &request).await;
+                    while let Ok(Reply::Ticket(ticket)) = reply {
+                        let request = AdminRequest::AcceptLoss(Some(ticket));
+                        reply = endpoint.exchange(&mut connection, &run, &request).await;
+                    }
                     let _ = sender.try_send((nth, reply));
                 };
                 let _ = timeout(limit, asking).await;
@@ -354,9 +362,27 @@ impl Endpoint {
         self.exchange(&mut *self.connection.lock().await, run, request).await
     }
 
-    /// Sends a request and reads its reply. The connection is kept only after a complete exchange,
-    /// so a late reply is never taken for that of another request.
+    /// Sends a request and reads its reply. The sender's store is looked at only if the coordinator
+    /// does not know it by its location.
     async fn exchange(
+        &self,
+        kept: &mut Option<Connection>,
+        run: &Addressee,
+        request: &AdminRequest,
+    ) -> Result<Reply, Error> {
+        let reply = self.round_trip(kept, run, request).await;
+        if matches!(&reply, Err(Error::Refused(why)) if why.kind == RefusalKind::OtherRun)
+            && let Some(Ok(store)) = run.store.as_deref().map(Store::open)
+            && let Ok(Ok(stored_runs)) = timeout(STORE_LOOK_MAX, store.runs()).await
+        {
+            return self.round_trip(kept, &Addressee { stored_runs, ..run.clone() }, request).await;
+        }
+        reply
+    }
+
+    /// The connection is kept only after a complete exchange, so a late reply is never taken for
+    /// that of another request.
+    async fn round_trip(
         &self,
         kept: &mut Option<Connection>,
         run: &Addressee,
