@@ -11,3 +11,5 @@ Ids: titan-9.
 **Tests.** `test_a_loader_that_may_mask_is_refused_before_any_batch_is_masked`, and the case `titan/refusal-in-the-middle-of-a-run`.
 
 **Cost.** Such a model with a processor of the user's own needs `normalize_losses_per_group=True` even if it masks nothing. The option then changes no result.
+
+**Attack.** The fix was read by someone else, and its tests fail without it. No further case was built.

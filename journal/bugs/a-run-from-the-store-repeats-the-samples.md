@@ -20,7 +20,7 @@ If the shards or the microbatches differ, the rest of the stream cannot be dealt
 changes. A run that 51cc3b88 began from the store reads as it did. One that a later commit began before this fix resumes, but needs `skip_checks("new-samples")` to go back to its step 0.
 A stream without an exact `state_dict` reads up to its place, as on any host that takes over. A changed batch size hides that the data is the same, and gets only the warning.
 
-**Attack.** Six holes were found, and each has a test in `test_from_store.py` now.
+**Attack.** These holes were found, and each has a test in `test_from_store.py` now.
 
 - A stream with random noise, such as a masking collator's, passed for one that another `--seed` shuffles, and repeated its samples without a word. It warns.
 - So does a batch function, which may ignore the seed.
@@ -28,3 +28,8 @@ A stream without an exact `state_dict` reads up to its place, as on any host tha
 - A run that 51cc3b88 had begun from the store did not read its stream from the beginning when it replayed from its step 0.
 - A short stream was refused because it could not fill a step of the *earlier* run, which the comparison asked of it.
 - Other data with the same first batch was refused with a hint about shuffles. The refusal now names the cause.
+- The refusal's remedy failed in the same folder, where the first batch is already a fact of the run. The hint now asks for a new one.
+
+It held with Hugging Face's and Lightning's trainers, with and without a length and across an epoch's end. With real processes it held after a run with a skipped batch and
+a long absence, through a blackout and a kill of the new run. The earlier versions' runs were stand-ins in the stub, not their own folders. The fix's tests of streams fail without it.
+The changed case still checks the same rates.

@@ -14,3 +14,6 @@ refused when a process starts, and again before the rename. An object store cann
 
 **Cost.** An export has one more file. One that an earlier version has written has no mark, so it must be moved before even its own run exports that step again.
 In an object store, two runs that begin to export one step at the same moment are not kept apart.
+
+**Attack.** A process that was paused just before its save wrote a new draft after a later attempt had finished, and put it in that export's place without the mark.
+A draft that has lost its mark is now never renamed (`test_a_paused_export_does_not_replace_that_of_a_later_attempt`). Both tests fail without their fixes.

@@ -11,3 +11,5 @@ Ids: titan-10.
 **Tests.** `test_a_setting_that_is_not_supported_is_refused_by_name`, and the case `titan/the-other-checkpointer-crashes`.
 
 **Cost.** None.
+
+**Attack.** The fix was read by someone else, and its tests fail without it. No further case was built.

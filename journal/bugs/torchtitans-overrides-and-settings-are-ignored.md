@@ -15,3 +15,5 @@ counts of steps and tokens follow the run, and `DataloaderExhaustedError` ends a
 `test_a_setting_that_is_not_supported_is_refused_by_name`, and three cases in `titan`.
 
 **Cost.** A trainer with such an override must move that code. A container with a step of its own is now refused after the model is built, and not before.
+
+**Attack.** The fix was read by someone else, and its tests fail without it. No further case was built.

@@ -171,7 +171,7 @@ def test_a_stream_that_only_begins_as_the_earlier_one_is_refused_by_name(stub, m
 def test_a_stream_that_cannot_go_on_is_refused_unless_it_may_repeat(stub, monkeypatch):
     read(spareline.Stream(numbers), 2)
     start_from_store(monkeypatch, stub, seed=1)
-    with pytest.raises(spareline.BadInputError, match=r"(?s)would repeat.*dataloader\.seed"):
+    with pytest.raises(spareline.BadInputError, match=r"(?s)repeat.*dataloader\.seed.*new folder"):
         read(spareline.Stream(numbers, microbatches=2), 1)
     spareline.skip_checks("new-samples")
     assert read(spareline.Stream(numbers, microbatches=2), 1) == [[0, 1]]

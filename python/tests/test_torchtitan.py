@@ -139,8 +139,11 @@ def differences(cluster: Cluster, case: str, names: list[str]) -> dict[str, floa
     ],
 )
 def test_without_faults_the_curves_are_those_of_plain_torchtitan(cluster: Cluster, case: str):
-    launch(cluster, case)
+    # A run may begin without a slow group, whose padding the plain job would count as tokens.
+    launch(cluster, case, flags=f"--min-groups {GROUPS}")
     cluster.finish()
+    assert cluster.log() == [list(range(GROUPS))] * titan_script.STEPS
+    assert not cluster.events("fenced")
     names = ["loss_metrics", "grad_norm", "lr/", "n_tokens", "validation_metrics/loss", AUX_LOSS]
     assert all(error < 1e-4 for error in differences(cluster, case, names).values())
     losses = logged(cluster.out / "spareline")[LOSS]
@@ -492,6 +495,28 @@ def test_an_export_replaces_all_of_the_runs_own_and_nothing_else(build, tmp_path
     with pytest.raises(BadInputError, match="step-12, which has another export"):
         export(run=2, steps=20)
     assert files.cat(files.find(files._parent(target))) == before
+
+
+@pytest.mark.parametrize("in_hf", [False, True])
+def test_a_paused_export_does_not_replace_that_of_a_later_attempt(build, tmp_path, in_hf: bool):
+    config = titan_script.recipe(tmp_path, "llama", "none", [])
+    config.checkpointer.last_save_in_hf = in_hf
+    trainer = until_the_first_step(build(config=config))
+    checkpointer, whole = trainer.engine.checkpointer, []
+
+    def files() -> list[Path]:
+        return sorted(tmp_path.glob("checkpoint/export/step-12/**/*"))
+
+    def save_after_a_pause(*arguments, **options) -> None:
+        del checkpointer.save
+        trainer._export.write(12)
+        whole.extend(files())
+        checkpointer.save(*arguments, **options)
+
+    checkpointer.save = save_after_a_pause
+    with pytest.raises(FileNotFoundError, match="a later attempt"):
+        trainer._export.write(12)
+    assert whole and files() == whole
 
 
 def test_a_recipe_without_a_seed_gives_all_groups_the_seed_of_the_run():

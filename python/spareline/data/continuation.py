@@ -68,7 +68,8 @@ def begin_after(earlier: EarlierData, source: Source, points: ResumePoints, own:
         "the stream would repeat the samples of the run that --from-store names, in the same "
         f"order, and cannot go on after them, because {cause}",
         "give the stream's shuffle another seed, such as torchtitan's dataloader.seed, or leave "
-        "out the samples that are used",
+        "out the samples that are used, and begin in a new folder: this run has already noted "
+        "its stream's first batch",
     )
 
 
