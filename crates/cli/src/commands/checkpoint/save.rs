@@ -48,8 +48,11 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let saved = wait(&client, &args, status.step, &spinner).await;
     spinner.finish_and_clear();
     let saved = saved?;
-    if args.durable && has_no_live_host(&status) {
-        confirm_store(&args.cluster, &client.status(Detail::Summary).await?).await?;
+    if args.durable {
+        let after = client.status(Detail::Summary).await?;
+        if has_no_live_host(&status) || after.checkpoints.is_store_unchecked {
+            confirm_store(&args.cluster, &after).await?;
+        }
     }
     writeln!(io::stdout(), "{saved}")?;
     Ok(Exit::Success)

@@ -61,18 +61,16 @@ impl CheckpointManager {
                     self.departures.copying_since = Some(since);
                     continue;
                 }
+                let mut apart_from = |hosts: &[HostId]| {
+                    self.copy_targets.next(now, cluster, &self.inventories, separation, hosts)
+                };
+                // The quorum may keep another leaving host for longer than this one.
+                let is_last = staying.is_empty() && leaving.len() == 1 && !checkpoint.is_durable();
                 let taker = is_anyone_staying
-                    .then(|| {
-                        self.copy_targets.next(
-                            now,
-                            cluster,
-                            &self.inventories,
-                            separation,
-                            &staying,
-                        )
-                    })
+                    .then(|| apart_from(&staying))
                     .flatten()
-                    .filter(|&host| !cluster.is_leaving(host));
+                    .filter(|&host| !cluster.is_leaving(host))
+                    .or_else(|| is_last.then(|| apart_from(&leaving)).flatten());
                 if let Some(host) = taker {
                     allowed -= 1;
                     self.departures.copying_since = Some(since);
@@ -90,6 +88,20 @@ impl CheckpointManager {
                 self.proposals.add(CatalogEntry::Moved { step: checkpoint.step, holders: moved });
             }
         }
+    }
+
+    /// The step of the checkpoint that is being loaded, if `host` may have a shard of it that no
+    /// staying host has. The run has no other state, so even a host that must go waits for this.
+    pub fn load_that_needs(&self, cluster: &ClusterView, host: HostId) -> Option<Step> {
+        let checkpoint = cluster.catalog.get(cluster.loading?)?;
+        let is_needed = |placed: &PlacedShard| {
+            let sources = self.inventories.sources(cluster, &placed.shard);
+            sources.iter().all(|&it| cluster.is_leaving(it))
+                && (sources.contains(&host) || self.expected_back(cluster, placed).contains(&host))
+        };
+        // Downloaded shards are not moved to other hosts, so a held run would never let them go.
+        let may_wait = checkpoint.on_disks || self.is_reading_back(cluster);
+        (may_wait && checkpoint.shards.iter().any(is_needed)).then_some(checkpoint.step)
     }
 
     /// Those of `leavers` whose disks a checkpoint still needs, each with the step of one such

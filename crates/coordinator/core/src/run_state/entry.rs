@@ -190,7 +190,7 @@ pub struct VoteResult {
     pub loss: Option<f32>,
     /// The smallest and the largest norm of one batch's gradient.
     pub batch_norms: Option<(f64, f64)>,
-    /// A hash of the norm and the sum that each rank got for each batch. The state after the last
+    /// A hash of the summary that each rank got for each batch. The state after the last
     /// committed step has no digest, so a replay of that step is compared with this.
     pub fingerprint: Digest,
     /// The sums of this step and of earlier ones that hosts have written since the last entry.
@@ -246,6 +246,9 @@ pub struct Membership {
     pub replacements: Vec<(Slot, Option<HostId>)>,
     /// Drained hosts that may now leave.
     pub dismissed: Vec<HostId>,
+    /// Groups with new processes that have got the same gradient from a batch as older ones.
+    #[serde(default)]
+    pub tried: GroupSet,
 }
 
 /// A consequence of applying an entry. The leader reacts to these, and operators are shown them.
