@@ -11,3 +11,5 @@ Ids: known-24.
 **Tests.** `a_rewind_reaches_its_target_on_the_disks_of_hosts_that_are_forced_out` was an expected failure. The simulator no longer skips its last rewind if a host was forced out.
 
 **Cost.** A forced drain waits during a load, until the shards are copied or the load ends.
+
+**Attack.** The leader lost its power up to half a second after the rewind was given, on 120 seeds with one rank and with two. Once the dismissed hosts had been replaced, every run trained on without a replay.

@@ -11,3 +11,5 @@ Ids: known-19.
 **Tests.** `a_stop_by_signals_saves_although_the_signals_come_apart` was an expected failure.
 
 **Cost.** An older shard that lacks a second copy may get it only in the next job.
+
+**Attack.** With eight other gaps between the signals, and a leader that lost its power up to 24 s after the last, each run saved its last step.
