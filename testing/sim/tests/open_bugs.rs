@@ -7,8 +7,8 @@ mod staging;
 
 use std::time::Duration;
 
-use spareline_coordinator_core::run_state::{Change, Tier};
-use spareline_protocol::{Command, GroupId, NeedsGroup, StoredSumsMode};
+use spareline_coordinator_core::run_state::{Change, HostRecord, Role, Tier};
+use spareline_protocol::{Command, GroupId, NeedsGroup, PlanChange, StoredSumsMode};
 use spareline_sim::{Detail, Determinism, Disk, Fault, Flaw, Node, Rule, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 
@@ -112,7 +112,7 @@ fn a_bad_batch_costs_under_30_s_beside_a_host_that_owes_a_check() {
 #[should_panic(expected = "known-22")]
 fn a_resync_that_ends_just_before_a_restore_prevents_it() {
     let kill = |node| Fault::Crash { node, disk: Disk::Kept, loses_power: false };
-    for (seed, after_ms) in (0..).zip((200..2200).step_by(4)) {
+    for (seed, after_ms) in (0..5000).zip((200..2200).step_by(4).cycle()) {
         let shape = Shape { latency: ms(25), chunk_time: secs(1), ..Shape::plain(2, 1) };
         let mut world = at_step(Shape { chunks_max: 1, coordinators: 1, ..shape }, seed, 8);
         let [first, source] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
@@ -156,38 +156,6 @@ fn the_models_padding_makes_no_group_look_slow() {
     }
 }
 
-fn with_noisy_kernels_and_no_sums() -> Shape {
-    let mut shape = Shape { determinism: Determinism::Never, ..without_spares(2, 1) };
-    (shape.spec.accept_divergence, shape.spec.stored_sums) = (true, StoredSumsMode::Off);
-    shape
-}
-
-#[test]
-#[should_panic(expected = "known-32")]
-fn an_absent_store_is_waited_for_before_a_replay_diverges() {
-    let mut shape = with_noisy_kernels_and_no_sums();
-    (shape.spec.store, shape.spec.checkpoint_every_steps) = (Some("store".into()), 5);
-    let mut world = at_step(shape, 0, 12);
-    world.inflict(Fault::StoreAbsent, FOR_GOOD);
-    world.host_nodes().for_each(|node| world.inflict(crash(node, Disk::Empty), secs(1)));
-    assert!(!commits_within(&mut world, secs(600)), "known-32");
-}
-
-#[test]
-#[should_panic(expected = "known-37")]
-fn a_replay_gets_past_an_outlier_that_its_only_checker_cannot_check() {
-    let mut shape = Shape { has_collectives: true, ..without_spares(2, 1) };
-    (shape.spec.stored_sums, shape.spec.timeouts.step_retry) = (StoredSumsMode::Off, secs(5));
-    let mut world = at_step(shape, 0, 3);
-    world.inflict(crash(holder(&world, "g1r0"), Disk::Kept), secs(8));
-    world.inflict(Fault::BadBatch(GroupId(0), Flaw::Outlier), Duration::ZERO);
-    // The limits forget the outlier over a few hundred steps.
-    train(&mut world, 360);
-    world.inflict(Fault::Nan(holder(&world, "g1r0")), FOR_GOOD);
-    world.host_nodes().for_each(|node| world.inflict(crash(node, Disk::Kept), secs(1)));
-    assert!(!world.run_until(secs(60), has_ended).unwrap(), "known-37");
-}
-
 #[test]
 #[should_panic(expected = "known-39")]
 fn a_rank_that_hangs_in_every_group_costs_minutes_at_most() {
@@ -226,25 +194,6 @@ fn a_new_leader_waits_for_a_live_host_that_is_slow_to_reconnect() {
         train(&mut world, 2);
         assert!(!has_restored(&mut world), "known-46");
     }
-}
-
-#[test]
-#[should_panic(expected = "known-48")]
-fn a_run_that_stops_at_the_step_of_a_diverged_checkpoint_saves_its_weights() {
-    let mut shape = with_noisy_kernels_and_no_sums();
-    shape.spec.store = Some("store".into());
-    let mut world = at_step(shape, 0, 5);
-    for command in [Command::Hold { after: None }, Command::Save] {
-        world.command(command);
-        world.run_for(secs(5)).unwrap();
-    }
-    world.inflict(Fault::StoreDown, secs(300));
-    world.host_nodes().for_each(|node| world.inflict(crash(node, Disk::Empty), secs(1)));
-    world.run_for(secs(320)).unwrap();
-    world.command(Command::Stop);
-    assert_eq!(world.run_until(FOR_GOOD, has_ended), Ok(true));
-    let saved = world.run_state().unwrap().catalog().newest_in(Tier::Store);
-    assert_eq!(saved, Some(world.committed()), "known-48");
 }
 
 #[test]

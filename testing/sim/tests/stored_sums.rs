@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::{Command, Ending, Reduction, Refusal, Step, StoredSumsMode};
-use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
+use spareline_coordinator_core::run_state::{Change, Tier};
+use spareline_protocol::{
+    Command, Ending, GroupId, PlanChange, Reduction, Refusal, Step, StoredSumsMode,
+};
+use spareline_sim::{Detail, Determinism, Disk, Fault, Flaw, Node, Shape, World};
 
 const LIMIT: Duration = Duration::from_secs(200);
 const SECOND: Duration = Duration::from_secs(1);
@@ -35,9 +37,14 @@ fn black_out(world: &mut World, fate: impl Fn(Node) -> (Disk, Duration)) {
     }
 }
 
-/// The hosts that store the sums of rank 0.
-fn holders(world: &World) -> [Node; 2] {
+/// The hosts of rank 0 that store its sums.
+fn writers(world: &World) -> [Node; 2] {
     ["g1r0", "g2r0"].map(|slot| world.holder(slot.parse().unwrap()).unwrap())
+}
+
+/// The same, with the host of the other lane that keeps a copy.
+fn holders(world: &World) -> [Node; 3] {
+    ["g1r0", "g2r0", "g2r1"].map(|slot| world.holder(slot.parse().unwrap()).unwrap())
 }
 
 fn restores(world: &mut World) -> usize {
@@ -60,21 +67,64 @@ fn a_power_loss_right_after_a_commit_costs_no_recomputation() {
 }
 
 #[test]
-fn a_slow_disk_does_not_delay_votes_and_risks_only_the_last_step() {
-    let shape = Shape { sum_sync_time: SECOND / 2, determinism: Determinism::Always, ..shape() };
-    let mut world = trained(shape, 20);
-    // Waiting for the disk would stretch these steps to 31 s.
-    let has_kept_pace = world.run_until(SECOND * 23, |it| it.committed() >= Step(40));
-    assert_eq!(has_kept_pace, Ok(true));
-    black_out(&mut world, |_| (Disk::Kept, SECOND));
-    train(&mut world, 2);
-    assert_eq!((world.counts().loaded_steps, world.counts().replayed_steps), (39, 40));
+fn a_step_commits_only_once_a_slow_disk_has_its_sum() {
+    for sum_sync_time in [SECOND / 2, SECOND * 3, SECOND * 9] {
+        let mut world = trained(Shape { sum_sync_time, ..shape() }, 5);
+        black_out(&mut world, |_| (Disk::Kept, SECOND));
+        train(&mut world, 2);
+        assert_eq!(world.counts().loaded_steps, 5);
+    }
+}
+
+#[test]
+fn disks_that_hang_hold_up_the_run_once_and_are_warned_of() {
+    for (groups, ranks, sum_write_s) in [(4, 2, 1), (1, 1, 1), (1, 2, 1), (2, 1, 3)] {
+        let mut shape = Shape { sum_sync_time: SECOND * 10_000, ..Shape::plain(groups, ranks) };
+        shape.spec.timeouts.sum_write = SECOND * sum_write_s;
+        let mut world = trained(shape, 0);
+        assert_eq!(world.run_for(SECOND * 15), Ok(()));
+        assert!(world.warnings().iter().any(|it| it.contains("waits for the slow disk")));
+        assert_eq!(world.run_until(SECOND * 35, |it| it.committed() >= Step(20)), Ok(true));
+        assert!(world.warnings().iter().any(|it| it.contains("too slow")));
+    }
+}
+
+/// One holder is fast, so the other is still writing the previous step's sum when the fast one fails.
+#[test]
+fn a_commit_waits_for_a_disk_that_is_one_step_behind_if_the_other_is_full() {
+    let mut shape = Shape { sum_sync_time: SECOND / 2, compute_time: SECOND / 100, ..shape() };
+    shape.spec.min_groups = 4;
+    let mut world = trained(shape, 3);
+    let [slow, fast] = writers(&world);
+    world.inflict(Fault::Slow(slow, 8), LIMIT);
+    train(&mut world, 1);
+    world.inflict(Fault::DiskFull(fast), LIMIT);
+    for _ in 0..3 {
+        train(&mut world, 1);
+        assert!(world.run_state().unwrap().stored_sums().get(world.committed()).is_some());
+    }
+}
+
+#[test]
+fn a_blackout_at_any_moment_of_a_step_on_slow_disks_changes_no_weights() {
+    for (groups, ranks, own_exchange) in [(1, 1, false), (1, 2, true), (4, 2, false)] {
+        for delay_ms in (0..4200).step_by(150) {
+            let shape = Shape { own_exchange, sum_sync_time: SECOND * 2, ..shape() };
+            let Shape { spec, .. } = Shape::plain(groups, ranks);
+            let mut world = trained(Shape { spec, ..shape }, 2);
+            assert_eq!(world.run_for(Duration::from_millis(delay_ms)), Ok(()));
+            let committed = world.committed();
+            black_out(&mut world, |_| (Disk::Kept, SECOND));
+            train(&mut world, 2);
+            assert!(world.counts().loaded_steps >= committed.0);
+        }
+    }
 }
 
 #[test]
 fn one_holder_is_enough() {
     let mut world = trained(shape(), 5);
-    let [full, _] = holders(&world);
+    let [full, _] = writers(&world);
     world.inflict(Fault::DiskFull(full), LIMIT);
     train(&mut world, 5);
     black_out(&mut world, |node| (if node == full { Disk::Empty } else { Disk::Kept }, SECOND));
@@ -82,18 +132,41 @@ fn one_holder_is_enough() {
     assert_eq!((restores(&mut world), world.counts().loaded_steps), (1, 10));
 }
 
-/// An open bug: both copies of a stripe are in its own lane.
 #[test]
-#[should_panic(expected = "known-34")]
 fn the_loss_of_one_lanes_disks_leaves_a_copy_of_each_sum() {
-    let mut world = trained(shape(), 10);
-    let slots = ["g0r0", "g1r0", "g2r0", "g3r0"];
-    let lane = slots.map(|slot| world.holder(slot.parse().unwrap()).unwrap());
-    black_out(&mut world, |node| {
-        (if lane.contains(&node) { Disk::Empty } else { Disk::Kept }, SECOND)
-    });
-    let has_resumed = world.run_until(LIMIT, |world| world.committed() >= Step(12));
-    assert_eq!((has_resumed, world.counts().loaded_steps), (Ok(true), 10), "known-34");
+    for (rank, own_exchange) in [(0, false), (1, false), (0, true)] {
+        let mut world = trained(Shape { own_exchange, ..shape() }, 10);
+        let holder = |group| world.holder(format!("g{group}r{rank}").parse().unwrap()).unwrap();
+        let lane = [0, 1, 2, 3].map(holder);
+        black_out(&mut world, |node| {
+            (if lane.contains(&node) { Disk::Empty } else { Disk::Kept }, SECOND)
+        });
+        train(&mut world, 2);
+        assert_eq!(world.counts().loaded_steps, 10);
+    }
+}
+
+/// Each domain of the simulator has machines of its own.
+#[test]
+fn a_lane_on_one_machine_keeps_a_copy_of_each_sum_on_another() {
+    for ranks in [1, 2] {
+        let mut shape = Shape { determinism: Determinism::Never, ..Shape::plain(1, ranks) };
+        shape.spares_per_domain = 1;
+        let mut world = trained(shape, 10);
+        let lost = world.holder("g0r0".parse().unwrap()).unwrap();
+        black_out(&mut world, |it| (if it == lost { Disk::Empty } else { Disk::Kept }, SECOND));
+        train(&mut world, 2);
+        assert_eq!(world.counts().loaded_steps, 10);
+    }
+}
+
+#[test]
+fn a_keeper_that_stops_answering_holds_up_one_step() {
+    let mut world = trained(Shape { spares_per_domain: 1, ..Shape::plain(1, 1) }, 3);
+    let worker = world.holder("g0r0".parse().unwrap()).unwrap();
+    let to = world.host_nodes().filter(|&it| it != worker).collect();
+    world.inflict(Fault::Cut { from: vec![worker], to, is_one_way: false, severs: false }, LIMIT);
+    assert_eq!(world.run_until(SECOND * 23, |it| it.committed() >= Step(23)), Ok(true));
 }
 
 #[test]
@@ -123,15 +196,11 @@ fn late_holders_are_waited_for_at_once_for_the_last_step_or_if_sums_are_synced()
     }
 }
 
-fn changed(world: &World) -> Option<Step> {
-    world.run_state().unwrap().stored_sums().changed()
-}
-
 #[test]
-fn a_last_step_that_comes_out_otherwise_waits_for_its_holders_and_never_stands_silently() {
+fn a_last_step_that_comes_out_otherwise_waits_for_its_holders_and_then_halts_the_run() {
     use Determinism::{Always, Never, Until};
-    // The kernels, the steps, when the holders return and with what; whether the weights change.
-    for (determinism, steps, late_s, disk, has_changed) in [
+    // The kernels, the steps, when the holders return and with what; whether the run halts.
+    for (determinism, steps, late_s, disk, halts) in [
         (Never, 1, 60, Disk::Kept, false),
         (Until(Step(2)), 3, 60, Disk::Kept, false),
         (Never, 1, 150, Disk::Kept, true),
@@ -144,10 +213,30 @@ fn a_last_step_that_comes_out_otherwise_waits_for_its_holders_and_never_stands_s
             true => (disk, SECOND * late_s),
             false => (Disk::Kept, SECOND),
         });
-        train(&mut world, 2);
-        assert_eq!(changed(&world), has_changed.then_some(Step(steps)), "{determinism:?} {late_s}");
+        let is_over = |it: &World| it.committed() > Step(steps) || halt(it).is_some();
+        assert_eq!(world.run_until(LIMIT, is_over), Ok(true));
+        let has_halted = halt(&world).is_some_and(|it| it.contains("gave other gradients"));
+        assert_eq!(has_halted, halts, "{determinism:?} {late_s}");
         assert_eq!(world.counts().loaded_steps, u64::from(late_s == 60));
         assert_eq!(restores(&mut world), 1);
+    }
+}
+
+fn halt(world: &World) -> Option<&str> {
+    let Ending::Failed(Refusal { cause, .. }) = world.run_state()?.ending()? else { return None };
+    Some(cause)
+}
+
+#[test]
+fn a_last_step_without_a_sum_gets_other_weights_only_with_accept_divergence() {
+    for accepts in [false, true] {
+        let mut shape = shape();
+        (shape.spec.stored_sums, shape.spec.accept_divergence) = (StoredSumsMode::Off, accepts);
+        let mut world = trained(shape, 1);
+        black_out(&mut world, |_| (Disk::Kept, SECOND));
+        assert_eq!(world.run_for(SECOND * 30), Ok(()));
+        let changed = world.run_state().unwrap().stored_sums().changed();
+        assert_eq!((halt(&world).is_none(), changed), (accepts, accepts.then_some(Step(1))));
     }
 }
 
@@ -204,7 +293,7 @@ fn a_save_follows_steps_without_a_stored_sum() {
     let mut shape = shape();
     shape.spec.checkpoint_every_steps = 1000;
     let mut world = trained(shape, 3);
-    for node in holders(&world) {
+    for node in writers(&world) {
         world.inflict(Fault::DiskFull(node), SECOND * 4);
     }
     train(&mut world, 4);
@@ -274,7 +363,7 @@ fn the_status_warns_of_sums_that_were_not_written_and_of_those_whose_holders_are
     shape.spec.min_groups = 1;
     let mut world = trained(shape.clone(), 3);
     assert_warns(&world, &[]);
-    holders(&world).into_iter().for_each(|it| world.inflict(Fault::DiskFull(it), SECOND * 3));
+    writers(&world).into_iter().for_each(|it| world.inflict(Fault::DiskFull(it), SECOND * 3));
     train(&mut world, 2);
     assert_warns(&world, &["without a stored sum", "cannot store", "cannot store"]);
     train(&mut world, 4);
@@ -339,4 +428,102 @@ fn a_sum_is_not_given_up_while_its_holders_are_sending_it() {
         train(&mut world, 1);
         assert_eq!(restores(&mut world), 1);
     }
+}
+
+fn accepting_divergence() -> Shape {
+    let mut shape =
+        Shape { spares_per_domain: 0, determinism: Determinism::Never, ..Shape::plain(2, 1) };
+    (shape.spec.accept_divergence, shape.spec.stored_sums) = (true, StoredSumsMode::Off);
+    shape
+}
+
+#[test]
+fn an_absent_store_is_waited_for_before_a_replay_diverges() {
+    // The kernels, and whether the run must wait.
+    for (determinism, waits) in [
+        (Determinism::Never, true),
+        (Determinism::Until(Step(8)), true),
+        (Determinism::Always, false),
+    ] {
+        for fault in [Fault::StoreAbsent, Fault::StoreDown] {
+            let mut shape = Shape { determinism, ..accepting_divergence() };
+            (shape.spec.store, shape.spec.checkpoint_every_steps) = (Some("store".into()), 5);
+            let mut world = trained(shape, 12);
+            let saved = world.run_state().unwrap().catalog().newest_in(Tier::Store).unwrap();
+            world.inflict(fault, SECOND * 600);
+            black_out(&mut world, |_| (Disk::Empty, SECOND));
+            let goes_on = world.run_until(SECOND * 590, |it| it.committed() > Step(12));
+            assert_eq!(goes_on, Ok(!waits), "{determinism:?}");
+            train(&mut world, 2);
+            let run_state = world.run_state().unwrap();
+            assert!(run_state.catalog().divergences().iter().all(|it| it.step > saved));
+        }
+    }
+}
+
+#[test]
+fn a_store_that_an_operator_has_given_up_is_not_waited_for() {
+    let mut shape = accepting_divergence();
+    (shape.spec.store, shape.spec.checkpoint_every_steps) = (Some("store".into()), 5);
+    let mut world = trained(shape, 12);
+    world.inflict(Fault::StoreAbsent, SECOND * 6000);
+    black_out(&mut world, |_| (Disk::Empty, SECOND));
+    assert_eq!(world.run_for(SECOND * 200), Ok(()));
+    world.command(Command::ForgetStore);
+    train(&mut world, 2);
+}
+
+#[test]
+fn a_run_that_stops_at_the_step_of_a_diverged_checkpoint_saves_its_weights() {
+    for (has_store, is_pinned) in [(false, false), (true, false), (false, true)] {
+        let mut shape = accepting_divergence();
+        shape.spec.store = has_store.then(|| "store".into());
+        let mut world = trained(shape, 5);
+        let give = |world: &mut World, command| {
+            world.command(command);
+            assert_eq!(world.run_for(SECOND * 5), Ok(()));
+        };
+        // A checkpoint that has not reached the store is lost with the disks.
+        world.inflict(Fault::StoreDown, SECOND * 30);
+        give(&mut world, Command::Hold { after: None });
+        give(&mut world, Command::Save);
+        let step = world.committed();
+        if is_pinned {
+            give(&mut world, Command::Plan(PlanChange::Pin(step)));
+        }
+        black_out(&mut world, |_| (Disk::Empty, SECOND));
+        assert_eq!(world.run_for(SECOND * 60), Ok(()));
+        let listed =
+            |world: &World| world.run_state().unwrap().catalog().get(step).unwrap().clone();
+        assert_eq!(world.counts().divergences, 1);
+        if is_pinned {
+            give(&mut world, Command::Save);
+            assert!(listed(&world).is_diverged);
+            give(&mut world, Command::Plan(PlanChange::Unpin(step)));
+        }
+        give(&mut world, Command::Stop);
+        assert_eq!(world.run_state().unwrap().ending(), Some(&Ending::Stopped(step)));
+        assert_eq!(
+            (listed(&world).is_restorable(), listed(&world).is_durable()),
+            (true, has_store)
+        );
+    }
+}
+
+#[test]
+fn a_replay_gets_past_an_outlier_that_its_only_checker_cannot_check() {
+    let mut shape = Shape { has_collectives: true, spares_per_domain: 0, ..Shape::plain(2, 1) };
+    (shape.spec.stored_sums, shape.spec.timeouts.step_retry) = (StoredSumsMode::Off, SECOND * 5);
+    let mut world = trained(shape, 3);
+    let checker = |world: &World| world.holder("g1r0".parse().unwrap()).unwrap();
+    let crash = Fault::Crash { node: checker(&world), disk: Disk::Kept, loses_power: false };
+    world.inflict(crash, SECOND * 8);
+    world.inflict(Fault::BadBatch(GroupId(0), Flaw::Outlier), Duration::ZERO);
+    // The limits forget the outlier over a few hundred steps.
+    (0..3).for_each(|_| train(&mut world, 120));
+    world.inflict(Fault::Nan(checker(&world)), SECOND * 10_000);
+    black_out(&mut world, |_| (Disk::Kept, SECOND));
+    assert_eq!(world.run_for(SECOND * 60), Ok(()));
+    assert_eq!(halt(&world), None);
+    assert!(world.counts().replayed_steps > 10);
 }
