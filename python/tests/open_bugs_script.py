@@ -13,7 +13,7 @@ import spareline
 from spareline.gradients.lane import Lane
 
 out, trouble, steps = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])
-is_sharded = trouble in ("local-rank", "secret")
+is_sharded = trouble == "local-rank"
 note, killed = out / f"{os.getpid()}.note", out / "killed"
 is_replacement = killed.exists()
 
@@ -43,8 +43,6 @@ if is_sharded:
 model = Model()
 if is_sharded:
     fully_shard(model, ignored_params={model.unsharded})
-if trouble == "secret":
-    dist.broadcast_object_list([os.urandom(8)])
 if trouble == "flip":
     Lane.all_to_all = flipping(Lane.all_to_all, 1, 27)
 if trouble == "flip-low":

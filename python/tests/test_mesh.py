@@ -158,6 +158,16 @@ def test_collectives_work_before_in_and_after_the_loop_also_for_a_replacement(cl
     assert_identical(torch.load(cluster.out / "final.pt"), saved)
 
 
+@pytest.mark.parametrize("set_up", ["secret", "large"])
+def test_the_drain_of_a_rank_whose_set_up_cannot_be_repeated_ends(cluster: Cluster, set_up: str):
+    options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 1"
+    cluster.launch(options, HERE / "drain_script.py", set_up)
+    cluster.train(groups=2)
+    cluster.command("drain", "--wait", cluster.holder(1, 0))
+    cluster.train(groups=2)
+    assert not cluster.events("restore")
+
+
 def test_groups_that_the_loop_makes_work_after_a_rank_is_replaced(cluster: Cluster):
     options = "--groups 1 --hosts-per-group 2 --spares 1"
     cluster.launch(options, HERE / "late_groups_script.py", cluster.out, "cpu")

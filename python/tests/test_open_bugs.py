@@ -6,7 +6,6 @@ The fix moves its test to the file of its subject. `testing/bugs/` has the other
 
 import ctypes
 import re
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -42,16 +41,6 @@ def ends_with_or_refuses(cluster: Cluster, weight: float) -> None:
         assert "hint:" in cluster.output()
 
 
-@open_bug("gpu-a1")
-def test_a_batch_that_crashes_its_hosts_is_skipped(cluster: Cluster):
-    script = SCRIPT.with_name("fatal_batch_script.py")
-    cluster.launch("--groups 2 --min-groups 1 --spares 2", script, "cpu", "crash")
-    crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731
-    cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
-    if not cluster.skipped():
-        raise BugShows("the batch has ended three hosts")
-
-
 @open_bug("known-38")
 def test_a_forked_worker_does_not_hang_where_proc_has_no_syscall(monkeypatch, tmp_path):
     monkeypatch.setattr("spareline.data.fork_lock.Path", lambda _: tmp_path / "absent")
@@ -69,17 +58,6 @@ def test_a_forked_worker_does_not_hang_where_proc_has_no_syscall(monkeypatch, tm
     try:
         assert next(batches).tolist() == [0, 1, 2, 3]
     except RuntimeError as error:
-        raise BugShows from error
-
-
-@open_bug("known-45")
-def test_the_drain_of_a_rank_whose_set_up_cannot_be_repeated_ends(cluster: Cluster):
-    options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 1"
-    cluster.launch(options, SCRIPT, cluster.out, "secret", "100000")
-    cluster.train(groups=2)
-    try:
-        cluster.command("drain", "--wait", cluster.holder(1, 0), check=False)
-    except subprocess.TimeoutExpired as error:
         raise BugShows from error
 
 
@@ -131,6 +109,16 @@ def test_a_host_may_join_although_the_first_batch_of_a_function_has_become_unrea
 
     if facts() != facts(0):
         raise BugShows("the run would refuse this host for another batch size")
+
+
+@open_bug("gpu-a1")
+def test_a_batch_that_crashes_its_hosts_is_skipped(cluster: Cluster):
+    script = SCRIPT.with_name("fatal_batch_script.py")
+    cluster.launch("--groups 2 --min-groups 1 --spares 2", script, "cpu", "crash")
+    crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731
+    cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
+    if not cluster.skipped():
+        raise BugShows("the batch has ended three hosts")
 
 
 @open_bug("newhosts-b1")

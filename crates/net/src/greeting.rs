@@ -55,6 +55,8 @@ pub enum Purpose {
         domain: u64,
         /// A hash of its machine.
         machine: u64,
+        /// How many hosts its launcher starts on that machine.
+        machine_hosts: u32,
     },
 }
 
@@ -89,11 +91,12 @@ pub(crate) enum Answer {
 
 impl Purpose {
     /// The [`Self::Arrival`] of a host in this domain and on this machine.
-    pub fn arrival(domain: &str, machine: &str) -> Self {
+    pub fn arrival(domain: &str, machine: &str, machine_hosts: u32) -> Self {
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
         Self::Arrival {
             domain: hasher.hash_one(domain),
             machine: hasher.hash_one((domain, machine)),
+            machine_hosts,
         }
     }
 

@@ -1,6 +1,7 @@
 //! `spareline launch`: one machine's hosts of a run whose coordinators are elsewhere.
 
 use std::{
+    collections::BTreeMap,
     env,
     ffi::OsString,
     net::{SocketAddr, ToSocketAddrs},
@@ -99,12 +100,13 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
             status = status_of(&client, args.cluster.addressee(&file)) => status?,
             () = signals.next() => return Ok(Exit::Success),
         };
+        let addresses = Addresses::new(coordinators.clone(), &status);
         let mut script = args.script(coordinators, &status)?;
         script.more.push((variable.into(), launched_at.into()));
         let (hosts, _master_ports) = args.hosts(&script)?;
         eprintln!("logs: {}", script.logs.display());
         let machine = Machine::new(hosts, client.clone(), args.show_stderr);
-        supervise(machine, &client.with_timeout(STATUS_TIMEOUT), signals).await
+        supervise(machine, &client.with_timeout(STATUS_TIMEOUT), addresses, signals).await
     })
 }
 
@@ -142,9 +144,39 @@ async fn first_status(client: &Client) -> Result<Status, Error> {
     }
 }
 
+/// Where the hosts that start next find the coordinators, all of which may move during a job.
+struct Addresses {
+    for_hosts: Vec<String>,
+    /// Each coordinator's address in the latest status.
+    listed: BTreeMap<String, String>,
+}
+
+impl Addresses {
+    fn new(for_hosts: Vec<String>, status: &Status) -> Self {
+        let listed = status.coordinators.iter().map(|it| (it.name.clone(), it.address.clone()));
+        Self { for_hosts, listed: listed.collect() }
+    }
+
+    /// Returns whether a coordinator has moved. The user's own names for the others stay.
+    fn follow(&mut self, status: &Status) -> bool {
+        let mut has_moved = false;
+        for it in status.coordinators.iter().filter(|_| status.current) {
+            let Some(old) = self.listed.get_mut(&it.name).filter(|old| **old != it.address) else {
+                continue;
+            };
+            self.for_hosts.retain(|address| address != old && *address != it.address);
+            self.for_hosts.push(it.address.clone());
+            old.clone_from(&it.address);
+            has_moved = true;
+        }
+        has_moved
+    }
+}
+
 async fn supervise(
     mut machine: Machine,
     client: &Client,
+    mut addresses: Addresses,
     mut signals: StopSignals,
 ) -> anyhow::Result<Exit> {
     let (mut status, mut is_draining, mut has_failed) = (Status::default(), false, false);
@@ -174,6 +206,9 @@ async fn supervise(
             && asked_at > fetched_at
         {
             status = polled;
+        }
+        if addresses.follow(&status) {
+            machine.nodes.iter_mut().for_each(|node| node.set_coordinators(&addresses.for_hosts));
         }
         machine.follow(&status, &exits)?;
         for (index, exit) in exits {
@@ -281,5 +316,28 @@ impl Args {
             hosts.push(host);
         }
         Ok((hosts, ports))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_coordinator::status::{CoordinatorRole, CoordinatorStatus};
+
+    use super::*;
+
+    #[test]
+    fn restarted_hosts_get_the_address_of_a_coordinator_that_has_moved() {
+        let status = |addresses: [&str; 2], current| {
+            let coordinators = ["c0", "c1"].into_iter().zip(addresses).map(|(name, address)| {
+                let role = CoordinatorRole::Follower;
+                CoordinatorStatus { name: name.into(), address: address.into(), role }
+            });
+            Status { current, coordinators: coordinators.collect(), ..Status::default() }
+        };
+        let given = vec!["alias:1".into(), "b:1".into()];
+        let mut addresses = Addresses::new(given, &status(["a:1", "b:1"], true));
+        assert!(!addresses.follow(&status(["a:1", "stale:1"], false)));
+        assert!(addresses.follow(&status(["a:1", "c:1"], true)));
+        assert_eq!(addresses.for_hosts, ["alias:1", "c:1"]);
     }
 }

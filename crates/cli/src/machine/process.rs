@@ -164,6 +164,11 @@ impl Node {
         Ok(true)
     }
 
+    /// Gives the next process of this host other addresses.
+    pub fn set_coordinators(&mut self, addresses: &[String]) {
+        self.command.env("SPARELINE_COORDINATORS", addresses.join(","));
+    }
+
     /// Returns the exit status if the process has just ended. The node stays ended until it is
     /// restarted.
     pub(super) fn reap(&mut self) -> Option<ExitStatus> {

@@ -40,6 +40,36 @@ fn every_coordinator_is_replaced_at_a_new_address_while_the_hosts_train() {
 }
 
 #[test]
+fn a_host_and_a_command_with_the_old_addresses_find_a_leader_that_has_moved() {
+    let mut cluster = Cluster::training();
+    cluster.kill(&["c0"]);
+    fs::remove_dir_all(cluster.path("c0")).unwrap();
+    let old = fs::read_to_string(cluster.path("run.toml")).unwrap();
+    fs::write(cluster.path("run.toml"), old.replace(":7400", ":7500")).unwrap();
+    cluster.start(&["c0"]);
+    // The first coordinator is the first to stand for election.
+    for _ in 0..10 {
+        let leader = cluster.until_whole().coordinator;
+        if leader == "c0" {
+            break;
+        }
+        cluster.kill(&[&leader]);
+        cluster.until("another leads", |status| status.current && status.coordinator != leader);
+        cluster.start(&[&leader]);
+    }
+    // The hosts first met c0 when its disk was empty, and must not hang up on it now that it leads.
+    assert!(!cluster.log_of("c0").contains("a host failed"), "{}", cluster.log_of("c0"));
+
+    cluster.kill(&["h0"]);
+    cluster.until("the host is missed", |status| status.state == State::Reduced);
+    fs::write(cluster.path("run.toml"), old).unwrap();
+    cluster.start(&["h0"]);
+    assert_eq!(cluster.until_whole().coordinator, "c0");
+    cluster.run("hold --wait");
+    cluster.audit();
+}
+
+#[test]
 fn a_majority_with_old_disks_waits_until_the_newer_disk_is_back() {
     let (mut cluster, step) = with_old_disks();
     cluster.start(&["c2"]);

@@ -31,7 +31,8 @@ const TURN_GAP_PER_HOST: Duration = Duration::from_micros(500);
 /// If a batch finds no room at its turn, turns come too fast. So its share of that time doubles, up
 /// to this many times.
 const DOUBLINGS_MAX: u32 = 3;
-const USUAL_HOSTS_PER_MACHINE: u32 = 8;
+/// Room is kept for the missing hosts of a batch for this long after its latest host has come.
+const RESERVATION_LASTS: Duration = Duration::from_secs(300);
 
 /// Decides which hosts may connect. Clones share their counts.
 #[derive(Clone)]
@@ -40,6 +41,7 @@ pub struct ConnectionLimit(Arc<Mutex<State>>);
 struct State {
     uses_relays: bool,
     hosts_per_domain: u32,
+    hosts_per_block: u32,
     links: u64,
     links_max: u64,
     batches: HashMap<u64, Batch>,
@@ -49,9 +51,11 @@ struct State {
 /// The hosts of one domain or, if the run places hosts without regard to domains, of one machine.
 #[derive(Default)]
 struct Batch {
+    size: u64,
     turn: Turn,
     links: u64,
     admitted: u64,
+    admitted_at: Option<Instant>,
     admitted_in_turn: u64,
 }
 
@@ -76,6 +80,7 @@ impl ConnectionLimit {
         Self(Arc::new(Mutex::new(State {
             uses_relays: spec.uses_relays(),
             hosts_per_domain: spec.hosts_per_domain,
+            hosts_per_block: spec.hosts_per_block.unwrap_or(1),
             links: 0,
             links_max: limit - DESCRIPTORS_KEPT.min(limit / 4),
             batches: HashMap::new(),
@@ -91,11 +96,12 @@ impl ConnectionLimit {
             let hint = "if this lasts, raise its limit on open files";
             return Err(Denial::Refused(Refusal::unavailable(cause, hint)));
         }
-        let (size, last_turn) = (state.batch_size(), state.last_turn);
+        let last_turn = state.last_turn;
         let Some(batch) = state.batch(purpose) else { return Ok(()) };
+        let size = batch.size;
         let missed = match batch.turn {
             Turn::Promised(at, _) if now < at => return Err(Denial::Busy(at - now)),
-            _ if batch.has_turn(now) || batch.awaited(size) > 0 => return Ok(()),
+            _ if batch.has_turn(now) || batch.awaited() > 0 => return Ok(()),
             Turn::Promised(_, missed) => DOUBLINGS_MAX.min(missed + 1),
             Turn::None | Turn::Began(_) => 0,
         };
@@ -111,12 +117,13 @@ impl ConnectionLimit {
         verdict
     }
 
-    pub fn admit(&self, purpose: Purpose) -> Ticket {
+    pub fn admit(&self, now: Instant, purpose: Purpose) -> Ticket {
         let mut state = self.0.lock();
         state.links += 1;
         if let Some(batch) = state.batch(purpose) {
             batch.links += 1;
             batch.admitted += 1;
+            batch.admitted_at = Some(now);
             batch.admitted_in_turn += 1;
         }
         Ticket { limit: self.clone(), purpose }
@@ -126,24 +133,24 @@ impl ConnectionLimit {
 impl State {
     /// The batch of a host that must wait for its turn.
     fn batch(&mut self, purpose: Purpose) -> Option<&mut Batch> {
-        let Purpose::Arrival { domain, machine } = purpose else { return None };
+        let Purpose::Arrival { domain, machine, machine_hosts } = purpose else { return None };
         let key = if self.hosts_per_domain > 1 { domain } else { machine };
-        self.uses_relays.then(|| self.batches.entry(key).or_default())
-    }
-
-    fn batch_size(&self) -> u64 {
-        self.hosts_per_domain.max(USUAL_HOSTS_PER_MACHINE).into()
+        let size = machine_hosts.min(ARRIVALS_MAX as u32);
+        let size = size.max(self.hosts_per_domain).max(self.hosts_per_block).into();
+        self.uses_relays
+            .then(|| self.batches.entry(key).or_insert_with(|| Batch { size, ..Batch::default() }))
     }
 
     /// Whether another batch may begin its turn.
     fn has_room(&self, now: Instant) -> bool {
-        let (size, batches) = (self.batch_size(), || self.batches.values());
+        let batches = || self.batches.values();
         let is_arriving =
             |it: &&Batch| it.has_turn(now) && (it.links > 0 || it.admitted_in_turn == 0);
         let arriving = batches().filter(is_arriving);
         let arrivals: u64 =
-            arriving.map(|it| it.links + size.saturating_sub(it.admitted_in_turn)).sum();
-        let awaited: u64 = batches().map(|it| it.awaited(size)).sum();
+            arriving.map(|it| it.links + it.size.saturating_sub(it.admitted_in_turn)).sum();
+        let is_recent = |it: &&Batch| it.admitted_at.is_some_and(|at| now < at + RESERVATION_LASTS);
+        let awaited: u64 = batches().filter(is_recent).map(Batch::awaited).sum();
         // The rest is kept for relays. If their members filled it, none of those could ever leave.
         arrivals < ARRIVALS_MAX && self.links + awaited < self.links_max / 4 * 3
     }
@@ -155,8 +162,8 @@ impl Batch {
     }
 
     /// For how many further hosts the connected ones may be waiting. Those need no turn.
-    fn awaited(&self, size: u64) -> u64 {
-        if self.links > 0 { size.saturating_sub(self.admitted) } else { 0 }
+    fn awaited(&self) -> u64 {
+        if self.links > 0 { self.size.saturating_sub(self.admitted) } else { 0 }
     }
 }
 
@@ -183,12 +190,12 @@ mod tests {
     }
 
     fn arrival(host: u64) -> Purpose {
-        Purpose::Arrival { domain: host / DOMAIN, machine: host / 8 }
+        Purpose::Arrival { domain: host / DOMAIN, machine: host / 8, machine_hosts: 8 }
     }
 
     fn fill(limit: &ConnectionLimit, now: Instant, purpose: fn(u64) -> Purpose) -> Vec<Ticket> {
         let purposes = (0..).map(purpose);
-        purposes.map_while(|it| limit.check(now, it).ok().map(|()| limit.admit(it))).collect()
+        purposes.map_while(|it| limit.check(now, it).ok().map(|()| limit.admit(now, it))).collect()
     }
 
     #[test]
@@ -217,6 +224,28 @@ mod tests {
         assert_eq!(fill(&limit(false, 4000), Instant::now(), arrival).len(), 3000);
     }
 
+    fn limit_without_domains(open_files: u64) -> ConnectionLimit {
+        let spec = RunSpec { hosts_per_group: 2, relays: Some(true), ..RunSpec::default() };
+        ConnectionLimit::new(&spec, Some(open_files))
+    }
+
+    /// A relay keeps the connection with which it has arrived.
+    #[test]
+    fn no_room_is_kept_for_hosts_that_a_small_machine_does_not_have() {
+        let host = |n| Purpose::Arrival { domain: 0, machine: n / 2, machine_hosts: 2 };
+        assert_eq!(fill(&limit_without_domains(256), Instant::now(), host).len(), 144);
+    }
+
+    #[test]
+    fn the_room_for_hosts_that_never_come_is_given_to_others() {
+        let (limit, now) = (limit_without_domains(256), Instant::now());
+        let host = |machine| Purpose::Arrival { domain: 0, machine, machine_hosts: 8 };
+        let open = fill(&limit, now, host);
+        assert_eq!(open.len(), 18);
+        assert!(limit.check(now + RESERVATION_LASTS / 2, host(18)).is_err());
+        assert_eq!(limit.check(now + RESERVATION_LASTS, host(18)), Ok(()));
+    }
+
     /// Hosts leave once their domain is whole, but for one that has become a relay.
     #[test]
     fn far_more_hosts_than_descriptors_get_through_in_any_order() {
@@ -234,7 +263,7 @@ mod tests {
                 match limit.check(now, arrival(host)) {
                     Ok(()) => {
                         let domain = open.entry(host / DOMAIN).or_default();
-                        domain.push(limit.admit(arrival(host)));
+                        domain.push(limit.admit(now, arrival(host)));
                         if domain.len() as u64 == DOMAIN {
                             domain.truncate(1);
                         }

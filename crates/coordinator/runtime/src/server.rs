@@ -144,7 +144,7 @@ async fn accept(
         let (connection, inbox) = (listener.accept().await, inbox.clone());
         match connection.purpose {
             purpose @ (Purpose::Control | Purpose::Arrival { .. }) => {
-                let ticket = limit.admit(purpose);
+                let ticket = limit.admit(Instant::now(), purpose);
                 tokio::spawn(links::serve(id, connection, inbox, writers.clone(), ticket));
             }
             Purpose::Raft => drop(tokio::spawn(peers.clone().serve(connection, inbox))),

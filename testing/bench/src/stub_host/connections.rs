@@ -191,7 +191,8 @@ impl Connections {
 
 impl Context {
     async fn keep_open(self, route: Route, address: String, purpose: Purpose) {
-        let (mut redial, stats) = (Redial::default(), &self.pool_config.stats);
+        let is_newcomer = matches!(purpose, Purpose::Arrival { .. });
+        let (mut redial, stats) = (Redial::new(is_newcomer), &self.pool_config.stats);
         loop {
             match self.connect(&address, purpose).await {
                 Ok((sender, receiver)) => {

@@ -75,7 +75,7 @@ pub fn start(host_config: HostConfig, pool_config: &PoolConfig) -> Result<Runnin
     let listener = network.listen(listen, Role::Host, |_| Ok(()))?;
     let (me, address) = (Incarnation(rand::random()), listener.local_address());
     let peer = Peer { incarnation: me, address, trainer_port: 0 };
-    let arrival = Purpose::arrival(&domain, &machine);
+    let arrival = Purpose::arrival(&domain, &machine, machine_hosts);
     let identity = Identity {
         machine,
         machine_hosts,

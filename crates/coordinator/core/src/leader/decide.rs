@@ -190,6 +190,7 @@ impl Leader {
                 membership.participants.remove(group);
             }
         }
+        self.scheduler(view, &[]).hand_over_in_a_pause(&self.unreplaced, &mut membership);
 
         let vote_result = VoteResult {
             generation: run_state.generation(),
@@ -206,7 +207,11 @@ impl Leader {
         Entry::Commit { vote_result, membership }
     }
 
-    fn scheduler<'a>(&'a self, view: View<'a>, suspicions: &'a [Suspicion]) -> Scheduler<'a> {
+    pub(super) fn scheduler<'a>(
+        &'a self,
+        view: View<'a>,
+        suspicions: &'a [Suspicion],
+    ) -> Scheduler<'a> {
         Scheduler {
             view,
             suspicions,

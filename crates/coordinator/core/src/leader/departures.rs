@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use spareline_protocol::{HostId, Now, Refusal, Timeouts};
+use spareline_protocol::{HostId, NeedsGroup, Now, Refusal, Timeouts};
 
 use super::{Leader, Presence, leavers::DiskUse};
 use crate::run_state::{Role, RunState};
@@ -120,6 +120,17 @@ impl Leader {
     ) -> Result<(), Refusal> {
         let now = self.now();
         let view = self.sessions.view(now, run_state);
+        let record = run_state.assignments().host(host);
+        if run_state.spec().groups == 1
+            && record.slot().is_some()
+            && view.is_alive(host)
+            && view.needs_group(host) != NeedsGroup::ToCompute
+        {
+            return Err(Refusal::new(
+                format!("no spare can take over from {} while the only group trains", record.name),
+                "run `spareline stop --wait` and start the job without that host, or add a group",
+            ));
+        }
         if !view.is_dismissed(host) {
             return Ok(());
         }

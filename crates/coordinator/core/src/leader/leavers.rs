@@ -8,7 +8,7 @@ use std::{
 use spareline_protocol::{HostId, Now, Step};
 
 use super::View;
-use crate::run_state::RunState;
+use crate::run_state::{HostRecord, RunState};
 
 const LOSS_SHOWN_FOR: Duration = Duration::from_secs(300);
 const WARNINGS_MAX: usize = 8;
@@ -87,4 +87,26 @@ impl Leavers {
         });
         unfinished.take(WARNINGS_MAX).chain(waiting.take(WARNINGS_MAX)).collect()
     }
+}
+
+/// Whether a quorum of groups has only live hosts that want to stay.
+pub(super) fn has_quorum_of_stayers(view: View) -> bool {
+    let (spec, assignments) = (view.run_state.spec(), view.run_state.assignments());
+    let stays = |host| view.is_alive(host) && !view.is_leaving(host);
+    let is_whole =
+        |&group: &_| spec.members(group).all(|it| assignments.holder(it).is_some_and(stays));
+    spec.group_ids().filter(is_whole).count() >= view.quorum()
+}
+
+/// Names the drained hosts that keep their slots because the run cannot train without them.
+pub(super) fn quorum_warnings(view: View) -> Vec<String> {
+    let assignments = view.run_state.assignments();
+    let is_unreplaced = |slot| !assignments.replacements().contains_key(&slot);
+    let drained =
+        assignments.hosts().filter(|(_, it)| it.draining && it.slot().is_some_and(is_unreplaced));
+    let warning = |(_, it): (_, &HostRecord)| {
+        format!("{} stays because the quorum needs its group; start another host", it.name)
+    };
+    let warnings: Vec<_> = drained.take(WARNINGS_MAX).map(warning).collect();
+    if warnings.is_empty() || has_quorum_of_stayers(view) { Vec::new() } else { warnings }
 }

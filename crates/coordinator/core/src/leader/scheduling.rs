@@ -3,20 +3,23 @@
 use std::{cell::LazyCell, collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{
-    GroupSet, HostId, HostPhase, NeedsGroup, PlacementHint, Rank, Slot, Timeouts,
+    Blocker, GroupSet, HostId, HostPhase, NeedsGroup, PlacementHint, Rank, Slot, Timeouts,
 };
 
 use super::{
     Presence, View,
     copies::Copies,
     detector::{Severity, Suspicion, is_busy},
-    leavers::Leavers,
+    leavers::{Leavers, has_quorum_of_stayers},
     response::replacement_timeout,
 };
 use crate::{
     placement::{FAILURES_TOLERATED_MAX, Health, Move, Occupancy, Occupant, Spare},
     run_state::{Cause, Handover, HostRecord, Membership, Phase, Role},
 };
+
+/// A replacement that is blocked in its set-up for this long has found no record to repeat it from.
+const RECORD_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// Fills the slots of the groups that are not participating, and chooses replacements for the hosts
 /// of those that are.
@@ -209,11 +212,79 @@ impl Scheduler<'_> {
             let mut lane = working.filter_map(|group| assignments.holder(Slot { group, rank }));
             lane.all(|host| view.has_copy(host))
         };
+        // No group works during a pause, but the run may need this one to go on. One host goes at a
+        // time, because all would count on the same spare.
+        let has_quorum = !view.is_paused() || has_quorum_of_stayers(view);
+        let mut has_taken_spare = false;
+        let mut can_do_without = |host, slot| {
+            let is_replaceable =
+                || !has_taken_spare && !self.successors(occupancy, slot).is_empty();
+            let is_needless = has_quorum || self.must_go(host);
+            let takes_spare = !is_needless && is_replaceable();
+            has_taken_spare |= takes_spare;
+            is_needless || takes_spare
+        };
         membership.dismissed.extend(leavers.iter().copied().filter(|&host| {
-            !assignments.host(host).slot().is_some_and(|slot| self.is_working(slot))
+            let slot = assignments.host(host).slot();
+            slot.is_none_or(|slot| !self.is_working(slot) && can_do_without(host, slot))
                 && view.copy(host).is_none_or(has_caught_up)
                 && copies.release(host, None)
         }));
+    }
+
+    /// Whether a leaving host is gone, or will be whatever the run needs.
+    fn must_go(&self, host: HostId) -> bool {
+        let view = self.view;
+        view.run_state.assignments().host(host).is_forced_out
+            || view.session(host).report.leaving
+            || view.presence(host) == Presence::Closed && !self.expects_returns
+    }
+
+    /// The moves that would make this slot's group whole again if its holder were gone.
+    fn successors(&self, occupancy: &Occupancy, slot: Slot) -> Vec<Move> {
+        let mut occupancy = occupancy.clone();
+        occupancy.training = self.view.run_state.spec().group_ids().collect::<GroupSet>();
+        occupancy.training.remove(slot.group);
+        occupancy.fail(slot);
+        occupancy.fill()
+    }
+
+    /// Takes out the group of a leaving host whose successor cannot prepare while that group trains.
+    /// At the quorum the run then pauses until the successor has the state from another group.
+    pub fn hand_over_in_a_pause(&self, unreplaced: &GroupSet, membership: &mut Membership) {
+        let (view, assignments) = (self.view, self.view.run_state.assignments());
+        if membership.participants.len() < 2 || !membership.moves.is_empty() {
+            return;
+        }
+        let is_leaving = |slot| assignments.holder(slot).is_some_and(|it| view.is_leaving(it));
+        let is_stuck = |&(&slot, &host): &(&Slot, &HostId)| {
+            let activity = view.activity(host);
+            is_leaving(slot)
+                && self.is_working(slot)
+                && (activity.phase, activity.waits_for)
+                    == (HostPhase::Init, Some(Blocker::Collective))
+                && activity.blocked > RECORD_WAIT_MAX
+        };
+        if let Some((slot, _)) = assignments.replacements().iter().find(is_stuck) {
+            return membership.participants.remove(slot.group);
+        }
+        let groups = unreplaced.iter().filter(|&it| membership.participants.contains(it));
+        let mut slots = groups.flat_map(|it| view.run_state.spec().members(it));
+        let needs_group = |it| view.needs_group(it) != NeedsGroup::ToCompute;
+        let occupancy = LazyCell::new(|| {
+            let mut occupancy = self.occupancy(&Copies::of(view));
+            occupancy.spares.retain(|spare| !view.is_leaving(spare.host));
+            occupancy
+        });
+        let moves = slots.find_map(|slot| {
+            assignments.holder(slot).filter(|&it| view.is_leaving(it) && needs_group(it))?;
+            Some(occupancy.replacements(slot)).filter(|moves| !moves.is_empty())
+        });
+        drop(slots);
+        for Move { host, slot } in moves.into_iter().flatten() {
+            membership.participants.remove(slot.group);
+            membership.replacements.push((slot, Some(host)));
+        }
     }
 
     /// Whether the lane can do without this host's state. If not, the host keeps its slot, because
@@ -336,7 +407,7 @@ mod tests {
             leavers::DiskUse,
             testing::{Cluster, NOW, ms},
         },
-        run_state::Cause,
+        run_state::{Cause, Entry},
     };
 
     /// It could otherwise be a spare and a failed holder at once, and two such hosts would displace
@@ -355,6 +426,30 @@ mod tests {
             expects_returns: false,
         };
         assert_eq!(scheduler.health(host, cluster.slot(host), ms(1000)), Health::Healthy);
+    }
+
+    fn dismissed(cluster: &Cluster) -> Vec<HostId> {
+        let mut membership = Membership::of(&cluster.run_state);
+        let view = cluster.leader.view(NOW, &cluster.run_state);
+        cluster.leader.scheduler(view, &[]).schedule(&mut membership);
+        membership.dismissed
+    }
+
+    /// Nothing would start it again, so the run would stay below its quorum.
+    #[test]
+    fn a_pause_lets_a_drained_host_go_only_if_a_quorum_is_left_without_it() {
+        for (lost, goes) in [(&["g7r0"][..], true), (&["g6r0", "g7r0"], false)] {
+            let mut cluster = Cluster::new();
+            let (host, name) = (cluster.host("g0r0"), "h0 stays because the quorum needs");
+            cluster.append(Entry::Drain(host));
+            cluster.evict(&[5, 6, 7], None);
+            lost.iter().for_each(|slot| cluster.session(slot).closed = true);
+            assert_eq!(dismissed(&cluster) == [host], goes);
+            let warnings = cluster.leader.warnings(NOW, &cluster.run_state);
+            assert_eq!(warnings.iter().any(|it| it.starts_with(name)), !goes);
+            cluster.append(Entry::ForceOut(host));
+            assert_eq!(dismissed(&cluster), [host]);
+        }
     }
 
     /// This bug is open. The host waits for its own restart, and so keeps the slot from a spare.

@@ -157,6 +157,7 @@ impl Coordinator {
         if let Some((leader, _)) = self.leading() {
             leader.note_time(now);
         }
+        let had_run = self.replica.run().is_some();
         match event {
             Event::Wake => self.wake(now),
             Event::Up(link, up) => self.on_up(now, link, up),
@@ -180,7 +181,7 @@ impl Coordinator {
             },
             Event::Addresses(addresses) => {
                 self.config.addresses = addresses;
-                self.effects.extend(self.announcement().map(Effect::Broadcast));
+                self.effects.extend(self.greeting().map(Effect::Broadcast));
             }
             Event::CommitEvidence(evidence) => self.replica.note_evidence(evidence),
             Event::Recorded { revision } => {
@@ -192,6 +193,10 @@ impl Coordinator {
             Event::AcceptLoss => _ = self.replica.accept_loss(),
         }
         self.settle(now);
+        // Hosts that met it without a run dial it again now, and not when it first leads.
+        if !had_run {
+            self.effects.extend(self.greeting().map(Effect::Broadcast));
+        }
         std::mem::take(&mut self.effects)
     }
 
@@ -203,6 +208,12 @@ impl Coordinator {
         let leadership =
             self.leadership.as_ref().filter(|leadership| leadership.leader.is_some())?;
         Some(Down::NewLeader { term: leadership.term, coordinators: self.config.addresses.clone() })
+    }
+
+    /// What tells a host where the coordinators are.
+    fn greeting(&self) -> Option<Down> {
+        let addresses = || Down::Coordinators(self.config.addresses.clone());
+        self.announcement().or_else(|| self.replica.run().map(|_| addresses()))
     }
 
     fn wake(&mut self, now: Now) {
@@ -241,9 +252,7 @@ impl Coordinator {
                 self.note_last_seen(now, &last_seen);
                 self.note_term(now, last_seen.term);
                 if self.links.hear(now, link, last_seen.name) {
-                    self.effects.extend(
-                        self.announcement().map(|announcement| Effect::Down(link, announcement)),
-                    );
+                    self.effects.extend(self.greeting().map(|it| Effect::Down(link, it)));
                 }
             }
             Up::Leaderless(lasts) => self.links.note_leaderless(now, link, lasts),

@@ -1,6 +1,10 @@
 //! The client of the admin protocol.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use spareline_coordinator_core::run_state::Catalog;
 use spareline_net::{Connection, DialError, Network, Purpose};
@@ -12,7 +16,7 @@ use tokio::{
 };
 
 use super::messages::{Addressee, AdminRequest, Reply, Span};
-use crate::status::{Detail, Status};
+use crate::status::{CoordinatorStatus, Detail, Status};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// How long to wait for the leader's answer once a follower has answered.
@@ -39,6 +43,8 @@ pub enum Error {
 #[derive(Clone)]
 pub struct Client {
     endpoints: Vec<Arc<Endpoint>>,
+    /// By name, the coordinators that the run lists at other addresses than those given.
+    moved: Arc<parking_lot::Mutex<BTreeMap<String, Arc<Endpoint>>>>,
     timeout: Duration,
     run: Addressee,
     /// The ID of the run that most of the coordinators have last been found to have.
@@ -51,6 +57,8 @@ struct Endpoint {
     network: Network,
     purpose: Purpose,
     connection: Mutex<Option<Connection>>,
+    /// The coordinator that has answered the latest request.
+    reaches: parking_lot::Mutex<Option<String>>,
 }
 
 impl Client {
@@ -65,14 +73,10 @@ impl Client {
     }
 
     fn for_purpose(addresses: Vec<String>, network: Network, purpose: Purpose) -> Self {
-        let endpoint = |address| Endpoint {
-            address,
-            network: network.clone(),
-            purpose,
-            connection: None.into(),
-        };
+        let endpoint = |address| Endpoint::new(address, network.clone(), purpose);
         Self {
-            endpoints: addresses.into_iter().map(endpoint).map(Arc::new).collect(),
+            endpoints: addresses.into_iter().map(endpoint).collect(),
+            moved: Arc::default(),
             timeout: TIMEOUT,
             run: Addressee::default(),
             agreed: Arc::default(),
@@ -119,9 +123,7 @@ impl Client {
     pub async fn known_log(&self) -> Result<Vec<Span>, Error> {
         let deadline = Instant::now() + self.timeout;
         let (best, _) = self.best_status(Detail::Summary, deadline).await?;
-        match timeout_at(deadline, self.endpoints[best].ask(&self.run, &AdminRequest::KnownLog))
-            .await
-        {
+        match timeout_at(deadline, best.ask(&self.run, &AdminRequest::KnownLog)).await {
             Ok(Ok(Reply::Log(spans))) => Ok(spans),
             Ok(Ok(_)) => Err(unexpected()),
             Ok(Err(error)) => Err(error),
@@ -194,7 +196,7 @@ impl Client {
 
     /// Lets gated coordinators serve with the logs that they have. Returns their addresses.
     pub async fn accept_loss(&self) -> Result<Vec<String>, Error> {
-        let mut replies = self.ask_all(&AdminRequest::AcceptLoss(None));
+        let mut replies = self.ask_all(&self.endpoints, &AdminRequest::AcceptLoss(None));
         let deadline = Instant::now() + self.timeout;
         let (mut told, mut errors) = (Vec::new(), Vec::new());
         while let Ok(Some((nth, reply))) = timeout_at(deadline, replies.recv()).await {
@@ -211,19 +213,69 @@ impl Client {
         Ok(self.find_status(detail, Instant::now() + self.timeout, true).await?.1)
     }
 
-    async fn best_status(&self, detail: Detail, until: Instant) -> Result<(usize, Status), Error> {
+    async fn best_status(
+        &self,
+        detail: Detail,
+        until: Instant,
+    ) -> Result<(Arc<Endpoint>, Status), Error> {
         self.find_status(detail, until, false).await
     }
 
-    /// Another run's coordinator may have a dead one's address. So a leader is believed only if most
-    /// addresses answer for its run, as they must if it leads them.
+    /// Asks again if the answers name a new address, because the leader may be there.
     async fn find_status(
         &self,
         detail: Detail,
         deadline: Instant,
         needs_majority: bool,
-    ) -> Result<(usize, Status), Error> {
-        let mut replies = self.ask_all(&AdminRequest::Status(detail));
+    ) -> Result<(Arc<Endpoint>, Status), Error> {
+        let found = self.ask_for_status(detail, deadline, needs_majority).await?;
+        let is_ours = found.1.run_id.is_some() && found.1.run_id == *self.agreed.lock().await;
+        if is_ours && self.learn_addresses(&found.1) && !found.1.current {
+            return Ok(self
+                .ask_for_status(detail, deadline, needs_majority)
+                .await
+                .unwrap_or(found));
+        }
+        Ok(found)
+    }
+
+    /// Returns whether any address is new.
+    fn learn_addresses(&self, status: &Status) -> bool {
+        let (mut moved, mut is_new) = (self.moved.lock(), false);
+        for CoordinatorStatus { name, address, .. } in &status.coordinators {
+            if self.endpoints.iter().any(|it| it.address == *address) {
+                moved.remove(name);
+            } else if moved.get(name).is_none_or(|it| it.address != *address) {
+                let Endpoint { network, purpose, .. } = &*self.endpoints[0];
+                moved.insert(
+                    name.clone(),
+                    Endpoint::new(address.clone(), network.clone(), *purpose),
+                );
+                is_new = true;
+            }
+        }
+        is_new
+    }
+
+    /// The user and the run may know one coordinator by different addresses. It is asked only once.
+    fn all_endpoints(&self) -> Vec<Arc<Endpoint>> {
+        let is_reached =
+            |name| self.endpoints.iter().any(|it| it.reaches.lock().as_ref() == Some(name));
+        let moved = self.moved.lock();
+        let unreached = moved.iter().filter(|(name, _)| !is_reached(name)).map(|(_, it)| it);
+        self.endpoints.iter().chain(unreached).cloned().collect()
+    }
+
+    /// Another run's coordinator may have a dead one's address. So a leader is believed only if most
+    /// addresses answer for its run, as they must if it leads them.
+    async fn ask_for_status(
+        &self,
+        detail: Detail,
+        deadline: Instant,
+        needs_majority: bool,
+    ) -> Result<(Arc<Endpoint>, Status), Error> {
+        let endpoints = self.all_endpoints();
+        let mut replies = self.ask_all(&endpoints, &AdminRequest::Status(detail));
         let known = self.run.id.clone().or(self.agreed.lock().await.clone());
         let count = |all: &[(usize, Arc<Status>)], one: &Status| {
             all.iter().filter(|(_, it)| it.run_id == one.run_id).count()
@@ -241,7 +293,7 @@ impl Client {
             if let Some(at) = all.iter().position(|(_, it)| it.current && is_ours(&all, it)) {
                 let (nth, status) = all.swap_remove(at);
                 self.agreed.lock().await.clone_from(&status.run_id);
-                return Ok((nth, Arc::unwrap_or_clone(status)));
+                return Ok((endpoints[nth].clone(), Arc::unwrap_or_clone(status)));
             } else if all.iter().any(|(_, it)| it.current) {
                 until = deadline;
             } else if !all.is_empty() {
@@ -253,10 +305,13 @@ impl Client {
         let is_uncontested = |it: &Status| !needs_majority && !it.current && runs.len() <= 1;
         let usable = all.iter().filter(|(_, it)| is_ours(&all, it) || is_uncontested(it));
         if let Some((nth, status)) = usable.max_by_key(|(_, status)| status.index) {
-            return Ok((*nth, Status::clone(status)));
+            if is_ours(&all, status) {
+                self.agreed.lock().await.clone_from(&status.run_id);
+            }
+            return Ok((endpoints[*nth].clone(), Status::clone(status)));
         }
         errors.extend(all.iter().map(|(nth, _)| {
-            let address = &self.endpoints[*nth].address;
+            let address = &endpoints[*nth].address;
             Error::Unavailable(format!(
                 "{address}: most of the given coordinators are down, or another run is there"
             ))
@@ -290,7 +345,7 @@ impl Client {
                 Ok((leader, status)) if status.current => {
                     let until = deadline.min(Instant::now() + ATTEMPT);
                     let (run, request) = request(&status);
-                    match timeout_at(until, self.endpoints[leader].ask(&run, &request)).await {
+                    match timeout_at(until, leader.ask(&run, &request)).await {
                         Ok(Ok(Reply::NotLeader)) => "the leader has just changed".into(),
                         Ok(Err(Error::Unavailable(why))) => why,
                         Ok(outcome) => return outcome,
@@ -312,7 +367,7 @@ impl Client {
     pub(super) async fn ask_each(&self, request: &AdminRequest) -> Vec<Result<Reply, Error>> {
         let mut all: Vec<_> =
             self.endpoints.iter().map(|endpoint| Err(endpoint.silence())).collect();
-        let mut replies = self.ask_all(request);
+        let mut replies = self.ask_all(&self.endpoints, request);
         while let Some((nth, reply)) = replies.recv().await {
             all[nth] = reply;
         }
@@ -326,9 +381,13 @@ impl Client {
             .unwrap_or_else(|_| Err(endpoint.silence()))
     }
 
-    fn ask_all(&self, request: &AdminRequest) -> mpsc::Receiver<(usize, Result<Reply, Error>)> {
-        let (sender, replies) = mpsc::channel(self.endpoints.len().max(1));
-        for (nth, endpoint) in self.endpoints.iter().cloned().enumerate() {
+    fn ask_all(
+        &self,
+        endpoints: &[Arc<Endpoint>],
+        request: &AdminRequest,
+    ) -> mpsc::Receiver<(usize, Result<Reply, Error>)> {
+        let (sender, replies) = mpsc::channel(endpoints.len().max(1));
+        for (nth, endpoint) in endpoints.iter().cloned().enumerate() {
             let (sender, request, limit) = (sender.clone(), request.clone(), self.timeout);
             let run = self.run.clone();
             // A request that has been sent is awaited even if the caller has gone, so that its
@@ -344,9 +403,12 @@ impl Client {
                         let request = AdminRequest::AcceptLoss(Some(ticket));
                         reply = endpoint.exchange(&mut connection, &run, &request).await;
                     }
+                    *endpoint.reaches.lock() = connection.as_ref().map(|it| it.peer_name.clone());
                     let _ = sender.try_send((nth, reply));
                 };
-                let _ = timeout(limit, asking).await;
+                if timeout(limit, asking).await.is_err() {
+                    endpoint.reaches.lock().take();
+                }
             });
         }
         replies
@@ -354,6 +416,10 @@ impl Client {
 }
 
 impl Endpoint {
+    fn new(address: String, network: Network, purpose: Purpose) -> Arc<Self> {
+        Arc::new(Self { address, network, purpose, connection: None.into(), reaches: None.into() })
+    }
+
     fn silence(&self) -> Error {
         Error::Unavailable(format!("{}: no answer", self.address))
     }

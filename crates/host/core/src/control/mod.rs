@@ -89,7 +89,7 @@ impl ControlPlane {
                 self.relay.broadcast(|| Down::All(notice.clone()), out);
                 notice
             }
-            Down::NewLeader { .. } | Down::Heartbeat { .. } => return None,
+            Down::NewLeader { .. } | Down::Heartbeat { .. } | Down::Coordinators(_) => return None,
         };
         self.client.accept(now, &notice).then_some(notice)
     }

@@ -112,7 +112,7 @@ impl Runtime {
         } = options;
         tracing::info!(name, domain, %address, "looking for the leader");
         let machine_hosts = machine_hosts.map_or(1, u32::from);
-        let arrival = Purpose::arrival(&domain, &machine);
+        let arrival = Purpose::arrival(&domain, &machine, machine_hosts);
         let identity = Identity {
             name,
             domain,

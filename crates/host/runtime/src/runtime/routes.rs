@@ -191,6 +191,7 @@ impl Routes {
                     context: self.context.clone(),
                     route,
                     serial: self.serials,
+                    is_newcomer: purpose == self.arrival && self.relay.is_none(),
                     remembered: self.remembered,
                     other_runs: self.other_runs.clone(),
                 };
@@ -207,13 +208,14 @@ struct DialTask {
     context: Context,
     route: Route,
     serial: u64,
+    is_newcomer: bool,
     remembered: Option<RunId>,
     other_runs: Arc<OtherRuns>,
 }
 
 impl DialTask {
     async fn keep_open(self, address: String, purpose: Purpose) {
-        let mut redial = Redial::default();
+        let mut redial = Redial::new(self.is_newcomer);
         let mut has_warned = false;
         loop {
             match self.dial(&address, purpose).await {
@@ -273,7 +275,8 @@ impl DialTask {
                 () = self.other_runs.found.notified(), if is_in_doubt => break,
             };
             let Ok(down) = down else { break };
-            if matches!(down, Down::NewLeader { .. }) && (is_in_doubt || self.shuns(peer_run)) {
+            let has_run = matches!(down, Down::NewLeader { .. } | Down::Coordinators(_));
+            if has_run && (is_in_doubt || self.shuns(peer_run)) {
                 break;
             }
             self.tell(RouteEvent::Down(down)).await;

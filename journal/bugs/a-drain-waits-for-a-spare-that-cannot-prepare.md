@@ -1,0 +1,14 @@
+# A drain waits for a spare that cannot prepare
+
+Ids: known-45.
+
+**How it showed.** `drain --wait` never returned for a rank that broadcasts a random value in its set-up. Nor did it for a rank with a set-up of over 128 MiB, if the quorum needed its group.
+
+**Cause.** Such a spare can get ready only together with the group. The leader did not notice the first kind, and never took a group out of a run at its quorum.
+
+**Fix.** If the spare of a leaving host has been blocked in its set-up for 5 s, or is known to need its group, the next commit takes the group out and the spare gets the slot.
+In a run of one group no other group has the state, so the drain is refused if the rank is known to need its group.
+
+**Tests.** `test_the_drain_of_a_rank_whose_set_up_cannot_be_repeated_ends`, with both kinds.
+
+**Cost.** A run at its quorum pauses until the group is back, as it did when the operator killed the host.

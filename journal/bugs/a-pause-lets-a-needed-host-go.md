@@ -1,0 +1,14 @@
+# A pause lets a drained host go that the quorum needs
+
+Ids: CONTROL-11.
+
+**How it showed.** A host was drained in a run at its quorum and without a spare, so it stayed. When another host restarted, the drained one exited 0, and the run stayed paused.
+
+**Cause.** Only a commit asked whether the quorum needs a group. In a pause or a hold no group works, so the scheduler dismissed every drained host.
+
+**Fix.** While no group works, a drained host gives up its slot only if a quorum of groups is whole without drained hosts, or if placement has a successor for it.
+A host that is forced out, has had a SIGTERM or has exited still goes. The status names each host that stays for the quorum.
+
+**Tests.** `a_pause_lets_a_drained_host_go_only_if_a_quorum_is_left_without_it`, and the case `control/drain-at-the-quorum`.
+
+**Cost.** Emptying a paused or held run by draining its hosts needs `--force`, or `stop`.
