@@ -12,3 +12,7 @@ the value that its factory gives, if that is a built-in type or a function of co
 **Tests.** In `test_state.py`: `ContainersThatOnStepMakes`, `ObjectThatBeginsADefaultdictAnew` and `test_a_factory_that_cannot_be_saved_must_exist_before_the_run`.
 
 **Cost.** Each reading of `state` walks through its containers once more.
+
+**Attack.** Nested factories, an `OrderedDict`'s order and a named tuple held. A dict with its own `__getitem__` came back as a plain one and trained other weights, and is now refused.
+A `torch.Size`, a result of `topk` and a named tuple that is known under another name came back as tuples, and now keep their classes. The tests are `TuplesOfPyTorch` and
+`test_what_a_new_host_would_get_differently_is_refused`.

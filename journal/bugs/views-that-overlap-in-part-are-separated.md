@@ -12,3 +12,7 @@ It does that only if no value changes. The notes of earlier checkpoints are stil
 **Tests.** In `test_state.py`: `ViewsThatOverlapInPart`, `ARowAndAColumn`, `ViewsOfTwoTypes`, `ParameterThatOnStepMakesAView` and `test_sharded_tensors_share_memory_again`.
 
 **Cost.** None.
+
+**Attack.** A chain of views, interleaved ones, a diagonal, an expanded view and a parameter's rows held. A list that an update had put into two places of `state` came back as two,
+and so did numpy arrays that overlapped an array or a tensor. Both trained other weights. A list, a dict or an array in two places is now noted and shared again (`OneListInTwoPlaces`).
+Arrays that an update makes overlap are refused, even if nothing writes to them (`test_what_a_new_host_would_get_differently_is_refused`). Sharing between two entries of `state` is noted only for tensors.

@@ -447,6 +447,27 @@ class ContainersThatOnStepMakes(WithOnStep):
 
 
 @supported
+class OneListInTwoPlaces(WithOnStep):
+    def on_step(self, commit):
+        self.kept.setdefault("latest", self.kept.setdefault("first", [0]))[0] += 1
+        self.kept.setdefault("twice", [np.zeros(2)] * 2)[0] += 1
+
+    def result(self):
+        return self.kept["first"], self.kept["twice"][1].tolist()
+
+
+@supported
+class TuplesOfPyTorch(WithOnStep):
+    def on_step(self, commit):
+        shape = self.kept.setdefault("shape", torch.Size([2, 3]))
+        top = self.kept.setdefault("top", torch.arange(4.0).topk(2))
+        self.kept["sum"] = shape.numel() + top.values.sum().item()
+
+    def result(self):
+        return self.kept["sum"]
+
+
+@supported
 class ObjectThatBeginsADefaultdictAnew(WithOnStep):
     class Seen:
         def __init__(self) -> None:
@@ -642,3 +663,24 @@ def test_a_factory_that_cannot_be_saved_must_exist_before_the_run():
     for steps in (2, 4):
         train(kept := {"sums": defaultdict(lambda: torch.zeros(2))}, steps)
     assert list(kept["sums"]) == [1, 2, 3, 4]
+
+
+class Doubled(dict):
+    def __getitem__(self, key):
+        return 2 * super().__getitem__(key)
+
+
+@pytest.mark.parametrize(
+    ("make", "cause"),
+    [
+        (lambda whole: (whole.numpy()[:3], whole.numpy()[1:]), "share memory"),
+        (lambda whole: (whole, whole.numpy()), "share memory"),
+        (lambda _: Doubled(a=1), "a Doubled into"),
+    ],
+)
+def test_what_a_new_host_would_get_differently_is_refused(make, cause: str):
+    script, kept = Script(), {}
+    script.options |= {"state": {"kept": kept}}
+    script.options["on_step"] = lambda _: kept.update(made=make(torch.zeros(4)))
+    with pytest.raises(BadInputError, match=cause):
+        script.train(2)

@@ -90,6 +90,8 @@ class _Loader:
         self._writable = writable
         #: The addresses of the objects that must keep the content that they have by now.
         self._taken = taken
+        #: The object that has got a saved one's content, and that one, by the latter's identity.
+        self._filled: dict[int, tuple[Any, Any]] = {}
 
     def refill(self, mapping: MutableMapping[Any, Any], saved: Mapping[Any, Any]) -> None:
         items = [(key, self.overwrite(mapping.get(key), value)) for key, value in saved.items()]
@@ -103,9 +105,11 @@ class _Loader:
             items = self._overwrite_items(old, new)
             fields = getattr(old, "__match_args__", ())
             is_named = isfunction(type(old).__new__) and len(fields) == len(new) > 0
-            return type(old)(*items) if is_named else tuple.__new__(type(new), items)
+            if is_named or not isfunction(type(new).__new__):
+                return type(old)(*items) if is_named else type(new)(items)
+            return tuple.__new__(type(new), items)
         if old is new or id(old) not in self._writable:
-            return new
+            return self._filled.get(id(new), (new,))[0]
         is_taken = _address(old) in self._taken
         if isinstance(old, Tensor) and isinstance(new, Tensor):
             if (old.shape, old.dtype, old.device) != (new.shape, new.dtype, new.device):
@@ -129,6 +133,7 @@ class _Loader:
         else:
             return new
         self._taken.add(_address(old))
+        self._filled[id(new)] = old, new
         return old
 
     def _overwrite_items(self, old: Sequence[Any], new: Sequence[Any]) -> list[Any]:

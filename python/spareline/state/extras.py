@@ -146,7 +146,7 @@ class Extras:
     def _set(self, name: str, value: Any, present: Content) -> None:
         decoded = tree.decode(value, lambda path, _: present.tensors[path].clone())
         noted = present.notes.get(entry_path(name) + kinds.NOTE, {})
-        self._holders[name].load(kinds.restore(decoded, noted))
+        self._holders[name].load(kinds.restore(decoded, kinds.without_sharing(noted)))
 
     def _load(self, name: str, source: Shard | Content, restore: tree.Restore) -> None:
         holder, path = self._holders[name], entry_path(name)

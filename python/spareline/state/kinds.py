@@ -1,15 +1,17 @@
 """The classes of the state's dicts and tuples, such as `defaultdict`, which its values lack.
 
-They are in a shard's notes, because the digests of earlier checkpoints do not cover them. Nothing
+Nor do those show that one list, dict or array is in two places.
+Both are in a shard's notes, because the digests of earlier checkpoints do not cover them. Nothing
 that a note names is ever called.
 """
 
 import sys
 from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from types import FunctionType
 from typing import Any
 
+import numpy as np
 import torch
 
 from spareline import tree
@@ -17,6 +19,7 @@ from spareline.errors import refusal
 
 #: Follows an entry's path in the name of its note.
 NOTE = " kinds"
+_HOLDERS = (Mapping, list, tuple, np.ndarray, torch.Tensor)
 _PURE_FACTORIES = (bool, int, float, str, list, dict, tuple, Counter, OrderedDict)
 
 
@@ -32,45 +35,117 @@ class _Default:
 
 
 def of(value: object, name: str, is_known: Callable[[object], bool]) -> dict[str, Any]:
-    """`is_known` tells whether a new host has a dict's class and factory without a note."""
-    found = {}
-    for path, each in _unusual(value, ""):
-        if kind := _kind(each):
-            found[path] = kind
-        elif hasattr(each, "__missing__") and not is_known(each):
-            raise refusal(
-                f"an update has put a {type(each).__name__} into `{name}{path}`, but its way to "
-                "fill a missing key cannot be saved",
-                "put it there before you build the Run, and empty it with clear()",
-            )
+    """`is_known` tells whether a new host has an object without a note."""
+    found: dict[str, Any] = {}
+    # While the objects are alive, no other has their identities.
+    seen: dict[int, tuple[str, object]] = {}
+    memory: dict[str, Any] = {}
+
+    def visit(each: object, path: str) -> None:
+        first, _ = seen.setdefault(id(each), (path, each))
+        if first != path and isinstance(each, dict | list | np.ndarray):
+            found[path] = ["same", first]
+            return
+        if isinstance(each, np.ndarray | torch.Tensor):
+            memory[path] = each
+            return
+        if type(each) not in (dict, list, tuple, Counter):
+            if kind := _kind(each):
+                found[path] = kind
+            elif _has_own_items(each) and not is_known(each):
+                raise refusal(
+                    f"an update has put a {type(each).__name__} into `{name}{path}`, but its way "
+                    "to find or to fill a key cannot be saved",
+                    "put it there before you build the Run, and empty it with clear()",
+                )
+        for key, item in _items(each):
+            if type(item) not in (float, int, str) and isinstance(item, _HOLDERS):
+                visit(item, f"{path}[{key!r}]")
+
+    if isinstance(value, _HOLDERS):
+        visit(value, "")
+    _check_arrays_apart(memory, name, is_known)
     return found
 
 
-def restore(value: Any, kinds: Mapping[str, Any], path: str = "") -> Any:
-    """Gives the dicts and tuples of a decoded value their classes."""
-    if not kinds or not isinstance(value, dict | list | tuple):
-        return value
-    items = [(key, restore(each, kinds, f"{path}[{key!r}]")) for key, each in _items(value)]
+def without_sharing(kinds: Mapping[str, Any]) -> dict[str, Any]:
+    """For a value that may differ from the one whose kinds these are."""
+    return {path: kind for path, kind in kinds.items() if kind[0] != "same"}
+
+
+def restore(value: Any, kinds: Mapping[str, Any]) -> Any:
+    """Gives the dicts and tuples of a decoded value their classes, and shares what was shared."""
+    built: dict[str, Any] = {}
+
+    def build(each: Any, path: str) -> Any:
+        match kind := kinds.get(path):
+            case ["same", first] if first in built:
+                return built[first]
+        if isinstance(each, dict | list | tuple):
+            items = [(key, build(item, f"{path}[{key!r}]")) for key, item in _items(each)]
+            each = _rebuild(each, items, kind)
+        return built.setdefault(path, each)
+
+    return build(value, "") if kinds else value
+
+
+def _rebuild(value: Any, items: list[tuple[Any, Any]], kind: Any) -> Any:
     values = [each for _, each in items]
-    match value, kinds.get(path):
+    match value, kind:
         case dict(), ["ordered"]:
             return OrderedDict(items)
         case dict(), ["default", node, inner]:
             return defaultdict(_Default(node, inner), items)
         case dict(), _:
             return type(value)(dict(items))
-        case tuple(), ["named", module, name] if len(_fields(module, name)) == len(values) > 0:
-            return tuple.__new__(vars(sys.modules[module])[name], values)
+        case tuple(), ["named", "torch", "Size"]:
+            return torch.Size(values)
+        case tuple(), ["named", module, name] if named := _named_tuple(module, name, len(values)):
+            is_torchs = module == torch.return_types.__name__
+            return named(values) if is_torchs else tuple.__new__(named, values)
     return type(value)(values)
 
 
-def _unusual(value: object, path: str) -> Iterator[tuple[str, object]]:
-    if isinstance(value, Mapping | tuple) and type(value) not in (dict, tuple, Counter):
-        yield path, value
-    if isinstance(value, Mapping | list | tuple):
-        for key, each in _items(value):
-            if type(each) not in (float, int, str) and isinstance(each, Mapping | list | tuple):
-                yield from _unusual(each, f"{path}[{key!r}]")
+def _has_own_items(value: object) -> bool:
+    is_overridden = isinstance(value, dict) and type(value).__getitem__ is not dict.__getitem__
+    return is_overridden or hasattr(type(value), "__missing__")
+
+
+def _check_arrays_apart(
+    memory: Mapping[str, Any], name: str, is_known: Callable[[object], bool]
+) -> None:
+    """A new host joins tensors that overlap, but no arrays."""
+    if not any(isinstance(it, np.ndarray) for it in memory.values()):
+        return
+    spans = sorted((*span, path) for path, it in memory.items() if (span := _span(it)))
+    last, last_path = 0, ""
+    for start, stop, path in spans:
+        pair = (memory[last_path], memory[path]) if start < last else ()
+        arrays = [it for it in pair if isinstance(it, np.ndarray)]
+        is_shared = len(arrays) == 1 or (
+            len(arrays) == 2 and np.shares_memory(arrays[0], arrays[1])
+        )
+        if is_shared and not all(map(is_known, pair)):
+            raise refusal(
+                f"an update has made `{name}{last_path}` and `{name}{path}` share memory, "
+                "which an array would not do on a new host",
+                "keep a copy() of the array, or use two tensors",
+            )
+        if stop > last:
+            last, last_path = stop, path
+
+
+def _span(value: Any) -> tuple[int, int] | None:
+    """The addresses between which it lies in the host's memory."""
+    if isinstance(value, np.ndarray):
+        start, strides = value.ctypes.data, value.strides
+    elif type(value) is torch.Tensor and value.is_cpu:
+        start, strides = value.data_ptr(), tuple(it * value.itemsize for it in value.stride())
+    else:
+        return None
+    reach = [(size - 1) * stride for size, stride in zip(value.shape, strides, strict=True)]
+    low, high = sum(min(0, it) for it in reach), sum(max(0, it) for it in reach)
+    return None if 0 in value.shape else (start + low, start + high + value.itemsize)
 
 
 def _items(value: Any) -> Iterable[tuple[Any, Any]]:
@@ -96,7 +171,12 @@ def _kind(value: object) -> list[Any] | None:
     return None
 
 
-def _fields(module: str, name: str) -> tuple[str, ...]:
-    kind = getattr(sys.modules.get(module), "__dict__", {}).get(name)
-    is_tuple = isinstance(kind, type) and issubclass(kind, tuple)
-    return getattr(kind, "_fields", ()) if is_tuple else ()
+def _named_tuple(module: str, name: str, length: int) -> Any:
+    """The class may be known under another name than its own."""
+    for each in getattr(sys.modules.get(module), "__dict__", {}).values():
+        is_tuple = issubclass(type(each), type) and issubclass(each, tuple)
+        if is_tuple and each.__name__ == name:
+            is_torchs = module == torch.return_types.__name__
+            if (each.n_fields if is_torchs else len(getattr(each, "_fields", ()))) == length > 0:
+                return each
+    return None
