@@ -88,24 +88,36 @@ where
     })
 }
 
-/// The Python function that returns a chunk's [`View`]. The lock is taken before the GIL, never
-/// while holding it.
+/// Python's functions for a snapshot. The lock is taken before the GIL, never while holding it.
 #[derive(Default)]
-struct Snapshots(Mutex<Option<Py<PyAny>>>);
+struct Snapshots(Mutex<SnapshotCallbacks>);
+
+#[derive(Default)]
+struct SnapshotCallbacks {
+    /// Returns a chunk's [`View`].
+    get_view: Option<Py<PyAny>>,
+    on_end: Option<Py<PyAny>>,
+}
 
 impl Snapshotter for Snapshots {
     fn snapshot(&self, chunk: Chunk, sink: &mut dyn Sink) -> anyhow::Result<Label> {
-        let get_view = self.0.lock();
-        let get_view = get_view.as_ref().context("the trainer has no state")?;
-        let view: Py<View> = Python::attach(|py| {
+        let callbacks = self.0.lock();
+        let get_view = callbacks.get_view.as_ref().context("the trainer has no state")?;
+        let view: Option<Py<View>> = Python::attach(|py| {
             let view =
                 get_view.call1(py, (chunk.index, chunk.of)).and_then(|it| Ok(it.extract(py)?));
-            view.inspect_err(|error| error.display(py)).ok().context("the trainer failed")
-        })?;
-        let label = view.get().write(sink);
-        // A view of GPU state holds a copy in host memory. Take the GIL to free that now, and not
-        // at Python's next call into this crate.
-        Python::attach(|_| drop(view));
+            view.inspect_err(|error| error.display(py)).ok()
+        });
+        let label = view.as_ref().context("the trainer failed").and_then(|it| it.get().write(sink));
+        Python::attach(|py| {
+            // A view of GPU state holds a copy in host memory. Free that now, and not at Python's
+            // next call into this crate.
+            drop(view);
+            let digest = label.as_ref().ok().map(|it| it.digest.0);
+            if let Some(Err(error)) = callbacks.on_end.as_ref().map(|it| it.call1(py, (digest,))) {
+                error.display(py);
+            }
+        });
         label
     }
 }
@@ -226,7 +238,12 @@ impl Host {
 
     /// `get_view` is called on another thread, with a chunk's index and the number of chunks.
     fn serve_snapshots(&self, py: Python<'_>, get_view: Py<PyAny>) {
-        py.detach(|| *self.snapshots.0.lock() = Some(get_view));
+        py.detach(|| self.snapshots.0.lock().get_view = Some(get_view));
+    }
+
+    /// `on_end` follows each call of `get_view`, with the digest of what was read, or with `None`.
+    fn after_each_snapshot(&self, py: Python<'_>, on_end: Py<PyAny>) {
+        py.detach(|| self.snapshots.0.lock().on_end = Some(on_end));
     }
 
     /// Call this once for each collective, send or receive, when it is issued.
@@ -303,7 +320,7 @@ impl Host {
         let host = self.running.lock().take();
         py.detach(|| {
             drop(host);
-            self.snapshots.0.lock().take()
+            std::mem::take(&mut *self.snapshots.0.lock())
         });
     }
 }
