@@ -28,7 +28,7 @@ CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 
 .PHONY: test test-rust test-python test-fakegpu test-mesh test-ending test-random test-torchtitan \
 	test-torchtitan-full test-deploy test-outside test-seeds test-model fuzz build extension wheel \
-	test-outside-pytorch test-fakegpu-full test-fakegpu-soak test-older-torch \
+	test-outside-pytorch test-fakegpu-full test-fakegpu-soak test-older-torch test-struck-loops \
 	test-open-bugs test-fixed-bugs test-promises test-promises-short test-older-torch-short \
 	docs check lint licenses advisories format golden
 
@@ -86,6 +86,10 @@ test-mesh: extension
 test-ending: extension $(TORCHTITAN)/.ready
 	FULL_FAULTS=1 $(PYTEST) python/tests/test_ending.py
 	PYTHONPATH=$(TORCHTITAN) FULL_FAULTS=1 $(PYTEST) $(TORCHTITAN_TESTS) -k struck
+
+# Twenty scripts, each through a kill and a blackout, against plain PyTorch.
+test-struck-loops: extension
+	FULL_FAULTS=1 $(PYTEST) --maxprocesses=3 python/tests/test_struck_loops.py
 
 # Random changes of plan and faults on real PyTorch runs. Each seed takes a few minutes.
 SEEDS ?= 1..25

@@ -23,6 +23,7 @@ jobs:
           - test-model
           - test-mesh
           - test-ending
+          - test-struck-loops
           - test-fakegpu-full
           - test-fakegpu-soak
           - test-random

@@ -1,6 +1,6 @@
 # A discarded pass kept its switches
 
-Ids: scripts-5.
+Ids: scripts-5, scripts-a4.
 
 **How it showed.** A sharded group's new rank ran its warm-up pass as step 1, so `if run.current_step == 1: dropout.eval()` fired again, and the next commit
 spread that to all groups. A layer that was frozen after `backward()` made every check of that step differ.
@@ -17,6 +17,9 @@ a flag would not be made again. The trainers' hooks at the start of an epoch are
 
 **Attack.** A switch after `backward()` behind a named flag, or in a trainer's hook, still made the repeated pass lack a gradient. `late_switches.py` now notes the modes at a pass's first gradient.
 What the pass switches after that is undone for a repeated pass, and made again at its end. That reads the modes up to three more times in a step. The tests are "a layer that is frozen after the backward pass"
-in `test_one_time_code.py` and "counts and a late switch" in `test_lightning.py`. Such a switch between the forward and the backward pass is still not undone.
+in `test_one_time_code.py` and "counts and a late switch" in `test_lightning.py`.
 
-**Still open.** scripts-a4: `test_a_switch_before_the_backward_pass_is_undone_for_a_repeat` is expected to fail.
+The same switch between the forward and the backward pass was still not undone (scripts-a4). If the source shows that a named value decides about a switch after a call of the model,
+hooks now note the modes at each call of a module, and a repeated pass gets them again call by call. Only such scripts pay for those hooks, which do nothing inside compiled code.
+The tests are "a switch between the forward and the backward pass" and "switches before and between two forward passes" in `test_one_time_code.py`. They compare the weights, and replace
+an expected failure that compared the losses. Nobody but its author has attacked this part.

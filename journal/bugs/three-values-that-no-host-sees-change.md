@@ -24,3 +24,19 @@ Only the usual form of each was read from the source.
 
 **Cost.** The source is searched three times at the start, and not once. An iterator or a patience that exists, but that an option keeps from being used, is refused until `host_local` names it.
 So is a generator from which only the first pass takes an item.
+
+Three tests of other refusals had scripts that the rule on iterators now refuses first. Two now use a queue, and one a list, so that they still reach their own checks.
+
+**Attack.** 75 new scripts ran on three hosts in turn. 21 of them finished with other weights, and 12 others were refused. These are now refused, and are cases in `test_real_loops.py`:
+
+- A stop through another name for the run, through a callback or through an exception, and by an object in a list of callbacks.
+- A stop by `next` of a count, by a heap, by a class's attribute, by a list that a helper is given, and by a library's object that the loop steps or updates and never resets.
+- A row of a module's first input, a cached property, a value that `torch.full` spreads, a hook on a parameter's gradient, and random numbers that the first pass keeps.
+
+Four still finish with other weights, and are [limits](../../docs/GUARANTEES.md#what-a-script-must-do) under known-27: a helper that begins late to read a file, a `BytesIO` or a queue, and `functools.cache` on a value of the first batch.
+
+These correct scripts are accepted again: `if is_done: run.stop()` and a stop by the latest evaluation, an evaluation that reads an iterator before the pass, and a table in the first batch's shape.
+These need `host_local`: a stop by a meter that is reset after it is read, by a sum of times, or by a copy of the step in an attribute; a spent iterator that the loop still reads;
+a buffer that begins as a copy of the first batch; and an activation that a hook stores by `update`.
+
+`make test-struck-loops` takes twenty more through a real kill and a real blackout. Thirteen give plain PyTorch's weights bit for bit. Seven are refused before step 1, and give them with the remedy.

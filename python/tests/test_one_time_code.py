@@ -72,6 +72,18 @@ CORRECT = {
         "model(batch).sum().backward()\n"
         "if now() >= 11 and not done: model.weight.requires_grad_(False); done = True\nrun.step()",
     ),
+    "a switch between the forward and the backward pass": (
+        "model.forward = lambda x: Net.forward(model, x) * (1 + model.training)",
+        "loss = model(batch).square().mean()\n"
+        "if now() >= 11 and not done: model.eval(); done = True\nloss.backward(); run.step()",
+    ),
+    "switches before and between two forward passes": (
+        "model.forward = lambda x: Net.forward(model, x) * (1 + model.training)",
+        "is_due = now() >= 11 and not done\nif is_due: model.bias.requires_grad_(False)\n"
+        "first = model(batch)\nif is_due: model.eval()\nloss = (first * model(batch + 1)).mean()\n"
+        "if is_due: model.train(); model.bias.requires_grad_(True); done = True\n"
+        "loss.backward(); run.step()",
+    ),
     "a flag": ("", "if now() >= 10 and not done: hook(); done = True\nPASS"),
     "a handle": ("kept = None", "kept = kept or (hook() if now() >= 10 else None)\nPASS"),
     "a flag outside its branch": (

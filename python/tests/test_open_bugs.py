@@ -4,7 +4,6 @@ The fix moves its test to the file of its subject. `testing/bugs/` has the other
 """
 
 import ctypes
-import re
 import subprocess
 import sys
 from pathlib import Path
@@ -13,15 +12,12 @@ import pytest
 import torch
 from torch.utils.data import DataLoader
 
-import spareline
 import test_gpu_aborts
 from cluster import PATIENCE_S, Cluster
 from spareline import BatchId, SparelineError
 from spareline.data.loader import BatchFunction
 from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
-from test_plain_pytorch import Script
-from trainer_faults import use_stub
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 LEAVING = SCRIPT.with_name("leaving_script.py")
@@ -140,33 +136,6 @@ def test_a_save_that_ends_on_a_handlers_flag_has_not_finished(cluster: Cluster):
     status = cluster.launcher.wait(PATIENCE_S)
     if (cluster.out / "model").read_text() == "torn" and status == 0:
         raise BugShows("status 0, with a torn model")
-
-
-class SwitchBeforeTheBackwardPass(Script):
-    """The stub repeats the pass of step 3."""
-
-    def set_up(self):
-        self.has_switched = False
-        spareline.host_local("has_switched")
-
-    def loss(self, batch):
-        loss = super().loss(batch)
-        if self.run.current_step == 3 and not self.has_switched:
-            self.model[1].eval()
-            self.has_switched = True
-        if self.run.current_step == 3:
-            print(f"loss={loss.item()}")
-        return loss
-
-
-@open_bug("scripts-a4")
-def test_a_switch_before_the_backward_pass_is_undone_for_a_repeat(monkeypatch, tmp_path, capsys):
-    use_stub(monkeypatch, tmp_path)
-    SwitchBeforeTheBackwardPass().train(4)
-    losses = re.findall("loss=(.*)", capsys.readouterr().out)
-    assert len(losses) > 1
-    if len(set(losses)) > 1:
-        raise BugShows(f"the passes of one step have the losses {losses}")
 
 
 @test_gpu_aborts.pytestmark

@@ -351,6 +351,29 @@ SOUND = {
         "if asked or time.time() - start > 1e6 or commit.loss < 0:\n  print(done)\n  run.stop()\n"
         "if done % 5: continue\nprint(done)",
     ),
+    "a stop by a flag, or by the latest evaluation": (
+        EVALUATE + "is_done, latest = False, math.inf",
+        "FORWARD\nBACKWARD\nif commit and commit.step % 5 == 0: latest = estimate_loss()\n"
+        "if commit and commit.step >= 20: is_done = True\n"
+        "if latest < 0: run.stop()\nif is_done: run.stop()",
+    ),
+    "an evaluation that reads an iterator before the pass": (
+        "rows = itertools.cycle(held_out[0])\n@torch.no_grad()\ndef validate():\n"
+        "  model.eval(); score = model(next(rows)).item(); model.train()\n  return score",
+        "if run.current_step % 5 == 0: print(validate())\nFORWARD\nBACKWARD",
+    ),
+    "a table in the shape of the first batch": (
+        """
+        class Rotary(nn.Module):
+            cos = None
+            def forward(self, z):
+                if self.cos is None:
+                    self.cos = torch.arange(z[0].nelement()).cos().expand_as(z).clone()
+                return z * self.cos
+        model.insert(0, Rotary())
+        """,
+        "FORWARD\nBACKWARD",
+    ),
     "iterators that only logs read": (
         "prompts, spinner = itertools.cycle(held_out[0]), itertools.cycle('/-')\n"
         "file = open('/dev/null', 'w')",
@@ -625,6 +648,32 @@ UNSOUND = {
         "centre.fit(x)\nx = x - centre.mean\nFORWARD\nBACKWARD",
         "mean",
     ),
+    "a row of a module's first input": (
+        "class Centred(nn.Module):\n  anchor = None\n  def forward(self, z):\n"
+        "    if self.anchor is None: self.anchor = z[0] * 1\n    return z - self.anchor\n"
+        "model.insert(0, Centred())",
+        "FORWARD\nBACKWARD",
+        "anchor",
+    ),
+    "the norm of the first gradient": (
+        "norms = []\ndef scaled(grad):\n  if not norms: norms.append(grad.norm())\n"
+        "  return grad / norms[0]\nmodel[0].weight.register_hook(scaled)",
+        "FORWARD\nBACKWARD",
+        "norms",
+    ),
+    "a cached property of the first batch": (
+        "import functools\nclass Stats:\n  def see(self, *batch): self.x = batch[0]\n"
+        "  @functools.cached_property\n"
+        "  def level(self): return torch.full((4,), self.x.mean().item())\nstats = Stats()",
+        "stats.see(x, y)\nx = x - stats.level\nFORWARD\nBACKWARD",
+        "level",
+    ),
+    "noise that the first pass draws": (
+        "cache = []\ndef noisy(x):\n  if not cache: cache.append(torch.randn_like(x))\n"
+        "  return x + cache[0]",
+        "x = noisy(x)\nFORWARD\nBACKWARD",
+        "cache",
+    ),
     "a running mean of a library": (
         "import torchmetrics\nmean = torchmetrics.MeanMetric()",
         "FORWARD\nif run.current_step > 3:\n  mean.update(loss.detach())\n"
@@ -674,6 +723,34 @@ UNSOUND = {
         "if progress['tokens'] < 600: continue\nrun.stop()",
         "tokens",
     ),
+    **{
+        f"an object that stops {how}": (
+            "class Patience:\n  waited = 0\n  def __call__(self, given):\n    self.waited += 1\n"
+            f"    if self.waited == 12: {stop}\ncallbacks = [Patience()]",
+            f"FORWARD\nBACKWARD\ntry:\n  for each in callbacks: commit and each({given})\n"
+            f"except StopIteration: {'run.stop()' if given == 0 else 'pass'}",
+            "waited",
+        )
+        for how, given, stop in [
+            ("the run that it is given", "run", "given.stop()"),
+            ("by a callback", "run.stop", "given()"),
+            ("by raising", 0, "raise StopIteration"),
+        ]
+    },
+    **{
+        f"a stop by {what}": (
+            f"import heapq\n{setup}",
+            f"FORWARD\nBACKWARD\nif commit: {advance}\nif commit and {count} >= 12: run.stop()",
+            "kept",
+        )
+        for what, setup, advance, count in [
+            ("a count", "kept = itertools.count(1)", "pass", "next(kept)"),
+            ("a heap", "kept = []", "heapq.heappush(kept, commit.loss)", "len(kept)"),
+            ("a class", "class Seen: kept = 0", "Seen.kept += 1", "Seen.kept"),
+            ("an argument", "kept = []\ndef add(to): to.append(1)", "add(kept)", "len(kept)"),
+            ("a progress bar", "kept = tqdm(file=io.StringIO())", "kept.update(1)", "kept.n"),
+        ]
+    },
     "a stop at half of the first loss": (
         "first = None",
         "FORWARD\nBACKWARD\nif commit:\n  if first is None: first = commit.loss\n"
@@ -782,6 +859,11 @@ class PlainRun:
         self.is_stopped = True
 
 
+def source_of(setup: str, body: str) -> str:
+    body = textwrap.dedent(body).replace("FORWARD", FORWARD).replace("BACKWARD", BACKWARD)
+    return SCRIPT.format(setup=textwrap.dedent(setup), body=textwrap.indent(body, " " * 4))
+
+
 def train(file: Path, run: type, steps: int) -> torch.Tensor:
     gc.collect()  # An earlier host's weights would pass for copies that this script keeps.
     model = run_path(str(file), {"Run": run, "steps": steps}, "script")["model"]
@@ -794,9 +876,7 @@ def is_exact(tmp_path, monkeypatch):
     monkeypatch.setattr("spareline.run.Connection", StubRun().connect)
 
     def is_exact(setup: str, body: str) -> bool:
-        body = textwrap.dedent(body).replace("FORWARD", FORWARD).replace("BACKWARD", BACKWARD)
-        parts = {"setup": textwrap.dedent(setup), "body": textwrap.indent(body, " " * 4)}
-        (file := tmp_path / "script.py").write_text(SCRIPT.format(**parts))
+        (file := tmp_path / "script.py").write_text(source_of(setup, body))
         expected = train(file, PlainRun, STEPS)
         for last_step in CHANGES_OF_HOST:
             train(file, spareline.Run, last_step)

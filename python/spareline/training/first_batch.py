@@ -7,6 +7,8 @@ that pass has a warm-up batch, which is not the one from which plain PyTorch wou
 import ast
 import re
 from collections.abc import Iterable, Iterator, Sequence
+from inspect import CO_VARARGS
+from itertools import repeat
 
 from spareline.heuristics import unless_unreadable
 from spareline.training.scopes import Scope, Scopes, contents, is_self
@@ -16,8 +18,20 @@ from spareline.training.variables import MISSING, Search, Variable, is_same
 _OF_THE_FORM = re.compile(
     r"shape|size|n?dim|numel|len|device|dtype|\w+_like|new_\w+|a?range|ones|zeros|full|empty|eye"
     r"|linspace|rand\w*|(named_)?(parameters|buffers)|state_dict|weight|bias|is_\w+|isinstance"
-    r"|type|keys"
+    r"|type|keys|nelement|element_size|requires_grad|stride|layout"
 )
+# These take only the form of their argument.
+_LIKE_THE_ARGUMENT = re.compile(r"to|(type|expand|view|reshape)_as")
+# The arguments of these that are values.
+_FILLS = {
+    "linspace": slice(2),
+    "new_tensor": slice(1),
+    **dict.fromkeys(["full", "full_like", "new_full"], slice(1, 2)),
+}
+# The global generators are seeded for each batch.
+_DRAWS = re.compile(r"rand(n|int|perm|om)?(_like)?|(normal|uniform|bernoulli)_?|permutation")
+# A `forward` whose first parameter has such a name may be given a size.
+_A_SIZE = re.compile(r"(?i).*(len|size|shape|pos|dim|num).*|[hlnstw]|height|width")
 # What is given to these is a tensor, and not a size.
 _OF_THE_VALUES = re.compile(
     r"(nan)?(mean|median|quantile|sum)|std|var|(std|var)_mean|(vector_)?norm|a?max|a?min|aminmax"
@@ -66,6 +80,11 @@ class _Values:
         self._returning: set[Scope] = set()
         self._inputs.update(*(it for scope in reached for it in _parameters(scope)))
         self.symbols.update(*_batch_of(scopes.loop) if scopes.loop else ())
+        for scope in (it for it in reached if it.code.co_name == "forward"):
+            first = scope.code.co_varnames[1 : scope.code.co_argcount][:1]
+            self.symbols.update(
+                *(scope.symbols(ast.Name(it)) for it in first if not _A_SIZE.fullmatch(it))
+            )
         size = None
         while size != (size := (len(self.symbols), len(self._inputs), len(self._returning))):
             for scope in reached:
@@ -81,9 +100,11 @@ class _Values:
             match node:
                 case ast.Return(ast.expr() as value) if self._has_values(value, scope):
                     self._returning.add(scope)
+                    # A cached property stores its result.
+                    self.symbols.update(it + scope.code.co_name for it in scope.families)
                 case ast.Call(function, arguments, keywords):
                     for callee in self._scopes.named_by(function, scope):
-                        pairs = [*zip(_parameters(callee), arguments, strict=False)]
+                        pairs = [*zip(_with_rest(callee), arguments, strict=False)]
                         pairs += [
                             (callee.symbols(ast.Name(it.arg or "")), it.value) for it in keywords
                         ]
@@ -93,25 +114,33 @@ class _Values:
         for part in self._parts(node, scope):
             function = part.func if isinstance(part, ast.Call) else part
             is_measured = _OF_THE_VALUES.fullmatch(getattr(function, "attr", ""))
-            if is_measured and self._has(part, scope, self._inputs):
+            if _is_draw(part) or (is_measured and self._has(part, scope, self._inputs)):
                 return True
             if self._returning.intersection(self._scopes.named_by(function, scope)):
                 return True
         return self._has(node, scope, self.symbols)
 
     def _has(self, node: ast.AST, scope: Scope, symbols: set[str]) -> bool:
-        names = (it for it in self._parts(node, scope) if isinstance(it, ast.Name))
-        found = set[str]().union(*(scope.symbols(it) for it in names if not is_self(it)))
+        parts = (it for it in self._parts(node, scope) if not is_self(it))
+        names = (
+            it for it in parts if isinstance(it, ast.Name) or is_self(getattr(it, "value", it))
+        )
+        found = set[str]().union(*map(scope.symbols, names))
         return not symbols.isdisjoint(found | contents(found))
 
     def _parts(self, node: ast.AST, scope: Scope) -> Iterator[ast.AST]:
         """Those of an expression whose values may reach its result."""
         named = node.func if isinstance(node, ast.Call) else node
         name = getattr(named, "attr", getattr(named, "id", ""))
-        if isinstance(node, ast.Name) or not _OF_THE_FORM.fullmatch(name):
+        if _is_draw(node):
+            yield node
+        elif isinstance(node, ast.Call) and name in _FILLS:
+            for each in node.args[_FILLS[name]]:
+                yield from self._parts(each, scope)
+        elif isinstance(node, ast.Name) or not _OF_THE_FORM.fullmatch(name):
             yield node
             # What a function of the script's does with its arguments is read there.
-            is_followed = name in ("to", "type_as") or self._scopes.named_by(named, scope)
+            is_followed = _LIKE_THE_ARGUMENT.fullmatch(name) or self._scopes.named_by(named, scope)
             for child in (
                 [named] if is_followed and named is not node else ast.iter_child_nodes(node)
             ):
@@ -121,6 +150,22 @@ class _Values:
 def _parameters(scope: Scope) -> list[set[str]]:
     names = scope.code.co_varnames[: scope.code.co_argcount]
     return [scope.symbols(ast.Name(it)) for it in names if it not in ("self", "cls")]
+
+
+def _with_rest(scope: Scope) -> Iterator[set[str]]:
+    """The parameter that each positional argument becomes."""
+    yield from _parameters(scope)
+    if (code := scope.code).co_flags & CO_VARARGS:
+        rest = code.co_varnames[code.co_argcount + code.co_kwonlyargcount]
+        yield from repeat(scope.symbols(ast.Name(rest)))
+
+
+def _is_draw(node: ast.AST) -> bool:
+    match node:
+        case ast.Call(ast.Attribute(base, name), _, keywords) if _DRAWS.fullmatch(name):
+            is_global = name.endswith("_") or ast.unparse(base) in ("torch", "random", "np.random")
+            return is_global and not any(it.arg == "generator" for it in keywords)
+    return False
 
 
 def _batch_of(loop: Scope) -> Iterable[set[str]]:

@@ -15,7 +15,7 @@ import numpy as np
 from torch import Tensor, nn
 
 from spareline.training.scopes import ADDS_TO, Scope, Scopes, by_key, contents, is_self
-from spareline.training.syntax import blocks_of, head_of, is_run_step, is_run_stop
+from spareline.training.syntax import blocks_of, head_of, is_run_step
 from spareline.training.variables import COLLECTIONS, OF_DICT, OF_MODULE, OF_OBJECT
 
 #: What a statement that may do anything assigns.
@@ -52,6 +52,9 @@ class Flows:
         self.flows: list[tuple[set[str], _Effect]] = [(set(of_libraries), _TRAINING)]
         #: What each statement assigns, also in its blocks.
         self.effects: dict[ast.stmt, _Effect] = {}
+        stores = (it for scope in scopes.all for it in scope.nodes() if isinstance(it, ast.Name))
+        #: The variables that the script's code assigns anywhere.
+        self.assigned = {it.id for it in stores if isinstance(it.ctx, ast.Store)}
         #: The functions that a pass or an update may call.
         self.reached = list(filter(None, [scopes.loop, *scopes.updates, *scopes.indirect]))
         for scope in self.reached:
@@ -73,6 +76,7 @@ class _Reader:
     def __init__(self, flows: Flows, scope: Scope) -> None:
         self._flows, self._scopes, self._scope = flows, flows.scopes, scope
         self._is_for_stops = flows.scopes.search.is_whole
+        self._filled_by = {k: v for k, v, _ in scope.stores()} if self._is_for_stops else {}
         self._unknown = frozenset() if _is_report(scope.code.co_name) else _TRAINING
         #: The variables that it gives a new collection, and those that may be others' tensors.
         self._literals: set[str] = set()
@@ -108,7 +112,7 @@ class _Reader:
         calls = [it for it in nodes if isinstance(it, ast.Call)]
         stored = (it for it in nodes if isinstance(getattr(it, "ctx", None), ast.Store | ast.Del))
         effect |= _together(map(self._of_storing, stored))
-        effect |= _together(map(self._of_any_call, calls))
+        without_calls, effect = effect, effect | _together(map(self._of_any_call, calls))
         reached = self._flows.reached
         for each in nodes:
             reached += [it for it in self._scopes.named_by(each, scope) if it not in reached]
@@ -122,9 +126,23 @@ class _Reader:
             changes = _changed(parameter | contents(parameter))
             self._flows.flows.append((changes, frozenset(symbols | contents(symbols))))
         reads = set[str]().union(*(scope.reads(it, but=passed) for it in head))
-        self._flows.flows.append((reads, effect))
+        # An evaluation switches the model's mode, but what it returns may go only into logs.
+        result = self._result_of_only_call(calls)
+        of_result = without_calls | (effect & _TRAINING)
+        is_for_caller = scope is not self._scopes.loop and not self._is_for_stops
+        control = {_call_of(scope)} if isinstance(node, ast.Return) and is_for_caller else set()
+        self._flows.flows += [(reads - result, effect - control), (result, of_result - control)]
         self._flows.effects[node] = effect
         return effect
+
+    def _result_of_only_call(self, calls: Sequence[ast.Call]) -> set[str]:
+        """The symbol of a function's result, if the statement calls no other of the script's."""
+        own = [(it.func, self._scopes.named_by(it.func, self._scope)) for it in calls]
+        match [it for it in own if it[1]]:
+            case [(ast.Name(name), [callee])] if callee.code.co_name == name:
+                is_fixed = name not in self._flows.assigned and not self._is_for_stops
+                return {name} & self._scope.symbols(ast.Name(name)) if is_fixed else set()
+        return set()
 
     def _effect(self, node: ast.stmt) -> _Effect:
         """What a simple statement does apart from assigning."""
@@ -148,8 +166,14 @@ class _Reader:
             case ast.Expr():
                 return self._of_calls(node)
             case ast.Continue() if self._is_for_stops:
-                stops = (it for it in scope.nodes() if isinstance(it, ast.Call) and is_run_stop(it))
+                calls = (it for it in scope.nodes() if isinstance(it, ast.Call))
+                stops = (it for it in calls if scopes.may_stop(it, scope))
                 return STOP if any(it.lineno > node.lineno for it in stops) else frozenset()
+            case ast.Raise() if self._is_for_stops:
+                nodes = ((it, each) for each in scopes.all for it in each.nodes())
+                handlers = (it for it in nodes if isinstance(it[0], ast.ExceptHandler))
+                if any(scopes.may_stop(it, each) for k, each in handlers for it in ast.walk(k)):
+                    return STOP
         return frozenset() if isinstance(node, _INERT) else self._unknown
 
     def _of_any_call(self, node: ast.Call) -> _Effect:
@@ -157,7 +181,9 @@ class _Reader:
         name = _last_name(node.func)
         if self._is_for_stops:
             called = frozenset(map(_call_of, self._scopes.named_by(node.func, self._scope)))
-            return STOP if is_run_stop(node) else called
+            filled = self._filled_by.get(node, set())
+            is_stop = self._scopes.may_stop(node, self._scope)
+            return STOP if is_stop else called | filled | _changed(filled)
         if is_run_step(node) or _CHANGES_TRAINING.fullmatch(name):
             return _TRAINING
         if _is_report(ast.unparse(node.func)):

@@ -55,6 +55,10 @@ class Order:
         self.growing: set[str] = set()
         #: Whether the loop may switch a mode after it has called the model.
         self.switches_late = False
+        #: The names in the conditions under which it does.
+        self.before_late_switches: set[str | None] = set()
+        self._conditions: set[str | None] = set()
+        self._sources: dict[str, set[str | None]] = {}
         self._loose: set[str] = set()
         self._targets: dict[str, set[str]] = {}
         self._stored = {it for scope in reached for it in _stored_in(scope)}
@@ -93,8 +97,9 @@ class Order:
         return self._summaries[scope]
 
     def _walk(self, scope: Scope, assigned: set[str]) -> set[str]:
-        frame, after = _Frame(scope), set(assigned)
+        frame, after, outer = _Frame(scope), set(assigned), self._conditions
         self._block(frame, scope.body, after)
+        self._conditions = outer
         always = after.intersection(*frame.exits)
         self._loose |= after - always
         own = {local_symbol(name, scope.code) for name in scope.own_variables}
@@ -155,10 +160,14 @@ class Order:
     def _if(self, frame: _Frame, node: ast.If, assigned: set[str]) -> None:
         self._visit(frame, node.test, assigned)
         stays = [self._stays(frame, node.test, outcome) for outcome in (True, False)]
+        outer, exits = self._conditions, len(frame.exits)
+        self._conditions = outer | self._names_behind(frame, node.test)
         branches = [
             self._branch(frame, block, set(assigned), is_steady=any(stays))
             for block in (node.body, node.orelse)
         ]
+        if len(frame.exits) == exits:
+            self._conditions = outer
         both = set.intersection(*branches)
         for branch, does_stay in zip(branches, stays, strict=True):
             (self.latched if does_stay else self._loose).update(branch - both)
@@ -174,9 +183,20 @@ class Order:
         for target in targets:
             self.growing |= frame.scope.symbols(target) & frame.scope.reads(value)
             self._store(frame, target, assigned)
+            if isinstance(target, ast.Name):
+                self._sources[target.id] = self._names_behind(frame, value)
             if isinstance(target, ast.Name) and frame.is_steady:
                 frame.fixed |= {target.id} if is_fixed else set()
                 frame.rising |= {target.id} if rises else set()
+
+    def _names_behind(self, frame: _Frame, node: ast.expr) -> set[str | None]:
+        names = {name_of(it, frame.scope.code) for it in ast.walk(node)}
+        return names.union(*(self._sources.get(it or "", ()) for it in names))
+
+    def _note_use(self, name: str | None) -> None:
+        if self._is_after_model and name in _SWITCHES:
+            self.switches_late = True
+            self.before_late_switches |= self._conditions
 
     def _store(self, frame: _Frame, target: ast.AST, assigned: set[str]) -> None:
         symbols, code = frame.scope.symbols(target), frame.scope.code
@@ -185,7 +205,7 @@ class Order:
                 frame.fixed.discard(name)
                 frame.rising.discard(name)
             case ast.Attribute(base) | ast.Call(args=[base, *_]):
-                self.switches_late |= self._is_after_model and name_of(target, code) in _SWITCHES
+                self._note_use(name_of(target, code))
                 self._visit(frame, base, assigned)
                 if not is_self(base):  # Another object's attribute of that name is another value.
                     self._targets[text := f"{ast.unparse(base)} {min(symbols)}"] = symbols
@@ -231,7 +251,7 @@ class Order:
         name = name_of(function, scope.code) or ""
         for each in (*node.args, *node.keywords):
             self._visit(frame, each, assigned)
-        self.switches_late |= self._is_after_model and name in _SWITCHES
+        self._note_use(name)
         if name == "setattr":
             return self._store(frame, node, assigned)
         self._read(symbols := scope.symbols(node) | scope.symbols(function), assigned)

@@ -10,8 +10,9 @@ import re
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from inspect import getattr_static
-from types import CodeType, FunctionType
+from types import CodeType, FunctionType, MethodType
 
 from torch import nn
 
@@ -24,6 +25,7 @@ from spareline.training.syntax import (
     is_before,
     is_run_step,
     name_of,
+    names_run_stop,
     opened_by,
 )
 from spareline.training.variables import (
@@ -41,6 +43,8 @@ ADDS_TO = re.compile(
     r"add|append(left)?|clear|discard|extend|insert|pop(left|item)?|put|remove|reset|setdefault"
     r"|sort|update"
 )
+# These functions change their first argument.
+_ADVANCES = re.compile(r"next|heap(push|pop|pushpop|replace)|insort\w*")
 # Meters have attributes that are named like these methods of a tensor or a list.
 _METHODS = ("sum", "mean", "max", "min", "std", "count", "values")
 
@@ -102,6 +106,10 @@ class Scope:
                     yield node, self._places(target), [value]
                 case ast.Call(ast.Name("setattr"), [_, _, value]):
                     yield node, self.symbols(node), [value]
+                case ast.Call(function, [first, *values]) if _ADVANCES.fullmatch(
+                    name_of(function, self.code) or ""
+                ):
+                    yield node, self._filled(first), values
                 case ast.Call(ast.Attribute(base, name), arguments, keywords):
                     if name.endswith("_") or ADDS_TO.fullmatch(name):
                         values = [*arguments, *(it.value for it in keywords)]
@@ -157,6 +165,8 @@ class Scopes:
         self.schedules = list(filter(None, map(self._scope_of, schedules)))
         self.updates = [*filter(None, map(self._scope_of, hooks)), *self.schedules]
         self.all = list(dict.fromkeys(filter(None, [self.loop, *self._by_code.values()])))
+        if search.is_whole:
+            self._name_items()
         self._by_name: dict[str, list[Scope]] = defaultdict(list)
         for scope in self.all:
             for name in scope.names:
@@ -183,6 +193,27 @@ class Scopes:
         """The objects that were found under the expression's last name."""
         name = keyed[1] if (keyed := by_key(node)) else name_of(node, scope.code)
         return self.search.bound.get(name or "", [])
+
+    def may_stop(self, node: ast.AST, scope: Scope) -> bool:
+        """Whether it may be a call of `run.stop`, also under another name."""
+        if not isinstance(node, ast.Call) or node.args or node.keywords:
+            return False
+        function = node.func
+        if isinstance(function, ast.Attribute) and function.attr == "stop":
+            is_argument = getattr(function.value, "id", "") in scope.own_variables - {"self"}
+            owners = self.values_of(function.value, scope)
+            return names_run_stop(function) or any(map(_is_run, owners)) or is_argument
+        methods = (it for it in self.values_of(function, scope) if type(it) is MethodType)
+        if any(it.__name__ == "stop" and _is_run(it.__self__) for it in methods):
+            return True
+        is_variable = isinstance(function, ast.Name) and not self.named_by(function, scope)
+        return is_variable and self._hands_on_stop
+
+    @cached_property
+    def _hands_on_stop(self) -> bool:
+        nodes = [it for scope in self.all for it in scope.nodes()]
+        called = {it.func for it in nodes if isinstance(it, ast.Call)}
+        return any(names_run_stop(it) and it not in called for it in nodes)
 
     def arguments(self, call: ast.Call, scope: Scope) -> dict[ast.expr, set[str]]:
         """The parameter that each argument becomes, if it is certain which function is called."""
@@ -217,6 +248,21 @@ class Scopes:
                 k for k, it in bound if getattr_static(type(it), "__call__", None) is function
             )
             self._by_code[code].names.update(called)
+            # The loop may take such an object from a list.
+            owners = (it for it in self.search.found.values() if not isinstance(it, nn.Module))
+            alike = (it for it in owners if getattr_static(type(it), "__call__", None) is function)
+            self._by_code[code].names.update(
+                route.key for it in alike for route in self.search.routes(id(it))
+            )
+
+    def _name_items(self) -> None:
+        """In `for each in callbacks`, a call of `each` is one of what `callbacks` holds."""
+        for node in (it for scope in self.all for it in scope.nodes()):
+            match node:
+                case ast.For(ast.Name(name), items) | ast.comprehension(ast.Name(name), items):
+                    holder = getattr(items, "attr", getattr(items, "id", None))
+                    for each in (it for it in self.all if holder in it.names):
+                        each.names.add(name)
 
     def _scope_of(self, function: object) -> Scope | None:
         for wrapper in ("func", "__func__", "__wrapped__"):
@@ -253,6 +299,10 @@ def by_key(node: ast.AST) -> tuple[ast.expr, str] | None:
         ):
             return base, key
     return None
+
+
+def _is_run(value: object) -> bool:
+    return any(it.__module__ == "spareline.run" for it in type(value).__mro__)
 
 
 def _references(scope: Scope) -> Iterator[ast.AST]:

@@ -81,10 +81,9 @@ def names_in_function(code: CodeType, *, is_whole: bool) -> Names | None:
     return reader.names if found else None
 
 
-def is_run_stop(node: ast.AST) -> bool:
-    if not (isinstance(node, ast.Call) and getattr(node.func, "attr", "") == "stop"):
-        return False
-    return node in _calls_of_runs or bool(_RUN_STOP.search(ast.unparse(node.func)))
+def names_run_stop(node: ast.AST) -> bool:
+    is_stop = isinstance(node, ast.Attribute) and node.attr == "stop"
+    return is_stop and bool(_RUN_STOP.search(ast.unparse(node)))
 
 
 def body_of(node: Definition | ast.For | ast.While) -> list[ast.stmt]:

@@ -97,6 +97,7 @@ def main(group: int) -> None:
     os.environ.update(RANK=str(group), WORLD_SIZE=str(GROUPS))
     fake = sys.modules["spareline"] = ModuleType("spareline")
     fake.Run, fake.data_parallel_size, fake.skip_checks = Run, lambda: GROUPS, lambda *_: None
+    fake.host_local = lambda *_: None
     runpy.run_path(SCRIPT, run_name="__main__")
 
 
