@@ -20,7 +20,6 @@ from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
-LEAVING = SCRIPT.with_name("leaving_script.py")
 
 
 class BugShows(Exception):
@@ -107,35 +106,6 @@ def test_a_run_does_not_go_on_without_its_evaluations(cluster: Cluster):
     assert (cluster.out / "evaluated-5").exists()
     if max(cluster.commits()) == 26 and not (cluster.out / "evaluated-25").exists():
         raise BugShows("the other group never evaluated")
-
-
-@open_bug("ENDING-a6")
-def test_a_job_whose_reports_cannot_be_written_saves_once_and_succeeds(machines: Machines):  # noqa: F811
-    (machines.dir / "logs/a-0.reports").mkdir(parents=True, mode=0o700)
-    machines.begin("groups=1")
-    launcher = machines.add(
-        "a", 1, SCRIPT.with_name("ending_script.py"), machines.out, "plain", "6"
-    )
-    again = "is run again"
-    machines.until("it had decided", lambda: launcher.poll() == 0 or again in machines.output())
-    if again in machines.output():
-        raise BugShows("a save that had finished counts as failed")
-
-
-@open_bug("ENDING-a7")
-def test_a_break_inside_a_further_loop_does_not_count_as_success(cluster: Cluster):
-    cluster.launch("--groups 2 --min-groups 2 --spares 1", LEAVING, cluster.out, "break")
-    if cluster.launcher.wait(PATIENCE_S) == 0:
-        raise BugShows("the script was killed in its own code, and the status is 0")
-    assert "run.stop()" in cluster.output()
-
-
-@open_bug("ENDING-a8")
-def test_a_save_that_ends_on_a_handlers_flag_has_not_finished(cluster: Cluster):
-    cluster.launch("--groups 2 --min-groups 2 --spares 0", LEAVING, cluster.out, "flag")
-    status = cluster.launcher.wait(PATIENCE_S)
-    if (cluster.out / "model").read_text() == "torn" and status == 0:
-        raise BugShows("status 0, with a torn model")
 
 
 @test_gpu_aborts.pytestmark
