@@ -1,16 +1,21 @@
 """Bugs that are still open. Each test demands the right behaviour, and is expected to fail.
 
+
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
+
 import ctypes
+import re
 import subprocess
 import sys
 from pathlib import Path
 
+
 import pytest
 import torch
 from torch.utils.data import DataLoader
+
 
 import test_gpu_aborts
 from cluster import PATIENCE_S, Cluster
@@ -18,6 +23,7 @@ from spareline import BatchId, SparelineError
 from spareline.data.loader import BatchFunction
 from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
+
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
@@ -37,35 +43,6 @@ def ends_with_or_refuses(cluster: Cluster, weight: float) -> None:
             raise BugShows(f"status 0, with the weights {weights.unique().tolist()}")
     else:
         assert "hint:" in cluster.output()
-
-
-@open_bug("known-27")
-def test_a_new_host_that_lacks_state_in_a_file_trains_nothing_else(cluster: Cluster):
-    cluster.launch("--groups 2 --min-groups 2 --spares 1", SCRIPT, cluster.out, "file", "12")
-    ends_with_or_refuses(cluster, -4 - 8 / 2)
-
-
-# The restarted host has the old number, and may be ready before the spare.
-@open_bug("known-28", strict=False)
-def test_a_spare_with_another_local_rank_trains_nothing_else(cluster: Cluster):
-    options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 1"
-    cluster.launch(options, SCRIPT, cluster.out, "local-rank", "12")
-    ends_with_or_refuses(cluster, -12)
-
-
-@open_bug("known-29")
-def test_an_all_to_all_beside_an_unsharded_parameter_is_not_taken_for_experts(cluster: Cluster):
-    options = "--groups 1 --hosts-per-group 2 --spares 0"
-    cluster.launch(options, SCRIPT, cluster.out, "all-to-all", "2")
-    if cluster.launcher.wait(PATIENCE_S) == 0:
-        raise BugShows("each rank got a batch of its own")
-    assert "data_parallel=" in cluster.output()
-
-
-@open_bug("known-30")
-def test_a_high_bit_that_flips_in_the_exchange_does_not_commit(cluster: Cluster):
-    cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, cluster.out, "flip", "8")
-    ends_with_or_refuses(cluster, -8)
 
 
 @open_bug("known-38")
@@ -108,25 +85,6 @@ def test_a_run_does_not_go_on_without_its_evaluations(cluster: Cluster):
         raise BugShows("the other group never evaluated")
 
 
-@test_gpu_aborts.pytestmark
-@open_bug("data-a1")
-def test_a_gpu_collective_that_is_aborted_inside_a_forward_pass_shows_no_garbage(cluster: Cluster):
-    options = f"--groups 1 --hosts-per-group 2 {test_gpu_aborts.OPTIONS}"
-    cluster.launch(options, test_gpu_aborts.SCRIPT, cluster.out, "module")
-    cluster.finish()
-    if (sums := set((cluster.out / "sums").read_text().split())) != {"2.0"}:
-        raise BugShows(f"the script read the sums {sums}")
-
-
-@test_gpu_aborts.pytestmark
-@open_bug("data-a2")
-def test_an_aborted_gpu_collective_raises_if_the_script_waits_for_the_whole_device():
-    command = [sys.executable, SCRIPT.with_name("aborted_calls_script.py"), "unawaited"]
-    done = subprocess.run(command, timeout=PATIENCE_S, capture_output=True, text=True, check=True)
-    if "it raised nothing" in done.stdout:
-        raise BugShows("torch.cuda.synchronize() returned")
-
-
 @open_bug("data-a3")
 def test_a_host_may_join_although_the_first_batch_of_a_function_has_become_unreadable():
     def facts(*bad: int) -> list[tuple[str, str]]:
@@ -139,3 +97,38 @@ def test_a_host_may_join_although_the_first_batch_of_a_function_has_become_unrea
 
     if facts() != facts(0):
         raise BugShows("the run would refuse this host for another batch size")
+
+
+import spareline
+import test_gpu_aborts
+from cluster import PATIENCE_S, Cluster
+from spareline import BatchId, SparelineError
+from spareline.data.loader import BatchFunction
+from test_fork_lock import profiler_mutex
+from test_launchers import Machines, machines  # noqa: F401
+from test_plain_pytorch import Script
+from trainer_faults import use_stub
+
+
+@open_bug("gpu-a1")
+def test_a_batch_that_crashes_its_hosts_is_skipped(cluster: Cluster):
+    script = SCRIPT.with_name("fatal_batch_script.py")
+    cluster.launch("--groups 2 --min-groups 1 --spares 2", script, "cpu", "crash")
+    crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731
+    cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
+    if not cluster.skipped():
+        raise BugShows("the batch has ended three hosts")
+
+
+@open_bug("newhosts-b1")
+def test_hosts_that_all_lack_state_in_a_file_train_nothing_else(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --spares 0 --stored-sums sync"
+    cluster.launch(options, SCRIPT, cluster.out, "file-everywhere", "12")
+    ends_with_or_refuses(cluster, -4 - 8 / 2)
+
+
+@open_bug("newhosts-b2")
+def test_a_low_bit_that_flips_in_the_backends_all_reduce_does_not_commit(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --spares 0 --stored-sums sync --set reduction=backend"
+    cluster.launch(options, SCRIPT, cluster.out, "flip-low", "8")
+    ends_with_or_refuses(cluster, -8)

@@ -18,7 +18,7 @@ use super::{
     response::{evict, evict_stragglers, ready_replacements, respond},
     review::{self, Need, StepResults},
     scheduling::Scheduler,
-    stored_sums::check_replay_is_verifiable,
+    stored_sums::{check_replay_is_verifiable, must_await_store},
     votes::DigestCheck,
 };
 use crate::run_state::{
@@ -64,6 +64,7 @@ impl Leader {
                 Need::Entry(entry) => return Some(*entry),
                 Need::Nothing
                     if self.votes.is_complete()
+                        && !self.sums.delays_commit(view)
                         && !self.transfers.delays_commit(view, &self.votes) =>
                 {
                     return Some(self.tally_votes(now, run_state, &results));
@@ -80,6 +81,10 @@ impl Leader {
         self.fence(now, run_state, &mut suspicions)
             .or_else(|| self.transfers.decide(self.sessions.view(now, run_state)))
             .or_else(|| review::check_early(self.sessions.view(now, run_state)))
+            .or_else(|| {
+                let groups = self.fatal_batches.proven(run_state);
+                review::skip_fatal(self.sessions.view(now, run_state), groups)
+            })
             .or_else(|| self.take_back_stop(now, run_state))
             .or_else(|| self.log_script(now, run_state))
             .or_else(|| self.admit(now, run_state))
@@ -88,6 +93,7 @@ impl Leader {
             .or_else(|| self.restore(now, run_state))
             .or_else(|| {
                 suspicions.extend(review::wants_spares(self.sessions.view(now, run_state)));
+                suspicions.extend(self.fatal_batches.wants_spares(run_state));
                 self.schedule(now, run_state, &suspicions)
             })
             .or_else(|| self.unpause(now, run_state))
@@ -105,6 +111,9 @@ impl Leader {
             {
                 Entry::Finish(step)
             }
+            DigestCheck::Agreed(digests) if must_await_store(run_state, &digests) => {
+                Entry::RetryReplay(step)
+            }
             // The replay has left the logged states, so the stored sums no longer apply to it.
             DigestCheck::Agreed(digests)
                 if run_state.sum_handling().is_load()
@@ -117,14 +126,14 @@ impl Leader {
             }
             DigestCheck::Agreed(digests) => {
                 let view = self.sessions.view(now, run_state);
-                if self.sums.must_await(view, results.fingerprint()) {
-                    return Entry::AwaitSum(step.next());
+                if let Some(entry) = self.sums.on_changed_last_step(view, results.fingerprint()) {
+                    return entry;
                 }
                 let figures = Baseline::of_step(results.norm_range(), self.votes.loss());
                 let usual = view.timing().step.get();
                 let has_time = self.step_began.is_none_or(|at| now < at + usual + SAMPLE_DELAY_MAX);
                 review::skip_spike(view, figures)
-                    .or_else(|| review::sample(view, self.sample_cost).filter(|_| has_time))
+                    .or_else(|| review::sample(view, results, self.sample_cost, has_time))
                     .unwrap_or_else(|| self.commit(now, run_state, digests, results))
             }
             DigestCheck::Outvoted(hosts) => outvote(self.sessions.view(now, run_state), hosts),
@@ -238,7 +247,8 @@ impl Leader {
         }
         let has_change =
             !membership.faults.is_empty() || membership.participants != *run_state.participants();
-        membership.redo = !has_change && is_reduction_stalled(view);
+        let awaits_disk = self.votes.is_complete() && self.sums.delays_commit(view);
+        membership.redo = !has_change && !awaits_disk && is_reduction_stalled(view);
         (has_change || membership.redo).then(|| reconfigure(run_state, membership))
     }
 
@@ -391,6 +401,9 @@ impl Leader {
         match vote {
             DigestCheck::Agreed(digests) if run_state.steps().digests(step) == Some(&digests) => {
                 None
+            }
+            DigestCheck::Agreed(digests) if must_await_store(run_state, &digests) => {
+                Some(Entry::RetryReplay(step))
             }
             DigestCheck::Agreed(digests) => Some(Entry::LogDigests { step, digests }),
             DigestCheck::Outvoted(hosts) => Some(outvote(view, hosts)),

@@ -50,6 +50,10 @@ impl Leader {
                 let view = self.sessions.view(now, run_state);
                 self.sum_holders.on_report(view, host, &report);
                 self.sums.on_report(view, host, report);
+                // The commit may have been waiting for this report.
+                if self.votes.is_complete() && self.proposal.is_none() {
+                    self.wake_now();
+                }
             }
             (Request::UpdateFailed(step, why), Some(host)) => {
                 let (restore, record) =
@@ -194,6 +198,7 @@ impl Leader {
                 } else {
                     !run_state.is_held() && run_state.ending().is_none()
                 };
+                self.fatal_batches.note(run_state, &error);
                 match self.script_errors.note(self.now(), run_state, error) {
                     Some(why) if needs_halt => Ok(Entry::End(Ending::Failed(why))),
                     _ => return self.actions.push(Action::Answer(id, Ok(()))),
