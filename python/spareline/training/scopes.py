@@ -94,8 +94,8 @@ class Scope:
         """Each node that assigns a place or adds to its contents, with their symbols and values."""
         for node in filter(self.is_in_pass, self.nodes()):
             match node:
-                case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)) if len(targets) == len(values):
-                    for target, value in zip(targets, values, strict=True):
+                case ast.Assign([ast.Tuple(left)], ast.Tuple(right)) if len(left) == len(right):
+                    for target, value in zip(left, right, strict=True):
                         yield node, self._places(target), [value]
                 case ast.Assign(targets, value):
                     yield node, set[str]().union(*map(self._places, targets)), [value]
