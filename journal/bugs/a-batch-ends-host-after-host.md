@@ -20,3 +20,4 @@ without asking for a check. The leader keeps the machines that were in the group
 sound one. No fix was tried. Without a spare, no second machine tries the batch.
 
 **Attack.** Only by its author. The unit test has a faulty mate, a second host of the same machine, a late report, an outage, and an error that only new processes raise.
+On the fake GPU, one host made its mate trip an assert on every batch. Three processes ended, that host was replaced, and nothing was skipped. A group of two ranks with one spare skipped its bad batch after three failures.

@@ -19,5 +19,5 @@ fails if two copies of a parameter differ, unless it is given `--first-copy`. `-
 **Cost.** Ranks whose optimizer keeps copies equal although their gradients differ need `skip_checks("replicas")`. If kernels that are not
 deterministic let replicas drift by rounding, the export needs its flag. The export reads back what it has written of each replica.
 
-**Attack.** Tensor parallelism with sequence parallelism, whose norms have partial gradients, is accepted. Replicas were refused if a gradient was nothing but rounding, as that of a key's bias is
+**Attack.** Tensor parallelism with sequence parallelism, whose norms have partial gradients, is accepted. So are torchtitan's `fsdp+tp+ep`, `fsdp+cp+ep` and interleaved `tp+pp`. Replicas were refused if a gradient was nothing but rounding, as that of a key's bias is
 with kernels that are not deterministic. A gradient below a thousandth of the rank's whole is now measured against that thousandth (`test_replicas_may_differ_in_a_gradient_that_is_only_rounding`).
