@@ -67,6 +67,9 @@ pub struct Status {
     pub leader: Option<String>,
     /// This coordinator's Raft term.
     pub term: u64,
+    /// The first term in which this process has known a leader.
+    #[serde(default)]
+    pub first_term: u64,
     /// The last log entry that this coordinator has applied.
     pub index: u64,
     /// Every coordinator, as this one sees it.
@@ -380,6 +383,9 @@ pub struct Checkpoints {
     /// Whether a host is looking for the store's newest checkpoint, so that `store` may be too hopeful.
     #[serde(default)]
     pub is_confirming_store: bool,
+    /// Whether no host was left to look for it, so that `store` is only the log's word.
+    #[serde(default)]
+    pub is_store_unchecked: bool,
     /// The pinned checkpoints that the hosts' disks have, and the run's store lacks.
     #[serde(default)]
     pub pinned_only_on_disks: Vec<Step>,

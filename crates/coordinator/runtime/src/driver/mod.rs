@@ -43,7 +43,7 @@ const HAND_OVER_MAX: Duration = Duration::from_secs(2);
 
 pub struct Driver {
     spec: RunSpec,
-    run_name_in_file: Option<String>,
+    spec_in_file: Option<RunSpec>,
     dir: PathBuf,
     /// The store that the log named when it was opened.
     logged_store: Option<String>,
@@ -65,6 +65,8 @@ pub struct Driver {
     record_task: Option<((Option<bool>, usize), Instant)>,
     /// The ending that the folder has the time of.
     known_ending: Option<LogId>,
+    /// See [`crate::status::Status::first_term`].
+    first_term: Option<u64>,
     /// Set once a leader has been told to stop.
     hand_over_by: Option<Instant>,
     is_stopping: bool,
@@ -95,7 +97,7 @@ impl Instance {
 impl Driver {
     pub fn new(
         spec: RunSpec,
-        run_name_in_file: Option<String>,
+        spec_in_file: Option<RunSpec>,
         dir: PathBuf,
         peers: Arc<Peers>,
         history: History,
@@ -103,7 +105,7 @@ impl Driver {
     ) -> Result<Self, Refusal> {
         let mut driver = Self {
             spec,
-            run_name_in_file,
+            spec_in_file,
             dir,
             logged_store: None,
             former_stores: BTreeMap::new(),
@@ -118,6 +120,7 @@ impl Driver {
             startup: Startup::default(),
             record_task: None,
             known_ending: None,
+            first_term: None,
             hand_over_by: None,
             is_stopping: false,
         };
@@ -169,6 +172,7 @@ impl Driver {
             }
             self.update_run_record().await;
             self.remember_ending();
+            self.remember_first_term();
             self.log_wait();
             self.serve_admin_handler();
         }
@@ -184,6 +188,13 @@ impl Driver {
             tracing::warn!("a later release could not go on from this folder: {error}");
         }
         Ok(())
+    }
+
+    fn remember_first_term(&mut self) {
+        if let (None, Ok(instance)) = (self.first_term, &self.instance) {
+            let replica = instance.coordinator.replica().status();
+            self.first_term = replica.leader.map(|_| replica.term);
+        }
     }
 
     fn remember_ending(&mut self) {
@@ -329,6 +340,8 @@ impl Driver {
             label.check(&self.spec, &self.peers.names, &self.dir)?;
             let _ = self.peers.run.set(label.run);
             self.logged_store = machine::logged_store(&image);
+        } else if image.state.provenance.run.is_some() {
+            crate::first_origin::keep(&self.dir, &mut self.spec)?;
         }
         tracing::info!(entries = image.last().index, "opened the log");
         self.recorder.begin(image.state.commit);
