@@ -4,17 +4,14 @@
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
-
 import ctypes
 import re
 import subprocess
 from pathlib import Path
 
-
 import pytest
 import torch
 from torch.utils.data import DataLoader
-
 
 import spareline
 from cluster import PATIENCE_S, Cluster
@@ -24,7 +21,6 @@ from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
 from test_plain_pytorch import Script
 from trainer_faults import use_stub
-
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
