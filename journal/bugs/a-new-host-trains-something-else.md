@@ -11,7 +11,7 @@ The run halts if one on another host differs too before the first one's group ha
 No transfer begins while that check is owed, since its generation would cancel the transfer. That showed a race: the leader counted a transfer before it was in the log, so the third try could send its own receivers to a resync. It now counts logged ones.
 
 **Tests.** In `testing/sim/tests/bad_data.rs`, from `a_difference_that_follows_the_age_of_the_hosts_halts_the_run_before_it_commits` to `each_new_host_is_sampled_at_once_and_the_next_sample_comes_that_much_later`; one of them has noisy kernels.
-The two expected failures became ordinary tests in `python/tests/test_hidden_state.py`. Tests that expected the warning, or no sample after a second kill, now expect the halt and the sample. Four transcripts gained the check.
+The two expected failures became ordinary tests in `python/tests/test_hidden_state.py`. Tests that expected the warning, or no sample after a second kill, now expect the halt and the sample. Four transcripts gained the check, and `slow_connect_after_a_kill` counts its two generations.
 `finish` in `testing/sim/tests/transfers.rs` leaves up to 1.1 s of checking out of a step's time, which is the one pass that the fix adds. A second reader found all its other limits unchanged.
 
 **Cost.** One pass for each return of a group, also with `sample_share = 0`. Two faulty spares in a row halt the run. Protocol 44, log format 36.

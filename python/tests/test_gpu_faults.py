@@ -252,8 +252,8 @@ class LaneFaults:
             cluster.send(SIGKILL, self._host(2))
             self._train_without_one()
             cluster.train(groups=self._groups, steps=2)
-        # One generation for the eviction and one for the return, so no round was redone.
-        assert cluster.status()["generation"] == generation + 2
+        # The eviction, the return, and the two ends of the new host's check. No round was redone.
+        assert cluster.status()["generation"] == generation + 4
 
     def hanging_connect(self) -> None:
         with self._blaming(1), fault(self._cluster, "connect-hang", self._host(1)):
