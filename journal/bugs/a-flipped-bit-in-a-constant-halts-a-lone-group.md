@@ -12,5 +12,5 @@ Ids: none. It was listed under "State that Spareline does not see".
 
 **Cost.** A script that changes one bit in its pass, by a way that neither autograd nor its source shows, is refused only after a restart. A lone group still halts on a flip if its script writes through `.data` to anything but a parameter.
 
-**Attack.** A lone group halved a constant after `run.step`, through the array that `torch.from_numpy` had been given. 1 and 0.5 differ in one bit, and no new process repeats that write, so the fix took it for a flip.
+**Attack.** A lone group halved a constant after `run.step`, through the array that `torch.from_numpy` had been given. 1 and 0.5 differ in one bit, so the fix took that for a flip, although a replay of stored sums does not repeat the write.
 Now a lone group excuses no tensor that shares its memory with an array: `test_a_lone_groups_write_through_an_array_is_not_taken_for_a_flip`. A write after `run.step` through a raw pointer would still pass for a flip.

@@ -628,10 +628,10 @@ def test_a_lone_group_starts_over_after_a_flip_unless_it_recurs(cluster: Cluster
 
 
 def test_a_lone_groups_write_through_an_array_is_not_taken_for_a_flip(cluster: Cluster):
-    """1 and 0.5 differ in one bit, and no new process would repeat the write."""
+    """1 and 0.5 differ in one bit, and a replay of stored sums would not repeat the write."""
     cluster.launch("--groups 1 --spares 1", SCRIPT, "halve-array")
     cluster.finish(3)
-    assert max(cluster.commits()) == 30
+    assert max(cluster.commits()) == 30 and "has flipped" not in cluster.output()
 
 
 def test_one_rank_of_a_group_finds_a_late_change(cluster: Cluster):
