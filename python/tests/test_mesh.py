@@ -158,6 +158,13 @@ def test_collectives_work_before_in_and_after_the_loop_also_for_a_replacement(cl
     assert_identical(torch.load(cluster.out / "final.pt"), saved)
 
 
+def test_groups_that_the_loop_makes_work_after_a_rank_is_replaced(cluster: Cluster):
+    options = "--groups 1 --hosts-per-group 2 --spares 1"
+    cluster.launch(options, HERE / "late_groups_script.py", cluster.out, "cpu")
+    cluster.finish()
+    assert (cluster.out / "killed").exists() and len(cluster.log()) == 5
+
+
 def test_a_checkpoint_moves_between_layouts_and_formats(tmp_path: Path):
     """A step at a learning rate of 0 changes no weight, so both runs must end alike."""
     exports, origin = [], ""
@@ -202,6 +209,36 @@ def test_context_parallelism_over_all_of_fsdps_ranks_is_refused(cluster: Cluster
     cluster.launch("--groups 1 --hosts-per-group 2 --spares 0", shared_context_script.__file__)
     assert cluster.launcher.wait(PATIENCE_S) != 0
     assert "exchange activations, as for context parallelism" in cluster.output()
+
+
+@pytest.mark.parametrize(
+    ("layout", "words"),
+    [
+        ("all-to-all", "Run(data_parallel="),
+        ("all-to-all before the model", "Run(data_parallel="),
+        ("between the layers", "Run(data_parallel="),
+        ("stages", "their gradients for it differ"),
+        ("identical stages", "they are stages of a pipeline"),
+    ],
+)
+def test_a_layout_that_looks_like_another_is_refused(cluster: Cluster, layout: str, words: str):
+    cluster.launch("--groups 1 --hosts-per-group 2 --spares 0", HERE / "layouts_script.py", layout)
+    assert cluster.launcher.wait(PATIENCE_S) != 0
+    assert words in cluster.output()
+
+
+def test_experts_may_span_all_ranks(cluster: Cluster):
+    script = HERE.parents[1] / "examples" / "mesh.py"
+    options = "--groups 1 --hosts-per-group 2 --spares 0"
+    cluster.launch(options, script, "--layout", "fsdp+ep", "--steps", "2")
+    cluster.finish()
+
+
+def test_stages_may_tie_a_weight(cluster: Cluster):
+    options = "--groups 1 --hosts-per-group 2 --spares 0"
+    cluster.launch(options, HERE / "layouts_script.py", "tied stages")
+    cluster.finish()
+    assert cluster.export().keys() == {"weight", "bias"}
 
 
 def test_context_parallelism_over_all_ranks_trains_once_it_is_declared(cluster: Cluster):

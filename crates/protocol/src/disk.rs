@@ -19,21 +19,23 @@ pub struct Snapshot {
     pub digest: Digest,
 }
 
-/// Work on the files that hold this host's stripes of the stored sums. At most one file is open.
+/// Work on the files that hold this host's stripes of the stored sums.
 #[derive(Clone, Debug)]
 pub enum SumDiskTask {
     /// Open a new file.
     Create {
         /// Its name.
         file: SumFile,
-        /// The blocks that it will have, each with its range in the sum.
-        blocks: Vec<(u32, Range<usize>)>,
+        /// How many blocks it will have.
+        block_count: u32,
+        /// Those blocks, each with its range in the sum. Empty if they come from another host.
+        own_blocks: Vec<(u32, Range<usize>)>,
         /// The size of the sum's largest block.
         block_bytes_max: u32,
         /// The task fails if it would leave less than this of the disk free.
         reserved_bytes: u64,
     },
-    /// Write a block into the open file. It replaces an earlier version of that block.
+    /// Write a block into an open file. It replaces an earlier version of that block.
     Write {
         /// The open file.
         file: SumFile,
@@ -42,7 +44,7 @@ pub enum SumDiskTask {
         /// Its contents.
         bytes: Bytes,
     },
-    /// The open file has all of its blocks. Gives `Written` and then `Synced`, or `Failed`.
+    /// The open file has all of its blocks. Gives `Written` or `Failed`.
     Finish(SumFile),
     /// Remove one file.
     Remove(SumFile),
@@ -66,15 +68,13 @@ pub enum SumDiskTask {
 pub enum SumDiskEvent {
     /// The files that earlier processes have left. This comes first, once the host has joined.
     Listed(Vec<SumFile>),
-    /// The operating system has the whole file.
+    /// The whole file is synced, and would now survive a loss of power.
     Written {
         /// The file that was open.
         file: SumFile,
         /// The sum of the checksums of its blocks.
         checksum: u32,
     },
-    /// The file would now survive a loss of power.
-    Synced(SumFile),
     /// The file could not be written, and has been removed.
     Failed {
         /// The file that was open.

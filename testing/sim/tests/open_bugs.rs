@@ -7,9 +7,9 @@ mod staging;
 
 use std::time::Duration;
 
-use spareline_coordinator_core::run_state::{Change, HostRecord, Role, Tier};
-use spareline_protocol::{Command, GroupId, NeedsGroup, PlanChange, StoredSumsMode};
-use spareline_sim::{Detail, Determinism, Disk, Fault, Flaw, Node, Rule, Shape, World};
+use spareline_coordinator_core::run_state::Change;
+use spareline_protocol::{GroupId, NeedsGroup};
+use spareline_sim::{Detail, Disk, Fault, Flaw, Node, Rule, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 
 const fn secs(seconds: u64) -> Duration {
@@ -39,10 +39,6 @@ fn is_in_time(world: &mut World, step_time: Duration) -> bool {
 #[track_caller]
 fn train(world: &mut World, steps: u64) {
     (0..steps).for_each(|_| assert!(commits_within(world, FOR_GOOD)));
-}
-
-fn has_ended(world: &World) -> bool {
-    world.run_state().is_some_and(|it| it.ending().is_some())
 }
 
 fn has_restored(world: &mut World) -> bool {
@@ -83,25 +79,6 @@ fn ranks_that_update_together_return_over_slow_links() {
 }
 
 #[test]
-#[should_panic(expected = "known-19")]
-fn a_stop_by_signals_saves_although_the_signals_come_apart() {
-    for (seed, gap_ms) in (0..).zip([0, 0, 0, 50, 200, 500, 1000, 3000]) {
-        let mut shape = with_slow_links(without_spares(1, 4), 2, 3_200_000);
-        (shape.spec.checkpoint_every_steps, shape.spec.pin_checkpoint_every_steps) = (5, 5);
-        (shape.parameters, shape.chunks_max, shape.spec.relays) = (200_000, 24, Some(true));
-        let mut world = at_step(shape, seed, 27);
-        world.run_for(secs(5)).unwrap();
-        for node in world.host_nodes() {
-            world.inflict(Fault::Terminate(node), Duration::ZERO);
-            world.run_for(ms(gap_ms)).unwrap();
-        }
-        assert_eq!(world.run_until(FOR_GOOD, has_ended), Ok(true));
-        let saved = world.run_state().unwrap().catalog().newest_in(Tier::Disks);
-        assert_eq!(saved, Some(world.committed()), "known-19");
-    }
-}
-
-#[test]
 #[should_panic(expected = "known-20")]
 fn a_dead_path_costs_under_30_s_after_steps_with_checks() {
     let shape = Shape { own_exchange: true, compute_time: secs(19), ..without_spares(2, 1) };
@@ -131,7 +108,7 @@ fn a_bad_batch_costs_under_30_s_beside_a_host_that_owes_a_check() {
 #[should_panic(expected = "known-22")]
 fn a_resync_that_ends_just_before_a_restore_prevents_it() {
     let kill = |node| Fault::Crash { node, disk: Disk::Kept, loses_power: false };
-    for (seed, after_ms) in (0..).zip((200..2200).step_by(4)) {
+    for (seed, after_ms) in (0..5000).zip((200..2200).step_by(4).cycle()) {
         let shape = Shape { latency: ms(25), chunk_time: secs(1), ..Shape::plain(2, 1) };
         let mut world = at_step(Shape { chunks_max: 1, coordinators: 1, ..shape }, seed, 8);
         let [first, source] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
@@ -176,63 +153,6 @@ fn the_models_padding_makes_no_group_look_slow() {
 }
 
 #[test]
-#[should_panic(expected = "known-24")]
-fn a_rewind_reaches_its_target_on_the_disks_of_hosts_that_are_forced_out() {
-    let mut shape = without_spares(2, 1);
-    (shape.spec.checkpoint_every_steps, shape.spec.pin_checkpoint_every_steps) = (5, 5);
-    shape.spec.min_groups = 2;
-    let mut world = at_step(shape, 0, 14);
-    let to = world.run_state().unwrap().catalog().newest_in(Tier::Disks).unwrap();
-    for node in world.host_nodes() {
-        world.command(Command::ForceOut { host: world.name(node).into() });
-    }
-    world.run_for(secs(1)).unwrap();
-    world.command(Command::Plan(PlanChange::Rewind { to }));
-    world.run_for(secs(10)).unwrap();
-    // New machines take the places of those that have left.
-    for node in world.host_nodes() {
-        let has_left = |it: &HostRecord| it.name == world.name(node) && it.role == Role::Dismissed;
-        if world.run_state().unwrap().assignments().hosts().any(|(_, it)| has_left(it)) {
-            world.inflict(crash(node, Disk::Empty), secs(1));
-        }
-    }
-    train(&mut world, 3);
-    assert_eq!(world.counts().replayed_steps, 0, "known-24");
-}
-
-fn with_noisy_kernels_and_no_sums() -> Shape {
-    let mut shape = Shape { determinism: Determinism::Never, ..without_spares(2, 1) };
-    (shape.spec.accept_divergence, shape.spec.stored_sums) = (true, StoredSumsMode::Off);
-    shape
-}
-
-#[test]
-#[should_panic(expected = "known-32")]
-fn an_absent_store_is_waited_for_before_a_replay_diverges() {
-    let mut shape = with_noisy_kernels_and_no_sums();
-    (shape.spec.store, shape.spec.checkpoint_every_steps) = (Some("store".into()), 5);
-    let mut world = at_step(shape, 0, 12);
-    world.inflict(Fault::StoreAbsent, FOR_GOOD);
-    world.host_nodes().for_each(|node| world.inflict(crash(node, Disk::Empty), secs(1)));
-    assert!(!commits_within(&mut world, secs(600)), "known-32");
-}
-
-#[test]
-#[should_panic(expected = "known-37")]
-fn a_replay_gets_past_an_outlier_that_its_only_checker_cannot_check() {
-    let mut shape = Shape { has_collectives: true, ..without_spares(2, 1) };
-    (shape.spec.stored_sums, shape.spec.timeouts.step_retry) = (StoredSumsMode::Off, secs(5));
-    let mut world = at_step(shape, 0, 3);
-    world.inflict(crash(holder(&world, "g1r0"), Disk::Kept), secs(8));
-    world.inflict(Fault::BadBatch(GroupId(0), Flaw::Outlier), Duration::ZERO);
-    // The limits forget the outlier over a few hundred steps.
-    train(&mut world, 360);
-    world.inflict(Fault::Nan(holder(&world, "g1r0")), FOR_GOOD);
-    world.host_nodes().for_each(|node| world.inflict(crash(node, Disk::Kept), secs(1)));
-    assert!(!world.run_until(secs(60), has_ended).unwrap(), "known-37");
-}
-
-#[test]
 #[should_panic(expected = "known-39")]
 fn a_rank_that_hangs_in_every_group_costs_minutes_at_most() {
     let mut world = at_step(Shape { has_collectives: true, ..Shape::plain(2, 2) }, 0, 5);
@@ -273,25 +193,6 @@ fn a_new_leader_waits_for_a_live_host_that_is_slow_to_reconnect() {
 }
 
 #[test]
-#[should_panic(expected = "known-48")]
-fn a_run_that_stops_at_the_step_of_a_diverged_checkpoint_saves_its_weights() {
-    let mut shape = with_noisy_kernels_and_no_sums();
-    shape.spec.store = Some("store".into());
-    let mut world = at_step(shape, 0, 5);
-    for command in [Command::Hold { after: None }, Command::Save] {
-        world.command(command);
-        world.run_for(secs(5)).unwrap();
-    }
-    world.inflict(Fault::StoreDown, secs(300));
-    world.host_nodes().for_each(|node| world.inflict(crash(node, Disk::Empty), secs(1)));
-    world.run_for(secs(320)).unwrap();
-    world.command(Command::Stop);
-    assert_eq!(world.run_until(FOR_GOOD, has_ended), Ok(true));
-    let saved = world.run_state().unwrap().catalog().newest_in(Tier::Store);
-    assert_eq!(saved, Some(world.committed()), "known-48");
-}
-
-#[test]
 #[should_panic(expected = "known-50")]
 fn healthy_hosts_on_narrow_links_are_not_blamed() {
     let mut shape = with_slow_links(Shape::plain(4, 1), 2, 1_100_000);
@@ -300,25 +201,4 @@ fn healthy_hosts_on_narrow_links_are_not_blamed() {
     let breach = world.run_for(secs(600)).err().map(|it| it.rule);
     let is_blamed = world.take_changes().iter().any(|it| matches!(it, Change::Fault { .. }));
     assert!(!is_blamed && breach != Some(Rule::NeedlessBlame), "known-50");
-}
-
-#[test]
-#[should_panic(expected = "steady-a4")]
-fn a_last_copy_moves_to_a_draining_host_that_the_quorum_keeps() {
-    for (seed, damaged) in (0..20).zip(["g0r0", "g1r0"].into_iter().cycle()) {
-        // With long steps, the damage is found while the drains wait for a checkpoint.
-        let mut shape = Shape { compute_time: secs(10), ..without_spares(2, 1) };
-        (shape.spec.checkpoint_every_steps, shape.spec.min_groups) = (5, 1);
-        let mut world = at_step(shape, seed, 8);
-        let step = world.run_state().unwrap().catalog().newest_in(Tier::Disks).unwrap();
-        world.inflict(Fault::Rot(holder(&world, damaged)), secs(1));
-        world.command(Command::Plan(PlanChange::Pin(step)));
-        for node in world.host_nodes() {
-            world.command(Command::Drain { host: world.name(node).into() });
-        }
-        let has_left = |world: &World| {
-            world.run_state().unwrap().assignments().hosts().any(|it| it.1.role == Role::Dismissed)
-        };
-        assert!(world.run_until(secs(300), has_left).unwrap(), "steady-a4");
-    }
 }

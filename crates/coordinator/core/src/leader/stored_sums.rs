@@ -1,14 +1,15 @@
 //! The leader's part in stored sums: logging the ones that hosts have written, and deciding in a
 //! replay whether to load a sum, to wait for it, or to compute the step again.
 //!
+//! A step commits only once its sum is on a disk, unless every disk for some stripe is full or stuck.
+//!
 //! Computing a step again is safe if the result is checked against a logged digest. So the first
 //! replay hardly waits for a missing sum, unless it is the last step's or sums are synced. If that
 //! check fails, the kernels are not deterministic. The run then restores once more, and waits for
 //! the hosts that may have the sum.
 //!
 //! The last committed step has no digest, so the fingerprint of its gradients stands in. If that
-//! differs, the run waits in the same way. After that it goes on from the new result, on which
-//! nothing has been built, and the status says so.
+//! differs, the run waits in the same way, and halts in the end as for any other step.
 //!
 //! The backend's own all-reduce is known not to be deterministic, so such a run waits from the start.
 
@@ -32,6 +33,9 @@ const STEPS_BEFORE_SAVE: u64 = 3;
 const STEPS_BETWEEN_SAVES: u64 = 20;
 /// How long a host's failure to write stays among the warnings.
 const FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
+/// How much longer than the votes a commit waits for a stripe that no disk has yet. It does not grow
+/// with `sum_write_s`, so that a disk that hangs costs under 30 s.
+const FIRST_COPY_WAIT: Duration = Duration::from_secs(20);
 const FAILURES_SHOWN_MAX: usize = 8;
 const ACCEPT: &str = "set accept_divergence to go on from the replayed state";
 const BACKEND_VARIES: &str = "with reduction = \"backend\" the order of addition varies";
@@ -69,10 +73,20 @@ enum Obstacle {
     Unreadable,
 }
 
+/// A file that a host was still writing when it voted.
+#[derive(Clone, Copy, Debug)]
+struct LateFile {
+    file: SumFile,
+    awaited_until: Now,
+    /// Whether the host's disk has synced any file since.
+    has_progressed: bool,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct SumTracker {
     /// The rounds whose sums the log does not list yet.
     written: BTreeMap<(Step, Generation), Stripes>,
+    writing: BTreeMap<HostId, LateFile>,
     failures: BTreeMap<HostId, (Now, String)>,
     /// The latest step without a stored sum that no save has been requested for.
     unsaved_gap: Option<Step>,
@@ -97,6 +111,7 @@ impl SumTracker {
         match report {
             SumReport::Written { file, checksum } => {
                 self.failures.remove(&host);
+                self.writing.entry(host).and_modify(|it| it.has_progressed = true);
                 let round = (file.step, file.generation);
                 let is_own = record.slot().is_some_and(|slot| slot.rank == file.rank);
                 if is_own
@@ -108,7 +123,18 @@ impl SumTracker {
                     stripes.has_conflict |= other.is_some_and(|other| other != checksum);
                 }
             }
-            SumReport::NotWritten(why) => drop(self.failures.insert(host, (view.now, why))),
+            SumReport::Writing(file) => {
+                // A disk that hangs gets one wait, and not another for the next step.
+                let is_stuck =
+                    |it: &&LateFile| !it.has_progressed && it.file.step.next() == file.step;
+                let stuck = self.writing.get(&host).filter(is_stuck);
+                let awaited_until = stuck.map_or(view.now + FIRST_COPY_WAIT, |it| it.awaited_until);
+                self.writing.insert(host, LateFile { file, awaited_until, has_progressed: false });
+            }
+            SumReport::NotWritten(why) => {
+                self.writing.remove(&host);
+                self.failures.insert(host, (view.now, why));
+            }
             SumReport::Inventory { restore, spans } => {
                 let source = SumSource { holder: record.peer, spans };
                 let former = self.inventories.insert(host, (restore, source.clone()));
@@ -123,6 +149,22 @@ impl SumTracker {
             SumReport::Unreadable { has_progressed: true, .. } => self.reset_wait(),
             SumReport::Unreadable { step, .. } => self.unreadable = Some((step, view.now)),
         }
+    }
+
+    /// Whether the round in flight must not commit yet, because a slow disk is still writing a stripe
+    /// that no other disk has.
+    pub fn delays_commit(&self, view: View) -> bool {
+        self.awaited_disk(view).is_some()
+    }
+
+    fn awaited_disk(&self, view: View) -> Option<HostId> {
+        let round = (view.run_state.position().next(), view.run_state.generation());
+        let is_written =
+            |file| self.written.get(&round).is_some_and(|it| it.checksums.contains_key(&file));
+        self.writing.iter().find_map(|(&host, &LateFile { file, awaited_until, .. })| {
+            let is_due = (file.step, file.generation) == round && !is_written(file);
+            (is_due && view.now < awaited_until).then_some(host)
+        })
     }
 
     /// The sums of the steps up to `until` that are wholly written, and that the log does not list.
@@ -230,22 +272,26 @@ impl SumTracker {
         sums.is_recomputed(step) && !is_inexact(view.run_state) && !is_lost
     }
 
-    /// Whether the round has computed the last committed step otherwise than at first, although its
-    /// stored sum may still be had.
-    pub fn must_await(&self, view: View, fingerprint: Digest) -> bool {
-        let (run_state, step) = (view.run_state, view.run_state.position().next());
-        run_state.steps().is_undigested(step)
-            && run_state.stored_sums().differs(step, fingerprint)
-            && !run_state.spec().accept_divergence
-            && self.may_yet_load(view, step)
+    /// What the run does instead of a commit, if the round has computed the last committed step
+    /// otherwise than at first.
+    pub fn on_changed_last_step(&self, view: View, fingerprint: Digest) -> Option<Entry> {
+        let step = view.run_state.position().next();
+        view.run_state.would_change_last_step(fingerprint).then(|| {
+            if self.may_yet_load(view, step) {
+                return Entry::AwaitSum(step);
+            }
+            let what = "other gradients than it was committed with";
+            Entry::End(Ending::Failed(divergence(view, step, what)))
+        })
     }
 
     /// What the run does when a whole lane has replayed a step to another state than the log has.
     pub fn on_divergence(&self, view: View, rank: Rank) -> Entry {
         let step = view.run_state.position();
+        let what = format!("rank {} another state than the log has", rank.0);
         match self.may_yet_load(view, step) {
             true => Entry::RetryReplay(step),
-            false => Entry::End(Ending::Failed(divergence(view, rank))),
+            false => Entry::End(Ending::Failed(divergence(view, step, &what))),
         }
     }
 
@@ -312,8 +358,22 @@ impl SumTracker {
             let step = run_state.position().next();
             format!("the replay waits for the stored sum of step {step}: {why}")
         });
-        waiting.into_iter().chain(gap).chain(failures).collect()
+        let slow = self.awaited_disk(view).map(|host| {
+            let name = &run_state.assignments().host(host).name;
+            format!("the commit waits for the slow disk of {name} to sync the step's sum")
+        });
+        waiting.into_iter().chain(slow).chain(gap).chain(failures).collect()
     }
+}
+
+/// Whether a replay that has come to these digests must restore once more before it may diverge,
+/// because the store has a checkpoint that would take it past this step. That restore waits for an
+/// absent store without limit.
+pub(super) fn must_await_store(run_state: &RunState, digests: &[Digest]) -> bool {
+    let step = run_state.position();
+    run_state.steps().digests(step).is_some_and(|logged| logged != digests)
+        && run_state.stored_sums().recomputation() == Recomputation::Exact
+        && run_state.catalog().restorable().any(|it| it.step >= step && it.is_durable())
 }
 
 /// Whether computing a step again is known to give other bits.
@@ -350,11 +410,11 @@ fn is_unchecked(run_state: &RunState) -> bool {
 }
 
 /// Says why a replay has reached another state than the log has, and what can be done.
-fn divergence(view: View, rank: Rank) -> Refusal {
+fn divergence(view: View, step: Step, what: &str) -> Refusal {
     const RECOMPUTE: &str = "make the forward and backward pass give the same bits as before: \
         unchanged code, the same kind of hardware, and torch.use_deterministic_algorithms(True) \
         with CUBLAS_WORKSPACE_CONFIG=:4096:8 from the start of the run";
-    let (run_state, step) = (view.run_state, view.run_state.position());
+    let run_state = view.run_state;
     let (sums, is_off) =
         (run_state.stored_sums(), run_state.spec().stored_sums == StoredSumsMode::Off);
     let (how, hint) = if sums.is_recomputed(step) {
@@ -384,9 +444,7 @@ fn divergence(view: View, rank: Rank) -> Refusal {
         );
         ("its stored sum was applied, so the update itself differs", hint)
     };
-    let cause =
-        format!("replaying step {step} gave rank {} another state than the log has: {how}", rank.0);
-    Refusal::halted(cause, hint)
+    Refusal::halted(format!("replaying step {step} gave {what}: {how}"), hint)
 }
 
 #[cfg(test)]

@@ -42,8 +42,9 @@ impl Driver {
         }
         let run_state = self.instance.as_ref().ok().and_then(|it| it.coordinator.run_state());
         let spec = run_state.map_or(&self.spec, RunState::spec);
-        run.name.take_if(|name| self.run_name_in_file.as_ref() == Some(name));
-        if let Err(refusal) = run.check(&spec.name, run_state.map(RunState::run)) {
+        self.spec_in_file.iter().chain([&self.spec]).for_each(|it| run.forget_shared(it));
+        let id = run_state.map(RunState::run).or(self.peers.run.get().copied());
+        if let Err(refusal) = run.check(spec, id) {
             return drop(asker.send(Reply::Refused(refusal)));
         }
         match request {
@@ -69,10 +70,10 @@ impl Driver {
                     tracing::info!(command = ?issued.command, "an operator gave a command");
                 }
                 let id = self.admin_handler.next_command_id();
-                self.admin_handler.commands.insert(id, asker);
+                self.admin_handler.commands.insert(id, (issued.clone(), asker));
                 self.feed(Event::Command(id, issued)).await;
             }
-            AdminRequest::AcceptLoss => drop(asker.send(self.accept_loss().await)),
+            AdminRequest::AcceptLoss(ticket) => drop(asker.send(self.accept_loss(ticket).await)),
             AdminRequest::Disk => {
                 drop(asker.send(self.disk_contents().map_or_else(Reply::Refused, Reply::Disk)));
             }
@@ -85,7 +86,7 @@ impl Driver {
         }
     }
 
-    async fn accept_loss(&mut self) -> Reply {
+    async fn accept_loss(&mut self, ticket: Option<u64>) -> Reply {
         let gated =
             self.instance.as_ref().ok().and_then(|instance| instance.coordinator.replica().gated());
         let Some(gated) = gated.filter(|gated| gated.can_be_overridden()) else {
@@ -94,6 +95,9 @@ impl Driver {
                 "`spareline status` says what the run is waiting for",
             ));
         };
+        if let Err(ticket) = self.admin_handler.redeem(ticket, &gated) {
+            return Reply::Ticket(ticket);
+        }
         tracing::warn!(%gated, "an operator accepts that the log may have lost its end");
         self.feed(Event::AcceptLoss).await;
         Reply::Done
@@ -173,6 +177,7 @@ impl Driver {
             unix_s: unix_seconds(),
         };
         let mut status = contain("status", || builder.status(detail))?;
+        status.first_term = self.first_term.unwrap_or(status.term);
         status.warnings.extend(self.refusals().map(|refusal| refusal.cause.clone()));
         Ok(status)
     }
