@@ -394,7 +394,7 @@ def test_a_checker_that_cannot_find_a_batch_in_time_keeps_its_slot(cluster: Clus
     cluster.until("a check had failed", lambda: "did not load within" in logs(cluster))
     cluster.train(groups=2)
     cluster.stop()
-    assert "evicted" not in cluster.output() and not cluster.skipped()
+    assert "is out" not in cluster.output() and not cluster.skipped()
 
 
 def test_a_skipped_batch_moves_the_position_and_a_check_does_not(cluster: Cluster):
