@@ -7,14 +7,11 @@ from pathlib import Path
 import trainer_faults
 
 
-def note(out: Path, step: int, rows: list) -> None:
+def note(out: Path, step: int, optimizer, rows: list) -> None:
+    rate = f"{optimizer.param_groups[0]['lr']:.9e}"
     with open(out / "noted.jsonl", "a", buffering=1) as file:
         for row in rows:
-            file.write(json.dumps([step, *row]) + "\n")
-
-
-def note_rate(out: Path, step: int, optimizer) -> None:
-    note(out, step, [[f"{group['lr']:.9e}" for group in optimizer.param_groups]])
+            file.write(json.dumps([step, rate, *row]) + "\n")
 
 
 def noting_trainer(library, out: Path) -> type:
@@ -22,7 +19,7 @@ def noting_trainer(library, out: Path) -> type:
 
     class Rates(transformers.TrainerCallback):
         def on_pre_optimizer_step(self, args, state, control, optimizer, **_):
-            note_rate(out, state.global_step + 1, optimizer)
+            note(out, state.global_step + 1, optimizer, [["update"]])
 
     class Noting(library.Trainer):
         def train(self):
@@ -30,7 +27,7 @@ def noting_trainer(library, out: Path) -> type:
             return super().train()
 
         def training_step(self, model, inputs, *more):
-            note(out, self.state.global_step + 1, inputs["input_ids"].tolist())
+            note(out, self.state.global_step + 1, self.optimizer, inputs["input_ids"].tolist())
             return super().training_step(model, inputs, *more)
 
     return Noting
@@ -41,11 +38,11 @@ def noting_module(out: Path, rate: float):
 
     class Noting(lightning_script.Classifier):
         def training_step(self, batch, batch_idx):
-            note(out, self.global_step + 1, batch[0].tolist())
+            note(out, self.global_step + 1, self.trainer.optimizers[0], batch[0].tolist())
             return super().training_step(batch, batch_idx)
 
         def on_before_optimizer_step(self, optimizer):
-            note_rate(out, self.global_step + 1, optimizer)
+            note(out, self.global_step + 1, optimizer, [["update"]])
 
     return Noting(rate=rate)
 

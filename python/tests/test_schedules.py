@@ -100,6 +100,35 @@ def test_a_replay_has_the_function_that_its_steps_had(stub, monkeypatch, make, b
     assert train(make(16), 6, by_hand=by_hand).rates == [6 / 8, 5 / 8, 12 / 16, 11 / 16]
 
 
+class Recipe:
+    def __init__(self, scale: float) -> None:
+        self.scale, self.total = scale, torch.zeros(2)
+
+    def state_dict(self) -> dict:
+        return {"scale": self.scale, "total": self.total}
+
+    def load_state_dict(self, saved: dict) -> None:
+        self.scale, self.total = saved["scale"], saved["total"]
+
+
+def test_the_first_pass_with_new_settings_has_them(stub, monkeypatch):
+    def train(scale: float, steps: int) -> SimpleNamespace:
+        torch.nn.init.zeros_((model := torch.nn.Linear(1, 1, bias=False)).weight)
+        optimizer = torch.optim.SGD([{"params": model.parameters(), "scale": scale}], 1.0)
+        recipe, table = Recipe(scale), {"scale": scale} | ({"added": 1} if scale > 1 else {})
+        state = {"recipe": recipe, "table": table}
+        run = spareline.Run(model, optimizer, state=state, on_step=lambda _: recipe.total.add_(1))
+        for _ in run.batches(lambda _: torch.randn(1), steps=steps):
+            factor = recipe.scale * table["scale"] * optimizer.param_groups[0]["scale"]
+            (model.weight.sum() * factor).backward()
+            assert run.is_warmup_pass or not run.find_changes()
+            run.step()
+        return SimpleNamespace(run=run, weight=model.weight.item())
+
+    change_settings(monkeypatch, train(1.0, 2).run, after=4)
+    assert train(10.0, 6).weight == -4 - 2 * 10**3
+
+
 @pytest.mark.parametrize(
     ("first_steps", "length", "steps", "first_rate"),
     [(2, 8, 6, 6 / 8), (2, 16, 6, 1), (2, 8, 8, 1), (8, 8, 8, 1)],

@@ -3,6 +3,7 @@
 import json
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Iterator, Mapping, MutableMapping, Sequence
+from contextlib import contextmanager
 from typing import Any, NamedTuple
 
 import torch
@@ -60,6 +61,8 @@ class Extras:
         self._holders = {name: _holder(name, value, model) for name, value in state.items()}
         self._holders[ATTRIBUTES] = _holder(ATTRIBUTES, attributes, model)
         self._objects = list(state.values())
+        #: The entries that `lending` has changed for the time being.
+        self.lent: dict[str, Content] = {}
         self._counting = [each for each in state.values() if isinstance(each, CountsSteps)]
         self.param_groups = [f"optimizer[{index}].param_groups" for index in range(len(optimizers))]
         for name, optimizer in zip(self.param_groups, optimizers, strict=True):
@@ -129,6 +132,19 @@ class Extras:
             path = entry_path(name)
             if repr(before.get(path)) != repr(after.get(path)):
                 self._set(name, merge(content.values[path], before[path], after[path]), content)
+
+    @contextmanager
+    def lending(self, change: Callable[[], None]) -> Iterator[None]:
+        """Undoes `change` after the block, except in an entry that the block has changed too."""
+        before = self.read()
+        change()
+        after = self.read().items()
+        self.lent = {k: it for k, it in after if repr(it.values) != repr(before[k].values)}
+        yield
+        lent, self.lent = self.lent, {}
+        for name, now in self.read().items():
+            if name in lent and repr(now.values) == repr(lent[name].values):
+                self._set(name, before[name].values[entry_path(name)], now)
 
     def reset(self, initial: Mapping[str, Any], names: Collection[str] | None = None) -> None:
         """Gives entries these initial values. Their tensors stay as they are."""

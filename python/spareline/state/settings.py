@@ -2,6 +2,7 @@
 
 The log has every version of them. The state records the version that it follows, and takes on the
 next one at the first update that it applies to. So a replay across a change repeats that change.
+The passes of that step only borrow the new values, because they may be thrown away.
 """
 
 import json
