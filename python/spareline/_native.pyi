@@ -99,6 +99,7 @@ class Roster:
     lane: _Members | None
     workers: list[int]
     own_groups: list[int]
+    computed_by: dict[int, Peer]
     is_ordered: bool
     connected_in: int
     next_generation: int
@@ -212,7 +213,7 @@ class Done:
         digest: int
         def __init__(
             self,
-            summary: tuple[float, float],
+            summary: tuple[float, float, int],
             digest: int,
             loss: float | None,
             stop_asked_in: int | None,

@@ -105,7 +105,9 @@ def test_another_user_cannot_forge_a_record_although_there_are_no_credentials():
 
 
 def test_the_package_unpickles_nothing():
-    unpickles = re.compile(r"pickle\.loads?\(|(?<!\.)torch\.load\(|dist\.\w+_object(_list)?\(")
+    unpickles = re.compile(
+        r"pickle\.(loads?|Unpickler)|(?<!\.)torch\.load\(|dist\.\w+_object(_list)?\("
+    )
     files = Path(spareline.__file__).parent.rglob("*.py")
     assert not [file.name for file in files if unpickles.search(file.read_text())]
 

@@ -96,6 +96,7 @@ pub struct CheckpointManager {
     swept: Vec<Step>,
     /// The durable checkpoints that a host has yet to look for in the store.
     unconfirmed: BTreeSet<Step>,
+    is_store_unchecked: bool,
     progress: SaveProgress,
     /// Steps for which the store has a checkpoint that the log does not know.
     occupied: BTreeSet<Step>,
@@ -153,6 +154,7 @@ impl CheckpointManager {
             store: StoreHealth::default(),
             swept: Vec::new(),
             unconfirmed: BTreeSet::new(),
+            is_store_unchecked: false,
             progress: SaveProgress::default(),
             occupied: BTreeSet::new(),
             search: None,
@@ -249,7 +251,10 @@ impl CheckpointManager {
         };
         let is_pointless = cluster.position == Step(0)
             || !cluster.has_two_disks()
-            || cluster.catalog.get(cluster.position).is_some_and(|listed| listed.is_diverged);
+            || cluster
+                .catalog
+                .get(cluster.position)
+                .is_some_and(|it| it.is_diverged && it.is_pinned);
         // The state of a rewind is in the checkpoint that it went back to.
         let is_present = |it: &&Checkpoint| cluster.rewinds.resumes_at(it.step) == cluster.position;
         is_pointless || cluster.catalog.restorable().filter(is_present).any(is_kept)
@@ -329,7 +334,12 @@ impl CheckpointManager {
         }
         self.catch_up_sessions(now, cluster, actions);
         self.note_gone_hosts(cluster);
-        self.move_shards_off_leavers(now, cluster);
+        if self.is_saving_for_stop(cluster) {
+            let is_of_a_save = |id: ShardId| self.saves.iter().any(|save| save.step == id.step);
+            self.jobs.cancel(|_, job| matches!(job, Job::Copy(it) if !is_of_a_save(it.shard.id)));
+        } else {
+            self.move_shards_off_leavers(now, cluster);
+        }
         self.advance_saves(now, cluster);
         self.prefetch(cluster, actions);
         self.advance_load(now, cluster, actions);
