@@ -9,6 +9,7 @@ Ids: CONTROL-11.
 **Fix.** While no group works, a drained host gives up its slot only if a quorum of groups is whole without drained hosts, or if placement has a successor for it.
 A host that is forced out, has had a SIGTERM or has exited still goes. The status names each host that stays for the quorum.
 
-**Tests.** `a_pause_lets_a_drained_host_go_only_if_a_quorum_is_left_without_it`, and the case `control/drain-at-the-quorum`.
+**Tests.** `a_pause_lets_a_drained_host_go_only_if_a_quorum_is_left_without_it`, `a_hold_lets_no_drained_host_go_that_the_quorum_needs`, and the case `control/drain-at-the-quorum`.
+`the_hosts_of_a_lane_do_not_all_leave_on_each_others_word` relied on this bug to get one drained host out of a held run. It now forces both out, and still demands that just one goes.
 
 **Cost.** Emptying a paused or held run by draining its hosts needs `--force`, or `stop`.

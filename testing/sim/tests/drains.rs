@@ -14,6 +14,16 @@ const FOR_GOOD: Duration = Duration::from_secs(3600);
 
 #[test]
 fn the_hosts_of_a_lane_do_not_all_leave_on_each_others_word() {
+    assert_eq!(dismissals_in_a_hold(|host| Command::ForceOut { host }), 1);
+}
+
+#[test]
+fn a_hold_lets_no_drained_host_go_that_the_quorum_needs() {
+    assert_eq!(dismissals_in_a_hold(|host| Command::Drain { host }), 0);
+}
+
+/// How many of a lane's two hosts leave a run that needs both, if each is sent away by `command`.
+fn dismissals_in_a_hold(command: fn(String) -> Command) -> usize {
     let mut shape = Shape::plain(2, 2);
     (shape.spec.min_groups, shape.spares_per_domain) = (2, 0);
     let mut world = World::new(shape, 1, Detail::Log);
@@ -21,14 +31,13 @@ fn the_hosts_of_a_lane_do_not_all_leave_on_each_others_word() {
     assert_eq!(world.run_until(limit, |world| world.committed() >= Step(3)), Ok(true));
     for slot in ["g0r0", "g1r0"] {
         let host = world.name(world.holder(slot.parse().unwrap()).unwrap()).into();
-        world.command(Command::Drain { host });
+        world.command(command(host));
     }
     // Out of the participants, either may go. The other then has the last copy.
     world.command(Command::Hold { after: Some(Step(8)) });
     assert_eq!(world.run_for(Duration::from_secs(10)), Ok(()));
     let log = world.take_changes();
-    let dismissals = log.iter().filter(|change| matches!(change, Change::Dismissed(_)));
-    assert_eq!(dismissals.count(), 1, "{log:#?}");
+    log.iter().filter(|change| matches!(change, Change::Dismissed(_))).count()
 }
 
 #[test]

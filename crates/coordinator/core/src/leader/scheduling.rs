@@ -438,12 +438,12 @@ mod tests {
     /// Nothing would start it again, so the run would stay below its quorum.
     #[test]
     fn a_pause_lets_a_drained_host_go_only_if_a_quorum_is_left_without_it() {
-        for (lost, goes) in [(&["g7r0"][..], true), (&["g6r0", "g7r0"], false)] {
+        for (lost, goes) in [(21..24, true), (18..24, false)] {
             let mut cluster = Cluster::new();
             let (host, name) = (cluster.host("g0r0"), "h0 stays because the quorum needs");
             cluster.append(Entry::Drain(host));
             cluster.evict(&[5, 6, 7], None);
-            lost.iter().for_each(|slot| cluster.session(slot).closed = true);
+            lost.for_each(|it| cluster.leader.sessions[HostId(it)].closed = true);
             assert_eq!(dismissed(&cluster) == [host], goes);
             let warnings = cluster.leader.warnings(NOW, &cluster.run_state);
             assert_eq!(warnings.iter().any(|it| it.starts_with(name)), !goes);

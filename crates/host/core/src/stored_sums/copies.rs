@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use spareline_protocol::{Incarnation, Now, Peer, PeerMessage, Round, SumDiskTask, SumFile};
 
-use super::{FILES_IN_FLIGHT_MAX, Stripe};
+use super::stripe::{FILES_IN_FLIGHT_MAX, Stripe};
 use crate::{io::Effect, view::ClusterView};
 
 /// A keeper that has not answered for this long is tried again.

@@ -8,6 +8,7 @@
 mod copies;
 mod loader;
 mod placement;
+mod stripe;
 mod writer;
 
 use std::{
@@ -18,59 +19,19 @@ use std::{
 use bytes::Bytes;
 use spareline_protocol::{
     Now, Peer, PeerMessage, RestoreId, Round, Step, StoredBlock, SumDiskEvent, SumDiskTask,
-    SumFile, SumHandling, SumReport, SumSpan,
+    SumFile, SumReport, SumSpan,
 };
 
 use self::{
     copies::{Keeper, Sender},
     loader::Loader,
-    placement::{stripe_of, stripes_wanted},
+    stripe::Stripe,
     writer::Writer,
 };
-use super::{blocks::Blocks, io::Effect, task::Layout, view::ClusterView};
+use super::{io::Effect, task::Layout, view::ClusterView};
 
 /// A disk that is stuck gets no more requests to read than this.
 const READS_MAX: usize = 1024;
-/// A file keeps its blocks in memory until it is synced, so a disk with this many gets no more.
-const FILES_IN_FLIGHT_MAX: usize = 2;
-/// The room that sums leave on the disk for checkpoint shards, in multiples of this host's shard.
-const SHARDS_RESERVED: u64 = 8;
-
-/// This host's part of the sum of the round in flight.
-#[derive(Clone, Copy, Debug)]
-struct Stripe {
-    file: SumFile,
-    blocks: Blocks,
-    reserved_bytes: u64,
-}
-
-impl Stripe {
-    /// Also returns whether the host sends the stripe to a keeper.
-    fn of(view: &ClusterView, layout: &Layout) -> Option<(Self, bool)> {
-        let (round, slot) = (&view.round, view.active_slot()?);
-        let SumHandling::Store = round.sum else { return None };
-        let (hosts, link_mbit) = (round.participants.len(), view.spec()?.link_mbit);
-        let blocks = view.blocks(layout, slot.rank, hosts)?;
-        let lane = view.lane();
-        let place = |at: usize| lane.domains.get(at)?.zip(*lane.machines.get(at)?);
-        let places = round.participants.iter().map(|group| place(group.index()));
-        let places: Vec<_> = places.collect::<Option<_>>()?;
-        let me = round.participants.iter().position(|group| group == slot.group)?;
-        let wanted = stripes_wanted(layout.gradient_bytes(), hosts, link_mbit);
-        let (stripe, is_sender) = stripe_of(me, &places, blocks.first_served(), wanted)?;
-        let file =
-            SumFile { step: round.step, generation: round.generation, rank: slot.rank, stripe };
-        let reserved_bytes = layout.state_bytes / hosts as u64 * SHARDS_RESERVED;
-        Some((Self { file, blocks, reserved_bytes }, is_sender))
-    }
-
-    /// The blocks that belong in the file, each with its place in the sum.
-    fn ranges(self) -> impl Iterator<Item = (u32, Range<usize>)> {
-        let (first, stride) = (self.file.stripe.index as usize, self.file.stripe.of as usize);
-        let own = (first..self.blocks.count()).step_by(stride);
-        own.map(move |block| (block as u32, self.blocks.range(block)))
-    }
-}
 
 #[derive(Debug, Default)]
 pub struct StoredSums {
@@ -279,6 +240,7 @@ fn spans(files: &BTreeSet<SumFile>) -> Vec<SumSpan> {
 #[cfg(test)]
 mod tests {
     use spareline_protocol::Generation;
+    use spareline_protocol::SumHandling;
 
     use super::*;
     use crate::testing::{layout, ms, sum_file, view};
