@@ -22,6 +22,9 @@ confirmed hold. If the cut leaves a quorum of hosts with B and C, it commits ste
 - *Confirming a command only once the hosts or the store have it.* That makes them a fourth replica without a coordinator's rules. A run need not have a store, and a stopped run has no hosts.
 - *A counter outside the disk, such as the machine's boot ID or a file's inode.* A folder that is restored in place keeps both.
 
+A second reader found no gap in the two histories. They rest on two premises: one old disk is tolerated, and a majority of the coordinators alone may confirm a command.
+Without the second, a stopped run would take no command while one coordinator is down.
+
 **Remedy.** Run five coordinators, which get through one that is down and one that restarts. With three, [replace the dead one](../../docs/RUNBOOK.md#a-gated-majority), which declares its disk to be the bad one.
 
 **Tests.** The case `promises/a-majority-does-not-resume` is expected to fail. `a_majority_with_old_disks_waits_until_the_newer_disk_is_back` plays a history of the second kind.

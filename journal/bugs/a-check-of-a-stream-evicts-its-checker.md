@@ -12,7 +12,7 @@ Ids: DATA-19.
 
 **Cost.** Such a check does not test the loader. A batch that cannot be lent, such as one with a set or an extension's object, is still read from the epoch's beginning, for up to `load_batch_s`.
 
-**Attack.** A second reader found three faults in the first form of the fix, and mended them; nobody else has attacked those changes.
+**Attack.** A second reader found three faults in the first form of the fix, and mended them. A third found [more in `data/packing.py`](a-borrowed-batch-runs-a-constructor.md).
 
 - It used a restricted unpickler, although Spareline promises to unpickle nothing. `data/packing.py` now builds the batch without any constructor, and the test of that promise looks for `Unpickler` too.
 - Inputs and labels that were views of one tensor arrived as separate tensors. A loop that masks its labels in place would have got another gradient on the checker.

@@ -12,3 +12,7 @@ In a run of one group no other group has the state, so the drain is refused if t
 **Tests.** `test_the_drain_of_a_rank_whose_set_up_cannot_be_repeated_ends`, with both kinds.
 
 **Cost.** A run at its quorum pauses until the group is back, as it did when the operator killed the host.
+
+**Attack.** In a run of one group, the drain of a rank that broadcasts a random value was accepted and never ended, and the status showed only a resync at 0%. The leader cannot know that kind before a spare has tried.
+The status now gives the cause and the remedy: see `test_the_status_says_why_such_a_rank_cannot_leave_the_only_group`. The drain itself still waits, as one does that has no spare.
+Both cases of the first test fail without the fix. In one run with it, the drained host was given the slot of its mate, which was starting over, and so had to start over itself. That cancels a drain, so use `--wait`, which repeats it.

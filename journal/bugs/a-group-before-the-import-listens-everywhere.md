@@ -15,3 +15,6 @@ Ids: security-a6.
 
 **Attack.** By the code, every launcher now had to write a file before it started a host, which a full disk would have prevented. A launcher of a model that is not sharded
 now warns and goes on. `test_a_job_whose_reports_cannot_be_written_saves_once_and_succeeds` covers that.
+
+A second reader made the group through `init_device_mesh`, `tcp://`, port 0, the store without libuv, and the script's own `MASTER_ADDR`. All stayed on loopback but for `127.0.0.2` and `::1`, which the patch
+did not know. It now takes any loopback address: see `test_a_group_at_any_loopback_address_listens_only_there`.

@@ -11,3 +11,5 @@ Ids: known-35.
 **Tests.** The two tests in `crates/net/src/redial.rs`. The launch itself needs many machines, and has not been repeated.
 
 **Cost.** A new host may join up to 24 s after its coordinators have become reachable, if they had dropped its packets for half a minute.
+
+**Attack.** The test of the longer pause fails without the fix. Nothing else was tried.

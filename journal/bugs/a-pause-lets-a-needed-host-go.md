@@ -13,3 +13,6 @@ A host that is forced out, has had a SIGTERM or has exited still goes. The statu
 `the_hosts_of_a_lane_do_not_all_leave_on_each_others_word` relied on this bug to get one drained host out of a held run. It now forces both out, and still demands that just one goes.
 
 **Cost.** Emptying a paused or held run by draining its hosts needs `--force`, or `stop`.
+
+**Attack.** The two new tests fail without the rule. A second reader checked the changed test: if each leaver may count on the other's copy, both go and it fails, so it still guards what it did.
+In a sharded run at its quorum, the mate of a drained rank was killed, so that the drained rank had to start over. The run trained on with it, because a restart cancels a drain.

@@ -13,3 +13,6 @@ Ids: security-2.
 **Cost.** Two threads in each node that has credentials.
 
 **Attack.** Floods of idle connections, hellos, half records and garbage at a leader's port, and of the first two at its page, stalled no commit for more than 0.2 s, and caused no election. The page's probe kept passing. A flood of hellos did keep new callers from the leader. Strangers could [use up a node's descriptors](strangers-use-up-a-nodes-descriptors.md), which is fixed. Idle callers are closed after 10 s, and by the page after 20 s.
+
+**Second attack.** It failed. Strangers sent endless change-cipher-spec records, empty records, a hello in records of one byte, alerts and undecryptable data to a leader, its page and a host, and served the same
+at a dead coordinator's address. The run kept its pace, with no election. 1,500 unfinished hellos of 64 kB made the leader hold 1,058 descriptors and 71 MB more.

@@ -19,3 +19,7 @@ and both ends check the other's user with `SO_PEERCRED`. A secret in the run's f
 See `test_another_user_cannot_forge_a_record_although_there_are_no_credentials`. The cost is a thread in each host, and that the hosts must have one user.
 A stranger may still join such a run as a rank and send a live pickle, or reach Gloo's ports, as `docs/SECURITY.md` says.
 The test fails without the secret. With two launchers and no credentials, on loopback and with `--insecure-network` beyond it, a killed rank was replaced while its mate kept its process.
+
+**Second attack.** It failed, with credentials and without. On a live sharded run, no key of any store held the broadcast text, and no record opened under a guessed secret. Another user got nothing at the secret's socket.
+A stranger then replaced every record with a sealed pickle, gave each store the other's `secret_name`, and killed a rank. Nothing was unpickled, and the run trained on.
+By the code, the values that are not sealed are flags, numbers and the backends' rendezvous, and none of them reaches the script.

@@ -16,3 +16,5 @@ addresses answer for its run. A client remembers that ID, and then needs only th
 
 **Cost.** The answer to a greeting has one more field. When a coordinator that had no run first leads, hosts reconnect to it once. A new host or a command
 that reaches at most half of its addresses waits, even if the leader is among them, as with a list that is out of date.
+
+**Attack.** The rule failed for [an address that a host had learnt](another-run-at-a-learnt-address-ends-hosts.md), which is fixed.

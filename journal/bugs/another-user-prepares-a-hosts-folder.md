@@ -13,3 +13,6 @@ Ids: security-3.
 **Cost.** Colleagues cannot read a run's folder, or a store that Spareline has made. A user who takes the name of the Slurm script's local folder keeps hosts off that node until `SPARELINE_LOCAL_DIR` names another. Parents that an administrator has given to other users are trusted, or no project folder could hold a run.
 
 **Attack.** Both original cases pass, and the tests fail without the checks. [A folder that was swapped during the run](another-user-swaps-a-hosts-folder.md) gave away shards and ran a module, which is fixed. A user who is not root, with umask 002, could run below a sticky public folder, in a colleague's project folder, in a volume of mode 2777, and with credentials laid out like a Kubernetes secret. A colleague's folder below a public one is refused. Missing parents get mode 0700 too, so a team must make a common `runs` folder itself.
+
+**Second attack.** Another user's folder or link was refused in the path of a data folder, the credentials, a history and a new store. Under umask 002, all folders had mode 0700, and shards and sums 0600.
+[A folder that was cleaned away and made again](another-user-remakes-a-cleaned-folder.md) ran a module, which is fixed.

@@ -11,3 +11,5 @@ Ids: security-a1.
 **Tests.** `test_a_folder_that_is_swapped_later_gives_another_user_nothing`, `a_pinned_folder_cannot_be_swapped`, `test_a_run_on_one_machine_is_closed_to_strangers`.
 
 **Cost.** Below such a parent, a host in a PID namespace of its own does not find the launcher's `sitecustomize`. Whoever may rename a folder can still stop its nodes and spoil their files, and a link that is planted between the check and the start still diverts a log.
+
+**Attack.** A sticky parent [was not enough either](another-user-remakes-a-cleaned-folder.md).

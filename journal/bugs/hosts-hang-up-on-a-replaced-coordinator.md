@@ -11,3 +11,5 @@ Ids: operating-a1.
 **Tests.** `a_host_and_a_command_with_the_old_addresses_find_a_leader_that_has_moved`.
 
 **Cost.** None.
+
+**Attack.** The test fails without the fix. Nothing else was tried.

@@ -12,3 +12,6 @@ Ids: CONTROL-12.
 **Tests.** `a_host_and_a_command_with_the_old_addresses_find_a_leader_that_has_moved`, `restarted_hosts_get_the_address_of_a_coordinator_that_has_moved`, and the case `control/moved-leader-and-a-restarted-host`.
 
 **Cost.** The protocol has a new message.
+
+**Attack.** The first test fails if hosts ignore a follower's addresses, and the second if the launcher follows no move. Learnt addresses [let another run in](another-run-at-a-learnt-address-ends-hosts.md), which is fixed.
+By the code, a host with an empty folder still needs most of its given addresses to answer, and a launcher keeps a dead address that the run lists under another spelling.

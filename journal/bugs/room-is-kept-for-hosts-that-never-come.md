@@ -12,3 +12,5 @@ A shorter time would let machines that start in waves fill the descriptors with 
 **Tests.** `no_room_is_kept_for_hosts_that_a_small_machine_does_not_have`, `the_room_for_hosts_that_never_come_is_given_to_others`, and the case `control/relays-use-up-the-connection-limit`.
 
 **Cost.** The greeting has a new field.
+
+**Attack.** Each of the two tests fails without its half of the fix, and the case passes. Nothing else was tried.

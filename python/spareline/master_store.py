@@ -43,10 +43,12 @@ def _patch(rendezvous: Any) -> None:
     def make_store(*args: Any, **kwargs: Any) -> Any:
         names = "host_name", "port", "world_size", "is_master", "timeout", "multi_tenant"
         given = dict(zip(names, args, strict=False)) | kwargs
-        if given.get("is_master") and given["host_name"] in ("127.0.0.1", "localhost"):
+        ip = "127.0.0.1" if given["host_name"] == "localhost" else given["host_name"]
+        if given.get("is_master") and (ip == "::1" or ip.startswith("127.")):
             # If the port is taken, PyTorch shares this process's store there, or reports it.
             with suppress(OSError):
-                listener = socket.create_server(("127.0.0.1", given["port"]))
+                family = socket.AF_INET6 if ip == "::1" else socket.AF_INET
+                listener = socket.create_server((ip, given["port"]), family=family)
                 given["port"] = listener.getsockname()[1]
                 given["master_listen_fd"] = listener.detach()
         return original(**given)

@@ -168,6 +168,13 @@ def test_the_drain_of_a_rank_whose_set_up_cannot_be_repeated_ends(cluster: Clust
     assert not cluster.events("restore")
 
 
+def test_the_status_says_why_such_a_rank_cannot_leave_the_only_group(cluster: Cluster):
+    cluster.launch("--groups 1 --hosts-per-group 2 --spares 1", HERE / "drain_script.py", "secret")
+    cluster.train(groups=1)
+    cluster.command("drain", cluster.holder(0, 0))
+    cluster.until("it warns", lambda: "the only group" in str(cluster.status().get("warnings")))
+
+
 def test_groups_that_the_loop_makes_work_after_a_rank_is_replaced(cluster: Cluster):
     options = "--groups 1 --hosts-per-group 2 --spares 1"
     cluster.launch(options, HERE / "late_groups_script.py", cluster.out, "cpu")

@@ -13,9 +13,11 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+import torch.distributed as dist
 
 import spareline
 from cluster import PATIENCE_S, SPARELINE, Cluster, SecuredCluster
+from spareline import master_store
 from spareline._native import Peer, Seal
 from spareline.connection import Connection
 from spareline.parallel.backends import Backends
@@ -323,6 +325,17 @@ def test_credentials_alone_do_not_open_torch_distributed(secured, monkeypatch, c
         monkeypatch.setenv(name, value)
     with pytest.raises(OSError if consent else spareline.BadInputError, match=r"192\.0\.2\.1"):
         Connection(0, [], None)
+
+
+def test_a_group_at_any_loopback_address_listens_only_there(monkeypatch):
+    # The patch ends with the test.
+    monkeypatch.setattr(sys.modules["torch.distributed.rendezvous"], "TCPStore", dist.TCPStore)
+    master_store.keep_on_loopback()
+    monkeypatch.setenv("MASTER_ADDR", "127.0.0.9")
+    monkeypatch.setenv("MASTER_PORT", "0")
+    before = listeners(os.getpid())
+    _store, *_ = next(dist.rendezvous("env://", 0, 1))
+    assert {it.partition(":")[0] for it in listeners(os.getpid()) - before} == {"0900007F"}
 
 
 def test_a_group_that_is_made_before_the_import_stays_on_loopback(cluster: Cluster):

@@ -1,5 +1,6 @@
 """Streams lose and repeat no sample, whichever host reads them and wherever it must begin."""
 
+import json
 import os
 import random
 import re
@@ -382,9 +383,30 @@ def test_an_edit_of_a_borrowed_batch_shows_wherever_it_would_in_the_owners():
 def test_a_borrowed_batch_brings_no_other_class_and_loses_no_state():
     with pytest.raises(KeyError):
         unpack(pack(Tokens()), like={"image": torch.ones(1)})
-    for opaque in os.system, lambda: 0, defaultdict(list), {1}, Path(), torch.Generator():
+    (tagged := torch.ones(1)).weight = 2
+    for opaque in os.system, lambda: 0, defaultdict(list), {1}, Path(), torch.Generator(), tagged:
         with pytest.raises(TypeError):
             pack([opaque])
+
+
+class Halved:
+    def __init__(self, value: float) -> None:
+        self.value = value
+
+    value = property(lambda it: vars(it)["value"], lambda it, x: vars(it).update(value=x / 2))
+
+
+def test_a_borrowed_batch_goes_through_no_setter_again():
+    assert unpack(pack(Halved(8)), like=Halved(0)).value == 4
+
+
+@pytest.mark.parametrize(
+    "node", [["enum", f"{__name__}.Halved", 8], ["tensor", 0, "uint8", 0, [1000], [1]]]
+)
+def test_a_forged_batch_calls_no_constructor_and_shows_no_other_memory(node: list):
+    header = json.dumps([[1], [["storage", 0, "cpu"], node], [4]]).encode()
+    with pytest.raises(ValueError, match="not a packed batch"):
+        unpack(len(header).to_bytes(8) + header + bytes(4), like=Halved(0))
 
 
 def test_a_checker_that_cannot_find_a_batch_in_time_keeps_its_slot(cluster: Cluster):

@@ -88,9 +88,10 @@ pub fn pinned_folder(path: &Path) -> Result<PathBuf, Refusal> {
 }
 
 fn pin(folder: &Path) -> Result<PathBuf, Failure> {
+    // A sticky bit is not enough: once a cleaner has removed the folder, anybody can take its name.
     let is_safe = |it: Metadata| {
         (is_roots(&it) || it.uid() == geteuid().as_raw())
-            && (it.mode() & STICKY != 0 || it.mode() & (GROUP_WRITES | ALL_WRITE) == 0)
+            && it.mode() & (GROUP_WRITES | ALL_WRITE) == 0
     };
     // A list of paths would split at a colon, and its first part may be anybody's.
     if folder.ancestors().all(|it| it.metadata().is_ok_and(is_safe))
@@ -282,6 +283,17 @@ mod tests {
             fs::write(folder(parent.join("run/code"), 0o755).join("module"), "theirs").unwrap();
             assert_eq!(fs::read_to_string(pinned.join("module")).unwrap(), "ours");
         }
+    }
+
+    /// The sticky bit keeps a name only until its folder is cleaned away.
+    #[test]
+    fn a_pinned_folder_cannot_be_made_again() {
+        let temp = tempfile::tempdir().unwrap();
+        let public = folder(temp.path().join("public"), 0o1777);
+        let pinned = pinned_folder(&public.join("run/code")).unwrap();
+        fs::remove_dir_all(public.join("run")).unwrap();
+        fs::write(folder(public.join("run/code"), 0o755).join("module"), "theirs").unwrap();
+        assert!(!pinned.join("module").exists());
     }
 
     #[test]

@@ -1,13 +1,14 @@
 """Turns a batch into bytes for another host, and back. Nothing is pickled.
 
 The receiver builds only objects of the classes that its own batches have, and calls no constructor.
-Values that are one object or share memory stay so, since a loop may edit its batch in place.
+Values that are one object, and tensors with one storage, stay so, since a loop may edit its batch.
 """
 
 import io
 import json
 from collections import OrderedDict
 from enum import Enum
+from types import MemberDescriptorType
 from typing import Any
 
 import numpy as np
@@ -51,13 +52,16 @@ def unpack(data: bytes, like: object) -> Any:
                 value = torch.tensor(np.frombuffer(blobs[blob], np.uint8), device=device)
             case ["tensor", storage, dtype, offset, shape, strides]:
                 value = built[storage].new_empty(0, dtype=vars(torch)[dtype])
-                value.set_(built[storage].untyped_storage(), offset, shape, strides)
-            case ["enum", name, member]:
+                size = (memory := built[storage].untyped_storage()).nbytes()
+                # PyTorch enlarges a storage that is too small, with whatever its allocator holds.
+                if value.set_(memory, offset, shape, strides).untyped_storage().nbytes() != size:
+                    raise ValueError("this is not a packed batch")
+            case ["enum", name, member] if issubclass(own.classes[name], Enum):
                 value = own.classes[name](get(member))
             case ["object", name, items, attributes]:
                 value = _build(own.classes[name], list(map(get, items)))
                 for key, attribute in attributes.items():
-                    object.__setattr__(value, key, get(attribute))
+                    _put(value, key, get(attribute))
             case _:
                 raise ValueError("this is not a packed batch")
         built.append(value)
@@ -75,6 +79,14 @@ def _build(kind: Any, items: list[Any]) -> Any:
         for key, item in zip(items[::2], items[1::2], strict=True):
             base.__setitem__(value, key, item)
     return value
+
+
+def _put(value: object, key: str, attribute: object) -> None:
+    """Unlike `setattr`, this runs no setter, which would be given its own result."""
+    if isinstance(slot := getattr(type(value), key, None), MemberDescriptorType):
+        slot.__set__(value, attribute)
+    else:
+        vars(value)[key] = attribute
 
 
 class _Packer:
@@ -100,7 +112,9 @@ class _Packer:
         if kind is np.ndarray or isinstance(value, np.generic):
             np.save(file := io.BytesIO(), value, allow_pickle=False)
             return ["numpy", self._blob(file.getvalue()), kind is np.ndarray]
-        if kind is Tensor and not (value.requires_grad or value.is_conj() or value.is_quantized):
+        if kind is Tensor and not (
+            value.requires_grad or value.is_conj() or value.is_quantized or vars(value)
+        ):
             dtype = str(value.dtype).removeprefix("torch.")
             place = value.storage_offset(), list(value.shape), value.stride()
             return ["tensor", self._storage(value), dtype, *place]

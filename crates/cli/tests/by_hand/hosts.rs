@@ -273,6 +273,21 @@ fn another_runs_leader_at_a_dead_coordinators_address_costs_no_host() {
 }
 
 #[test]
+fn a_host_that_was_given_one_address_shuns_another_run_at_one_that_it_has_learnt() {
+    let mut cluster = Cluster::training();
+    cluster.kill(&["c2", "h0"]);
+    let _other = another_run_at_c2(&cluster);
+    fs::remove_file(cluster.path("h0.log")).unwrap();
+    let one = format!("--coordinators {}:7400", cluster.ip);
+    cluster.start_with("h0", &one);
+    eventually("h0 shuns it and joins", || {
+        let log = cluster.log_of("h0");
+        assert!(!log.contains("error: "), "{log}");
+        (log.contains("another run is there") && log.contains("joined the run")).then_some(())
+    });
+}
+
+#[test]
 fn a_new_host_never_joins_another_run_at_one_of_its_addresses() {
     let cluster = &mut Cluster::new();
     let _other = another_run_at_c2(cluster);

@@ -5,13 +5,15 @@ use std::{
     time::Duration,
 };
 
-use spareline_protocol::{HostId, Now, Step};
+use spareline_protocol::{Blocker, HostId, HostPhase, Now, Slot, Step};
 
 use super::View;
 use crate::run_state::{HostRecord, RunState};
 
 const LOSS_SHOWN_FOR: Duration = Duration::from_secs(300);
 const WARNINGS_MAX: usize = 8;
+/// A replacement that is blocked in its set-up for this long has found no record to repeat it from.
+const RECORD_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// What the run needs a host's disk for.
 #[derive(Clone, Copy, Debug)]
@@ -96,6 +98,30 @@ pub(super) fn has_quorum_of_stayers(view: View) -> bool {
     let is_whole =
         |&group: &_| spec.members(group).all(|it| assignments.holder(it).is_some_and(stays));
     spec.group_ids().filter(is_whole).count() >= view.quorum()
+}
+
+/// The slot of a leaving host whose successor cannot prepare while that group trains.
+pub(super) fn stuck_handover(view: View) -> Option<Slot> {
+    let assignments = view.run_state.assignments();
+    let is_stuck = |&(&slot, &host): &(&Slot, &HostId)| {
+        let activity = view.activity(host);
+        assignments.holder(slot).is_some_and(|it| view.is_leaving(it))
+            && view.run_state.participants().contains(slot.group)
+            && (activity.phase, activity.waits_for) == (HostPhase::Init, Some(Blocker::Collective))
+            && activity.blocked > RECORD_WAIT_MAX
+    };
+    assignments.replacements().iter().find(is_stuck).map(|(&slot, _)| slot)
+}
+
+/// The only group cannot be taken out for a successor, because no other has the state.
+pub(super) fn lone_group_warning(view: View) -> Option<String> {
+    let slot = stuck_handover(view).filter(|_| view.run_state.spec().groups == 1)?;
+    let assignments = view.run_state.assignments();
+    Some(format!(
+        "no spare can take over from {} while the only group trains; run `spareline stop --wait` \
+         and start the job without that host",
+        assignments.host(assignments.holder(slot)?).name
+    ))
 }
 
 /// Names the drained hosts that keep their slots because the run cannot train without them.

@@ -3,23 +3,20 @@
 use std::{cell::LazyCell, collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{
-    Blocker, GroupSet, HostId, HostPhase, NeedsGroup, PlacementHint, Rank, Slot, Timeouts,
+    GroupSet, HostId, HostPhase, NeedsGroup, PlacementHint, Rank, Slot, Timeouts,
 };
 
 use super::{
     Presence, View,
     copies::Copies,
     detector::{Severity, Suspicion, is_busy},
-    leavers::{Leavers, has_quorum_of_stayers},
+    leavers::{Leavers, has_quorum_of_stayers, stuck_handover},
     response::replacement_timeout,
 };
 use crate::{
     placement::{FAILURES_TOLERATED_MAX, Health, Move, Occupancy, Occupant, Spare},
     run_state::{Cause, Handover, HostRecord, Membership, Phase, Role},
 };
-
-/// A replacement that is blocked in its set-up for this long has found no record to repeat it from.
-const RECORD_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// Fills the slots of the groups that are not participating, and chooses replacements for the hosts
 /// of those that are.
@@ -256,16 +253,7 @@ impl Scheduler<'_> {
         if membership.participants.len() < 2 || !membership.moves.is_empty() {
             return;
         }
-        let is_leaving = |slot| assignments.holder(slot).is_some_and(|it| view.is_leaving(it));
-        let is_stuck = |&(&slot, &host): &(&Slot, &HostId)| {
-            let activity = view.activity(host);
-            is_leaving(slot)
-                && self.is_working(slot)
-                && (activity.phase, activity.waits_for)
-                    == (HostPhase::Init, Some(Blocker::Collective))
-                && activity.blocked > RECORD_WAIT_MAX
-        };
-        if let Some((slot, _)) = assignments.replacements().iter().find(is_stuck) {
+        if let Some(slot) = stuck_handover(view) {
             return membership.participants.remove(slot.group);
         }
         let groups = unreplaced.iter().filter(|&it| membership.participants.contains(it));

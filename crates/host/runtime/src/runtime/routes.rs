@@ -257,8 +257,7 @@ impl DialTask {
     }
 
     fn shuns(&self, run: Option<RunId>) -> bool {
-        let is_other = run.zip(self.own_run()).is_some_and(|(theirs, ours)| theirs != ours);
-        self.other_runs.shuns(self.route, is_other)
+        self.other_runs.shuns(self.route, run, self.own_run())
     }
 
     async fn carry(&self, connection: Connection) {
@@ -268,6 +267,7 @@ impl DialTask {
         let is_in_doubt = matches!(self.route, Route::Coordinator(_))
             && peer_run.is_none()
             && (self.own_run().is_some() || self.other_runs.has_several());
+        let _open = peer_run.map(|run| self.other_runs.note_open(run));
         self.tell(RouteEvent::Opened { name, outbox: writer.spawn(OUTBOX_BYTES_MAX) }).await;
         loop {
             let down = tokio::select! {
