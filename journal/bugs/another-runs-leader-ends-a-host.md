@@ -18,3 +18,4 @@ addresses answer for its run. A client remembers that ID, and then needs only th
 that reaches at most half of its addresses waits, even if the leader is among them, as with a list that is out of date.
 
 **Attack.** The rule failed for [an address that a host had learnt](another-run-at-a-learnt-address-ends-hosts.md), which is fixed.
+With one follower left, `status` answered and `log` did not, although `docs/SECURITY.md` said that both do. The sentence is corrected.
