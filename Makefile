@@ -30,7 +30,7 @@ CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 	test-torchtitan-full test-deploy test-outside test-seeds test-model fuzz build extension wheel \
 	test-outside-pytorch test-fakegpu-full test-fakegpu-soak test-older-torch test-struck-loops \
 	test-open-bugs test-fixed-bugs test-promises test-promises-short test-older-torch-short \
-	docs check lint licenses advisories format golden
+	test-ports docs check lint licenses advisories format golden
 
 test: build extension $(TORCHTITAN)/.ready
 	$(CARGO_TEST) --no-fail-fast
@@ -77,6 +77,10 @@ test-older-torch:
 test-older-torch-short:
 	$(ON_OLDER_TORCH) test-python \
 		TESTS='$(addprefix python/tests/test_,torch_compat.py parallel.py loop.py)'
+
+# Dead and slow ports on the gradients' network, each in a network namespace.
+test-ports: extension
+	FULL_FAULTS=1 pytest python/tests/test_ports.py
 
 # Every fault in every parallel layout, with three groups of four processes.
 test-mesh: extension

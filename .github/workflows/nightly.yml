@@ -23,6 +23,7 @@ jobs:
           - test-model
           - test-mesh
           - test-ending
+          - test-ports
           - test-struck-loops
           - test-fakegpu-full
           - test-fakegpu-soak

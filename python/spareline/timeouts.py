@@ -22,6 +22,12 @@ ABORT_S = 5.0
 PROBE_PAIR_S = 4.0
 #: The hosts of a probe wait this long for one another.
 PROBE_MEET_S = 10.0
+#: A lane tests its ports once all of its hosts have waited this much longer than usual for a sum.
+PORT_LATE_S = 2.5
+#: On NCCL, a host that knows no usual time yet waits this long instead.
+PORT_FIRST_LATE_S = 12.0
+#: In that test, a pair sends for at most this long.
+PORT_TEST_S = 1.5
 
 # The ranks of a group
 

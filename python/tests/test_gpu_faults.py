@@ -134,6 +134,32 @@ def finish_unsharded(cluster: Cluster) -> None:
     check(cluster, groups=3, device="cuda")
 
 
+def start_with_wide_gradient(cluster: Cluster, buckets: int) -> None:
+    script = HERE / "ports_script.py"
+    cluster.launch(f"--groups 3 --spares 1 {OPTIONS}", script, "cuda", str(buckets))
+    cluster.train(groups=3)
+
+
+# With one bucket the exchange seems to stand still, and with many it crawls.
+@pytest.mark.parametrize(("queues", "buckets"), [(1, 16), in_full(1, 1), in_full(8, 16)])
+def test_a_slow_port_costs_only_its_own_host(cluster: Cluster, buckets: int):
+    start_with_wide_gradient(cluster, buckets)
+    slow = cluster.holder(1)
+    with costing_only(cluster, 1), fault(cluster, "nic-slow", slow, content="200000"):
+        cluster.until("the slow host was replaced", lambda: cluster.holder(1) != slow)
+        cluster.train(groups=3, steps=2)
+
+
+@pytest.mark.parametrize(("queues", "buckets"), [in_full(1, 16), in_full(1, 1)])
+def test_slow_ports_on_all_hosts_cost_none(cluster: Cluster, buckets: int):
+    start_with_wide_gradient(cluster, buckets)
+    with ExitStack() as faults:
+        for host in [cluster.holder(group) for group in range(3)]:
+            faults.enter_context(fault(cluster, "nic-slow", host, content="300000"))
+        cluster.train(groups=3, steps=3)
+    assert not evictions(cluster)
+
+
 @QUEUES
 def test_a_host_that_stops_every_gpu_costs_only_its_own_group(cluster: Cluster):
     start_unsharded(cluster)

@@ -1,10 +1,13 @@
 //! The receiving half of a connection.
 
-use std::io;
+use std::{io, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt},
+    time::Instant,
+};
 
 use crate::{
     frame::{Limits, PREFIX_BYTES, Prefix, malformed},
@@ -93,12 +96,33 @@ impl FrameReader {
     /// Like [`Self::recv`], with the frame's payload.
     pub async fn recv_with_payload<T: DeserializeOwned>(&mut self) -> io::Result<(T, Bytes)> {
         loop {
+            if let Some(frame) = self.recv_or_progress(Duration::MAX).await? {
+                return Ok(frame);
+            }
+        }
+    }
+
+    /// Like [`Self::recv_with_payload`], but gives `None` if bytes arrive for a frame that has been
+    /// incomplete for `interval` of this call. The next call goes on with that frame.
+    pub async fn recv_or_progress<T: DeserializeOwned>(
+        &mut self,
+        interval: Duration,
+    ) -> io::Result<Option<(T, Bytes)>> {
+        let mut incomplete_since = None;
+        loop {
             self.filter.until_can_receive().await;
             if let Some(frame) = self.take_frame()? {
-                return frame.open();
+                return frame.open().map(Some);
             }
             if let Some(error) = self.ended.take() {
                 return Err(error);
+            }
+            if self.partial.is_some() {
+                match incomplete_since {
+                    None => incomplete_since = Some(Instant::now()),
+                    Some(since) if since.elapsed() >= interval => return Ok(None),
+                    Some(_) => {}
+                }
             }
             self.ended = match self.fill().await {
                 Ok(0) => Some(io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed")),
@@ -181,6 +205,22 @@ mod tests {
             }
             frames
         })
+    }
+
+    #[test]
+    fn a_frame_that_trickles_in_shows_its_progress() {
+        let payload = Bytes::from(vec![7; 20_000]);
+        let bytes = Frame::with_payload(&1u8, payload.clone()).to_vec();
+        tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
+            let (mut near, far) = tokio::io::duplex(1000);
+            tokio::spawn(async move { near.write_all(&bytes).await });
+            let mut reader = FrameReader::new(far, LIMITS, PartitionFilter::default());
+            for _ in 0..5 {
+                assert_eq!(reader.recv_or_progress::<u8>(Duration::ZERO).await.unwrap(), None);
+            }
+            let frame = reader.recv_or_progress(Duration::MAX).await.unwrap();
+            assert_eq!(frame, Some((1u8, payload)));
+        });
     }
 
     proptest! {

@@ -8,6 +8,7 @@ Start with `averaging`, which follows one gradient from the backward pass to the
 - `reduction`, the arithmetic and the collectives of one round, which ends with a `report`.
 - `checksums`, which find a bit that has flipped on the way.
 - `lane`, the communicator, and `probe`, which finds the broken path when that does not work.
+- `ports`, which finds the host whose port is dead or slow when an exchange is late.
 - `stream`, on which all of this runs, and `sum_buffer`, which holds the result until its commit.
 - `transfer`, which sends the state and that sum to a returning group, after the exchange.
 - `views`, through which each parameter's gradient goes into that buffer and comes out of it.

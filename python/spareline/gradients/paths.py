@@ -73,7 +73,7 @@ class Paths:
             time.sleep(_POLL_S)
         return not lane.is_aborted
 
-    def works(self, pair: Lane) -> bool:
+    def works(self, pair: Lane, message_floats: int = _MESSAGE_FLOATS) -> bool:
         """Whether a communicator of two hosts starts, and carries a message each way."""
         self.starts(pair)
         self._allow(self._limit_s)
@@ -83,7 +83,7 @@ class Paths:
         timer.start()
         try:
             with suppress(PeerLostError), self._stream.as_current():
-                ours = torch.zeros(2 * _MESSAGE_FLOATS, device=self._device)
+                ours = torch.zeros(2 * message_floats, device=self._device)
                 pair.wait(pair.all_to_all(torch.empty_like(ours), ours))
                 self._wait_for_device(pair)
                 return True

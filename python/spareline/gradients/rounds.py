@@ -22,6 +22,7 @@ from spareline.background import exiting, in_background
 from spareline.errors import RestartRequired
 from spareline.gradients.gradient import Gradient, Offer
 from spareline.gradients.lane import Lane, Lanes
+from spareline.gradients.ports import PortWatch
 from spareline.gradients.probe import PathProbe
 from spareline.gradients.reduction import BackendAllReduce, OrderedExchange, Settings
 from spareline.gradients.report import Report
@@ -74,6 +75,11 @@ class Round:
         self.guesses: set[int] = set()
         #: When the host confirmed its gradients. Until then, all that is sent is a guess.
         self.confirmed_at: float | None = None
+        #: How long it then waited for the sum.
+        self.waited_s: float | None = None
+        #: For how long since then a GPU has been seen to get on through the round's collectives.
+        self.moving_for_s = 0.0
+        self._first_moved_at: float | None = None
         #: Whether the report has been launched. NCCL connects to each peer at its first use.
         self.has_launched_all = False
         self.is_finished = False
@@ -144,6 +150,7 @@ class Round:
         if not self._report.stale:
             self.lane.schedule, self.lane.finished_in = self._report.schedule, self.roster.round[1]
             self.is_finished = True
+            self.waited_s = time.monotonic() - (self.confirmed_at or time.monotonic())
         return self._report
 
     def call_off(self) -> None:
@@ -151,6 +158,17 @@ class Round:
         self.called_off_at = self.called_off_at or time.monotonic()
         if not self.is_finished:
             self._fail(PeerLostError("the round was called off"))
+
+    def note_movement(self, now: float) -> None:
+        """The time that NCCL takes to connect does not count, nor kernels that an abort ends."""
+        is_connected = self.has_launched_all or not self.lane.is_untried_nccl
+        if self.confirmed_at is not None and is_connected and not self.lane.is_aborted:
+            self._first_moved_at = self._first_moved_at or now
+            self.moving_for_s = now - self._first_moved_at
+
+    def give_up(self, reason: str) -> None:
+        """Any thread may call this. Unlike after `call_off`, the leader still awaits an answer."""
+        self._fail(PeerLostError(reason))
 
     def show_final(self) -> None:
         self._buffer.show_final(partial(self._host.offer_sum, self.roster.round))
@@ -205,6 +223,7 @@ class Rounds:
         self._active: Round | None = None
         self._probe: PathProbe | None = None
         self._patience = 1
+        self._ports = PortWatch(settings, host)
         in_background("rosters", self._follow_rosters)
         if self._device.type == "cuda":
             in_background("exchange watchdog", self._watch)
@@ -236,6 +255,7 @@ class Rounds:
         if round is None or round.roster.round != roster.round:
             return None
         round.confirmed_at = time.monotonic()
+        self._ports.follow(round)
         return self._activate(round)
 
     def next_lane(self, roster: Roster) -> Lane | None:
@@ -245,7 +265,9 @@ class Rounds:
 
     def explain_failure(self, round: Round) -> Done:
         """The answer to a round whose lane has failed, unless the leader ends the round first."""
-        probe = self._probe_of(round) if round.lane.is_untried_nccl else None
+        is_explained = self._ports.is_testing(round) or self._ports.unreachable(round)
+        is_untried = round.lane.is_untried_nccl and not is_explained
+        probe = self._probe_of(round) if is_untried else None
         if probe is not None:
             self._wait_for_verdict(round, unless=lambda: probe.has_everyone)
             findings = probe.run(self.host.witness)
@@ -255,8 +277,12 @@ class Rounds:
                 return Done.Failed()
             if findings.is_inconclusive:
                 self._patience *= 2
+                if round.has_launched_all:
+                    self._ports.demand_test(round)
         if probe is None or probe.has_everyone:
-            self._wait_for_verdict(round)
+            self._wait_for_verdict(round, unless=lambda: bool(self._ports.unreachable(round)))
+        if peers := self._ports.unreachable(round):
+            return Done.Unreachable([peer.incarnation for peer in peers])
         return Done.Failed()
 
     def explain_damage(self, round: Round, report: Report) -> Done:
@@ -305,6 +331,8 @@ class Rounds:
         with self._changed:
             while round.called_off_at is None and not unless() and time.monotonic() < deadline:
                 self._changed.wait(_POLL_S)
+                if self._ports.is_testing(round):
+                    deadline = time.monotonic() + timeouts.VERDICT_S
 
     def _follow_rosters(self) -> None:
         while (roster := self.host.next_roster()) is not None:
@@ -318,6 +346,7 @@ class Rounds:
             self._is_closed = True
             self._announce(None)
             self._lanes.close()
+            self._ports.close()
 
     def _follow(self, roster: Roster) -> None:
         is_new, lane = (
@@ -363,6 +392,8 @@ class Rounds:
             passed = round.reduction.progress.poll()
             has_moved, latest = latest != (round, passed), (round, passed)
             moved_at = now if has_moved else moved_at
+            if has_moved:
+                round.note_movement(now)
             # A GPU that an abort does not free is hung, and has only itself to blame.
             is_excused = round.called_off_at is None or now < round.called_off_at + timeouts.ABORT_S
             self.host.set_waiting_for_lane(passed % 2 == 1 and not has_moved and is_excused)

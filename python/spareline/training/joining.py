@@ -13,7 +13,7 @@ from spareline import launcher, timeouts, torch_compat
 from spareline._native import Task
 from spareline.connection import Connection
 from spareline.errors import ExitReason, RestartRequired, RunExit, refusal
-from spareline.gradients import witness
+from spareline.gradients import ports, witness
 from spareline.parallel import replica_group
 from spareline.parallel.backends import Backends
 from spareline.training.rendezvous_watch import SetupWatch
@@ -69,8 +69,11 @@ def init_process_group(
     torch_compat.check_sharding()
     connection = Connection(0, [], None)
     # A spare waits here, so this is where it can be a witness.
+    ports.serve(connection, torch.device("cpu"))
     if Backends.named(backend).uses_nccl and torch.cuda.is_initialized():
-        witness.serve(connection, torch.device("cuda", torch.cuda.current_device()))
+        gpu = torch.device("cuda", torch.cuda.current_device())
+        witness.serve(connection, gpu)
+        ports.serve(connection, gpu)
     slot = connection.host.next_task()
     if not isinstance(slot, Task.Prepare):
         connection.close()

@@ -74,6 +74,10 @@ class Message {
     std::error_code is_absent;
     const size_t bytes = std::filesystem::file_size(path_, is_absent);
     if (is_absent) return;
+    if (const auto rate = path_rate(communicator_.pids[transfer_.peer])) {
+      sent_at_ = sent_at_.value_or(Clock::now());
+      if (Clock::now() - *sent_at_ < std::chrono::duration<double>(double(bytes) / *rate)) return;
+    }
     if (bytes != transfer_.bytes) {
       violation("the ranks' calls do not match: " + std::to_string(bytes) +
                 " bytes were sent, and " + std::to_string(transfer_.bytes) + " expected");
@@ -97,7 +101,7 @@ class Message {
   Transfer transfer_;
   std::string connection_, path_;
   Stage stage_ = Stage::kWaiting;
-  std::optional<Clock::time_point> dead_since_;
+  std::optional<Clock::time_point> dead_since_, sent_at_;
 };
 
 void run_on_device(Kernel& kernel, std::vector<Message>& messages) {

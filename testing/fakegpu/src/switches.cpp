@@ -71,6 +71,13 @@ bool is_path_dead(int peer_pid) {
   return false;
 }
 
+std::optional<long> path_rate(int peer_pid) {
+  if (peer_pid == getpid()) return std::nullopt;
+  const auto ours = fault("nic-slow", 100'000);
+  const auto theirs = fault_file("nic-slow-" + std::to_string(peer_pid), 100'000);
+  return ours && (!theirs || *ours < *theirs) ? ours : theirs;
+}
+
 void note(const std::string& text) { fprintf(stderr, "[fakegpu %d] %s\n", getpid(), text.c_str()); }
 
 void violation(const std::string& text) {

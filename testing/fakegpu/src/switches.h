@@ -19,6 +19,9 @@ std::optional<long> fault(const std::string& kind, long otherwise = 0);
 // Whether the devices' own network is cut between this process and another.
 bool is_path_dead(int peer_pid);
 
+// The bytes a second that the slower of the two ports carries, if either is slow.
+std::optional<long> path_rate(int peer_pid);
+
 void note(const std::string& text);
 
 // Reports a use of CUDA or NCCL whose effect on a real device is undefined.

@@ -180,7 +180,7 @@ impl World {
             let steps = if nth + 1 < count { self.rng.within(0..=4) } else { 6 };
             (0..steps).try_for_each(|_| self.demand_step())?;
         }
-        if self.has_spares_for_faults() && !self.is_state_unreachable() {
+        if self.has_spares_for_faults() {
             self.demand_full_strength()?;
         }
         Ok(())
@@ -201,7 +201,7 @@ impl World {
         let lasting = if self.rng.chance(0.7) { UNTIL_HEALED } else { self.rng.up_to(secs(3)) };
         faults.into_iter().for_each(|fault| self.inflict_within_budget(fault, lasting));
         (0..6).try_for_each(|_| self.demand_step())?;
-        if self.has_spares_for_faults() && !self.is_state_unreachable() {
+        if self.has_spares_for_faults() {
             self.demand_full_strength()?;
         }
         Ok(())
@@ -258,20 +258,6 @@ impl World {
             && !self.run_state().is_some_and(|run_state| self.is_resized(run_state))
             && self.usable(|node| self.foreign_folder(node).is_none())
                 >= self.shape.spec.slot_count()
-    }
-
-    /// With one broken link between the last two groups, nothing tells which end is at fault. If
-    /// the wrong one is kept, it trains on alone, and nobody can copy its state.
-    fn is_state_unreachable(&self) -> bool {
-        let participants =
-            self.run_state().map(|run_state| run_state.participants().clone()).unwrap_or_default();
-        let workers: Vec<_> =
-            participants.iter().flat_map(|group| self.members_of(group)).collect();
-        participants.len() == 1
-            && self.has(|fault| {
-                matches!(fault, Fault::Cut { .. })
-                    && fault.targets().iter().any(|node| workers.contains(node))
-            })
     }
 
     /// Drains hosts while spares are available. No step may be redone, and no group may miss one.

@@ -250,10 +250,7 @@ impl Shape {
         let exchange_time = rng.between(self.compute_time / 20, self.compute_time);
         let mbit = (self.exchange_bytes() * 8).div_ceil(exchange_time.as_micros() as u64);
         self.link_bytes_per_s = Some(mbit * 125_000);
-        // Unless told the rate, hosts send blocks of 256 KiB. On a link that needs about half a
-        // second for one to each group, a healthy host looks cut off, so its user must declare it.
-        let is_declared = mbit < 16 + 4 * u64::from(self.spec.groups) || rng.chance(0.5);
-        self.spec.link_mbit = if is_declared { mbit } else { 0 };
+        self.spec.link_mbit = if rng.chance(0.5) { mbit } else { 0 };
     }
 
     /// The most that one host sends in an exchange: a lone reducer sends the sum to every group.

@@ -1,10 +1,13 @@
 //! What a real network does and loopback does not. Each case was first seen on separate machines.
 
+mod staging;
+
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::Step;
 use spareline_sim::{Detail, Fault, Shape, World};
+use staging::{FOR_GOOD, at_step, holder};
 
 const LIMIT: Duration = Duration::from_secs(60);
 
@@ -83,4 +86,34 @@ fn gradients_and_checkpoints_queue_on_a_narrow_link() {
     let narrow = Some(4_000_000);
     assert!(steps_in_a_minute(None, 0) > steps_in_a_minute(narrow, 0));
     assert!(steps_in_a_minute(narrow, 0) > steps_in_a_minute(narrow, 1));
+}
+
+#[test]
+fn healthy_hosts_on_narrow_links_are_not_blamed() {
+    let mut shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..Shape::plain(4, 1) };
+    (shape.link_bytes_per_s, shape.compute_time) = (Some(250_000), Duration::from_secs(19));
+    let mut world = World::new(shape, 0, Detail::Log);
+    assert_eq!(world.run_for(Duration::from_secs(600)), Ok(()));
+    assert!(world.committed().0 > 10);
+    assert!(!world.take_changes().iter().any(|it| matches!(it, Change::Fault { .. })));
+}
+
+#[test]
+fn of_two_groups_the_one_that_reaches_the_spares_is_kept() {
+    for seed in 0..32 {
+        let mut shape = Shape::plain(2, 1 + (seed / 2 % 2) as u32);
+        (shape.spec.min_groups, shape.spares_per_domain) = (1, 2);
+        shape.own_exchange = seed / 4 % 2 == 1;
+        let mut world = at_step(shape.clone(), seed, 4);
+        assert_eq!(world.run_for(Duration::from_millis(37 * seed)), Ok(()));
+        let ranks = 0..shape.spec.hosts_per_group;
+        let to = Vec::from_iter(ranks.map(|it| holder(&world, &format!("g{}r{it}", seed % 2))));
+        let sound = holder(&world, &format!("g{}r0", 1 - seed % 2));
+        let from = world.host_nodes().filter(|node| !to.contains(node)).collect();
+        world.inflict(Fault::Cut { from, to, is_one_way: false, severs: seed >= 16 }, FOR_GOOD);
+        assert_eq!(world.run_for(Duration::from_secs(60)), Ok(()));
+        let run_state = world.run_state().unwrap();
+        assert_eq!(run_state.participants().len(), 2, "seed {seed}");
+        assert_eq!(holder(&world, &format!("g{}r0", 1 - seed % 2)), sound, "seed {seed}");
+    }
 }

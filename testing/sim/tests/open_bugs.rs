@@ -191,14 +191,3 @@ fn a_new_leader_waits_for_a_live_host_that_is_slow_to_reconnect() {
         assert!(!has_restored(&mut world), "known-46");
     }
 }
-
-#[test]
-#[should_panic(expected = "known-50")]
-fn healthy_hosts_on_narrow_links_are_not_blamed() {
-    let mut shape = with_slow_links(Shape::plain(4, 1), 2, 1_100_000);
-    shape.spec.link_mbit = 0;
-    let mut world = World::new(shape, 0, Detail::Log);
-    let breach = world.run_for(secs(600)).err().map(|it| it.rule);
-    let is_blamed = world.take_changes().iter().any(|it| matches!(it, Change::Fault { .. }));
-    assert!(!is_blamed && breach != Some(Rule::NeedlessBlame), "known-50");
-}

@@ -143,6 +143,13 @@ impl ActivityTracker {
         }
     }
 
+    /// A part of a frame has come. It may be of any kind, so only a wait for data counts it.
+    pub fn on_data_arriving(&mut self, now: Now) {
+        if let Doing::Waiting((HostPhase::Reduce | HostPhase::Resync, _)) = self.doing {
+            self.on_data_received(now);
+        }
+    }
+
     /// This process did not run for `pause`, so that time does not count towards the phase.
     pub fn on_process_paused(&mut self, now: Now, pause: Duration) {
         self.began_at = now.min(self.began_at + pause);

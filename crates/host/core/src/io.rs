@@ -44,6 +44,9 @@ pub enum Event {
         message: PeerMessage,
         payload: Bytes,
     },
+    /// More bytes have come of a frame that is taking long. On a narrow link a whole frame can take
+    /// longer than any timeout, and the answers to pings and requests wait behind it.
+    PeerSending(Peer),
     /// A connection to this peer broke or could not be made. Frames to it may have been lost.
     PeerLost(Incarnation),
     /// How the trainer is getting on. The runtime samples this before heartbeats and before `Done`.
@@ -73,6 +76,11 @@ pub enum Event {
     EarlyBlock(SumFile, u32, Bytes),
     /// The script asks, during this step, that training end. It waits for [`Effect::FinishNoted`].
     Finish(Step),
+}
+
+impl Event {
+    /// A frame that is arriving brings a [`Event::PeerSending`] this often.
+    pub const SENDING_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
 }
 
 /// Something that the runtime must do. Effects must be carried out in order, because a record has

@@ -51,7 +51,7 @@ impl Pings {
         }
     }
 
-    /// Any frame is a sign of life.
+    /// Any frame, or part of one, is a sign of life.
     pub fn on_heard(&mut self, now: Now, from: Incarnation) {
         self.watched.entry(from).and_modify(|link| *link = Link::HeardAt(now));
     }
@@ -94,7 +94,9 @@ pub fn neighbours(view: &ClusterView, activity: &Activity, timeout: Duration) ->
     let in_group = if in_collective { usize::MAX } else { NEIGHBOURS };
     let group = following(view.group_peers(), slot.rank.index()).take(in_group);
     let lane = following(&view.lane().peers, slot.group.index()).flatten().take(NEIGHBOURS);
-    group.chain(lane).copied().collect()
+    let is_one_of_two = view.is_participant() && view.round.participants.len() == 2;
+    let spares = view.spares_to_ping.iter().filter(|_| is_one_of_two);
+    group.chain(lane).chain(spares).copied().collect()
 }
 
 /// The other members of a ring, beginning after the one at `own`.

@@ -6,8 +6,11 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use spareline_host_core::Event;
+
 use crate::{
     state::{
+        connection::Packet,
         event::Local,
         link::{Flow, OnSent},
         node::Node,
@@ -46,6 +49,7 @@ impl World {
         };
         let bytes = TURN_BYTES_MAX.min(rate / TURNS_PER_S_MIN).min(*left);
         (*left, link.last_served, link.is_busy) = (*left - bytes, Some(flow), true);
+        link.shown_at.entry(flow).or_insert(self.now);
         self.after(Duration::from_nanos(bytes * 1_000_000_000 / rate), node, Local::Transmitted);
     }
 
@@ -55,11 +59,27 @@ impl World {
         let sent = queue.and_then(|queue| queue.pop_front_if(|(left, _)| *left == 0));
         link.flows.retain(|_, queue| !queue.is_empty());
         link.is_busy = false;
+        let ended = link.last_served.filter(|_| sent.is_some());
+        link.shown_at.retain(|flow, _| Some(*flow) != ended && link.flows.contains_key(flow));
         match sent {
             Some((_, OnSent::Packet(id, packet))) => self.propagate(id.dialler(), packet),
             Some((_, OnSent::Checkpoint(work))) => self.keep_after(Duration::ZERO, node, work),
-            None => {}
+            None => self.show_progress(node),
         }
         self.transmit(node);
+    }
+
+    /// The receiver of a long frame sees its bytes arrive.
+    fn show_progress(&mut self, node: Node) {
+        let link = &mut self.hosts[node.0].link;
+        if let Some(flow) = link.last_served
+            && let Some(shown_at) = link.shown_at.get_mut(&flow)
+            && self.now >= *shown_at + Event::SENDING_INTERVAL
+            && let Some(&(_, OnSent::Packet(id, Packet::Peer(peer, ..)))) =
+                link.flows[&flow].front()
+        {
+            *shown_at = self.now;
+            self.propagate(id.dialler(), Packet::Sending(peer));
+        }
     }
 }

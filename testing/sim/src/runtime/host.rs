@@ -98,6 +98,7 @@ impl World {
         let (purpose, was_established) = (connection.purpose, connection.is_established);
         let event = match (packet, purpose) {
             (Packet::Peer(peer, message, payload), _) => Event::FromPeer { peer, message, payload },
+            (Packet::Sending(peer), _) => Event::PeerSending(peer),
             (Packet::Up(up), _) => Event::FromMember(member, up),
             (Packet::Down(down), Purpose::Route(route)) => Event::Down(route, down),
             (_, Purpose::Route(route)) if side.has_dialled => {

@@ -45,6 +45,8 @@ pub enum Packet {
     Up(Up),
     Down(Down),
     Peer(Peer, PeerMessage, Bytes),
+    /// Some bytes of a frame that takes long to send.
+    Sending(Peer),
     Close,
 }
 

@@ -4,9 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use spareline_protocol::JobId;
 
-use crate::state::{
-    connection::{ConnectionId, Packet},
-    event::ShardStoreWork,
+use crate::{
+    state::{
+        connection::{ConnectionId, Packet},
+        event::ShardStoreWork,
+    },
+    time::Time,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,6 +28,8 @@ pub enum OnSent {
 pub struct Link {
     /// Each transfer has the number of bytes that it has yet to send.
     pub flows: BTreeMap<Flow, VecDeque<(u64, OnSent)>>,
+    /// When the frame at the head of a flow began, or last gave its receiver a sign of progress.
+    pub shown_at: BTreeMap<Flow, Time>,
     pub last_served: Option<Flow>,
     pub is_busy: bool,
 }

@@ -74,6 +74,7 @@ pub struct Session {
     pub(super) told_resync: Option<u64>,
     pub(super) told_sum_keeper: Option<Option<Peer>>,
     pub(super) told_witness: Option<Peer>,
+    pub(super) told_spares_to_ping: Vec<Peer>,
 }
 
 /// What a host has reported under one version of its group.

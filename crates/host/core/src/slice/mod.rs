@@ -478,6 +478,12 @@ impl Slice {
         self.sums.expire(now, heartbeat_timeout, Timeouts::PEER_BACKOFF);
         self.resync_mut().into_iter().for_each(|resync| resync.expire(now, Timeouts::CHUNK_REPLY));
     }
+
+    /// The source is sending a long frame, behind which its answers wait.
+    pub fn on_heard(&mut self, now: Now, source: Incarnation) {
+        self.sums.on_heard(now, source);
+        self.resync_mut().into_iter().for_each(|resync| resync.on_heard(now, source));
+    }
 }
 
 /// The trainer's tasks, and its answers.

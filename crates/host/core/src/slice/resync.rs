@@ -251,6 +251,10 @@ impl Resync {
         self.requests.on_heard(now, source);
     }
 
+    pub fn on_heard(&mut self, now: Now, source: Incarnation) {
+        self.requests.on_heard(now, source);
+    }
+
     pub fn on_chunk(&mut self, source: Incarnation, chunk: ReceivedChunk) {
         let which = chunk.which;
         let is_usable = which.of == self.chunking.chunks && chunk.at.step >= self.step;

@@ -325,6 +325,11 @@ impl Sums {
         self.slow_sources.extend(silent.into_iter().map(|source| (source, now)));
     }
 
+    pub fn on_heard(&mut self, now: Now, source: Incarnation) {
+        let downloads = self.steps.iter_mut().filter_map(Committed::download);
+        downloads.for_each(|download| download.requests.on_heard(now, source));
+    }
+
     fn give_up(&mut self, is_lost: impl Fn(Incarnation, Now) -> bool) -> Vec<Incarnation> {
         let downloads = self.steps.iter_mut().filter_map(Committed::download);
         let lost: Vec<_> = downloads.flat_map(|download| download.give_up(&is_lost)).collect();

@@ -124,8 +124,13 @@ impl Inbound {
 
 async fn read_peer(context: Context, peer: Peer, name: Arc<str>, mut connection: Connection) {
     let error = loop {
-        let (message, payload) = match connection.reader.recv_with_payload().await {
-            Ok(frame) => frame,
+        let frame = connection.reader.recv_or_progress(Event::SENDING_INTERVAL).await;
+        let (message, payload) = match frame {
+            Ok(Some(frame)) => frame,
+            Ok(None) => {
+                context.send(Input::Event(Event::PeerSending(peer))).await;
+                continue;
+            }
             Err(error) => break error,
         };
         let is_large = payload.len() >= YIELD_BYTES;

@@ -1,0 +1,16 @@
+# Healthy hosts are evicted on narrow links
+
+Ids: known-50.
+
+**How it showed.** Without `link_mbit`, on links under 16 Mbit/s plus 4 for each group, healthy hosts were evicted as unreachable. The simulator did not draw that shape.
+
+**Cause.** Only a whole frame was a sign of life. A block of 256 KiB took longer than the heartbeat timeout, and the answers to pings waited behind it.
+
+**Fix.** The bytes of a long frame count as they arrive (`Event::PeerSending`, at most ten times a second): for pings, for the requests that the sender owes, and as
+progress of an exchange or a resync. The simulator draws narrow links without `link_mbit` again.
+
+**Tests.** `healthy_hosts_on_narrow_links_are_not_blamed` in the simulator, and `a_frame_that_trickles_in_shows_its_progress`.
+
+**Cost.** One reading of the clock for each read of a socket that leaves a frame incomplete.
+
+**Attack.** Only by its author, and by the simulator's seeds.

@@ -1,0 +1,121 @@
+"""A port on the gradients' network that is dead or slow, while the hosts' pings get through."""
+
+import os
+import subprocess
+from itertools import pairwise
+from pathlib import Path
+
+import pytest
+
+from cluster import SPARELINE, Cluster
+from spareline.gradients.ports import dead_paths, slow_paths
+from spareline.gradients.probe import all_pairs
+
+PROMISED_S = 30
+FAST, SLOW, AMPLE = 1e9, 1e5, 1e8
+DEAD_PORT, SLOW_PORT = "rate 1mbit/limit 0", "rate 500kbit/limit 100"
+
+in_full = pytest.mark.skipif(not os.environ.get("FULL_FAULTS"), reason="`make test-ports` runs it")
+
+
+def rates(size: int, of) -> dict[tuple[int, int], float]:
+    return {pair: of(*pair) for pair in all_pairs(size)}
+
+
+def test_only_a_few_ports_that_explain_every_slow_path_are_blamed():
+    def blamed(size: int, is_slow, slow: float = SLOW) -> list[int]:
+        return list(
+            slow_paths(rates(size, lambda *it: slow if is_slow(*it) else FAST), size, AMPLE)
+        )
+
+    assert blamed(3, lambda a, b: 1 in (a, b)) == [1]
+    assert blamed(5, lambda a, b: a < 2) == [0, 1]
+    assert blamed(3, lambda a, b: (a, b) == (1, 2)) == [1, 2]
+    assert slow_paths({(0, 1): 0, (0, 2): 1e6, (1, 2): 1e6}, 3, AMPLE) == {}, "congestion"
+    assert blamed(3, lambda a, b: True) == []
+    assert blamed(4, lambda a, b: (a < 2) != (b < 2)) == [], "the link between two racks"
+    assert blamed(3, lambda a, b: 1 in (a, b), slow=AMPLE) == [], "slower, but not why it is late"
+    assert slow_paths({(0, 1): SLOW}, 2, AMPLE) == {}
+    assert slow_paths({(0, 1): SLOW, (0, 2): FAST, (1, 2): SLOW}, 2, AMPLE) == {1: [0, 2]}
+
+
+def test_the_ends_of_the_most_dead_paths_are_blamed_unless_all_are_dead():
+    assert list(dead_paths(rates(4, lambda a, b: 0 if 2 in (a, b) else SLOW), 4)) == [2]
+    assert dead_paths(rates(4, lambda a, b: 0 if (a, b) == (1, 3) else SLOW), 4) == {1: [3], 3: [1]}
+    assert dead_paths(rates(4, lambda a, b: 0), 4) == {}
+    assert dead_paths({(0, 1): 0, (0, 2): 0, (1, 2): FAST}, 2) == {0: [1, 2]}
+    assert dead_paths({(0, 1): FAST, (0, 2): 0, (1, 2): 0}, 2) == {}
+
+
+def start(cluster: Cluster, groups: int, min_groups: int) -> None:
+    """The run gets a network namespace of its own, and so cannot be asked for its status."""
+    namespace = ["unshare", "--net", "--map-root-user", "sh", "-ec"]
+    set_up = "PATH=$PATH:/usr/sbin:/sbin; ip link set lo up mtu 1500; " + "".join(
+        f"ip link add data{it} type veth peer name end{it}; ip link set end{it} up; "
+        f"ip addr add 10.9.{it}.1/24 dev data{it}; ip link set data{it} up; "
+        for it in range(groups + 1)
+    )
+    set_up += "tc qdisc add dev lo root handle 1: htb default 0; "
+    if subprocess.run([*namespace, set_up], capture_output=True).returncode != 0:
+        pytest.skip("this needs a network namespace, ip and tc")
+    options = f"--groups {groups} --min-groups {min_groups} --spares 1 --coordinators 1".split()
+    # The hosts of a busy machine are uneven, and nobody may be evicted for that.
+    options += [f"--set=timeouts.{key}_min_s=3" for key in ("heartbeat", "blocking", "late")]
+    script = Path(__file__).with_name("ports_script.py")
+    command = [SPARELINE, "run", "--dir", cluster.dir, *options, script, "cpu", "1"]
+    with open(cluster.out / "output", "w") as output:
+        cluster.launcher = subprocess.Popen(
+            [*namespace, set_up + 'exec "$@"', "sh", *command], stdout=output, stderr=output
+        )
+    cluster.train(groups=groups, steps=10)
+
+
+def throttle(cluster: Cluster, addresses: str, port: str) -> None:
+    """All addresses are local, so their packets pass `lo`."""
+    rate, queue = port.split("/")
+    lines = [f"class add dev lo parent 1: classid 1:1 htb {rate}"]
+    lines += [f"qdisc add dev lo parent 1:1 pfifo {queue}"]
+    lines += [
+        f"filter add dev lo parent 1: protocol ip u32 match ip {end} {addresses} flowid 1:1"
+        for end in ("src", "dst")
+    ]
+    enter = ["nsenter", "--user", "--net", "--preserve-credentials", f"-t{cluster.launcher.pid}"]
+    environment = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}
+    subprocess.run(
+        [*enter, "tc", "-batch", "-"],
+        input="\n".join(lines),
+        text=True,
+        check=True,
+        env=environment,
+    )
+
+
+@pytest.mark.parametrize(
+    ("groups", "min_groups", "port"),
+    [
+        (3, 2, SLOW_PORT),
+        pytest.param(3, 2, DEAD_PORT, marks=in_full),
+        pytest.param(4, 2, "rate 10mbit/limit 100", marks=in_full),
+        pytest.param(2, 1, DEAD_PORT, marks=in_full),
+        pytest.param(2, 1, SLOW_PORT, marks=in_full),
+    ],
+)
+def test_a_bad_port_costs_only_its_own_host(cluster: Cluster, groups, min_groups, port):
+    start(cluster, groups, min_groups)
+    known = max(cluster.commits())
+    # A connection has its listener's address at both ends, and the first rank listens for all.
+    throttle(cluster, "10.9.0.1", port)
+    cluster.until("a host was evicted", lambda: cluster.events("fenced", "c*"))
+    cluster.train(groups=groups)
+    assert {it["host"] for it in cluster.events("fenced", "c*")} == {"h0"}
+    commits = [it for it in cluster.events("committed", "c*") if it["step"] >= known]
+    assert max(b["t"] - a["t"] for a, b in pairwise(commits)) < PROMISED_S
+
+
+@in_full
+@pytest.mark.parametrize("groups", [2, 3])
+def test_a_slowdown_that_all_share_evicts_nobody(cluster: Cluster, groups: int):
+    start(cluster, groups, 1)
+    throttle(cluster, "10.9.0.0/16", "rate 20mbit/limit 100")
+    cluster.train(groups=groups, steps=4)
+    assert not cluster.events("fenced", "c*")
