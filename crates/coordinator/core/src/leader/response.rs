@@ -261,6 +261,8 @@ mod tests {
                 |c| c.leader.sessions.all.iter_mut().for_each(|it| (it.report.deaf, it.hearing_at) = (true, NOW - ms(900))), &[], &[]),
             ("if most reductions fail, nobody is blamed at first", |c| give_up(c, 1), &[], &[]),
             ("but as many as the quorum allows are after three redos", |c| give_up(c, 3), &[0, 1], &["g0r0", "g1r0"]),
+            ("the first to report a failure waits for the others' reports",
+                |c| { c.timing().redos = 1; c.complains("g0r0", TroubleKind::Unreachable { peers: Vec::new() }); c.session("g0r0").troubled_at = NOW }, &[], &[]),
             ("the quorum keeps a late host",
                 |c| { c.evict(&[6, 7], None); c.silent("g6r0", 900); c.silent("g7r0", 900); c.doing("g1r1", Compute, 3000); }, &[6, 7], &[]),
             ("but not a dead one", |c| { c.evict(&[6, 7], None); c.session("g1r1").closed = true }, &[1, 6, 7], &["g1r1"]),

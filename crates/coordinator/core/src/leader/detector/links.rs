@@ -22,7 +22,15 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
     let (run_state, timing) = (view.run_state, view.timing());
     // A trainer that reduces gradients itself, as over NCCL, can fail without naming a peer. It is
     // suspected if it fails again after the reduction was redone.
-    if timing.redos > 0 && view.now >= timing.round_began_at + view.heartbeat_timeout * 2 {
+    // If all fail alike, the first to say so is no more at fault, so the others get time to.
+    let has_long_given_up = |(_, host)| {
+        has_given_up(view, host)
+            && view.now >= view.session(host).troubled_at + view.heartbeat_timeout
+    };
+    if timing.redos > 0
+        && view.now >= timing.round_began_at + view.heartbeat_timeout * 2
+        && view.workers().any(has_long_given_up)
+    {
         let (cause, evidence) = (Cause::TrainerFailed, Evidence::GaveUp { redos: timing.redos });
         let failed_trainers = view.workers().filter(|&(_, host)| has_given_up(view, host));
         out.extend(
