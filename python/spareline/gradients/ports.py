@@ -23,13 +23,13 @@ from contextlib import suppress
 from functools import partial
 from itertools import islice
 from statistics import median_low
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 import torch
 import torch.distributed as dist
 
 from spareline import timeouts
-from spareline._native import Peer
+from spareline._native import Peer, Roster
 from spareline.background import exiting, in_background
 from spareline.connection import Connection
 from spareline.gradients.lane import Lane
@@ -40,9 +40,6 @@ from spareline.gradients.stream import SideStream, wait_for_device
 from spareline.parallel.backends import Backends
 from spareline.parallel.communicator import PeerLostError
 from spareline.tcp_store import forget_store, store_of
-
-if TYPE_CHECKING:
-    from spareline.gradients.rounds import Host, Round
 
 # A rate is in bytes a second. This one stands for a path that was not measured.
 _UNKNOWN = -1.0
@@ -68,10 +65,33 @@ _SERVES, _REQUESTS = "ports/{}/serves", "ports/{}/requests"
 _log = logging.getLogger(__name__)
 
 
+class Host(Protocol):
+    """The part of `rounds.Host` that a test needs."""
+
+    def witness(self) -> Peer | None: ...
+    def count_collective(self) -> None: ...
+
+
+class Round(Protocol):
+    """The part of `rounds.Round` that a test needs."""
+
+    roster: Roster
+    lane: Lane
+    is_finished: bool
+    confirmed_at: float | None
+    called_off_at: float | None
+    waited_s: float | None
+    moving_for_s: float
+
+    @property
+    def overlaps(self) -> bool: ...
+    def give_up(self, reason: str) -> None: ...
+
+
 class PortWatch:
     """Knows how long this host usually waits for a sum, and tests a round that takes far longer."""
 
-    def __init__(self, settings: Settings, host: "Host") -> None:
+    def __init__(self, settings: Settings, host: Host) -> None:
         self._settings, self._host = settings, host
         #: About what a host sends in an exchange. A path that moves it in time is not at fault.
         self._enough_bytes = max(8 * settings.layout.gradient_floats, _ENOUGH_BYTES_MIN)
@@ -89,21 +109,21 @@ class PortWatch:
         self._is_closed = False
         in_background("port watch", self._watch)
 
-    def follow(self, round: "Round") -> None:
+    def follow(self, round: Round) -> None:
         """This host has confirmed its gradients for the round."""
         former = self._round
         if former is not None and former is not round and former.waited_s is not None:
             self._waits[former.overlaps].append(former.waited_s)
         self._round = round
 
-    def demand_test(self, round: "Round") -> None:
+    def demand_test(self, round: Round) -> None:
         """For a round that stands still although every path of its lane carries a message."""
         self._demanded = round
 
-    def is_testing(self, round: "Round") -> bool:
+    def is_testing(self, round: Round) -> bool:
         return self._testing is round
 
-    def unreachable(self, round: "Round") -> list[Peer]:
+    def unreachable(self, round: Round) -> list[Peer]:
         """The other ends of this host's bad paths, if a test has found that it is at fault."""
         tested, peers = self._findings
         return peers if tested is round else []
@@ -122,11 +142,11 @@ class PortWatch:
                 # The store's host may be paused, and must not keep later rounds from their tests.
                 in_background("port test", partial(self._test, round))
 
-    def _is_live(self, round: "Round") -> bool:
+    def _is_live(self, round: Round) -> bool:
         is_over = round.is_finished or round.called_off_at is not None
         return not (is_over or self._is_closed or exiting.is_set())
 
-    def _is_late(self, round: "Round") -> bool:
+    def _is_late(self, round: Round) -> bool:
         lane, now, waits = round.lane, time.monotonic(), self._waits[round.overlaps]
         if lane.size == 1 or round.confirmed_at is None:
             return False
@@ -143,7 +163,7 @@ class PortWatch:
         limit_s = limit_s if waits else timeouts.PORT_FIRST_LATE_S
         return self._demanded is round or round.moving_for_s > limit_s
 
-    def _test(self, round: "Round") -> None:
+    def _test(self, round: Round) -> None:
         lane, is_live = round.lane, partial(self._is_live, round)
         name, is_nccl = "ports/{}/{}/{}/".format(*round.roster.round) + lane.name, _is_nccl(lane)
         if not lane.has_met and (silent := self._silent_stores(lane)) and not lane.has_met:
@@ -190,11 +210,11 @@ class PortWatch:
             self._host.count_collective()
         return [peer for peer, knock in zip(peers, knocks, strict=True) if knock.result()]
 
-    def _blame_self(self, round: "Round", unreachable: list[Peer]) -> None:
+    def _blame_self(self, round: Round, unreachable: list[Peer]) -> None:
         self._findings = round, unreachable
         round.give_up("this host's port is dead or slow")
 
-    def _accompany(self, round: "Round", paths: Paths) -> None:
+    def _accompany(self, round: Round, paths: Paths) -> None:
         """A test has deadlines of its own, which the leader's would cut short."""
         while self._testing is round and self._is_live(round):
             if paths.is_busy:
@@ -203,7 +223,7 @@ class PortWatch:
         paths.close()
 
     def _measure(
-        self, round: "Round", name: str, board: "_Board", meter: "_Meter"
+        self, round: Round, name: str, board: "_Board", meter: "_Meter"
     ) -> tuple[dict[Pair, float], list[Peer]]:
         """Returns the rates, and the peers. Those of a lane of two end with this host's witness."""
         lane, rank, peers = round.lane, round.lane.rank, list(round.lane.peers)
@@ -232,7 +252,7 @@ class PortWatch:
         return {pair: rate for pair, rate in rates.items() if rate != _UNKNOWN}, peers
 
     def _conclude(
-        self, round: "Round", rates: dict[Pair, float], peers: list[Peer], *, is_idle: bool
+        self, round: Round, rates: dict[Pair, float], peers: list[Peer], *, is_idle: bool
     ) -> None:
         lane = round.lane
         bad = dead_paths(rates, lane.size) if is_idle else {}
@@ -407,5 +427,5 @@ def _is_nccl(lane: Lane) -> bool:
     return lane.is_on_stream or lane.is_untried_nccl
 
 
-def _attempt(round: "Round") -> object:
+def _attempt(round: Round) -> object:
     return round.roster.round[2], [peer.incarnation for peer in round.lane.peers]
