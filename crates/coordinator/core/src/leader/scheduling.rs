@@ -368,9 +368,10 @@ impl Scheduler<'_> {
             // its host is alive.
             Presence::Closed | Presence::Silent if self.expects_returns => Health::Suspect,
             // A spare would have to start over too, and the hosts would displace each other without
-            // end.
+            // end. An unfit host would only bring its fault back.
             Presence::Closed
                 if session.report.restarting
+                    && !record.is_unfit()
                     && session.silent_for(view.now) < Timeouts::RESTART_WAIT_MAX =>
             {
                 Health::Suspect
@@ -452,9 +453,8 @@ mod tests {
         }
     }
 
-    /// This bug is open. The host waits for its own restart, and so keeps the slot from a spare.
+    /// All ranks start over after the probe of a set-up, and so does the one that it has named.
     #[test]
-    #[should_panic(expected = "known-42")]
     fn a_blamed_host_that_announces_a_restart_makes_way_for_a_spare() {
         let mut cluster = Cluster::new();
         cluster.evict(&[7], Some(("g7r0", Cause::Unreachable)));
@@ -473,7 +473,7 @@ mod tests {
         assert_eq!(health(&cluster), Health::Failed);
         let session = cluster.session("g7r0");
         (session.closed, session.report.restarting) = (true, true);
-        assert_eq!(health(&cluster), Health::Failed, "known-42");
+        assert_eq!(health(&cluster), Health::Failed);
     }
 
     /// Otherwise its group would need two spares for one vacant slot, and the run would wait.

@@ -311,6 +311,10 @@ impl Assignments {
             (record.failure_count, record.last_failed_step) =
                 (old.failure_count, old.last_failed_step);
             record.trust = old.trust;
+            // A new process has the same NIC.
+            if old.blamed == Some(Cause::Unreachable) {
+                (record.blamed, record.evidence) = (old.blamed, old.evidence);
+            }
             if old.role != Role::Dismissed {
                 record.role = old.role;
             }

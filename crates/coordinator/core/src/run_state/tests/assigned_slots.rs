@@ -143,3 +143,13 @@ fn in_a_replay_every_group_starts_over_when_the_parts_are_dealt_out_anew() {
     step(&mut run_state, 0);
     assert_eq!(renewed_by(&mut run_state, |run_state| reconfigure(run_state, &[0, 1])), set(&[2]));
 }
+
+#[test]
+fn a_host_that_could_not_be_reached_stays_unfit_when_its_process_starts_over() {
+    for (cause, stays) in [(Cause::Unreachable, true), (Cause::Hung, false)] {
+        let mut run_state = two_by_two();
+        run_state.assignments.blame(Fault::new(HostId(3), cause), Step(1));
+        append(&mut run_state, Entry::Join { hosts: vec![identity(3, 99)], model: None });
+        assert_eq!(run_state.assignments().host(HostId(3)).is_unfit(), stays);
+    }
+}
