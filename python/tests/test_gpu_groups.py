@@ -7,7 +7,6 @@ the host at fault is nevertheless the first to lose its slot.
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
-from functools import cache
 from itertools import product
 from signal import SIGKILL
 
@@ -45,11 +44,9 @@ def replacing_first(cluster: Cluster, group: int, *suspects: str) -> Iterator[Ca
     The faults of the block last until it ends, and so it must call what this yields.
     """
     before, groups = slots(cluster).items(), max(map(len, cluster.commits().values()))
-    # Only the first sight counts. If the replacement finds no record, its mates soon start over.
-    first = cache(lambda: cluster.until("a replacement", lambda: before - slots(cluster).items()))
     with costing_only(cluster, group):
-        yield first
-        gone = {name for name, _ in first()}
+        yield lambda: cluster.until("a host was replaced", lambda: before - slots(cluster).items())
+        gone = {name for name, _ in before - slots(cluster).items()}
         assert gone and gone <= set(suspects), evictions(cluster)
         cluster.train(groups=groups, steps=3)
 

@@ -13,6 +13,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 import pytest
 import torch
+import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from safetensors.torch import load_file
 from torch import nn
@@ -156,6 +157,30 @@ def test_collectives_work_before_in_and_after_the_loop_also_for_a_replacement(cl
     dcp.load(saved, checkpoint_id=cluster.out / "final")
     assert_identical(saved, cluster.export())
     assert_identical(torch.load(cluster.out / "final.pt"), saved)
+
+
+@NEEDS_NEW_TORCH
+def test_a_new_rank_keeps_its_mates_record_before_the_group_has_met_again(cluster: Cluster):
+    """The mate may be the reason why it cannot meet, and be replaced next."""
+
+    def replace(rank: int) -> dist.Store:
+        def port() -> str | None:
+            held = cluster.out / f"{cluster.pids().get(cluster.holder(1, rank))}.held"
+            return held.read_text() if held.exists() else None
+
+        cluster.send(SIGKILL, cluster.holder(1, rank))
+        return dist.TCPStore("127.0.0.1", int(cluster.until("a new process waited", port)))
+
+    options = "--groups 2 --hosts-per-group 2 --spares 2 --coordinators 1"
+    cluster.launch(options, HERE / "records_script.py", cluster.out)
+    cluster.train(groups=2)
+    (hold := cluster.out / "hold").touch()
+    store = replace(0)
+    cluster.until("it had the record", lambda: store.check(["setup-record/1"]))
+    replace(1)
+    hold.unlink()
+    cluster.train(groups=2)
+    assert not any("must run set-up" in it.read_text() for it in cluster.dir.glob("logs/h*.log"))
 
 
 @pytest.mark.parametrize("set_up", ["secret", "large"])

@@ -38,6 +38,7 @@ T = TypeVar("T")
 _POLL_S = 0.05
 # Keys in a host's own store.
 _DONE = "setup-done"
+_SESSION = "setup-session/{}"
 _ENTERED = "setup-entered/{}"
 # A key in the store of rank 0: some process among these members must run set-up together.
 _WANTED = "setup-wanted/{}"
@@ -128,14 +129,10 @@ class GroupSetup:
     def settle(self, peers: list[Peer]) -> None:
         """Call this when these processes have met. It gives new holders this rank's record."""
         self._settled_members.add(identify(peers))
-        if (record := self._record) is None:
+        if self._record is None:
             return
-
-        def save(store: dist.Store, holder: Peer) -> None:
-            record.save(SealedStore(store, holder, self._seal), self._rank)
-
         saves = [
-            in_background("record", partial(self._with_store, peers[holder], holder, save))
+            in_background("record", partial(self._with_store, peers[holder], holder, self._save))
             for holder in record_holders(self._rank, self._ranks)
         ]
         while wait(saves, _POLL_S).not_done and not self._host.cancelled():
@@ -164,6 +161,7 @@ class GroupSetup:
                 self._choose_session()
             finally:
                 self._host.end_wait()
+            self._store.set(_SESSION.format(self.session), "")
             in_background("restart requests", self._watch_for_requests)
 
     def _choose_session(self) -> None:
@@ -203,6 +201,21 @@ class GroupSetup:
             if record := self._ask(holder, load):
                 return record
         return None
+
+    def _save(self, store: dist.Store, holder: Peer) -> None:
+        if self._record is not None:
+            self._record.save(SealedStore(store, holder, self._seal), self._rank)
+
+    def _save_early(self, peers: list[Peer], rank: int) -> None:
+        """Gives a new holder the record before they meet, which this very rank may prevent.
+
+        Only a holder with the same set-up gets it. This process may have another group's.
+        """
+        peer, is_open = peers[rank], partial(self._is_unsettled, identify(peers))
+        with suppress(dist.DistError), store_of(peer, is_open) as store:
+            while is_open() and not exiting.wait(_POLL_S):
+                if self._store.check([_DONE]) and store.check([_SESSION.format(self.session)]):
+                    return self._save(store, peer)
 
     def _replay_call(self, call: Call, entries: Iterator[Entry]) -> dist.Work | None:
         if call.flow is Flow.BATCH:
@@ -292,15 +305,18 @@ class GroupSetup:
                 # On a thread of its own, because rank 0 may be paused.
                 watched = members
                 in_background("restart request", partial(self._watch_members, peers))
+                for rank in record_holders(self._rank, self._ranks) if self.is_recorded else []:
+                    in_background("record", partial(self._save_early, peers, rank))
+
+    def _is_unsettled(self, members: str) -> bool:
+        """Whether these are the group's processes, and have yet to meet."""
+        assignment = self._host.assignment()
+        is_current = assignment is not None and identify(assignment.peers) == members
+        return is_current and members not in self._settled_members
 
     def _watch_members(self, peers: list[Peer]) -> None:
         members = identify(peers)
-
-        def is_open() -> bool:
-            assignment = self._host.assignment()
-            is_current = assignment is not None and identify(assignment.peers) == members
-            return is_current and members not in self._settled_members
-
+        is_open = partial(self._is_unsettled, members)
         while is_open() and not exiting.is_set():
             with suppress(dist.DistError), store_of(peers[0], is_open) as store:
                 while is_open() and not exiting.wait(_POLL_S):
