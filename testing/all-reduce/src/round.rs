@@ -39,7 +39,7 @@ pub struct RoundOverTcp {
     has_overflowed: bool,
     /// When the latest frame came from any peer.
     received_at: Now,
-    /// When the latest part came from each participant.
+    /// When the latest part of a summed block came from each participant.
     delivered_at: Vec<Option<Now>>,
     /// The participants whose connection broke, so that frames to them may have been lost.
     to_resend: BTreeSet<usize>,
@@ -217,7 +217,10 @@ impl AllReduce for RoundOverTcp {
         self.received_at = now;
         match *message {
             PeerMessage::Part { group, .. } => {
-                self.delivered_at[from] = Some(now);
+                // The lowest group is not late for having the carried blocks to send as well.
+                if !self.blocks.is_carried(block) {
+                    self.delivered_at[from] = Some(now);
+                }
                 self.add_part(hosts, from, (block, group), payload, out)
             }
             _ if self.blocks.reducer(block) == from => {

@@ -84,3 +84,17 @@ fn gradients_and_checkpoints_queue_on_a_narrow_link() {
     assert!(steps_in_a_minute(None, 0) > steps_in_a_minute(narrow, 0));
     assert!(steps_in_a_minute(narrow, 0) > steps_in_a_minute(narrow, 1));
 }
+
+/// The lowest group alone sends the part of a gradient that is not added up.
+#[test]
+fn carried_bytes_make_no_group_look_slow() {
+    let mut shape = Shape { ballast_bytes: 1_100_000, floats: 270, ..Shape::plain(9, 1) };
+    (shape.link_bytes_per_s, shape.spec.link_mbit) = (Some(3_750_000), 30);
+    (shape.spec.checkpoint_every_steps, shape.spec.min_groups) = (1, 2);
+    (shape.jitter, shape.latency) = (0.05, Duration::from_millis(21));
+    shape.has_collectives = true;
+    for seed in 0..5 {
+        let mut world = World::new(shape.clone(), seed, Detail::Nothing);
+        assert_eq!(world.run_for(Duration::from_secs(120)), Ok(()));
+    }
+}

@@ -50,15 +50,11 @@ impl World {
     }
 
     pub(crate) fn on_transmitted(&mut self, node: Node) {
-        let link = &mut self.hosts[node.0].link;
-        let queue = link.last_served.and_then(|flow| link.flows.get_mut(&flow));
-        let sent = queue.and_then(|queue| queue.pop_front_if(|(left, _)| *left == 0));
-        link.flows.retain(|_, queue| !queue.is_empty());
-        link.is_busy = false;
-        match sent {
-            Some((_, OnSent::Packet(id, packet))) => self.propagate(id.dialler(), packet),
-            Some((_, OnSent::Checkpoint(work))) => self.keep_after(Duration::ZERO, node, work),
-            None => {}
+        for sent in self.hosts[node.0].link.end_turn() {
+            match sent {
+                OnSent::Packet(id, packet) => self.propagate(id.dialler(), packet),
+                OnSent::Checkpoint(work) => self.keep_after(Duration::ZERO, node, work),
+            }
         }
         self.transmit(node);
     }

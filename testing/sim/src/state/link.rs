@@ -34,6 +34,20 @@ impl Link {
         self.flows.contains_key(&flow)
     }
 
+    /// Returns what has been sent in full. That includes the pings that come next, which take no
+    /// bandwidth and so need no turn of their own.
+    pub fn end_turn(&mut self) -> Vec<OnSent> {
+        let mut sent = Vec::new();
+        if let Some(queue) = self.last_served.and_then(|flow| self.flows.get_mut(&flow)) {
+            while let Some((_, on_sent)) = queue.pop_front_if(|(left, _)| *left == 0) {
+                sent.push(on_sent);
+            }
+        }
+        self.flows.retain(|_, queue| !queue.is_empty());
+        self.is_busy = false;
+        sent
+    }
+
     /// Drops the transfers of the jobs that the leader has cancelled.
     pub fn retain_jobs(&mut self, is_open: impl Fn(JobId) -> bool) {
         if let Some(queue) = self.flows.get_mut(&Flow::Checkpoints) {
@@ -52,5 +66,18 @@ impl Link {
             );
         }
         self.flows.retain(|_, queue| !queue.is_empty());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_takes_no_bandwidth_waits_for_no_turn_of_its_own() {
+        let transfer = |left| (left, OnSent::Checkpoint(ShardStoreWork::Job(JobId::default())));
+        let flows = [(Flow::Checkpoints, [0, 0, 0, 9, 0].map(transfer).into())].into();
+        let mut link = Link { flows, last_served: Some(Flow::Checkpoints), is_busy: true };
+        assert_eq!(link.end_turn().len(), 3);
     }
 }
