@@ -3,7 +3,7 @@
 import ctypes
 import socket
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from ipaddress import ip_address
 
@@ -116,6 +116,14 @@ def forget_store(peer: Peer, user: object) -> None:
     """For a client that has failed, or that a thread may be stuck in."""
     with _lock:
         _clients.pop(_key(peer, user), None)
+
+
+def forget_departed(before: Iterable[Peer], now: Iterable[Peer]) -> None:
+    """Drops every user's client of the peers that are no longer among a lane or a group."""
+    if gone := {_key(it, None) for it in before} - {_key(it, None) for it in now}:
+        with _lock:
+            for key in [key for key in _clients if (*key[:-1], None) in gone]:
+                del _clients[key]
 
 
 @contextmanager

@@ -27,6 +27,7 @@ from spareline.parallel.router import Router
 from spareline.parallel.setup import session_to_keep
 from spareline.parallel.setup_record import _without_padding
 from spareline.parallel.topology import DataRank, Topology
+from spareline.parallel.waiter import Wait
 from spareline.state import boxes
 from spareline.state.model import join_parts, parameters
 from spareline.tcp_store import StoreServer
@@ -307,3 +308,17 @@ for function in torch.Tensor.item, torch.cuda.synchronize:
 def test_guarded_reads_can_be_compiled_and_pickled():
     done = subprocess.run([sys.executable, "-c", GUARDED], capture_output=True, text=True)
     assert done.returncode == 0, done.stderr
+
+
+def test_the_threads_that_many_waits_have_needed_end_when_they_are_idle():
+    barrier, threads = threading.Barrier(3), []
+
+    def wait() -> bool:
+        threads.append(threading.current_thread())
+        return barrier.wait(60) >= 0
+
+    assert all(each.result(bool) for each in [Wait(wait) for _ in range(3)])
+    for thread in threads:
+        thread.join(20)
+        assert not thread.is_alive()
+    assert Wait(lambda: True).result(bool)

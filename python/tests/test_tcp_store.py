@@ -6,8 +6,12 @@ import socket
 import struct
 from concurrent.futures import ThreadPoolExecutor
 
+import torch
+
 from spareline import tcp_store
-from spareline._native import Peer
+from spareline._native import Peer, Roster
+from spareline.gradients.lane import Lanes
+from spareline.parallel.backends import Backends
 
 
 def test_no_client_waits_for_a_name_server(capfd):
@@ -28,3 +32,17 @@ def test_no_client_waits_for_a_name_server(capfd):
         port = name_server.getsockname()[1]
         assert not pool.submit(connect).result()
     assert "hostname" not in capfd.readouterr().err
+
+
+def test_no_client_of_a_host_that_has_left_the_lane_is_kept():
+    def client(peer: Peer) -> object:
+        with tcp_store.store_of(peer, lambda: True, "any user") as store:
+            return store
+
+    servers = [tcp_store.StoreServer("127.0.0.1") for _ in range(2)]
+    stays, leaves = peers = [Peer("127.0.0.1", each.port) for each in servers]
+    lanes, clients = Lanes(Backends.named("gloo"), torch.device("cpu")), list(map(client, peers))
+    for generation, hosts in enumerate([peers, [stays]]):
+        lanes.follow(Roster((0, generation, 1), None, (hosts, 0), [], []))
+    lanes.close()
+    assert client(stays) is clients[0] and client(leaves) is not clients[1]

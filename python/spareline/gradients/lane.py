@@ -23,7 +23,7 @@ from spareline.gradients.schedule import Schedule
 from spareline.parallel.backends import Backends, with_split_sizes
 from spareline.parallel.communicator import Communicator, PeerLostError
 from spareline.parallel.connections import identify
-from spareline.tcp_store import forget_store, store_of
+from spareline.tcp_store import forget_departed, forget_store, store_of
 
 # A name can be used only once, so a communicator that was started in advance is kept until its
 # generation has passed, even if the lane changes meanwhile.
@@ -189,8 +189,8 @@ class Lanes:
         self._open: dict[_Key, Lane] = {}
         #: Names the clients that one generation after another uses, since a new one can be slow.
         self._store_user = "lane", id(self)
-        #: The peers whose stores those clients are for.
-        self._known: dict[int, Peer] = {}
+        #: The hosts of the latest roster.
+        self._known: Sequence[Peer] = []
 
     def follow(self, roster: Roster) -> Lane | None:
         """The lane of this roster's round, if the host takes part in that. It never waits."""
@@ -207,13 +207,13 @@ class Lanes:
             if key != kept and key[:2] != (restore, roster.next_generation):
                 self._open.pop(key).abort("its generation has ended")
         everyone = roster.lane[0] if roster.lane else []
-        for gone in self._known.keys() - {peer.incarnation for peer in everyone}:
-            forget_store(self._known.pop(gone), self._store_user)
+        known = [*everyone, *(roster.participants[0] if roster.participants else [])]
+        forget_departed(self._known, known)
+        self._known = known
 
         if current and roster.participants and current not in self._open:
             peers, rank = roster.participants
             lane = self._start(current, peers, rank, self._store_user)
-            self._known[peers[0].incarnation] = peers[0]
             # If the first host fails, the others meet at the second.
             self._open_clients(peers[1:2], lane)
         size = self._open[kept].size if kept else 0
@@ -247,5 +247,4 @@ class Lanes:
                 pass
 
         for peer in peers if lane.size > 1 else []:
-            self._known[peer.incarnation] = peer
             in_background("store client", partial(connect, peer))

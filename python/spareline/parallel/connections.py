@@ -36,7 +36,7 @@ class Connections:
         #: Why they were aborted, or `None` while they work.
         self.failure: str | None = None
         self.meeting_point = peers[0]
-        self._peers = peers
+        self.peers = peers
         self._lock = threading.Lock()
         self._gloo: dict[str, Communicator] = {}
         self._nccl: dict[str, Communicator] = {}
@@ -89,7 +89,7 @@ class Connections:
                 self.meeting_point,
                 subgroup.rank,
                 len(subgroup.ranks),
-                replace(subgroup.backends, own_ip=self._peers[subgroup.ranks[subgroup.rank]].ip),
+                replace(subgroup.backends, own_ip=self.peers[subgroup.ranks[subgroup.rank]].ip),
                 gpu,
                 after=self._last.get(backend) if in_order else None,
                 store_user=backend if in_order else (backend, subgroup.name),

@@ -6,12 +6,14 @@ arrive. That one blocks until its timeout, and nothing can interrupt it.
 
 import threading
 from collections.abc import Callable
-from contextlib import nullcontext
-from queue import SimpleQueue
+from contextlib import nullcontext, suppress
+from queue import Empty, SimpleQueue
 
 import torch
 
 _POLL_S = 0.02
+# A fault has several waits at once. The threads that only it has needed end after this time.
+_IDLE_S = 2.0
 
 #: The inboxes of the threads that have nothing to wait for.
 _idle: "list[SimpleQueue[Wait]]" = []
@@ -63,7 +65,13 @@ class Wait:
 
 def _serve(inbox: "SimpleQueue[Wait]") -> None:
     while True:
-        wait = inbox.get()
+        try:
+            wait = inbox.get(timeout=_IDLE_S)
+        except Empty:
+            # If the inbox has just been taken, a wait is on its way.
+            with suppress(ValueError):
+                return _idle.remove(inbox)
+            continue
         wait._run()
         _idle.append(inbox)
         wait._has_ended.set()
