@@ -12,7 +12,8 @@ from datetime import timedelta
 #: all evicted, so they first give the leader time to find the culprit.
 VERDICT_S = 10.0
 #: A new NCCL communicator is probed if it takes this long to connect, or then moves nothing for
-#: this long. Both double after each probe that finds no broken path.
+#: this long. Both double after each probe that finds no broken path. A lane's shrink again once a
+#: new communicator has needed less.
 NCCL_CONNECT_S, NCCL_STALL_S = 10.0, 3.0
 #: A lane has fewer ranks than a group, and the whole run waits for it. So it gets less to connect.
 LANE_CONNECT_S = 8.0

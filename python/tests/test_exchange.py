@@ -13,6 +13,7 @@ from functools import partial, reduce
 from importlib import import_module
 from itertools import combinations, count
 from queue import SimpleQueue
+from unittest.mock import MagicMock, Mock
 
 import numpy as np
 import pytest
@@ -26,6 +27,7 @@ from spareline.gradients import layout, probe, reduction, transfer
 from spareline.gradients.averaging import Gradients
 from spareline.gradients.lane import Lane as Collectives
 from spareline.gradients.reduction import Reduction
+from spareline.gradients.rounds import Rounds
 from spareline.gradients.stream import SideStream
 from spareline.parallel.communicator import Backends, PeerLostError
 from spareline.state.state import State
@@ -898,3 +900,12 @@ def test_a_transfer_fills_tensors_of_any_strides_from_windows_of_any_size():
         transfer._Concatenated(sent).read(start, rows)
         transfer._Concatenated(received).write(start, rows[0])
     assert all(map(torch.equal, sent, received))
+
+
+@pytest.mark.parametrize(("waited_s", "patience"), [(0.1, 1), (4.0, 3), (20.0, 8)])
+def test_deadlines_that_probes_have_doubled_shrink_to_what_a_new_lane_needed(waited_s, patience):
+    round = Mock(strain=0.0, has_launched_all=True, is_finished=True)
+    rounds = MagicMock(_patience=8, _announced=round, _probe=None)
+    Rounds._watch_exchange(rounds, round, waited_s, has_moved=False)
+    Rounds._announce(rounds, None)
+    assert rounds._patience == patience

@@ -380,12 +380,17 @@ def test_a_dead_nic_among_few_gpus_or_many_is_replaced_first(cluster: Cluster, g
     check(cluster, groups=groups, device="cuda")
 
 
+KNOWN_44 = pytest.mark.xfail(reason="known-44", raises=AssertionError, strict=True)
+
+
 @pytest.mark.parametrize("queues", [1])
 @pytest.mark.parametrize(
     ("arguments", "expected"),
     [
         ("9 path-2-3 path-2-7", {"2": [3, 7]}),
         ("2 nic-0", {"0": [1, 2]}),
+        # This network connects only a ring, which is all that an all-reduce needs.
+        pytest.param("4 path-0-2 path-1-3", {}, marks=KNOWN_44),
         in_full("2 nic-1", {"1": [0, 2]}),
         in_full("2 path-0-1", {"0": [1], "1": [0]}),
         in_full("8", {}),

@@ -5,6 +5,7 @@ leader has. That frees the GPU, and so whoever waits for it, even the script in 
 GPU another thread watches how far the round has come, and tells the leader.
 """
 
+import math
 import threading
 import time
 import weakref
@@ -66,6 +67,8 @@ class Round:
         #: Whether the generation has yet to finish an exchange. All hosts find the same, because a
         #: generation has a further step only if each of them has finished the step before.
         self.is_first = lane.finished_in != roster.round[1]
+        #: For a new communicator: its longest wait for progress, as a share of the shortest limit.
+        self.strain = 0.0 if lane.is_untried_nccl else None
         # The order of the parameters, reversed, is that of most backward passes.
         zeros = [0] * len(settings.layout.buckets)
         self._schedule = lane.schedule or Schedule(zeros, zeros)
@@ -337,6 +340,9 @@ class Rounds:
         probe, self._probe = self._probe, None
         if former is not None:
             former.call_off()
+            # A path that healed during a probe must not make every later probe longer.
+            if former.is_finished and former.strain is not None:
+                self._patience = min(self._patience, max(1, math.ceil(2 * former.strain)))
         if probe is not None:
             probe.abort()
         self._changed.notify_all()
@@ -377,6 +383,8 @@ class Rounds:
         is_new = lane.is_untried_nccl and lane.has_met
         limit_s = timeouts.LANE_CONNECT_S if is_connecting else timeouts.NCCL_STALL_S
         is_in_time = still_for_s < self._patience * limit_s
+        if is_new and round.strain is not None:
+            round.strain = max(round.strain, still_for_s / limit_s)
         # Connecting and probing have deadlines of their own. The leader's would cut them short.
         is_busy = probe.is_testing if probe else is_new and is_connecting and is_in_time
         if has_moved or is_busy:

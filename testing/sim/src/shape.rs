@@ -78,6 +78,8 @@ pub struct Shape {
     pub parameters: u64,
     pub chunks_max: u32,
     pub own_exchange: bool,
+    /// How long the hosts of a new communicator take to find its dead path.
+    pub probe_time: Duration,
     /// Whether such trainers would send the state to a returning group too, as they do over NCCL.
     pub wants_transfer: bool,
     /// How often one host aborts at the very end of a transfer.
@@ -123,6 +125,7 @@ impl Shape {
             parameters: 16,
             chunks_max: 2,
             own_exchange: false,
+            probe_time: ms(7000),
             wants_transfer: true,
             transfer_abort_chance: 0.0,
             has_collectives: false,
@@ -168,6 +171,7 @@ impl Shape {
             parameters: rng.pick(&[1000, 50_000 * ranks as u64, 1 << 30]),
             chunks_max: rng.pick(&[1, 2, 5, 24]),
             own_exchange: rng.chance(0.15) | rng.chance(0.25),
+            probe_time: ms(7000),
             wants_transfer: rng.chance(0.75),
             transfer_abort_chance: 0.03,
             has_collectives: rng.chance(0.35),

@@ -79,19 +79,6 @@ fn ranks_that_update_together_return_over_slow_links() {
 }
 
 #[test]
-#[should_panic(expected = "known-20")]
-fn a_dead_path_costs_under_30_s_after_steps_with_checks() {
-    let shape = Shape { own_exchange: true, compute_time: secs(19), ..without_spares(2, 1) };
-    let mut world = at_step(shape, 0, 0);
-    // This is the batch of step 2, which is the first step that the leader times.
-    world.inflict(Fault::BadBatch(GroupId(0), Flaw::Outlier), Duration::ZERO);
-    train(&mut world, 2);
-    let (node, to) = (holder(&world, "g1r0"), vec![holder(&world, "g0r0")]);
-    world.inflict(Fault::DeadPath { node, to }, FOR_GOOD);
-    assert!(is_in_time(&mut world, secs(20)), "known-20");
-}
-
-#[test]
 #[should_panic(expected = "known-21")]
 fn a_bad_batch_costs_under_30_s_beside_a_host_that_owes_a_check() {
     for steps in 3..9 {
@@ -117,38 +104,6 @@ fn a_resync_that_ends_just_before_a_restore_prevents_it() {
         world.inflict(kill(source), ms(10));
         let breach = world.run_for(secs(2)).err().map(|it| it.rule);
         assert_ne!(breach, Some(Rule::NeedlessRestore), "known-22");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known-23")]
-fn steps_that_have_stalled_do_not_lengthen_the_next_stall() {
-    let mut shape = Shape { own_exchange: true, ..Shape::plain(4, 1) };
-    shape.spec.min_groups = 4;
-    let mut world = at_step(shape, 0, 1);
-    let cut_off = |world: &mut World, lasting| {
-        let node = holder(world, "g1r0");
-        let to = world.host_nodes().filter(|&it| it != node).collect();
-        world.inflict(Fault::DeadPath { node, to }, lasting);
-    };
-    for lasting_s in [3, 3, 3, 10, 10, 10, 10, 25, 25, 25] {
-        cut_off(&mut world, secs(lasting_s));
-        train(&mut world, 1);
-    }
-    cut_off(&mut world, FOR_GOOD);
-    assert!(is_in_time(&mut world, secs(1)), "known-23");
-}
-
-#[test]
-#[should_panic(expected = "known-25")]
-fn the_models_padding_makes_no_group_look_slow() {
-    let mut shape = Shape { ballast_bytes: 1_100_000, floats: 270, ..Shape::plain(9, 1) };
-    (shape.link_bytes_per_s, shape.spec.link_mbit) = (Some(3_750_000), 30);
-    (shape.spec.checkpoint_every_steps, shape.spec.min_groups) = (1, 2);
-    (shape.jitter, shape.latency, shape.has_collectives) = (0.05, ms(21), true);
-    for seed in 0..5 {
-        let breach = World::new(shape.clone(), seed, Detail::Nothing).run_for(secs(120)).err();
-        assert_ne!(breach.map(|it| it.rule), Some(Rule::NeedlessBlame), "known-25");
     }
 }
 
@@ -201,4 +156,34 @@ fn healthy_hosts_on_narrow_links_are_not_blamed() {
     let breach = world.run_for(secs(600)).err().map(|it| it.rule);
     let is_blamed = world.take_changes().iter().any(|it| matches!(it, Change::Fault { .. }));
     assert!(!is_blamed && breach != Some(Rule::NeedlessBlame), "known-50");
+}
+
+/// The leader sees the same whichever of the two NICs is dead.
+#[test]
+#[should_panic(expected = "known-44")]
+fn a_dead_nic_is_told_from_its_only_peer_without_a_witness() {
+    for slot in ["g0r0", "g1r0"] {
+        let mut world = at_step(Shape { own_exchange: true, ..without_spares(2, 1) }, 0, 5);
+        let node = holder(&world, slot);
+        let to = world.host_nodes().filter(|&it| it != node).collect();
+        world.inflict(Fault::DeadPath { node, to }, FOR_GOOD);
+        train(&mut world, 2);
+        let blamed = world.take_changes().into_iter().find_map(|it| match it {
+            Change::Fault { slot, .. } => slot,
+            _ => None,
+        });
+        assert_eq!(blamed.unwrap().to_string(), slot, "known-44");
+    }
+}
+
+/// The probe begins only when a new communicator has started and has had 8 s to connect.
+#[test]
+#[should_panic(expected = "known-41")]
+fn a_dead_path_on_which_a_connect_hangs_costs_under_30_s_among_48_groups() {
+    let shape = Shape { own_exchange: true, probe_time: secs(2 + 8 + 15), ..Shape::plain(48, 1) };
+    let mut world = at_step(shape, 0, 3);
+    let (node, to) = (holder(&world, "g46r0"), vec![holder(&world, "g47r0")]);
+    world.inflict(Fault::DeadPath { node, to }, FOR_GOOD);
+    // The next communicator takes 2 s to start too, which this simulation leaves out.
+    assert!(commits_within(&mut world, secs(30 - 2)), "known-41");
 }

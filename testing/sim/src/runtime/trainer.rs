@@ -28,8 +28,6 @@ const POLL: Duration = ms(100);
 /// A trainer aborts the collectives of a group that has changed once they stand still for this
 /// long.
 const STANDSTILL: Duration = ms(500);
-/// The hosts of a collective take this long to find that all are stuck, and to probe their paths.
-const PROBE: Duration = ms(7000);
 
 fn changes_state(task: &Task) -> bool {
     matches!(
@@ -260,10 +258,10 @@ impl World {
             }
             task => matches!(task, Task::Rendezvous(_)),
         };
-        if is_probing && running.probed_for < PROBE {
+        if is_probing && running.probed_for < self.shape.probe_time {
             running.probed_for += POLL;
         }
-        if running.probed_for >= PROBE && Some(ours.len()) == most {
+        if running.probed_for >= self.shape.probe_time && Some(ours.len()) == most {
             self.answer(node, Done::Unreachable(ours));
         } else {
             self.report_collective(node, true);

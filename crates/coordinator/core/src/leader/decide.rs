@@ -13,7 +13,7 @@ use spareline_protocol::{Digest, Ending, GroupId, HostId, Now, Refusal};
 use super::{
     Leader, View,
     copies::Copies,
-    detector::{Suspicion, detect, is_reduction_stalled},
+    detector::{Suspicion, detect, is_reduction_stalled, standstill},
     last_vote,
     response::{evict, evict_stragglers, ready_replacements, respond},
     review::{self, Need, StepResults},
@@ -77,6 +77,8 @@ impl Leader {
         if view.is_paused() && !Copies::of(view).has_every_rank() {
             self.sessions.timing.lacked_copy_at = now;
         }
+        let still_for = standstill(self.sessions.view(now, run_state));
+        self.sessions.timing.note_standstill(still_for);
         let mut suspicions = detect(self.sessions.view(now, run_state), &self.stragglers);
         self.fence(now, run_state, &mut suspicions)
             .or_else(|| self.transfers.decide(self.sessions.view(now, run_state)))
@@ -154,12 +156,16 @@ impl Leader {
         // A loaded sum says nothing about how long steps take.
         if run_state.sum_handling().is_load() {
             self.sums.reset_wait();
-        } else if let Some(began) = self.step_began {
-            let (took, usual) = (now.saturating_sub(began), self.sessions.timing.step.get());
-            if run_state.reviews().sampled_at == run_state.position().next() && !usual.is_zero() {
+        } else {
+            let took = self.step_began.map(|began| now.saturating_sub(began));
+            let usual = self.sessions.timing.step.get();
+            if let Some(took) = took
+                && run_state.reviews().sampled_at == run_state.position().next()
+                && !usual.is_zero()
+            {
                 self.sample_cost = (took.div_duration_f64(usual) - 1.0).clamp(1.0, SAMPLE_COST_MAX);
             }
-            self.sessions.timing.step.push(took);
+            self.sessions.timing.end_step(took);
         }
         self.stragglers.record(run_state, &self.votes, &mut self.sessions.timing);
         let view = self.sessions.view(now, run_state);

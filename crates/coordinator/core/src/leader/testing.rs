@@ -147,6 +147,7 @@ impl Cluster {
     /// Makes the steps take 100 ms.
     pub fn quicken(&mut self) {
         self.timing().step.push(ms(100));
+        self.timing().undisturbed_step.push(ms(100));
         let reports = self.leader.sessions.all.iter_mut().map(|session| &mut session.report);
         reports.for_each(|report| report.activity.times.record(HostPhase::Compute, ms(100)));
     }

@@ -47,6 +47,11 @@ impl MovingMedian {
         self.value = median(self.samples.iter().copied()).unwrap_or(otherwise);
     }
 
+    /// The smallest recent sample, or zero if there is none.
+    pub fn smallest(&self) -> Duration {
+        self.samples.iter().min().copied().unwrap_or_default()
+    }
+
     /// The largest recent sample, or `None` until there are enough samples to rely on.
     pub fn largest(&self) -> Option<Duration> {
         self.samples.iter().max().copied().filter(|_| self.samples.len() >= SAMPLES_TO_RELY_ON)
@@ -57,6 +62,12 @@ impl MovingMedian {
 pub(super) struct TimingStats {
     /// The time from one commit to the next.
     pub step: MovingMedian,
+    /// The same for the steps that took one round, and so had no check and no redo.
+    pub undisturbed_step: MovingMedian,
+    /// The longest time without progress in the exchange of each round that committed.
+    pub standstills: MovingMedian,
+    /// The same for the round in flight, so far.
+    standstill: Duration,
     /// How long the slowest group takes for its gradient.
     pub slowest: MovingMedian,
     /// How much longer the slowest group takes than the median group.
@@ -96,6 +107,7 @@ impl TimingStats {
         stats.begin_step(now);
         if !inherited.step.is_zero() {
             stats.step.push(inherited.step);
+            stats.undisturbed_step.push(inherited.step);
         }
         if let Some((usual, largest)) = inherited.spread {
             stats.slowest.push(inherited.slowest);
@@ -124,11 +136,27 @@ impl TimingStats {
 
     pub fn begin_step(&mut self, now: Now) {
         (self.step_began_at, self.round_began_at, self.redos, self.admissions) = (now, now, 0, 0);
+        self.standstill = Duration::ZERO;
+    }
+
+    /// Records that no participant's exchange has made progress for this long.
+    pub fn note_standstill(&mut self, time: Duration) {
+        self.standstill = time.max(self.standstill);
+    }
+
+    /// Records the step that is about to commit. The first after a pause has no known length.
+    pub fn end_step(&mut self, took: Option<Duration>) {
+        self.standstills.push(self.standstill);
+        let Some(took) = took else { return };
+        self.step.push(took);
+        if self.round_began_at == self.step_began_at {
+            self.undisturbed_step.push(took);
+        }
     }
 
     /// Records another round of the same step, whose participants were `before` and are `after`.
     pub fn begin_round(&mut self, now: Now, before: &GroupSet, after: &GroupSet, is_review: bool) {
-        self.round_began_at = now;
+        (self.round_began_at, self.standstill) = (now, Duration::ZERO);
         if before.is_empty() {
             self.step_began_at = now;
         } else {

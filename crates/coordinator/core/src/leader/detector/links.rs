@@ -4,6 +4,7 @@ use std::{
     cell::LazyCell,
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    time::Duration,
 };
 
 use spareline_protocol::{Activity, Blocker, HostId, HostPhase, TroubleKind};
@@ -188,7 +189,7 @@ pub fn is_reduction_stalled(view: View) -> bool {
 /// passes, and the new round reduces only after them. So only the group at fault stays unfinished.
 fn is_pass_held_up(view: View) -> bool {
     let (timing, limit) = (view.timing(), view.timeouts().reduce);
-    view.now > timing.round_began_at + limit.max(timing.step.get())
+    view.now > timing.round_began_at + limit.max(timing.undisturbed_step.get())
         && view.workers().map(|(_, host)| view.activity(host)).any(|it| {
             (it.phase, it.waits_for) == (HostPhase::Compute, Some(Blocker::Peers))
                 && it.elapsed > limit
@@ -198,23 +199,27 @@ fn is_pass_held_up(view: View) -> bool {
 /// Whether every participant has its gradient and none makes progress. A redo also exposes a
 /// trainer that hangs in the reduction, because that one does not abort.
 fn is_everyone_stalled(view: View) -> bool {
-    let timing = view.timing();
+    let (timing, reduce) = (view.timing(), view.timeouts().reduce);
+    // A slow link stands still in every step. A stall that has healed must not lengthen the next,
+    // so the shortest counts. What is allowed beyond that delays the step, and so has a bound.
+    let usual = timing.standstills.smallest();
     // A reduction that has failed can be redone soon. One that may just be slow gets longer.
-    let passes =
-        view.workers().filter_map(|(_, it)| view.activity(it).times.get(HostPhase::Compute));
-    let usual = timing.step.get().saturating_sub(passes.max().unwrap_or_default());
     let limit = match view.workers().any(|(_, host)| has_given_up(view, host)) {
         true => view.heartbeat_timeout * (2 << timing.redos.min(2)),
-        false => (view.timeouts().reduce + usual * 3) * (1 << timing.redos.min(8)),
+        false => (reduce + usual + reduce.min(usual * 2)) * (1 << timing.redos.min(8)),
     };
-    let is_stalled = |host| {
+    standstill(view) > limit
+}
+
+/// For how long in this round every participant has had its gradient, and made no progress.
+pub fn standstill(view: View) -> Duration {
+    let still_for = |(_, host)| {
         let Activity { phase, elapsed, waits_for, .. } = view.activity(host);
         // A lone group holds back its vote on purpose while a standby catches up.
         let is_holding_back = (phase, waits_for) == (HostPhase::Idle, Some(Blocker::Peers));
-        view.has_gradient(host)
-            && elapsed > limit
-            && !is_holding_back
-            && phase != HostPhase::Transfer
+        (view.has_gradient(host) && !is_holding_back && phase != HostPhase::Transfer)
+            .then_some(elapsed)
     };
-    view.now > timing.round_began_at + limit && view.workers().all(|(_, host)| is_stalled(host))
+    let round = view.now.saturating_sub(view.timing().round_began_at);
+    view.workers().try_fold(round, |least, it| Some(least.min(still_for(it)?))).unwrap_or_default()
 }

@@ -17,7 +17,7 @@ use spareline_protocol::{HostId, TroubleKind};
 pub(super) use self::{
     deadlines::{check_last_copy, is_busy},
     failing_passes::hosts_to_try_elsewhere,
-    links::{is_reduction_stalled, witnesses},
+    links::{is_reduction_stalled, standstill, witnesses},
     stragglers::Stragglers,
     suspicion::{Severity, Suspicion},
 };

@@ -1,7 +1,7 @@
 //! One table for each rule. Each row stages a cluster, and lists the suspicions that it must raise.
 
 use spareline_protocol::{
-    Blocker, BuiltModel, Digest, GroupId,
+    Blocker, BuiltModel, Digest, GroupId, GroupSet,
     HostPhase::{self, *},
     NeedsGroup, Request, Step, Vote,
 };
@@ -378,6 +378,38 @@ fn a_reduction_is_redone_later_each_time() {
         leader.sessions.all.iter_mut().for_each(|it| it.report.activity.elapsed = ms(stalled_ms));
         assert_eq!(is_reduction_stalled(leader.view(NOW, run_state)), is_stalled);
     }
+}
+
+#[test]
+fn long_steps_delay_no_redo_and_slow_exchanges_only_by_a_bounded_time() {
+    for (usual_ms, limit_ms) in [(0, 4000), (1000, 7000), (15_000, 23_000)] {
+        for stalled_ms in [limit_ms - 100, limit_ms + 100] {
+            let mut cluster = Cluster::new();
+            let Cluster { run_state, leader } = &mut cluster;
+            let timing = &mut leader.sessions.timing;
+            timing.round_began_at = NOW - ms(60_000);
+            (0..9).for_each(|_| timing.step.push(ms(20_000)));
+            for sample in [usual_ms, usual_ms + 3000, usual_ms + 3000] {
+                timing.standstills.push(ms(sample));
+            }
+            let activities = leader.sessions.all.iter_mut().map(|it| &mut it.report.activity);
+            activities.for_each(|it| it.elapsed = ms(stalled_ms));
+            assert_eq!(is_reduction_stalled(leader.view(NOW, run_state)), stalled_ms > limit_ms);
+        }
+    }
+}
+
+#[test]
+fn a_step_with_a_check_does_not_delay_the_redo_for_a_pass_that_is_held_up() {
+    let (mut cluster, groups) = (Cluster::new(), GroupSet::from_iter([GroupId(0)]));
+    for _ in 0..9 {
+        cluster.timing().begin_step(NOW - ms(50_000));
+        cluster.timing().begin_round(NOW - ms(30_000), &groups, &groups, true);
+        cluster.timing().end_step(Some(ms(40_000)));
+    }
+    cluster.timing().begin_step(NOW - ms(9000));
+    cluster.doing("g1r1", Compute, 4100).waits_for = Some(Blocker::Peers);
+    assert!(is_reduction_stalled(cluster.leader.view(NOW, &cluster.run_state)));
 }
 
 #[test]

@@ -1,0 +1,26 @@
+# A dead path stalls the run for over 30 s
+
+Ids: known-20, known-23, gradients-9, and known-41, of which a part is still open.
+
+**How it showed.** One dead path between GPUs stalled two groups for over 52 s after a step with a check, and steps of 1.1 s for 39 s after earlier stalls.
+On the model of a GPU, a step with an update of 6 s took 41 s.
+
+**Cause.** The leader redoes an exchange that makes no progress, and only the new communicator is probed. It waited `reduce_s` plus three times whatever a usual step took beyond its pass.
+That included updates, checks and stalls. By reading we found two more limits that grew so. A pass that is held up waited for the usual step, checks included.
+And a path that healed during a probe doubled the lane's deadlines for the life of its processes.
+
+**Fix.** The leader measures what it judges: the longest time in which no participant made progress, in the round that committed. The shortest of the last nine is the usual one,
+so only a standstill in every step counts. The limit is that, `reduce_s`, and at most `reduce_s` more. A pass that is held up waits for the usual step without a check or a redo.
+A lane's deadlines shrink to twice what its latest new communicator needed.
+
+**Tests.** `testing/sim/tests/dead_paths.rs`, of which the first two were expected failures. `long_steps_delay_no_redo_and_slow_exchanges_only_by_a_bounded_time`,
+`a_step_with_a_check_does_not_delay_the_redo_for_a_pass_that_is_held_up` and `test_deadlines_that_probes_have_doubled_shrink_to_what_a_new_lane_needed`.
+The step of the case `gradients/late-probe` now took 23.1 s, where a usual one takes 7.0 s.
+
+**Cost.** A healthy exchange that suddenly stands still for over `reduce_s` is redone, where a long update used to excuse it. The measurement is not in the log, so a new leader
+begins without it. On a link that needs over 4 s for one slice, its first step is therefore redone.
+
+**Still open.** The probe among 48 groups took up to 15 s on the model. With 4 s until the redo, 2 s for each of two starts and 8 s for a connect that hangs, that is 31 s. We have added
+these up, and not run them together. `a_dead_path_on_which_a_connect_hangs_costs_under_30_s_among_48_groups` puts them into the simulator, and is expected to fail.
+
+**Attack.** None.
