@@ -4,9 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use spareline_protocol::JobId;
 
-use crate::state::{
-    connection::{ConnectionId, Packet},
-    event::ShardStoreWork,
+use crate::{
+    state::{
+        connection::{ConnectionId, Packet},
+        event::ShardStoreWork,
+    },
+    time::Time,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,6 +28,8 @@ pub enum OnSent {
 pub struct Link {
     /// Each transfer has the number of bytes that it has yet to send.
     pub flows: BTreeMap<Flow, VecDeque<(u64, OnSent)>>,
+    /// When the frame at the head of a flow began, or last gave its receiver a sign of progress.
+    pub shown_at: BTreeMap<Flow, Time>,
     pub last_served: Option<Flow>,
     pub is_busy: bool,
 }
@@ -77,7 +82,7 @@ mod tests {
     fn what_takes_no_bandwidth_waits_for_no_turn_of_its_own() {
         let transfer = |left| (left, OnSent::Checkpoint(ShardStoreWork::Job(JobId::default())));
         let flows = [(Flow::Checkpoints, [0, 0, 0, 9, 0].map(transfer).into())].into();
-        let mut link = Link { flows, last_served: Some(Flow::Checkpoints), is_busy: true };
+        let mut link = Link { flows, last_served: Some(Flow::Checkpoints), is_busy: true, ..Link::default() };
         assert_eq!(link.end_turn().len(), 3);
     }
 }
