@@ -11,7 +11,7 @@ And a path that healed during a probe doubled the lane's deadlines for the life 
 
 **Fix.** The leader measures what it judges: the longest time in which no participant made progress, in the round that committed. The shortest of the last nine is the usual one,
 so only a standstill in every step counts. The limit is that, `reduce_s`, and at most `reduce_s` more. A pass that is held up waits for the usual step without a check or a redo.
-A lane's deadlines shrink to twice what its latest new communicator needed.
+A round that reads a stored sum exchanges nothing, and gets `reduce_s` and three steps. A lane's deadlines shrink to twice what its latest new communicator needed.
 
 **Tests.** `testing/sim/tests/dead_paths.rs`, of which the first two were expected failures. `long_steps_delay_no_redo_and_slow_exchanges_only_by_a_bounded_time`,
 `a_step_with_a_check_does_not_delay_the_redo_for_a_pass_that_is_held_up` and `test_deadlines_that_probes_have_doubled_shrink_to_what_a_new_lane_needed`.

@@ -527,3 +527,23 @@ fn a_replay_gets_past_an_outlier_that_its_only_checker_cannot_check() {
     assert_eq!(halt(&world), None);
     assert!(world.counts().replayed_steps > 10);
 }
+
+/// A redo would start the read again, and no exchange is at stake.
+#[test]
+fn a_sum_that_is_slow_to_come_gets_as_long_as_a_few_steps() {
+    let mut shape = Shape { compute_time: SECOND * 5, ..shape() };
+    (shape.spec.min_groups, shape.spec.stored_sums) = (2, StoredSumsMode::Sync);
+    let mut world = trained(shape, 3);
+    let late = holders(&world);
+    black_out(&mut world, |node| (Disk::Kept, if late.contains(&node) { LIMIT } else { SECOND }));
+    let is_replaying = |world: &World| {
+        world
+            .run_state()
+            .is_some_and(|it| it.sum_handling().is_load() && !it.participants().is_empty())
+    };
+    assert_eq!(world.run_until(LIMIT, is_replaying), Ok(true));
+    let generation = world.run_state().unwrap().generation();
+    assert_eq!(world.run_for(SECOND * 6), Ok(()));
+    assert!(is_replaying(&world));
+    assert_eq!(world.run_state().unwrap().generation(), generation);
+}

@@ -82,7 +82,8 @@ mod tests {
     fn what_takes_no_bandwidth_waits_for_no_turn_of_its_own() {
         let transfer = |left| (left, OnSent::Checkpoint(ShardStoreWork::Job(JobId::default())));
         let flows = [(Flow::Checkpoints, [0, 0, 0, 9, 0].map(transfer).into())].into();
-        let mut link = Link { flows, last_served: Some(Flow::Checkpoints), is_busy: true, ..Link::default() };
+        let mut link =
+            Link { flows, last_served: Some(Flow::Checkpoints), is_busy: true, ..Link::default() };
         assert_eq!(link.end_turn().len(), 3);
     }
 }

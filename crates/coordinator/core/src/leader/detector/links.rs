@@ -211,10 +211,15 @@ fn is_everyone_stalled(view: View) -> bool {
     // A slow link stands still in every step. A stall that has healed must not lengthen the next,
     // so the shortest counts. What is allowed beyond that delays the step, and so has a bound.
     let usual = timing.standstills.smallest();
+    // A stored sum is read and not exchanged, and a disk shows no progress meanwhile.
+    let allowed = match view.run_state.sum_handling().is_load() {
+        true => timing.step.get() * 3,
+        false => usual + reduce.min(usual * 2),
+    };
     // A reduction that has failed can be redone soon. One that may just be slow gets longer.
     let limit = match view.workers().any(|(_, host)| has_given_up(view, host)) {
         true => view.heartbeat_timeout * (2 << timing.redos.min(2)),
-        false => (reduce + usual + reduce.min(usual * 2)) * (1 << timing.redos.min(8)),
+        false => (reduce + allowed) * (1 << timing.redos.min(8)),
     };
     standstill(view) > limit
 }
