@@ -17,7 +17,7 @@ A round that reads a stored sum exchanges nothing, and gets `reduce_s` and three
 `a_step_with_a_check_does_not_delay_the_redo_for_a_pass_that_is_held_up` and `test_deadlines_that_probes_have_doubled_shrink_to_what_a_new_lane_needed`.
 The step of the case `gradients/late-probe` now took 23.1 s, where a usual one takes 7.0 s.
 
-**Cost.** A healthy exchange that suddenly stands still for over `reduce_s` is redone, where a long update used to excuse it. The measurement is not in the log, so a new leader
+**Cost.** A healthy exchange that suddenly stands still for over `reduce_s` is redone, for up to nine steps, where a long update used to excuse it. The measurement is not in the log, so a new leader
 begins without it. On a link that needs over 4 s for one slice, its first step is therefore redone.
 
 **Still open.** The probe among 48 groups took up to 15 s on the model. With 4 s until the redo, 2 s for each of two starts and 8 s for a connect that hangs, that is 31 s. We have added
