@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::{GroupId, NeedsGroup};
-use spareline_sim::{Detail, Disk, Fault, Flaw, Node, Rule, Shape, World};
+use spareline_sim::{Disk, Fault, Flaw, Node, Rule, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 
 const fn secs(seconds: u64) -> Duration {
