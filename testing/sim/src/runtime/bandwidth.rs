@@ -55,16 +55,17 @@ impl World {
 
     pub(crate) fn on_transmitted(&mut self, node: Node) {
         let link = &mut self.hosts[node.0].link;
-        let queue = link.last_served.and_then(|flow| link.flows.get_mut(&flow));
-        let sent = queue.and_then(|queue| queue.pop_front_if(|(left, _)| *left == 0));
-        link.flows.retain(|_, queue| !queue.is_empty());
-        link.is_busy = false;
-        let ended = link.last_served.filter(|_| sent.is_some());
+        let sent = link.end_turn();
+        let ended = link.last_served.filter(|_| !sent.is_empty());
         link.shown_at.retain(|flow, _| Some(*flow) != ended && link.flows.contains_key(flow));
-        match sent {
-            Some((_, OnSent::Packet(id, packet))) => self.propagate(id.dialler(), packet),
-            Some((_, OnSent::Checkpoint(work))) => self.keep_after(Duration::ZERO, node, work),
-            None => self.show_progress(node),
+        if sent.is_empty() {
+            self.show_progress(node);
+        }
+        for each in sent {
+            match each {
+                OnSent::Packet(id, packet) => self.propagate(id.dialler(), packet),
+                OnSent::Checkpoint(work) => self.keep_after(Duration::ZERO, node, work),
+            }
         }
         self.transmit(node);
     }
