@@ -15,5 +15,5 @@ script's last step, the clock after which standbys are no longer awaited never s
 
 **Attack.** 1,512 staged runs in the simulator all ended with the last step saved and the right state in one main group. They had two or three groups, with and without spares and slack in `min_groups`,
 and ended at the last step, by a stop, or by a stop after a hold. The host hung, hung in a collective or was very slow, at three moments after the commit. Some had a second hung host, a crashed one,
-a new leader before or after the blame, or a hang that ended late. What does not hold is a hang of the only group, or of one rank in every group, which is known-15 and known-39:
+a new leader before or after the blame, or a hang that ended late. What did not hold was [a hang of the only group](a-run-waits-for-ever-if-every-group-hangs.md), or of one rank in every group:
 a run of one group had not ended after 2,500 s, and a stop ended without saving the last step.

@@ -15,7 +15,6 @@ from spareline.gradients.lane import Lane
 out, trouble, steps = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])
 is_sharded = trouble in ("local-rank", "secret")
 note, killed = out / f"{os.getpid()}.note", out / "killed"
-is_replacement = killed.exists()
 
 
 class Model(torch.nn.Module):
@@ -54,7 +53,7 @@ run = spareline.Run(model, torch.optim.SGD([model.weight], lr=1.0))
 
 def step(inputs: torch.Tensor) -> None:
     is_due = (run.current_step, run.group) == (8, 0) and (not is_sharded or dist.get_rank() == 1)
-    if is_due and trouble in ("file", "local-rank", "evaluation") and not killed.exists():
+    if is_due and trouble in ("file", "local-rank") and not killed.exists():
         killed.touch()
         os.kill(os.getpid(), 9)
     mark = out / f"killed-{run.group}"
@@ -72,10 +71,6 @@ def step(inputs: torch.Tensor) -> None:
     commit = run.step(loss)
     if commit and commit.step == 4 and trouble.startswith("file"):
         note.touch()
-    if commit and commit.step % 5 == 0 and run.is_main and trouble == "evaluation":
-        with run.evaluating():
-            assert not is_replacement, "this process cannot evaluate"
-            (out / f"evaluated-{commit.step}").touch()
 
 
 run.train(step, lambda _: torch.ones(4096), steps=steps)

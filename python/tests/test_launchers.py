@@ -123,9 +123,10 @@ def test_a_joining_machine_whose_evaluations_fail_does_not_end_the_run(machines:
     machines.add("c", 1, ERRORS, machines.out, "evaluation", FOREVER)
     machines.until("it was a spare", lambda: machines.status()["host_counts"]["spare"] == 1)
     sound[machines.holder(0).removesuffix("-0")].kill()
-    machines.until("it had kept failing", lambda: machines.output().count("c-0 has ended") >= 3)
-    machines.train(groups=2)
-    assert "the script keeps raising `KeyError" in machines.status()["script_error"]
+    machines.until("it had failed", lambda: "c-0 has ended" in machines.output())
+    # The other group evaluates from now on, every ten steps.
+    machines.train(groups=2, steps=50)
+    assert machines.holder(0) == "c-0"
 
 
 def test_a_machine_restarts_one_process_outlives_faults_and_drains(machines: Machines):

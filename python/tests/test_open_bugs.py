@@ -4,27 +4,24 @@
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
-
 import ctypes
 import re
 import subprocess
 from pathlib import Path
 
-
 import pytest
 import torch
 from torch.utils.data import DataLoader
-
 
 import spareline
 from cluster import PATIENCE_S, Cluster
 from spareline import BatchId, SparelineError
 from spareline.data.loader import BatchFunction
+from spareline.integrations import records
 from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
 from test_plain_pytorch import Script
 from trainer_faults import use_stub
-
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
@@ -87,15 +84,6 @@ def test_the_drain_of_a_rank_whose_set_up_cannot_be_repeated_ends(cluster: Clust
         raise BugShows from error
 
 
-@open_bug("known-49")
-def test_a_run_does_not_go_on_without_its_evaluations(cluster: Cluster):
-    cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, cluster.out, "evaluation", "26")
-    cluster.launcher.wait(PATIENCE_S)
-    assert (cluster.out / "evaluated-5").exists()
-    if max(cluster.commits()) == 26 and not (cluster.out / "evaluated-25").exists():
-        raise BugShows("the other group never evaluated")
-
-
 class SwitchBeforeTheBackwardPass(Script):
     """The stub repeats the pass of step 3."""
 
@@ -149,3 +137,10 @@ def test_a_low_bit_that_flips_in_the_backends_all_reduce_does_not_commit(cluster
     options = "--groups 2 --min-groups 2 --spares 0 --stored-sums sync --set reduction=backend"
     cluster.launch(options, SCRIPT, cluster.out, "flip-low", "8")
     ends_with_or_refuses(cluster, -8)
+
+
+@open_bug("known-16")
+def test_a_hang_in_a_trainers_evaluation_is_left_behind():
+    """Their blocks declare the longest silence, which `test_hangs.py` shows to be waited for."""
+    if records.UNTIL_DONE > 30:
+        raise BugShows

@@ -122,6 +122,9 @@ pub struct StepRecord {
     pub norm_squared: f64,
     /// Whether a replay loaded the stored sum, so that no participant computed anything for it.
     pub is_loaded: bool,
+    /// The participant whose script logs, evaluates and saves this step.
+    #[serde(default)]
+    pub main_group: Option<GroupId>,
 }
 
 #[cfg(test)]

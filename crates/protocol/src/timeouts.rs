@@ -51,13 +51,15 @@ timeouts! {
     /// Once half of the groups have finished, no host may take more than this beyond its peers.
     /// A lone group waits no longer than this in one step for a standby that is catching up.
     late_max, "late_max_s" = 20_000;
-    /// The time that a late host gets on top of ten steps if no whole group has finished the step.
+    /// The time that a late host gets on top of ten steps if no whole group has finished the step,
+    /// or if the run cannot go on without it.
     no_peers, "no_peers_s" = 60_000;
     /// The extra time for the first step after a start or a restore, which initializes lazily.
     first_step, "first_step_s" = 5_000;
     /// How long a step waits for a group that has just rejoined to fetch the previous step.
     catch_up, "catch_up_s" = 8_000;
-    /// How long a step waits for a host that runs the script's own code, such as an evaluation.
+    /// How long a step waits for the script's own code, such as an evaluation, while that shows
+    /// progress.
     user_code, "user_code_s" = 1_800_000;
     /// How long a batch may take to load. It then counts as one that has raised.
     load_batch, "load_batch_s" = 300_000;

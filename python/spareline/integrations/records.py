@@ -16,6 +16,7 @@ The trainer's files change only by a replacement of that file, and only its owne
 
 import json
 import logging
+import math
 import os
 import shutil
 from collections.abc import Callable, Sequence
@@ -36,6 +37,10 @@ from spareline.integrations.branch import Branch
 from spareline.run import Run
 
 _log = logging.getLogger(__name__)
+
+#: What the trainers declare to `run.evaluating`. A process that is left behind loses the records to
+#: the next main one, and with them the save that follows its evaluation.
+UNTIL_DONE = math.inf
 
 
 class Keeper(Protocol):

@@ -157,17 +157,6 @@ fn the_models_padding_makes_no_group_look_slow() {
 }
 
 #[test]
-#[should_panic(expected = "known-39")]
-fn a_rank_that_hangs_in_every_group_costs_minutes_at_most() {
-    let mut world = at_step(Shape { has_collectives: true, ..Shape::plain(2, 2) }, 0, 5);
-    for node in ["g0r1", "g1r1"].map(|slot| holder(&world, slot)) {
-        world.inflict(Fault::HangInCollective(node), FOR_GOOD);
-    }
-    world.run_for(secs(2)).unwrap();
-    assert!(commits_within(&mut world, secs(600)), "known-39");
-}
-
-#[test]
 #[should_panic(expected = "known-40")]
 fn a_subtly_wrong_host_costs_under_30_s() {
     let mut shape = Shape { compute_time: secs(18), ..Shape::plain(4, 1) };

@@ -20,6 +20,8 @@ use super::{
 /// How long a host without the last step has to exit after the run has stopped. It may be hung, so
 /// it is then killed.
 const STRAGGLER_GRACE: Duration = Duration::from_secs(3);
+/// One that was left behind in an evaluation may yet finish that, but may also hang in it.
+const EVALUATION_GRACE: Duration = Duration::from_secs(60);
 /// For how many ticks a process may be found stopped, as by SIGSTOP. A job that is suspended as a
 /// whole has no ticks.
 const FROZEN_TICKS_MAX: u32 = 100;
@@ -273,7 +275,8 @@ fn end_if_useless(host: &mut Node, status: &Status, since_end: Duration) {
     // A script that has left its loop, or has raised there, is judged when it exits.
     let has_raised = host.life.last_error.as_ref().is_some_and(|it| it.after().is_some());
     let is_behind = group.is_none() && end.is_behind(name) && !(host.life.has_left || has_raised);
-    let is_straggler = is_behind && since_end > STRAGGLER_GRACE;
+    let grace = if host.life.is_evaluating { EVALUATION_GRACE } else { STRAGGLER_GRACE };
+    let is_straggler = is_behind && since_end > grace;
     // The leader may only have missed this launcher's news, which is now on its way.
     host.life.doomed_ticks = if has_failed { host.life.doomed_ticks + 1 } else { 0 };
     if is_straggler || host.life.doomed_ticks > doomed_ticks_max(status) {

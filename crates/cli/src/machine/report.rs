@@ -23,6 +23,8 @@ pub enum Report {
     Error(Exception),
     /// As the main process, it has got through this block under `run.evaluating()`.
     Evaluated(String),
+    /// Whether it is in such a block, which is taking a while.
+    Evaluating(bool),
     /// A check has found something that the user must see, although the process goes on.
     Warning(String),
     /// It has left its loop with the final weights, as a host of this group.

@@ -137,6 +137,8 @@ pub enum Effect {
     },
     /// The host has no more work, and its process should exit.
     End(Ending),
+    /// The trainer hangs. End the process without its help, so that the launcher starts a new one.
+    Abort,
     /// Work on the files of the stored sums. These tasks are carried out in order, on another thread.
     SumDisk(SumDiskTask),
     /// No fault can lose this [`Event::Finish`] any more.

@@ -86,10 +86,10 @@ pub enum StepRole {
     Standby,
     /// It voted for the step, so the gradients that it computed are in the sum.
     Participant,
-    /// It is a participant, and its group is the lowest of them. Scripts log from this group.
+    /// It is a participant, and its group is the main one. Scripts log from this group.
     FirstParticipant,
     /// It voted for a replayed step whose stored sum it had loaded, and so computed nothing.
-    /// `is_first` says whether its group is the lowest of the participants.
+    /// `is_first` says whether its group is the main one.
     Loader { is_first: bool },
 }
 

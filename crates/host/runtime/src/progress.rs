@@ -51,6 +51,11 @@ impl Progress {
         self.0.lock().set_script_phase(Instant::now(), phase);
     }
 
+    /// Says that the script's own code is making progress, and may next show that after `quiet_for`.
+    pub fn note_script_progress(&self, quiet_for: Duration) {
+        self.0.lock().note_script_progress(Instant::now() + quiet_for);
+    }
+
     pub(crate) fn on_task_issued(&self) {
         self.0.lock().reset(Instant::now());
     }
@@ -68,7 +73,7 @@ struct Counters {
     blocked: Stopwatch,
     waits_for_lane: bool,
     held_up: Duration,
-    /// The script's phase, and when it began. It can outlast a task.
+    /// The script's phase, and from when it counts as silent. It can outlast a task.
     script: Option<(ScriptPhase, Instant)>,
     user_code: Stopwatch,
     load_batch: Stopwatch,
@@ -91,6 +96,12 @@ impl Counters {
         self.load_batch.set_running(now, phase == Some(ScriptPhase::LoadBatch));
     }
 
+    fn note_script_progress(&mut self, until: Instant) {
+        if let Some((ScriptPhase::UserCode, since)) = &mut self.script {
+            *since = until.max(*since);
+        }
+    }
+
     fn reset(&mut self, now: Instant) {
         (self.collectives, self.held_up) = (0, Duration::ZERO);
         for stopwatch in [&mut self.blocked, &mut self.user_code, &mut self.load_batch] {
@@ -105,7 +116,7 @@ impl Counters {
             is_blocked: self.waits > 0,
             waits_for_lane: self.waits_for_lane,
             held_up: self.held_up,
-            script: self.script.map(|(phase, since)| (phase, now - since)),
+            script: self.script.map(|(phase, since)| (phase, now.saturating_duration_since(since))),
             user_code: self.user_code.read(now),
             load_batch: self.load_batch.read(now),
         }
@@ -151,6 +162,17 @@ mod tests {
         counters.end_wait(start + ms(40));
         let sample = counters.sample(start + ms(99));
         assert_eq!((sample.is_blocked, sample.blocked), (false, ms(30)));
+    }
+
+    #[test]
+    fn user_code_is_silent_from_its_last_progress_or_the_end_of_its_declared_time() {
+        let (mut counters, start) = (Counters::default(), Instant::now());
+        counters.set_script_phase(start, Some(ScriptPhase::UserCode));
+        counters.note_script_progress(start + ms(500));
+        counters.note_script_progress(start + ms(100));
+        let silence = |at| counters.sample(start + ms(at)).script.unwrap().1;
+        assert_eq!([400, 530].map(silence), [ms(0), ms(30)]);
+        assert_eq!(counters.sample(start + ms(530)).script_time(), ms(530));
     }
 
     #[test]

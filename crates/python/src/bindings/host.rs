@@ -267,6 +267,13 @@ impl Host {
         Ok(())
     }
 
+    /// Says that `"user_code"` is making progress, and may next show that after `quiet_s`.
+    fn note_script_progress(&self, quiet_s: f64) {
+        const YEAR_S: f64 = 365.0 * 86_400.0;
+        let quiet_for = std::time::Duration::try_from_secs_f64(quiet_s.min(YEAR_S));
+        self.progress.note_script_progress(quiet_for.unwrap_or_default());
+    }
+
     fn report_settings(
         &self,
         rank: u32,

@@ -11,7 +11,7 @@ use super::{failure, memory::Bytes, peer::Peer, roster::Roster, tensors::Sum};
 #[pyclass(frozen, module = "spareline._native")]
 pub enum Task {
     /// `groups` is the number that the run began with, which decides the layout of the data.
-    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new(), load_batch_s = 300.0, is_ordered = true, has_distinct_seeds = true))]
+    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new(), load_batch_s = 300.0, is_ordered = true, has_distinct_seeds = true, user_code_s = 1800.0))]
     Prepare {
         rank: u32,
         ranks: u32,
@@ -24,6 +24,7 @@ pub enum Task {
         /// False if the run uses the backend's own all-reduce.
         is_ordered: bool,
         has_distinct_seeds: bool,
+        user_code_s: f64,
     },
     Seed {},
     Install {
@@ -231,6 +232,7 @@ impl Task {
                     groups: spec.initial_groups(),
                     seed: spec.seed,
                     load_batch_s: spec.timeouts.load_batch.as_secs_f64(),
+                    user_code_s: spec.timeouts.user_code.as_secs_f64(),
                     is_ordered: spec.reduction == protocol::Reduction::Ordered,
                     origin: spec.origin.map(Origin),
                     run: run.0,

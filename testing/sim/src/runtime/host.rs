@@ -10,7 +10,7 @@ use crate::{
     record::verdict::Rule,
     state::{
         connection::{ConnectionId, Packet, Purpose, Side},
-        event::{BackgroundWork, Local},
+        event::{BackgroundWork, Local, SimEvent},
         node::Node,
         trainer::ScriptResult,
     },
@@ -198,6 +198,13 @@ impl World {
                 self.check_ending(node, &ending);
                 let delay = self.rng.between(ms(1), ms(300));
                 self.after(delay, node, Local::Exit);
+            }
+            Effect::Abort => {
+                if !self.is_hung(node, true) {
+                    self.breach(Rule::OneGroup, format!("{} is killed as hung", self.name(node)));
+                }
+                self.after(ms(1), node, Local::Exit);
+                self.event_queue.add(self.now + ms(1000), SimEvent::Start(node));
             }
             Effect::FinishNoted(step) => self.note_returned_stop(step),
             Effect::Coordinators(_) | Effect::Exchanging(_) => {}

@@ -45,6 +45,9 @@ impl Leader {
         if let Some(ending) = run_state.ending() {
             return self.reopen(run_state, ending);
         }
+        if let Some(entry) = self.halt_after_hangs(run_state) {
+            return Some(entry);
+        }
         if let Some(failed) = self.failed_update.take().filter(|it| run_state.is_new_failure(it)) {
             return Some(Entry::UpdateFailed(failed));
         }

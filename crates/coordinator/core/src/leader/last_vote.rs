@@ -52,8 +52,8 @@ fn voters(view: View, rank: Rank, is_overdue: bool) -> Option<Vec<(HostId, Diges
     (!voters.is_empty()).then_some(voters)
 }
 
-/// The entry that ends the run. Its main group is the lowest whose hosts all have the logged state.
-/// Those that computed the last step come first, because the lowest of them has been the main one.
+/// The entry that ends the run. Its main group is the first whose hosts all have the logged state.
+/// Those that computed the last step come first, because one of them has been the main one.
 pub(super) fn stop(view: View) -> Entry {
     let run_state = view.run_state;
     let digests = run_state.steps().digests(run_state.position());
@@ -67,7 +67,9 @@ pub(super) fn stop(view: View) -> Entry {
     let with_result: GroupSet = groups.filter(|&it| view.is_every_rank(it, has_result)).collect();
     let has_applied = |host| view.holding(host).is_some_and(|it| it.is_applied);
     let main_group = with_result.iter().min_by_key(|&group| {
-        (!view.is_every_rank(group, has_applied), !run_state.last_participants().contains(group))
+        let has_missed_last_step = !run_state.last_participants().contains(group);
+        let precedence = run_state.assignments().precedence(group);
+        (!view.is_every_rank(group, has_applied), has_missed_last_step, precedence)
     });
     Entry::Stop { main_group, with_result }
 }

@@ -3,7 +3,7 @@
 
 use spareline_protocol::{
     Activity, Blocker, Command, Ending, HostId, Incarnation, IssuedCommand, Now, PassOutcome,
-    Passes, PlanChange, Refusal, RefusalKind, Report, Request, Vote,
+    Passes, PlanChange, Refusal, RefusalKind, Report, Request, ScriptActivity, Vote,
 };
 
 use super::{Action, CommandId, Leader, LinkId, PendingRewind, settings::check_new_settings};
@@ -199,8 +199,12 @@ impl Leader {
                     !run_state.is_held() && run_state.ending().is_none()
                 };
                 self.fatal_batches.note(run_state, &error);
-                match self.script_errors.note(self.now(), run_state, error) {
-                    Some(why) if needs_halt => Ok(Entry::End(Ending::Failed(why))),
+                let suspect = matches!(error.during, ScriptActivity::After(_))
+                    .then(|| run_state.assignments().named(&error.host))
+                    .flatten();
+                match (self.script_errors.note(self.now(), run_state, error), suspect) {
+                    (Some(why), _) if needs_halt => Ok(Entry::End(Ending::Failed(why))),
+                    (_, Some(host)) if needs_halt => Ok(Entry::EvaluationFailed(host)),
                     _ => return self.actions.push(Action::Answer(id, Ok(()))),
                 }
             }

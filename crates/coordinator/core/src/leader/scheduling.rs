@@ -217,12 +217,14 @@ impl Scheduler<'_> {
     }
 
     /// Whether the lane can do without this host's state. If not, the host keeps its slot, because
-    /// a new leader would not know that a silent spare has a copy.
+    /// a new leader would not know that a silent spare has a copy. One whose trainer hangs can still
+    /// say so, and serve its successor.
     fn is_dispensable(&self, copies: &Copies, host: HostId, rank: Rank) -> bool {
         let view = self.view;
+        let is_hung = view.run_state.assignments().host(host).blamed == Some(Cause::Hung);
         view.run_state.is_loading()
             || copies.has_other(rank, host)
-            || (view.is_alive(host) && !view.has_copy(host))
+            || view.is_alive(host) && (!view.has_copy(host) || is_hung && view.is_current(host))
     }
 
     /// Whether a leaving host may still get a slot. A stop may need every host for a last restore.

@@ -6,6 +6,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use spareline_protocol::{GroupId, GroupSet, Now, RunSpec, Timeouts};
 
+use super::hangs::Hangs;
 use crate::run_state::Timings;
 
 /// The short timeouts apply only once some leader has seen this many rounds of heartbeats.
@@ -75,6 +76,7 @@ pub(super) struct TimingStats {
     pub redos: u32,
     /// How often groups were admitted in the middle of that step.
     pub admissions: u32,
+    pub hangs: Hangs,
     grace: Duration,
     heartbeat_interval: Duration,
     began: Now,
@@ -129,6 +131,9 @@ impl TimingStats {
     /// Records another round of the same step, whose participants were `before` and are `after`.
     pub fn begin_round(&mut self, now: Now, before: &GroupSet, after: &GroupSet, is_review: bool) {
         self.round_began_at = now;
+        if !after.is_empty() {
+            self.hangs.note_work(now);
+        }
         if before.is_empty() {
             self.step_began_at = now;
         } else {

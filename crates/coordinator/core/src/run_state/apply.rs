@@ -82,6 +82,7 @@ impl RunState {
                 }
                 out.extend(change.map(Change::Catalog));
             }
+            Entry::EvaluationFailed(host) => self.assignments.note_failed_evaluation(host),
             Entry::Drain(host) => self.assignments.drain(host, false),
             Entry::ForceOut(host) => self.assignments.drain(host, true),
             Entry::LastStep(step) => {
@@ -310,7 +311,9 @@ impl RunState {
             self.recent.pop_front();
         }
         let restore = self.restore;
+        let main_group = participants.iter().min_by_key(|&it| self.assignments.precedence(it));
         let record = StepRecord {
+            main_group,
             restore,
             step,
             generation,

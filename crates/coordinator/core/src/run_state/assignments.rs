@@ -49,6 +49,9 @@ pub struct HostRecord {
     /// The version of the script that its latest process runs.
     #[serde(default)]
     pub(super) script_version: u32,
+    /// How often its script has raised between two steps, as in an evaluation.
+    #[serde(default)]
+    failed_evaluations: u32,
 }
 
 /// How far a machine's arithmetic is trusted.
@@ -123,11 +126,13 @@ impl HostRecord {
         }
     }
 
-    /// Whether the host's latest fault was that its passes take too long.
+    /// Whether the host's latest fault was that its passes take longer than its peers'.
     pub fn is_blamed_for_slowness(&self) -> bool {
         match (self.blamed, self.evidence) {
             (Some(Cause::Slow), Evidence::Straggler { .. }) => true,
-            (Some(Cause::Hung), Evidence::Overdue { phase, .. }) => phase == HostPhase::Compute,
+            (Some(Cause::Hung), Evidence::Overdue { phase, peers_took, .. }) => {
+                phase == HostPhase::Compute && peers_took.is_some()
+            }
             _ => false,
         }
     }
@@ -305,6 +310,7 @@ impl Assignments {
             is_forced_out: false,
             trust: Trust::default(),
             script_version,
+            failed_evaluations: 0,
         };
         if let Some(old) = self.hosts.get_mut(host.index()) {
             self.by_incarnation.remove(&old.peer.incarnation);
@@ -312,7 +318,7 @@ impl Assignments {
                 (old.failure_count, old.last_failed_step);
             record.trust = old.trust;
             if old.role != Role::Dismissed {
-                record.role = old.role;
+                (record.role, record.failed_evaluations) = (old.role, old.failed_evaluations);
             }
             *old = record;
         } else {
@@ -401,6 +407,17 @@ impl Assignments {
             record.blamed = None;
             self.machines.note_at_work(record.machine, *host, committed);
         }
+    }
+
+    pub(super) fn note_failed_evaluation(&mut self, host: HostId) {
+        self.hosts[host.index()].failed_evaluations += 1;
+    }
+
+    /// The group with the least of these is the main one. A machine that cannot evaluate thus hands
+    /// that duty on, and a bug in the script soon shows on a second machine.
+    pub fn precedence(&self, group: GroupId) -> impl Ord + use<> {
+        let hosts = self.members(group).iter().flatten();
+        (hosts.map(|&host| self.host(host).failed_evaluations).max(), group)
     }
 
     pub(super) fn note_unchecked(&mut self, host: HostId, step: Step) {

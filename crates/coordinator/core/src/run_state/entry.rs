@@ -162,6 +162,9 @@ pub enum Entry {
     /// A host's script has asked, during this step, that training end. `Finish` follows once that
     /// step has committed and no pass is running.
     FinishAsked(Step),
+    /// The host's script has raised between two steps, as in an evaluation, so its machine or
+    /// its process may be unable to evaluate. Another group becomes the main one.
+    EvaluationFailed(HostId),
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.

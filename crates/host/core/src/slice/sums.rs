@@ -152,9 +152,9 @@ impl Committed {
         let participants = &self.record.participants;
         match self.voted_as.map(|slot| slot.group) {
             Some(own) if self.record.is_loaded => {
-                StepRole::Loader { is_first: participants.iter().next() == Some(own) }
+                StepRole::Loader { is_first: self.record.main_group == Some(own) }
             }
-            Some(own) if participants.iter().next() == Some(own) => StepRole::FirstParticipant,
+            Some(own) if self.record.main_group == Some(own) => StepRole::FirstParticipant,
             Some(own) if participants.contains(own) => StepRole::Participant,
             _ => StepRole::Standby,
         }

@@ -201,6 +201,16 @@ impl Driver {
                 tracing::error!(cause = why.cause, "this host has no more work");
             }
             Effect::End(ending) => self.task_queue.end(ending),
+            Effect::Abort => {
+                eprintln!(
+                    "spareline: the training script hangs, and the run waits for it, so its process is killed"
+                );
+                // An exit would run handlers, which may wait for whatever the trainer waits for.
+                _ = rustix::process::kill_process(
+                    rustix::process::getpid(),
+                    rustix::process::Signal::KILL,
+                );
+            }
         }
     }
 

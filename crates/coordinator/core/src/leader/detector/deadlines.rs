@@ -11,7 +11,7 @@ use spareline_protocol::{
 
 use super::{
     Severity, Suspicion,
-    limits::{Limit, PEER_FACTOR, StepProgress, backed_off, lane, margin},
+    limits::{Limit, PEER_FACTOR, StepProgress, backed_off, lane, margin, time_alone},
 };
 use crate::{
     leader::{View, copies::Copies, timing::median},
@@ -130,6 +130,34 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
     }
 }
 
+/// Finds the hosts that hang although no peer shows it, or although the quorum needs them. They are
+/// given up even if the run must pause. `hangs` goes on from there.
+pub(super) fn check_standstill(view: View, out: &mut Vec<Suspicion>) {
+    let deadline = |host| {
+        let activity = view.activity(host);
+        let limit = time_alone(view, activity).filter(|_| view.is_alive(host))?;
+        Some(Deadline { host, activity, limit, peers_took: None })
+    };
+    let hung = |it: Deadline| it.suspicion(Severity::Failed, Cause::Hung, 0);
+    if !view.is_paused() {
+        if view.now > view.timing().step_began_at + view.timeouts().no_peers {
+            for group in view.run_state.participants().iter() {
+                let ranks = view.members(group).filter_map(deadline);
+                out.extend(check_group(view, ranks, Severity::Failed, Cause::Hung));
+            }
+        }
+        return;
+    }
+    // No step leaves a host of a paused run behind, and it may have the only copy of its state.
+    for host in view.absent_groups().flat_map(|group| view.members(group)) {
+        let Activity { phase, waits_for, cancelled_for, .. } = view.activity(host);
+        let is_own_work = matches!(phase, HostPhase::Update | HostPhase::Checksum)
+            || phase == HostPhase::Compute && (waits_for.is_none() || cancelled_for.is_some());
+        let overdue = deadline(host).filter(|it| is_own_work && it.is_missed()).map(hung);
+        out.extend(check_last_copy(view, host).filter(|_| is_own_work).or(overdue));
+    }
+}
+
 /// Finds the hosts that keep a group outside the run from returning, and replacements that stall.
 pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
     let assignments = view.run_state.assignments();
@@ -160,8 +188,11 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
     for host in hosts.filter(|&host| view.is_alive(host)) {
         let activity = view.activity(host);
         match activity.phase {
-            // A data loader cannot be cancelled, so it has only its own limit.
-            phase if phase != HostPhase::LoadBatch && activity.cancelled_for.is_some() => {
+            // The script's own code cannot be cancelled, so it has only its own limit.
+            phase
+                if !matches!(phase, HostPhase::LoadBatch | HostPhase::UserCode)
+                    && activity.cancelled_for.is_some() =>
+            {
                 // A healthy host can be slow to leave a broken collective. Its state is worth a
                 // wait.
                 let is_worth_it = view.holding(host).is_some() && !was_late(host);
@@ -374,8 +405,8 @@ fn check_abort(view: View, host: HostId, limit: Duration) -> Option<Suspicion> {
 /// Suspects a host that has been unable to apply the last step for as long as an outage is waited
 /// out. Its state then no longer counts as a copy that could prevent a restore.
 pub fn check_last_copy(view: View, host: HostId) -> Option<Suspicion> {
-    let (activity, limit) =
-        (view.activity(host), view.timeouts().outage + view.run_state.step_time() * 3);
+    let activity = view.activity(host);
+    let limit = view.after_hangs(view.timeouts().outage) + view.run_state.step_time() * 3;
     let is_waiting = activity.waits_for == Some(Blocker::Peers)
         || matches!(activity.phase, HostPhase::Idle | HostPhase::UserCode);
     let is_stuck =

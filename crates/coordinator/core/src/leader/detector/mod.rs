@@ -17,6 +17,7 @@ use spareline_protocol::{HostId, TroubleKind};
 pub(super) use self::{
     deadlines::{check_last_copy, is_busy},
     failing_passes::hosts_to_try_elsewhere,
+    limits::time_alone,
     links::{is_reduction_stalled, witnesses},
     stragglers::Stragglers,
     suspicion::{Severity, Suspicion},
@@ -37,6 +38,7 @@ pub(super) fn detect(view: View, stragglers: &Stragglers) -> Vec<Suspicion> {
     }
     deadlines::check_participants(view, &mut suspicions);
     deadlines::check_standbys(view, &mut suspicions);
+    deadlines::check_standstill(view, &mut suspicions);
     links::check(view, &mut suspicions);
     suspicions.extend(stragglers.suspicions(view));
     suspicions.extend(failing_passes::suspicions(view));

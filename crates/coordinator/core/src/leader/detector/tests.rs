@@ -1,7 +1,7 @@
 //! One table for each rule. Each row stages a cluster, and lists the suspicions that it must raise.
 
 use spareline_protocol::{
-    Blocker, BuiltModel, Digest, GroupId,
+    Blocker, BuiltModel, Check, Digest, GroupId,
     HostPhase::{self, *},
     NeedsGroup, Request, Step, Vote,
 };
@@ -20,6 +20,7 @@ use crate::{
         self, Closed, Corrupt, Deaf, FellBehind, Hung, Late, Silent, Stuck, TrainerFailed,
         Unreachable,
     },
+    run_state::{Entry, Membership, Review},
 };
 
 type Row = (&'static str, fn(&mut Cluster), &'static [(&'static str, Cause, Severity)]);
@@ -195,16 +196,38 @@ fn a_participant_has_a_deadline_for_each_phase() {
         ("fetching it for too long",
             |c| { c.doing("g1r1", Resync, 100); c.timing().round_began_at = NOW - ms(9500) },
             &[("g1r1", Late, Blocking)]),
-        ("an evaluation", |c| _ = c.doing("g1r1", UserCode, 600_000), &[]),
+        ("an evaluation that has shown progress lately", |c| _ = c.doing("g1r1", UserCode, 19_000), &[]),
+        ("a silent one is left behind", |c| _ = c.doing("g1r1", UserCode, 21_000), &[("g1r1", Late, Blocking)]),
+        ("its host goes on with it, and keeps its slot",
+            |c| { c.evict(&[1], Some(("g1r1", Late))); c.doing("g1r1", UserCode, 600_000).cancelled_for = Some(ms(0)) }, &[]),
         ("a slow batch", |c| _ = c.doing("g1r1", LoadBatch, 19_000), &[]),
         ("one that the others must not wait for", |c| _ = c.doing("g1r1", LoadBatch, 21_000), &[("g1r1", Late, Blocking)]),
         ("its host goes on loading it, and keeps its slot",
             |c| { c.evict(&[1], Some(("g1r1", Late))); c.doing("g1r1", LoadBatch, 300_000).cancelled_for = Some(ms(280_000)) }, &[]),
         ("unless the loader never returns",
             |c| { c.evict(&[1], Some(("g1r1", Late))); c.doing("g1r1", LoadBatch, 320_000).cancelled_for = Some(ms(300_000)) }, &[("g1r1", Hung, Failed)]),
-        ("an endless evaluation", |c| _ = c.doing("g1r1", UserCode, 1_900_000), &[("g1r1", Late, Blocking)]),
+        ("or the evaluation",
+            |c| { c.evict(&[1], Some(("g1r1", Late))); c.doing("g1r1", UserCode, 1_900_000).cancelled_for = Some(ms(0)) }, &[("g1r1", Hung, Failed)]),
         ("a task that is not aborted",
             |c| c.session("g1r1").report.activity.cancelled_for = Some(ms(800)), &[("g1r1", Hung, Failed)]),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn a_checker_that_the_step_can_do_without_gets_little_time_to_load() {
+    fn loading(cluster: &mut Cluster, checkers: &[u32], slow: &[u32], millis: u64) {
+        let checks = checkers.iter().map(|&by| Check { of: GroupId(0), by: GroupId(by) });
+        let (generation, membership) = (cluster.run_state.generation(), Membership::of(&cluster.run_state));
+        cluster.append(Entry::Review { generation, review: Review::Check(checks.collect()), membership });
+        slow.iter().for_each(|group| _ = cluster.doing(&format!("g{group}r1"), LoadBatch, millis));
+    }
+    check(&[
+        ("a slow batch", |c| loading(c, &[1, 2], &[1], 19_000), &[]),
+        ("another checker has loaded its own", |c| loading(c, &[1, 2], &[1], 21_000), &[("g1r1", Late, Blocking)]),
+        ("it is slow for all of them", |c| loading(c, &[1, 2], &[1, 2], 21_000), &[]),
+        ("the only checker", |c| loading(c, &[1], &[1], 21_000), &[("g1r1", Late, Blocking)]),
+        ("but not the next one", |c| { loading(c, &[1], &[1], 21_000); c.timing().step_began_at = NOW - ms(43_000) }, &[]),
     ]);
 }
 

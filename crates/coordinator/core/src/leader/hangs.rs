@@ -1,0 +1,116 @@
+//! Hangs that stop the whole run, because no quorum of other groups can go on.
+//!
+//! With no peer to compare with, a hang looks like work that is slow for once, such as a compilation.
+//! So each step is taken only if the one before has not helped:
+//!
+//! 1. The detector gives the host up, and the run pauses. The host keeps its process and its state.
+//!    It goes on if it finishes after all, and a spare may fetch the state and take over.
+//! 2. If the pause lasts, the host's process is ended. That may cost a restore.
+//! 3. Each further try gets more time, so that work which is only slow gets done in the end.
+//! 4. The run halts if the same step hangs every time.
+//!
+//! A new leader begins with the shortest limits, which costs further tries at worst.
+
+use std::time::Duration;
+
+use spareline_protocol::{Ending, HostId, HostPhase, Notice, Now, Refusal};
+
+use super::{Leader, View, detector::time_alone};
+use crate::run_state::{Cause, Entry, Evidence, Fault, Phase, RunState};
+
+const TRIES_MAX: u32 = 4;
+/// Each try gets this many times as long as the one before.
+const RETRY_FACTOR: u32 = 4;
+/// For this long after a hang, every step gets the time of a second try. Slow work tends to recur.
+const MEMORY: Duration = Duration::from_secs(24 * 3600);
+
+/// The hangs that have paused the run.
+#[derive(Debug, Default)]
+pub(super) struct Hangs {
+    /// How often the run has gone on after one, since it last committed a step.
+    retries: u32,
+    /// Whether the present pause has one.
+    is_open: bool,
+    retried_at: Option<Now>,
+}
+
+impl Hangs {
+    /// Call this for each fault that the log has applied.
+    pub fn note_fault(&mut self, run_state: &RunState, fault: Fault) {
+        let Evidence::Overdue { phase, limit, .. } = fault.evidence else { return };
+        let timeouts = &run_state.spec().timeouts;
+        self.is_open |= fault.cause == Cause::Hung
+            && !matches!(phase, HostPhase::Idle | HostPhase::Resync | HostPhase::Rendezvous)
+            && limit >= timeouts.outage.min(timeouts.no_peers)
+            && !run_state.phase().is_working();
+    }
+
+    pub fn note_work(&mut self, now: Now) {
+        if std::mem::take(&mut self.is_open) {
+            (self.retries, self.retried_at) = (self.retries + 1, Some(now));
+        }
+    }
+
+    pub fn note_commit(&mut self) {
+        self.retries = 0;
+    }
+}
+
+impl View<'_> {
+    /// What this try gets of a time after which the first would be given up.
+    pub(super) fn after_hangs(&self, time: Duration) -> Duration {
+        let hangs = &self.timing().hangs;
+        let is_recent = hangs.retried_at.is_some_and(|at| self.now < at + MEMORY);
+        time * RETRY_FACTOR.pow(hangs.retries.max(is_recent.into()).min(TRIES_MAX - 1))
+    }
+
+    /// Whether a paused run has waited long enough for a host that it has given up.
+    fn must_restart(&self, host: HostId) -> bool {
+        let (timeouts, activity) = (self.timeouts(), self.session(host).report.activity);
+        let is_blamed = self.run_state.assignments().host(host).blamed.is_some();
+        let wait = match activity.phase {
+            // The script has declared this, so it may still be saving something.
+            HostPhase::UserCode => timeouts.user_code,
+            // A restore has made its work useless.
+            HostPhase::Update if self.holding(host).is_none() => timeouts.outage,
+            _ => self.after_hangs(timeouts.no_peers) * RETRY_FACTOR,
+        };
+        let is_stuck = match activity.phase {
+            HostPhase::Update | HostPhase::Checksum | HostPhase::UserCode => true,
+            HostPhase::Compute => activity.cancelled_for.is_some(),
+            _ => time_alone(*self, activity).is_some_and(|limit| activity.elapsed > limit),
+        };
+        is_blamed
+            && is_stuck
+            && self.is_alive(host)
+            && activity.elapsed > wait
+            && self.now > self.timing().round_began_at + wait
+    }
+}
+
+impl Leader {
+    /// Ends the processes that hang in a run which cannot go on without them.
+    pub(super) fn restart_hung_hosts(&mut self, now: Now, run_state: &RunState) {
+        let view = self.sessions.view(now, run_state);
+        if view.is_paused() && !matches!(run_state.phase(), Phase::Held | Phase::Ended(_)) {
+            let hosts = run_state.assignments().hosts().map(|(host, _)| host);
+            for host in Vec::from_iter(hosts.filter(|&host| view.must_restart(host))) {
+                self.tell(run_state, host, Notice::Hung);
+            }
+        }
+    }
+
+    /// Halts a run whose last try at a step has hung too.
+    pub(super) fn halt_after_hangs(&self, run_state: &RunState) -> Option<Entry> {
+        let hangs = &self.sessions.timing.hangs;
+        (hangs.is_open && hangs.retries + 1 >= TRIES_MAX).then(|| {
+            let step = run_state.committed();
+            Entry::End(Ending::Failed(Refusal::bad_script(
+                format!("the run has hung {TRIES_MAX} times after step {step}, with more time for each try"),
+                "`spareline status` lists the hosts that were given up, and what they were doing. Fix \
+                 the cause, or raise timeouts.no_peers_s and timeouts.outage_s if a pass or an update \
+                 really takes that long. Then run `spareline resume`",
+            )))
+        })
+    }
+}

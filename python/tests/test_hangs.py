@@ -1,0 +1,91 @@
+"""Scripts that hang, and evaluations that only seem to. The simulator has the larger shapes."""
+
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+import torch
+
+from cluster import PATIENCE_S, Cluster
+from spareline.training.signs_of_life import watching
+
+SCRIPT = Path(__file__).with_name("hangs_script.py")
+FOREVER = 1_000_000
+
+
+def launch(cluster: Cluster, options: str, trouble: str, steps: int, **timeouts: float) -> None:
+    settings = " ".join(f"--set timeouts.{name}={value}" for name, value in timeouts.items())
+    cluster.launch(
+        f"--coordinators 1 {options} {settings}", SCRIPT, cluster.out, trouble, str(steps)
+    )
+
+
+@pytest.mark.parametrize(
+    ("trouble", "groups", "spares"), [("pass", 1, 1), ("pass", 2, 0), ("update", 1, 1)]
+)
+def test_a_job_finishes_although_every_group_hangs(
+    cluster: Cluster, trouble: str, groups: int, spares: int
+):
+    options = f"--groups {groups} --min-groups {groups} --spares {spares}"
+    launch(cluster, options, trouble, 12, no_peers_s=2, outage_s=2)
+    assert cluster.launcher.wait(PATIENCE_S) == 0, cluster.output()
+    assert list(cluster.out.glob("hung-*"))
+    assert float((cluster.out / "weight").read_text()) == -12
+
+
+def test_a_silent_evaluation_is_left_behind_and_finishes(cluster: Cluster):
+    launch(cluster, "--groups 2 --min-groups 1 --spares 0", "silent", FOREVER, late_max_s=2)
+    cluster.until("the run had gone on", (cluster.out / "evaluated-30").exists)
+    (cluster.out / "released").touch()
+    cluster.until("it had finished", (cluster.out / "evaluated-8").exists)
+    cluster.train(groups=2)
+
+
+def test_the_end_of_the_run_waits_a_while_for_an_evaluation_that_was_left_behind(cluster: Cluster):
+    launch(cluster, "--groups 2 --min-groups 1 --spares 0", "silent", 12, late_max_s=2)
+    cluster.until("the run had ended", (cluster.out / "weight").exists)
+    time.sleep(5)  # Any other host that is behind has been killed by now.
+    (cluster.out / "released").touch()
+    assert cluster.launcher.wait(PATIENCE_S) == 0, cluster.output()
+    assert (cluster.out / "evaluated-8").exists()
+
+
+def test_an_evaluation_that_makes_progress_or_has_declared_its_time_is_waited_for(cluster: Cluster):
+    launch(cluster, "--groups 2 --min-groups 1 --spares 0", "long", FOREVER, late_max_s=5)
+    cluster.until("both were over", (cluster.out / "evaluated-9").exists)
+    assert not [it for it in cluster.status()["evictions"] if "user code" in it["reason"]]
+
+
+def test_a_checker_whose_loader_hangs_is_left_behind(cluster: Cluster):
+    options = "--groups 3 --min-groups 2 --spares 0 --set checks.sample_share=0.3"
+    launch(cluster, options, "check", FOREVER, late_max_s=2)
+    cluster.until("a loader hung", (cluster.out / "struck").exists)
+    cluster.train(groups=2)
+
+
+def test_another_group_evaluates_if_a_later_host_cannot(cluster: Cluster):
+    launch(cluster, "--groups 2 --min-groups 2 --spares 0", "raises", 26)
+    cluster.launcher.wait(PATIENCE_S)
+    assert (cluster.out / "struck").exists()
+    assert (cluster.out / "evaluated-25").exists(), cluster.output()
+
+
+@pytest.mark.parametrize(
+    ("work", "is_alive"),
+    [
+        (lambda _: time.sleep(0.1), False),
+        (lambda path: (path.write_text("saved"), time.sleep(0.1)), True),
+        (lambda _: (torch.nn.ReLU()(torch.ones(1)), time.sleep(0.1)), True),
+    ],
+    ids=["polls", "writes", "calls a module"],
+)
+def test_signs_of_life(tmp_path: Path, work: Callable[[Path], object], is_alive: bool):
+    signs: list[None] = []
+    work(tmp_path / "file")
+    deadline = time.monotonic() + (PATIENCE_S if is_alive else 3)
+    with watching(lambda: signs.append(None), PATIENCE_S):
+        while len(signs) < 2 and time.monotonic() < deadline:
+            work(tmp_path / "file")
+    assert bool(signs) == is_alive
+    assert not torch.nn.modules.module._global_forward_pre_hooks
