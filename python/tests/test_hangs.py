@@ -34,6 +34,16 @@ def test_a_job_finishes_although_every_group_hangs(
     assert float((cluster.out / "weight").read_text()) == -12
 
 
+def test_a_stop_that_a_hung_update_keeps_from_saving_ends_the_job_and_fails(cluster: Cluster):
+    launch(cluster, "--groups 1 --spares 1", "update", 12, outage_s=6)
+    cluster.until("it hung", (cluster.out / "hung-0").exists)
+    cluster.command("stop", check=False)
+    # The restore may have come first.
+    is_saved = cluster.launcher.wait(PATIENCE_S) == 0
+    assert not is_saved or cluster.export()["weight"].item() == -12, cluster.output()
+    print(is_saved, cluster.output())
+
+
 def test_a_silent_evaluation_is_left_behind_and_finishes(cluster: Cluster):
     launch(cluster, "--groups 2 --min-groups 1 --spares 0", "silent", FOREVER, late_max_s=2)
     cluster.until("the run had gone on", (cluster.out / "evaluated-30").exists)

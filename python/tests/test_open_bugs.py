@@ -4,17 +4,15 @@
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
-
 import ctypes
 import re
 import subprocess
 from pathlib import Path
-
+from unittest.mock import Mock
 
 import pytest
 import torch
 from torch.utils.data import DataLoader
-
 
 import spareline
 from cluster import PATIENCE_S, Cluster
@@ -25,7 +23,6 @@ from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
 from test_plain_pytorch import Script
 from trainer_faults import use_stub
-
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
@@ -144,7 +141,9 @@ def test_a_low_bit_that_flips_in_the_backends_all_reduce_does_not_commit(cluster
 
 
 @open_bug("known-16")
-def test_a_hang_in_a_trainers_evaluation_is_left_behind():
-    """Their blocks declare the longest silence, which `test_hangs.py` shows to be waited for."""
-    if records.UNTIL_DONE > 30:
+def test_a_hang_in_a_trainers_evaluation_is_left_behind(tmp_path):
+    """`test_hangs.py` shows that a block is waited for as long as it has declared."""
+    run, keeper = Mock(evaluating_s=0.0), Mock(save_records=dict)
+    records.Records(run, {}, str(tmp_path), torch.device("cpu"), keeper)
+    if run.evaluating_s > 30:
         raise BugShows

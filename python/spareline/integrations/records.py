@@ -38,10 +38,6 @@ from spareline.run import Run
 
 _log = logging.getLogger(__name__)
 
-#: What the trainers declare to `run.evaluating`. A process that is left behind loses the records to
-#: the next main one, and with them the save that follows its evaluation.
-UNTIL_DONE = math.inf
-
 
 class Keeper(Protocol):
     """The trainer's side."""
@@ -103,6 +99,8 @@ class Records:
             )
         self._run, self._folder, self._device = run, Path(folder).absolute(), device
         self._counters, self._keeper = counters, keeper
+        # A process that is left behind loses the records to the next main one, and so its save.
+        run.evaluating_s = math.inf
         #: The latest step that this process computed, by its number in the log and by its updates.
         self._latest = self._updates = 0
         self._branch = Branch([])

@@ -35,7 +35,7 @@ from spareline.integrations.hooks import (
 )
 from spareline.integrations.huggingface.arguments import check_prepared
 from spareline.integrations.inputs import Inputs
-from spareline.integrations.records import UNTIL_DONE, Records
+from spareline.integrations.records import Records
 from spareline.run import Run
 from spareline.state.extras import Counters
 from spareline.training.update import Commit
@@ -153,7 +153,7 @@ class Loop:
     @contextmanager
     def evaluating(self) -> Iterator[None]:
         self._checks.check("the code before an evaluation", thorough=True)
-        with self.run.evaluating(UNTIL_DONE), self._inputs.loading():
+        with self.run.evaluating(), self._inputs.loading():
             yield
         self._checks.accept_changes()
 
@@ -263,7 +263,7 @@ class Loop:
                 "use should_training_stop, or a smaller dataset",
             )
         if commit.step % self._steps_per_epoch == 0 or trainer.control.should_training_stop:
-            with self.run.evaluating(UNTIL_DONE):
+            with self.run.evaluating():
                 self._call("on_epoch_end")
                 self._checks.check("on_epoch_end", thorough=True)
             self._log_evaluate_save(commit)
@@ -272,7 +272,7 @@ class Loop:
         if self.run.is_main_group:
             self._observed = commit.step
         if has_news:
-            with self.run.evaluating(UNTIL_DONE):
+            with self.run.evaluating():
                 self.records.write(keep=is_milestone)
 
     def _log_evaluate_save(self, commit: Commit) -> bool:
@@ -291,7 +291,7 @@ class Loop:
                 self.records.write()
             return on_log(args, state, control, logs, **options)
 
-        with self.run.evaluating(UNTIL_DONE), replaced(self._handler, "on_log", record_and_log):
+        with self.run.evaluating(), replaced(self._handler, "on_log", record_and_log):
             trainer._maybe_log_save_evaluate(
                 trainer._tr_loss,
                 commit.grad_norm,
@@ -318,7 +318,7 @@ class Loop:
         # Callbacks open their logs in `on_train_begin`, if they are on the main process. At the
         # start no process was. The call must not reset what they have counted since.
         counted = self.save_records()
-        with self.run.evaluating(UNTIL_DONE), self._inputs.loading():
+        with self.run.evaluating(), self._inputs.loading():
             self._call("on_train_begin", self._observers + self._reporters)
             if self._state.global_step == 1:
                 for logs in self._state.log_history:  # These are from `eval_on_start`.

@@ -37,7 +37,7 @@ from spareline.integrations.lightning.averaging import Average
 from spareline.integrations.lightning.modes import Modes
 from spareline.integrations.lightning.position import Position
 from spareline.integrations.lightning.support import check_prepared
-from spareline.integrations.records import UNTIL_DONE, Records
+from spareline.integrations.records import Records
 from spareline.run import Run
 from spareline.state.extras import Counters
 from spareline.state.model import exclude_from_state
@@ -325,7 +325,7 @@ class Loop:
             loop.on_advance_end(fetcher)
         if ends_epoch := fetcher.done or step == self._last_step or self._is_stopping():
             lenient = self._tolerating_missing_metrics if self._may_lack_metrics else nullcontext
-            with self.run.evaluating(UNTIL_DONE), lenient():
+            with self.run.evaluating(), lenient():
                 self._fit.on_advance_end()
                 self._checks.check("on_train_epoch_end", thorough=True)
         if self.run.is_main_group and ends_epoch:
@@ -334,7 +334,7 @@ class Loop:
             # Tensors print with few digits, so this alone could miss a change.
             records = repr(self.save_records() | {"metrics": None})
             if has_logged or validates or ends_epoch or records != self._recorded:
-                with self.run.evaluating(UNTIL_DONE):
+                with self.run.evaluating():
                     self.records.write(keep=validates or ends_epoch)
             self._recorded = records
 
@@ -342,7 +342,7 @@ class Loop:
         trainer, loop = self._trainer, self._fit.epoch_loop
         self._is_validation_checked = False
         try:
-            with self.run.evaluating(UNTIL_DONE), ExitStack() as marked:
+            with self.run.evaluating(), ExitStack() as marked:
                 # The validation loads batches, except in its hooks before and after them.
                 for name in "run", "on_run_start", "on_run_end":
                     call = self._inputs.loading(name == "run")(getattr(loop.val_loop, name))
@@ -417,7 +417,7 @@ class Loop:
         self._set_main(is_main)
         if not is_new:
             return
-        with self.run.evaluating(UNTIL_DONE), self._inputs.loading():
+        with self.run.evaluating(), self._inputs.loading():
             logs.reopen(trainer)
             if self._was_elected:
                 return

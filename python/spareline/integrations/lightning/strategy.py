@@ -25,7 +25,6 @@ from spareline.integrations.batches import TrainingData
 from spareline.integrations.hooks import replaced
 from spareline.integrations.lightning.loop import Loop
 from spareline.integrations.lightning.support import check_trainer
-from spareline.integrations.records import UNTIL_DONE
 from spareline.parallel import replica_group
 from spareline.run import Run
 from spareline.training.joining import init_process_group
@@ -159,7 +158,7 @@ class _Strategy(Strategy):
         # The records must not name a file that a thread is still writing.
         io = self.checkpoint_io
         io = io.checkpoint_io if isinstance(io, AsyncCheckpointIO) and io.checkpoint_io else io
-        with loop.run.evaluating(UNTIL_DONE), replaced(self, "_checkpoint_io", io):
+        with loop.run.evaluating(), replaced(self, "_checkpoint_io", io):
             yield loop, type(io) is TorchCheckpointIO and "://" not in str(path)
 
     def _running_loop(self) -> Loop | None:
