@@ -41,7 +41,6 @@ def test_a_stop_that_a_hung_update_keeps_from_saving_ends_the_job_and_fails(clus
     # The restore may have come first.
     is_saved = cluster.launcher.wait(PATIENCE_S) == 0
     assert not is_saved or cluster.export()["weight"].item() == -12, cluster.output()
-    print(is_saved, cluster.output())
 
 
 def test_a_silent_evaluation_is_left_behind_and_finishes(cluster: Cluster):
