@@ -4,25 +4,29 @@
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
+
 import ctypes
 import re
 import subprocess
 from pathlib import Path
 from unittest.mock import Mock
 
+
 import pytest
 import torch
 from torch.utils.data import DataLoader
+
 
 import spareline
 from cluster import PATIENCE_S, Cluster
 from spareline import BatchId, SparelineError
 from spareline.data.loader import BatchFunction
-from spareline.integrations import records
 from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
 from test_plain_pytorch import Script
 from trainer_faults import use_stub
+from spareline.integrations import records
+
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
@@ -74,44 +78,6 @@ def test_a_forked_worker_does_not_hang_where_proc_has_no_syscall(monkeypatch, tm
         raise BugShows from error
 
 
-@open_bug("known-45")
-def test_the_drain_of_a_rank_whose_set_up_cannot_be_repeated_ends(cluster: Cluster):
-    options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 1"
-    cluster.launch(options, SCRIPT, cluster.out, "secret", "100000")
-    cluster.train(groups=2)
-    try:
-        cluster.command("drain", "--wait", cluster.holder(1, 0), check=False)
-    except subprocess.TimeoutExpired as error:
-        raise BugShows from error
-
-
-class SwitchBeforeTheBackwardPass(Script):
-    """The stub repeats the pass of step 3."""
-
-    def set_up(self):
-        self.has_switched = False
-        spareline.host_local("has_switched")
-
-    def loss(self, batch):
-        loss = super().loss(batch)
-        if self.run.current_step == 3 and not self.has_switched:
-            self.model[1].eval()
-            self.has_switched = True
-        if self.run.current_step == 3:
-            print(f"loss={loss.item()}")
-        return loss
-
-
-@open_bug("scripts-a4")
-def test_a_switch_before_the_backward_pass_is_undone_for_a_repeat(monkeypatch, tmp_path, capsys):
-    use_stub(monkeypatch, tmp_path)
-    SwitchBeforeTheBackwardPass().train(4)
-    losses = re.findall("loss=(.*)", capsys.readouterr().out)
-    assert len(losses) > 1
-    if len(set(losses)) > 1:
-        raise BugShows(f"the passes of one step have the losses {losses}")
-
-
 @open_bug("data-a3")
 def test_a_host_may_join_although_the_first_batch_of_a_function_has_become_unreadable():
     def facts(*bad: int) -> list[tuple[str, str]]:
@@ -147,3 +113,10 @@ def test_a_hang_in_a_trainers_evaluation_is_left_behind(tmp_path):
     records.Records(run, {}, str(tmp_path), torch.device("cpu"), keeper)
     if run.evaluating_s > 30:
         raise BugShows
+
+
+from cluster import PATIENCE_S, Cluster
+from spareline import BatchId, SparelineError
+from spareline.data.loader import BatchFunction
+from test_fork_lock import profiler_mutex
+from test_launchers import Machines, machines  # noqa: F401
