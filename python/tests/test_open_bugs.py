@@ -4,29 +4,20 @@
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
-
 import ctypes
-import re
-import subprocess
 from pathlib import Path
 from unittest.mock import Mock
-
 
 import pytest
 import torch
 from torch.utils.data import DataLoader
 
-
-import spareline
-from cluster import PATIENCE_S, Cluster
+from cluster import PATIENCE_S
 from spareline import BatchId, SparelineError
 from spareline.data.loader import BatchFunction
+from spareline.integrations import records
 from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
-from test_plain_pytorch import Script
-from trainer_faults import use_stub
-from spareline.integrations import records
-
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
@@ -46,16 +37,6 @@ def ends_with_or_refuses(cluster: Cluster, weight: float) -> None:
             raise BugShows(f"status 0, with the weights {weights.unique().tolist()}")
     else:
         assert "hint:" in cluster.output()
-
-
-@open_bug("gpu-a1")
-def test_a_batch_that_crashes_its_hosts_is_skipped(cluster: Cluster):
-    script = SCRIPT.with_name("fatal_batch_script.py")
-    cluster.launch("--groups 2 --min-groups 1 --spares 2", script, "cpu", "crash")
-    crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731
-    cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
-    if not cluster.skipped():
-        raise BugShows("the batch has ended three hosts")
 
 
 @open_bug("known-38")
@@ -92,6 +73,16 @@ def test_a_host_may_join_although_the_first_batch_of_a_function_has_become_unrea
         raise BugShows("the run would refuse this host for another batch size")
 
 
+@open_bug("gpu-a1")
+def test_a_batch_that_crashes_its_hosts_is_skipped(cluster: Cluster):
+    script = SCRIPT.with_name("fatal_batch_script.py")
+    cluster.launch("--groups 2 --min-groups 1 --spares 2", script, "cpu", "crash")
+    crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731
+    cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
+    if not cluster.skipped():
+        raise BugShows("the batch has ended three hosts")
+
+
 @open_bug("newhosts-b1")
 def test_hosts_that_all_lack_state_in_a_file_train_nothing_else(cluster: Cluster):
     options = "--groups 2 --min-groups 2 --spares 0 --stored-sums sync"
@@ -113,10 +104,3 @@ def test_a_hang_in_a_trainers_evaluation_is_left_behind(tmp_path):
     records.Records(run, {}, str(tmp_path), torch.device("cpu"), keeper)
     if run.evaluating_s > 30:
         raise BugShows
-
-
-from cluster import PATIENCE_S, Cluster
-from spareline import BatchId, SparelineError
-from spareline.data.loader import BatchFunction
-from test_fork_lock import profiler_mutex
-from test_launchers import Machines, machines  # noqa: F401
