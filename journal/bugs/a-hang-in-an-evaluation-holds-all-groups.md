@@ -7,7 +7,7 @@ Ids: known-16, known-17, and half of promises-11.
 **Cause.** Both phases had fixed limits, and nothing told a long evaluation from a hung one.
 
 **Fix.** A thread watches the evaluating one for signs of life, and each restarts the clock that the leader sees. `run.evaluating(seconds=...)` puts that clock's start off.
-After `late_max_s` of silence the group is left behind, and its process goes on. A checker gets `late_max_s` beyond the other checkers' loaders, if the quorum can do without it.
+After `late_max_s` of silence the group is left behind, and its process goes on. A sharded group keeps its collectives and its slots meanwhile: our first version aborted them, which lost the evaluation. A checker gets `late_max_s` beyond the other checkers' loaders, if the quorum can do without it.
 
 **Still open.** Hugging Face and Lightning declare `user_code_s`. Their records have one owner. The next main process takes them at its first step, and
 the former one's save and best metric are then dropped. So leaving a slow, silent callback behind would lose a checkpoint that is written today. We chose the checkpoint, and did not try to merge records.
@@ -16,5 +16,6 @@ the former one's save and best metric are then dropped. So leaving a slow, silen
 
 **Cost.** An evaluation that waits for another process for over 20 s, and has not declared that, costs its group a resync. If the run ends before it does, it is killed a minute later.
 One that hangs in a loop which prints or keeps the CPU busy may look alive, and is then waited for as before.
+A sharded group that hangs there stays out for `user_code_s`, and if the quorum needs it, the run waits that long.
 
 **Attack.** None by anybody but its author. It has not run on a GPU.

@@ -6,12 +6,17 @@ import time
 from pathlib import Path
 
 import torch
+import torch.distributed as dist
+from torch.distributed.fsdp import fully_shard
 
 import spareline
 
 out, trouble, steps = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])
-model = torch.nn.Linear(1, 1, bias=False)
+model = torch.nn.Linear(1, 2 if trouble == "sharded" else 1, bias=False)
 torch.nn.init.zeros_(model.weight)
+if trouble == "sharded":
+    spareline.init_process_group("gloo")
+    fully_shard(model, mesh=dist.init_device_mesh("cpu", (2,)))
 is_replacement = (out / "struck").exists()
 
 
@@ -47,6 +52,11 @@ def evaluate(step: int) -> None:
         with run.evaluating():
             once()
             hang_until_released()
+    elif trouble == "sharded" and step == 8:
+        with run.evaluating():
+            if run.is_main:
+                hang_until_released()
+            dist.barrier()
     elif trouble == "long" and step == 8:
         with run.evaluating():
             for _ in range(14):
@@ -65,7 +75,7 @@ def train_step(inputs: torch.Tensor) -> None:
         os.kill(os.getpid(), 9)
     model(inputs).sum().backward()
     time.sleep(0.02)
-    if (commit := run.step()) and run.is_main:
+    if (commit := run.step()) and run.is_main_group:
         evaluate(commit.step)
 
 

@@ -51,6 +51,14 @@ def test_a_silent_evaluation_is_left_behind_and_finishes(cluster: Cluster):
     cluster.train(groups=2)
 
 
+def test_a_sharded_evaluation_that_is_left_behind_keeps_its_collectives(cluster: Cluster):
+    options = "--groups 2 --min-groups 1 --hosts-per-group 2 --spares 0"
+    launch(cluster, options, "sharded", FOREVER, late_max_s=2)
+    cluster.until("the run had gone on", (cluster.out / "evaluated-100").exists)
+    (cluster.out / "released").touch()
+    cluster.until("it had finished", (cluster.out / "evaluated-8").exists)
+
+
 def test_the_end_of_the_run_waits_a_while_for_an_evaluation_that_was_left_behind(cluster: Cluster):
     launch(cluster, "--groups 2 --min-groups 1 --spares 0", "silent", 12, late_max_s=2)
     cluster.until("the run had ended", (cluster.out / "weight").exists)

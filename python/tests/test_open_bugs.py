@@ -12,7 +12,7 @@ import pytest
 import torch
 from torch.utils.data import DataLoader
 
-from cluster import PATIENCE_S
+from cluster import PATIENCE_S, Cluster
 from spareline import BatchId, SparelineError
 from spareline.data.loader import BatchFunction
 from spareline.integrations import records

@@ -380,6 +380,14 @@ impl Scheduler<'_> {
             Presence::Closed => Health::Failed,
             Presence::Silent if session.silent_for(view.now) > grace => Health::Failed,
             Presence::Silent | Presence::Awaited => Health::Suspect,
+            // The loss of a rank would abort the collectives of an evaluation that may yet finish.
+            Presence::Alive
+                if session.report.activity.phase == HostPhase::UserCode
+                    && view.needs_group(host) != NeedsGroup::ToCompute
+                    && !self.suspicions.iter().any(is_stuck) =>
+            {
+                Health::Healthy
+            }
             // If no spare has replaced an unfit host soon after its quarantine ends, it gets
             // another chance.
             Presence::Alive
