@@ -295,12 +295,7 @@ class Driver:
                 ]
             ),
         )
-        how = self.plan.get(
-            "fault",
-            "hang"
-            if how == "hang-in-an-evaluation" and self.plan["run"]["hosts_per_group"] > 1
-            else how,
-        )
+        how = self.plan.get("fault", how)
         other = rng.choice([h for h in c.workers() if h != victim] or c.hosts)
         if how == "link" and self.plan["run"]["hosts_per_group"] > 1:
             how = "cut"
