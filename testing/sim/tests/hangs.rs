@@ -30,7 +30,7 @@ fn has_ended(world: &World) -> bool {
 }
 
 fn restores(world: &World) -> u64 {
-    world.run_state().unwrap().restore().0.into()
+    world.run_state().unwrap().restore().0
 }
 
 fn with_spares(groups: u32, ranks: u32) -> Shape {
