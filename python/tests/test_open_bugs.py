@@ -4,18 +4,26 @@
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
+
 import ctypes
+import re
+import subprocess
 from pathlib import Path
+from unittest.mock import Mock
+
 
 import pytest
 import torch
 from torch.utils.data import DataLoader
 
+
 from cluster import PATIENCE_S, Cluster
 from spareline import BatchId, SparelineError
 from spareline.data.loader import BatchFunction
+from spareline.integrations import records
 from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
+
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
@@ -67,15 +75,6 @@ def test_a_forked_worker_does_not_hang_where_proc_has_no_syscall(monkeypatch, tm
         raise BugShows from error
 
 
-@open_bug("known-49")
-def test_a_run_does_not_go_on_without_its_evaluations(cluster: Cluster):
-    cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, cluster.out, "evaluation", "26")
-    cluster.launcher.wait(PATIENCE_S)
-    assert (cluster.out / "evaluated-5").exists()
-    if max(cluster.commits()) == 26 and not (cluster.out / "evaluated-25").exists():
-        raise BugShows("the other group never evaluated")
-
-
 @open_bug("data-a3")
 def test_a_host_may_join_although_the_first_batch_of_a_function_has_become_unreadable():
     def facts(*bad: int) -> list[tuple[str, str]]:
@@ -102,3 +101,12 @@ def test_a_low_bit_that_flips_in_the_backends_all_reduce_does_not_commit(cluster
     options = "--groups 2 --min-groups 2 --spares 0 --stored-sums sync --set reduction=backend"
     cluster.launch(options, SCRIPT, cluster.out, "flip-low", "8")
     ends_with_or_refuses(cluster, -8)
+
+
+@open_bug("known-16")
+def test_a_hang_in_a_trainers_evaluation_is_left_behind(tmp_path):
+    """`test_hangs.py` shows that a block is waited for as long as it has declared."""
+    run, keeper = Mock(evaluating_s=0.0), Mock(save_records=dict)
+    records.Records(run, {}, str(tmp_path), torch.device("cpu"), keeper)
+    if run.evaluating_s > 30:
+        raise BugShows
