@@ -95,7 +95,7 @@ def numbers(shard: spareline.StreamShard) -> range:
     return range(shard.index, 10_000, shard.count)
 
 
-def read(source, steps: int, **options) -> list:
+def read(source, steps: int | None, **options) -> list:
     """The batches of the committed steps."""
     model, seen = build("a"), []
     run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
@@ -185,11 +185,9 @@ def test_a_stream_that_cannot_go_on_is_refused_unless_it_may_repeat(stub, monkey
     [
         (spareline.Stream(lambda shard: range(shard.seed, 1 << 33)), 1, {}, True),
         (spareline.Stream(lambda it: (n + random.random() for n in numbers(it))), 1, {}, True),
-        (lambda batch_id: batch_id.batch, 1, {}, True),
+        (lambda batch_id: batch_id.indices(2, 50), 1, {}, True),
         (spareline.Stream(numbers), 1, {"epochs": 1}, True),
-        (DataLoader(range(50), 2, shuffle=True, collate_fn=list), 0, {}, True),
-        (DataLoader(range(50), 2, shuffle=True, collate_fn=list), 1, {}, False),
-        (DataLoader(range(50), 2, collate_fn=list), 1, {}, True),
+        (DataLoader(range(50), 2, shuffle=True, collate_fn=list), 1, {}, True),
     ],
 )
 def test_other_data_begins_anew_but_never_silently_in_the_same_order(
@@ -199,6 +197,72 @@ def test_other_data_begins_anew_but_never_silently_in_the_same_order(
     start_from_store(monkeypatch, stub, seed)  # The stub's own seed is always 0.
     assert read(source, 2, **options) == first
     assert ("those samples again" in caplog.text) == may_repeat
+
+
+def loader(size: int = 2, *, samples: int = 50, shuffle: bool = True) -> DataLoader:
+    return DataLoader(range(samples), size, shuffle=shuffle, collate_fn=list)
+
+
+@pytest.mark.parametrize(
+    ("source", "seed"),
+    [
+        (loader(), 0),
+        (loader(shuffle=False), 1),
+        (lambda batch_id: batch_id.indices(2, 50), 0),
+        (lambda batch_id: [batch_id.batch], 1),
+        (lambda _: [random.random()], 0),
+    ],
+)
+def test_data_with_random_access_goes_on_too(stub, monkeypatch, source, seed: int):
+    expected = read(source, 11)
+    stub.step, stub.shards, stub.digest = 0, [], None
+    seen = read(source, 3)
+    for _ in range(2):
+        start_from_store(monkeypatch, stub, seed)
+        seen += read(source, 2) + read(source, 4)
+    assert seen == expected
+
+
+def test_the_body_goes_on_with_its_batch_id_and_its_random_numbers(stub, monkeypatch):
+    def draw() -> list:
+        model = build("a")
+        run, seen = spareline.Run(model, torch.optim.SGD(model.parameters())), []
+        for batch in run.batches(lambda batch_id: batch_id.batch, steps=2):
+            noted = batch, run.batch_id.batch, torch.rand(()).item()
+            model.a(torch.ones(2)).sum().backward()
+            seen += [noted] if run.step() else []
+        return seen
+
+    first = draw()
+    start_from_store(monkeypatch, stub)
+    batches, numbers, drawn = zip(*first, *draw(), strict=True)
+    assert batches == numbers == (0, 1, 2, 3) and len(set(drawn)) == 4
+
+
+def test_a_dataset_goes_on_with_another_batch_size(stub, monkeypatch):
+    read(loader(shuffle=False), 5)
+    start_from_store(monkeypatch, stub)
+    assert read(loader(3, shuffle=False), 2) == [[12, 13, 14], [15, 16, 17]]
+
+
+def test_an_epoch_from_the_store_is_whole_and_has_a_new_order(stub, monkeypatch):
+    first = read(loader(4), 3)
+    start_from_store(monkeypatch, stub)
+    seen = read(loader(4), None, epochs=1)
+    assert seen[:3] != first and {it for batch in seen for it in batch} == set(range(50))
+
+
+@pytest.mark.parametrize(
+    ("first", "other"),
+    [
+        (loader(shuffle=False), loader(samples=60, shuffle=False)),
+        (lambda it: [it.batch + 7], lambda it: [2 * it.batch, 2 * it.batch + 1]),
+    ],
+)
+def test_other_data_with_random_access_begins_at_its_beginning(stub, monkeypatch, first, other):
+    read(first, 3)
+    start_from_store(monkeypatch, stub)
+    assert read(other, 1) == [[0, 1]]
 
 
 # Each rank notes the samples of its committed steps. Its arguments are a folder and a step.
@@ -231,6 +295,21 @@ def test_the_shards_of_a_stream_go_on_in_another_shape(cluster: Cluster, tmp_pat
         new.launch(f"{options} --groups 1", script, cluster.out, "5")
         new.finish(1)
         assert "it had 2 shards, and this run has 1" in new.output()
+
+
+def test_a_dataset_goes_on_in_any_shape(cluster: Cluster, tmp_path_factory):
+    script, options = cluster.out / "reading.py", "--coordinators 1"
+    dataset = "torch.utils.data.DataLoader(range(10_000), 1, collate_fn=sum)"
+    script.write_text(READING.replace("run.batches(stream", f"run.batches({dataset}"))
+    cluster.launch(f"{options} --groups 1 --hosts-per-group 2 --spares 0", script, cluster.out, "5")
+    cluster.finish()
+    origin = cluster
+    for shape in "--groups 2 --min-groups 2 --spares 0", "--groups 1 --spares 1":
+        with closing(Cluster(tmp_path_factory.mktemp("new"))) as new:
+            shape += f" --from-store {origin.dir / 'store'}"
+            new.launch(f"{options} {shape}", script, cluster.out, "5")
+            (origin := new).finish()
+    assert sorted(map(int, (cluster.out / "samples").read_text().split())) == list(range(25))
 
 
 # Each rank counts in its own way. Its argument is a folder.

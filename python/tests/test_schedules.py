@@ -1,5 +1,6 @@
 """The function of a `LambdaLR` is compared, replayed and inherited like any other setting."""
 
+from copy import deepcopy
 from functools import partial
 from itertools import count
 from types import SimpleNamespace
@@ -127,6 +128,55 @@ def test_the_first_pass_with_new_settings_has_them(stub, monkeypatch):
 
     change_settings(monkeypatch, train(1.0, 2).run, after=4)
     assert train(10.0, 6).weight == -4 - 2 * 10**3
+
+
+def rates_in_passes(make, steps: int, *, rate=1.0, by_hand: bool = False, **options):
+    """Gives the run, and for each step the rates that its pass has read and its update has had."""
+    torch.nn.init.zeros_((model := torch.nn.Linear(1, 1, bias=False)).weight)
+    optimizer, rates = torch.optim.SGD(model.parameters(), rate), []
+    scheduler = make(optimizer)
+    options |= {"schedulers": [], "on_step": lambda _: scheduler.step()} if by_hand else {}
+    run = spareline.Run(model, optimizer, state={"scheduler": scheduler}, **options)
+    for _ in run.batches(lambda _: torch.randn(1), steps=steps):
+        read = [float(optimizer.param_groups[0]["lr"]), float(scheduler.get_last_lr()[0])]
+        before = model.weight.item()
+        model.weight.sum().backward()
+        if run.step():
+            rates.append((*read, before - model.weight.item()))
+    return SimpleNamespace(run=run, rates=rates)
+
+
+def lambda_lr(length: int):
+    return partial(LambdaLR, lr_lambda=closure(length))
+
+
+def cosine_lr(length: int):
+    return partial(CosineAnnealingLR, T_max=length)
+
+
+@pytest.mark.parametrize(
+    ("make", "options"),
+    [
+        (lambda_lr, {}),
+        (lambda_lr, {"by_hand": True}),
+        (cosine_lr, {}),
+        (lambda_lr, {"by_hand": True, "rate": torch.tensor(1.0)}),
+    ],
+)
+def test_the_first_pass_with_a_new_schedule_reads_its_rate(stub, monkeypatch, make, options):
+    first = rates_in_passes(make(8), 2, **deepcopy(options))
+    change_settings(monkeypatch, first.run, after=4)
+    rates = rates_in_passes(make(16), 6, **deepcopy(options)).rates
+    assert len(rates) == 4
+    for *read, applied in rates:
+        assert read == pytest.approx([applied] * 2, rel=1e-5)
+
+
+def test_a_rate_that_is_a_tensor_goes_through_new_settings(stub, monkeypatch):
+    first = rates_in_passes(lambda_lr(8), 2, rate=torch.tensor(1.0), clip_norm=5)
+    change_settings(monkeypatch, first.run, after=4)
+    rates = rates_in_passes(lambda_lr(8), 6, rate=torch.tensor(1.0), clip_norm=7).rates
+    assert rates == [(it / 8,) * 3 for it in (6, 5, 4, 3)]
 
 
 @pytest.mark.parametrize(

@@ -6,6 +6,7 @@ from copy import copy
 from pathlib import Path
 from typing import NamedTuple
 
+import fsspec
 import lightning.pytorch as pl
 import pytest
 import torch
@@ -19,6 +20,7 @@ from torch.utils.data import DataLoader
 import trainer_faults
 from spareline.integrations import huggingface
 from spareline.integrations.lightning import SparelineStrategy
+from spareline.integrations.records import Records
 
 pytestmark = pytest.mark.filterwarnings("ignore:::lightning", "ignore:Detected call of")
 PLAIN_SAVE = transformers.Trainer._save_checkpoint
@@ -50,6 +52,7 @@ class Climb(NamedTuple):
     keep: int = 1
     patience: int | None = None
     while_saving: object = lambda step: None
+    url: str | None = None
 
     def huggingface(self, library=huggingface) -> Result:
         class Model(torch.nn.Linear):
@@ -103,7 +106,7 @@ class Climb(NamedTuple):
                 checkpoint["slow"] = Slow()
 
         (model := Model()).weight = torch.nn.Parameter(torch.zeros(()))
-        best = ModelCheckpoint(self.folder, name, "distance", save_top_k=self.keep)
+        best = ModelCheckpoint(self.url or self.folder, name, "distance", save_top_k=self.keep)
         trainer = pl.Trainer(
             strategy=SparelineStrategy(),
             default_root_dir=self.folder,
@@ -117,11 +120,10 @@ class Climb(NamedTuple):
             **{"accelerator": "cpu", "val_check_interval": 2} | changes,
         )
         trainer.fit(model, DataLoader(torch.ones(changes.get("min_steps", 100))), [torch.ones(1)])
-        weights = {
-            str(it): torch.load(it, weights_only=False)["state_dict"]["weight"].item()
-            for it in self.folder.glob("*.ckpt")
-        }
-        found = float(best.best_model_score), weights[best.best_model_path]
+        with fsspec.open_files(f"{self.url or self.folder}/*.ckpt") as files:
+            saved = {it.path: torch.load(it, weights_only=False) for it in files}
+        weights = {path: it["state_dict"]["weight"].item() for path, it in saved.items()}
+        found = float(best.best_model_score), weights[fsspec.url_to_fs(best.best_model_path)[1]]
         return Result(trainer.global_step, *found, sorted(weights.values()))
 
 
@@ -236,6 +238,66 @@ def test_a_process_that_wakes_in_a_save_changes_nothing(stub, monkeypatch, tmp_p
     with trainer_faults.stopping_after(monkeypatch, stub, 4):
         train(8, aim=6, while_saving=pause)
     assert left and files() == left
+
+
+@pytest.mark.parametrize("is_new", [False, True], ids=["in the loop", "after it"])
+def test_a_process_that_wakes_in_the_last_step_does_not_cost_its_save(
+    stub, monkeypatch, tmp_path, train, is_new: bool
+):
+    def claim_and_die(step: int) -> None:
+        if step == 4 and not woken:
+            (claim,) = (tmp_path / "out").glob("_spareline-*/claim-*")
+            woken.append(claim.rename(claim.with_name("claim-4-1")))
+
+    woken = []
+    if is_new:
+        with trainer_faults.stopping_after(monkeypatch, stub, 4):
+            with monkeypatch.context() as patch:
+                patch.setattr(Records, "catch_up", lambda *_: False)
+                train(4, aim=4)
+    assert train(4, aim=4, while_saving=claim_and_die) == (4, 0, 4, [4])
+    assert woken
+
+
+@pytest.mark.parametrize("steps", [8, 12], ids=["within them", "beyond them"])
+def test_steps_that_were_lost_or_have_diverged_no_longer_count(stub, train, tmp_path, steps: int):
+    """After `accept-loss` or `accept_divergence`, the same steps of the log get other weights."""
+    train(4, aim=8, keep=9)
+    left = copy(stub)
+    assert train(10, aim=8, keep=9) == (10, 0, 8, [2, 4, 6, 8, 10])
+    vars(stub).update(vars(left))
+    weights = [2, 4, 9, 14, 19, 24][: steps // 2]
+    assert train(steps, aim=8, push=2.5, keep=9) == (steps, 1, 9, weights)
+    assert len(list((tmp_path / "out/_abandoned").glob("step-*-lost-*/*"))) == 3
+
+
+def test_steps_that_are_replayed_with_the_same_weights_still_count(stub, train, tmp_path):
+    train(4, aim=8, keep=9)
+    left = copy(stub)
+    train(10, aim=8, keep=9)
+    vars(stub).update(vars(left))
+    assert train(12, aim=8, keep=9) == (12, 0, 8, [2, 4, 6, 8, 10, 12])
+    assert not (tmp_path / "out/_abandoned").exists()
+
+
+def test_a_process_that_wakes_in_a_save_to_a_url_changes_nothing(stub, monkeypatch, tmp_path):
+    def train(**options) -> Result:
+        return Climb(tmp_path / "out", 8, aim=6, url=url, **options).lightning("best")
+
+    def pause(step: int) -> None:
+        if step == 4:
+            with monkeypatch.context() as patch:
+                patch.setattr("spareline.run.Connection", successor.connect)
+                assert train() == (8, 0, 6, [6])
+            left.update(storage.cat(url, recursive=True, on_error="omit"))
+
+    url, storage = f"memory://{tmp_path}", fsspec.filesystem("memory")
+    with trainer_faults.stopping_after(monkeypatch, stub, 3):
+        train()
+    successor, left = copy(stub), {}
+    with trainer_faults.stopping_after(monkeypatch, stub, 4):
+        train(while_saving=pause)
+    assert len(left) == 1 and storage.cat(url, recursive=True, on_error="omit") == left
 
 
 @pytest.mark.parametrize("loses_records", [False, True])

@@ -251,11 +251,17 @@ pub struct Manifest {
     pub step_log: Vec<(Step, GroupSet)>,
     /// How many of each group's batches were skipped up to `step`. Earlier releases left it empty.
     pub skipped_batches: Vec<u64>,
+    /// Empty unless the run has been resized. For each of the groups that it began with, the number
+    /// of a batch from which on none had been dealt to any group.
+    pub undealt_batches: Vec<u64>,
 }
 
 impl Manifest {
     /// For each group, the number of the first batch that the run had not come to at `step`.
     pub fn next_batches(&self) -> Vec<u64> {
+        if !self.undealt_batches.is_empty() {
+            return self.undealt_batches.clone();
+        }
         let mut batches = self.skipped_batches.clone();
         batches.resize(self.groups as usize, 0);
         let ends = self.step_log.iter().skip(1).map(|(first, _)| *first).chain([self.step.next()]);

@@ -1,13 +1,17 @@
 """Where a run from the store begins to read its data."""
 
+import math
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from spareline.data.batch import BatchId
-from spareline.data.resume_points import Continuation, ResumePoints
+from spareline.data.loader import BatchFunction, BatchLoader
+from spareline.data.resume_points import Continuation, Reading, ResumePoints
 from spareline.data.source import Source
 from spareline.data.stream_source import StreamSource
 from spareline.heuristics import Check
+
+_KEEP_THE_SEED = "keep that run's --seed, and the data goes on after its samples"
 
 
 class EarlierData(NamedTuple):
@@ -21,9 +25,18 @@ class EarlierData(NamedTuple):
     #: Those of each of its ranks.
     points: Sequence[ResumePoints]
 
+    def next_in_shards(self) -> list[int]:
+        """For each shard, the first batch that neither that run nor its own origins came to."""
+        ranks = {it.reading.rank: it for it in self.points if it.reading}
+        return [
+            ranks[rank].first_batch(group) + batch
+            for group, batch in enumerate(self.next_batches)
+            for rank in sorted(ranks)
+        ]
+
 
 def begin_after(earlier: EarlierData, source: Source, points: ResumePoints, own: BatchId) -> None:
-    """An endless stream that would give the earlier run's batches again goes on after them.
+    """Data that would give the earlier run's batches again goes on after them.
 
     Any other data begins anew. `own` is any batch of this rank's.
     """
@@ -31,11 +44,67 @@ def begin_after(earlier: EarlierData, source: Source, points: ResumePoints, own:
     # A run without distinct seeds was begun before streams could go on, and replays as it ran.
     if not Check.NEW_SAMPLES.is_on or not own.has_distinct_seeds:
         return
-    if not isinstance(source, StreamSource):
-        # Only a `DataLoader` that shuffles is known to have an order that the seed decides.
-        if own.run_seed == earlier.seed or earlier.facts.get("shuffle") != "True":
-            _warn("give the run another --seed and shuffle, or leave out the samples that are used")
-        return
+    readings = [it.reading for it in earlier.points if it.reading]
+    if isinstance(source, StreamSource):
+        _go_on_in_stream(earlier, source, points, own)
+    elif not readings or len({it.rank for it in readings}) != readings[0].ranks:
+        _warn("its checkpoint does not tell how it has read, so shuffle with another --seed")
+    elif isinstance(source, BatchLoader):
+        _go_on_in_dataset(earlier, source, points, own)
+    elif isinstance(source, BatchFunction):
+        _go_on_in_function(earlier, readings, source, points, own)
+
+
+def _go_on_in_dataset(
+    earlier: EarlierData, source: BatchLoader, points: ResumePoints, own: BatchId
+) -> None:
+    ours, theirs = source.facts, earlier.facts
+    if any(ours[name] != theirs.get(name) for name in ("len(dataset)", "shuffle")):
+        return _warn("leave out the samples that are used")
+    if own.run_seed != earlier.seed and ours["shuffle"] == "True":
+        return _warn(_KEEP_THE_SEED)
+    sizes = int(theirs["batch_size"]), int(ours["batch_size"])
+    epoch = int(ours["len(dataset)"]) if source.has_epochs else None
+    points.continuation = _after(earlier.next_in_shards(), own, sizes, epoch)
+
+
+def _go_on_in_function(
+    earlier: EarlierData,
+    readings: Sequence[Reading],
+    source: BatchFunction,
+    points: ResumePoints,
+    own: BatchId,
+) -> None:
+    # The hosts that share a batch may each take a part of it.
+    noted = {it.first_batch[1] for it in readings if it.first_batch and it.rank == 0}
+    first = next(it for it in readings if it.rank == 0)
+    if source.first_checksum(first) not in noted:
+        return _warn("keep the function's batch size, or leave out the samples that are used")
+    seeds = own.run_seed, earlier.seed
+    if seeds[0] != seeds[1] and len({source.first_checksum(first, it) for it in seeds}) > 1:
+        return _warn(_KEEP_THE_SEED)
+    points.continuation = _after(earlier.next_in_shards(), own, (1, 1), None)
+
+
+def _after(
+    next_batches: Sequence[int], own: BatchId, sizes: tuple[int, int], epoch: int | None
+) -> Continuation:
+    """`sizes` are those of their batches and of ours. With an `epoch`, we begin where one does."""
+    theirs, shards = len(next_batches), own.groups * own.ranks
+    if theirs == shards and sizes[0] == sizes[1] and epoch is None:
+        first_batches = list(next_batches[own.rank :: own.ranks])
+    else:
+        # The gaps that absent groups have left cannot be dealt out, and wait for the next epoch.
+        last = max((batch - 1) * theirs + shard for shard, batch in enumerate(next_batches))
+        samples, step = (last + 1) * sizes[0], shards * sizes[1]
+        unit = math.lcm(step, epoch or 1)
+        first_batches = [-(-samples // unit) * unit // step] * own.groups
+    return Continuation(first_batches, own.run_seed, own.has_distinct_seeds)
+
+
+def _go_on_in_stream(
+    earlier: EarlierData, source: StreamSource, points: ResumePoints, own: BatchId
+) -> None:
     # Unless the checkpoint tells how the stream was read, it may have been read as it is now.
     theirs = next((it.reading for it in earlier.points if it.reading), points.reading)
     assert theirs is not None and points.reading is not None
@@ -46,7 +115,7 @@ def begin_after(earlier: EarlierData, source: Source, points: ResumePoints, own:
         return _warn("leave out the samples that are used, or shuffle them in another order")
     if own.run_seed != earlier.seed and source.is_changed_by_seed(own, begun.run_seed):
         # The seed may change only an augmentation, or the order within a shuffle buffer.
-        return _warn("keep that run's --seed, and the stream goes on after its samples")
+        return _warn(_KEEP_THE_SEED)
     places = {it.reading.rank: it for it in earlier.points if it.reading}
     shards = len(earlier.next_batches) * theirs.ranks, own.groups * own.ranks
     if len(places) != theirs.ranks:

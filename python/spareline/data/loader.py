@@ -3,6 +3,7 @@
 import copy
 import math
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from functools import partial
 from typing import Any, TypeVar, cast
 
@@ -10,8 +11,8 @@ from torch.utils import data
 
 from spareline._native import take_sigterm_only_from_parent
 from spareline.data.batch import BatchId, seed_everything
-from spareline.data.fingerprint import describe_size, fingerprint
-from spareline.data.resume_points import ResumePoints
+from spareline.data.fingerprint import checksum, describe_size, fingerprint
+from spareline.data.resume_points import Reading, ResumePoints
 from spareline.data.source import Source
 from spareline.data.stream import Stream, is_streaming_loader
 from spareline.data.stream_source import StreamSource
@@ -58,21 +59,32 @@ def open_source(source: object, resume_points: ResumePoints, epochs: int | None 
         source.epochs = epochs or source.epochs
         return StreamSource(source, resume_points)
     if isinstance(source, data.DataLoader):
-        return BatchLoader(source)
+        return BatchLoader(source, resume_points, epochs)
     if callable(source):
         if epochs is not None:
             raise refusal(
                 "a batch function has no length, so Spareline cannot count its epochs",
                 "pass steps=epochs * samples // (batch_size * spareline.data_parallel_size())",
             )
-        return BatchFunction(source)
+        return BatchFunction(source, resume_points)
     raise refusal(f"Spareline cannot seek in a {type(source).__name__}", _USE_A_FUNCTION)
 
 
-class BatchFunction(Source):
+class _RandomAccess(Source):
+    def __init__(self, points: ResumePoints | None) -> None:
+        self._points = points or ResumePoints()
+
+    def place(self, batch_id: BatchId) -> BatchId:
+        return replace(batch_id, batch=self._points.first_batch(batch_id.group) + batch_id.batch)
+
+
+class BatchFunction(_RandomAccess):
     """The user's function from a `BatchId` to its batch."""
 
-    def __init__(self, function: Callable[[BatchId], Any]) -> None:
+    def __init__(
+        self, function: Callable[[BatchId], Any], points: ResumePoints | None = None
+    ) -> None:
+        super().__init__(points)
         self._function = function
 
     def __call__(self, batch_id: BatchId) -> Any:
@@ -89,14 +101,35 @@ class BatchFunction(Source):
                 "choose the samples by batch_id.indices(batch_size, len(dataset)), and draw random "
                 "numbers from the global generators or from batch_id.seed",
             )
+        self._probed, noted = batch_id, (batch_id.batch, checksum(batch))
+        self._points.reading = Reading(batch_id.rank, batch_id.ranks, None, first_batch=noted)
         # The function's batch size is not known, but a change of it shows in the batch.
         return batch, [("the size of the first batch", describe_size(first))]
 
+    def first_checksum(self, reading: Reading, seed: int = 0) -> str | None:
+        """That of the batch which a host that read so has probed, if this function has it."""
+        if reading.first_batch is None:
+            return None
+        first = replace(self._probed, batch=reading.first_batch[0], run_seed=seed)
+        try:
+            return checksum(self(replace(first, rank=reading.rank, ranks=reading.ranks)))
+        except OSError:
+            raise  # It may pass, and all hosts must come to the same answer.
+        except Exception:
+            return None
 
-class BatchLoader(Source):
+
+class BatchLoader(_RandomAccess):
     """A loader like the user's, whose workers prefetch the batches that a group will need next."""
 
-    def __init__(self, loader: data.DataLoader[Any]) -> None:
+    def __init__(
+        self,
+        loader: data.DataLoader[Any],
+        points: ResumePoints | None = None,
+        epochs: int | None = None,
+    ) -> None:
+        super().__init__(points)
+        self.has_epochs = epochs is not None
         self._batches = _Batches(loader)
         self._upcoming = _Upcoming()
         self._expected: BatchId | None = None
@@ -141,11 +174,16 @@ class BatchLoader(Source):
                 "draw from the global generators of torch, random or numpy.random, or seed yours "
                 "from them in each call: Spareline seeds them for each batch",
             )
-        return batch, [
-            ("len(dataset)", str(self._batches.samples)),
-            ("batch_size", str(self._batches.size)),
-            ("shuffle", str(self._batches.shuffle)),
-        ]
+        self._points.reading = Reading(batch_id.rank, batch_id.ranks, None)
+        return batch, list(self.facts.items())
+
+    @property
+    def facts(self) -> dict[str, str]:
+        return {
+            "len(dataset)": str(self._batches.samples),
+            "batch_size": str(self._batches.size),
+            "shuffle": str(self._batches.shuffle),
+        }
 
     def steps_in_epoch(self, size: int) -> int:
         """What `len(loader)` would be under DDP."""

@@ -92,7 +92,7 @@ def floats_for(gradient_bytes: int) -> int:
 
 
 class Reading(NamedTuple):
-    """How a host reads the stream."""
+    """How a host reads its data."""
 
     #: Its data-parallel rank in its group, and their number.
     rank: int
@@ -100,14 +100,16 @@ class Reading(NamedTuple):
     microbatches: int | None
     #: That of its run, once it has joined.
     has_distinct_seeds: bool = True
+    #: Of a batch function: the number of the batch that its warm-up has had, and its checksum.
+    first_batch: tuple[int, str] | None = None
 
 
 class Continuation(NamedTuple):
-    """How a run from the store goes on in the stream of an earlier run."""
+    """How a run from the store goes on in the data of an earlier run."""
 
     #: Where each group's batch 0 is in its shard.
     first_batches: list[int]
-    #: The stream is read with these, as it was, whatever the new run's own are.
+    #: A stream is read with these, as it was, whatever the new run's own are.
     run_seed: int
     has_distinct_seeds: bool
 
@@ -118,7 +120,7 @@ class ResumePoints:
     def __init__(self) -> None:
         #: The rank of this host. It keeps the names in a checkpoint apart.
         self.rank = 0
-        #: Checkpoints note it, for a new run that goes on in the stream. `None` without a stream.
+        #: Checkpoints note it, for a new run that goes on in the data.
         self.reading: Reading | None = None
         #: Only such a run has one. The digest covers it.
         self.continuation: Continuation | None = None

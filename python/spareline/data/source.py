@@ -73,6 +73,10 @@ class Source(ABC):
             return other, batch
         raise errors[0]
 
+    def place(self, batch_id: BatchId) -> BatchId:
+        """The batch as the script sees it. A run from the store may go on after an earlier one."""
+        return batch_id
+
     def steps_in_epoch(self, size: int) -> int | None:
         """With `size` data-parallel ranks. `None` if the source has no length."""
         return None

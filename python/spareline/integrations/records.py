@@ -12,10 +12,13 @@ The trainer's files change only by a replacement of that file, and only its owne
   place, or that take an old one away. If their owner dies in between, the next one makes them.
 - The records of each step that has evaluated or saved are kept. After a rewind, the latest that led
   to the present weights apply, and the files of the other steps are set aside.
+- They have the digest of their step's state. If `accept-loss` or `accept_divergence` gives that
+  step another, it and all later ones count as abandoned too.
 """
 
 import json
 import logging
+import math
 import os
 import shutil
 from collections.abc import Callable, Sequence
@@ -25,6 +28,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 from uuid import uuid4
 
+import fsspec
 import safetensors.torch
 import torch
 import torch.distributed as dist
@@ -34,6 +38,8 @@ from spareline import tree
 from spareline.errors import refusal
 from spareline.integrations.branch import Branch
 from spareline.run import Run
+
+_TAKE_OVERS_MAX = 4
 
 _log = logging.getLogger(__name__)
 
@@ -63,10 +69,11 @@ class _File(NamedTuple):
     log_step: int
 
     def place(self, branch: Branch) -> str:
-        if branch.has(self.step, self.log_step):
-            return self.path
+        return self.path if branch.has(self.step, self.log_step) else self.aside()
+
+    def aside(self, suffix: str = "") -> str:
         folder, name = os.path.split(self.path)
-        return os.path.join(folder, "_abandoned", f"step-{self.log_step}", name)
+        return os.path.join(folder, "_abandoned", f"step-{self.log_step}{suffix}", name)
 
 
 class _Moves(NamedTuple):
@@ -77,13 +84,15 @@ class _Moves(NamedTuple):
 
     def make(self) -> None:
         for source, target in self.pairs:
-            if self.scratch is not None:
+            if self.scratch is not None and "://" in source:
+                _move_objects(source, target)
+            elif self.scratch is not None:
                 _move(Path(source), Path(target))
             elif os.path.lexists(source) and not os.path.lexists(target):
                 Path(target).parent.mkdir(parents=True, exist_ok=True)
                 _move(Path(source), Path(target))
         if self.scratch is not None:
-            shutil.rmtree(self.scratch, ignore_errors=True)
+            _remove(self.scratch)
 
 
 class Records:
@@ -100,7 +109,7 @@ class Records:
         self._counters, self._keeper = counters, keeper
         #: The latest step that this process computed, by its number in the log and by its updates.
         self._latest = self._updates = 0
-        self._branch = Branch([])
+        self._branch, self._digest = Branch([]), None
         #: The steps up to this one have been logged, evaluated and saved by some process.
         self._recorded = 0
         self._files: list[_File] = []
@@ -127,15 +136,29 @@ class Records:
         self._has_claimed &= is_main_group and not self._is_superseded
         if is_stale or (is_main_group and not self._has_claimed and step >= self._recorded):
             self._read(warn=is_main_group and not self._has_claimed and step > 1)
+        if is_main_group:
+            self._compare_with_recorded_step()
         return step > self._recorded and (self._has_claimed or not is_main_group)
 
-    def take_over(self) -> None:
-        """Call it in the process that goes on after the loop. It may only now be the main one."""
+    def take_over(self, make_up: Callable[[], None], *, has_observed: bool) -> None:
+        """Call it in the process that goes on after the loop. It may only now be the main one.
+
+        `make_up` evaluates and saves the last step. A process that wakes in that step may take the
+        records away, since its claim is no older, and may not live to save. So we take them back.
+        """
         step = self._run.current_log_step
-        is_stale = step != self._latest or self._is_superseded or not self._has_claimed
-        self._note_step(step)
-        if is_stale:
-            self._read(warn=not self._has_claimed)
+        for _ in range(_TAKE_OVERS_MAX):
+            is_due = self._is_superseded or not has_observed
+            is_stale = step != self._latest or self._is_superseded or not self._has_claimed
+            self._note_step(step)
+            if is_stale:
+                self._read(warn=not self._has_claimed)
+            self._compare_with_recorded_step()
+            if is_due:
+                make_up()
+            if not self._is_superseded:
+                return
+        raise RuntimeError(f"another process keeps taking {self._path}, so the last save is lost")
 
     def has(self, path: str, *, of_this_step: bool = False) -> bool:
         """Whether the trainer has saved this on the way to the present weights."""
@@ -189,16 +212,30 @@ class Records:
 
     def _note_step(self, log_step: int) -> None:
         self._latest, self._updates = log_step, self._counters["step"]
-        self._branch = Branch.of(self._counters, log_step)
+        self._branch, self._digest = Branch.of(self._counters, log_step), self._run._trainer.digest
 
     def _drop(self, path: str) -> None:
         self._files = [it for it in self._files if it.place(self._branch) != path]
 
-    def _read(self, *, warn: bool) -> None:
-        self._is_superseded = False
-        self._has_claimed = bool(self._from_rank_0(self._try_to_claim))
+    def _compare_with_recorded_step(self) -> None:
+        def compare() -> bytes:
+            for kept in self._own_folder.glob(f"step-{self._latest}-*"):
+                if self._header(kept).get("digest") not in (None, json.dumps(self._digest)):
+                    return b"lost"
+            return b"stale" if self._step_in_file() < self._recorded else b""
+
+        if self._latest <= self._recorded and (found := self._from_rank_0(compare)):
+            self._read(warn=False, is_lost=found == b"lost")
+
+    def _read(self, *, warn: bool, is_lost: bool = False) -> None:
+        """`is_lost` says that the recorded steps from this one on had other weights."""
+        has_lost_a_save, self._is_superseded = self._is_superseded, False
+        self._has_claimed = bool(self._from_rank_0(lambda: self._try_to_claim(is_lost=is_lost)))
         content = self._from_rank_0(lambda: self._path.read_bytes() if self._path.exists() else b"")
         if not content:
+            if has_lost_a_save:
+                self._files = []
+                self._keeper.load_records(self._keeper.save_records() | deepcopy(self._initial))
             if warn:
                 _log.warning(
                     "%s is missing, so the best checkpoint and early stopping may start afresh: "
@@ -210,39 +247,51 @@ class Records:
         self._recorded = int(header["step"])
         self._files = [_File(*it) for it in json.loads(header.get("files", "[]"))]
         is_earlier = "updates" in header and self._recorded < self._latest
-        if is_earlier and not self._branch.has(int(header["updates"]), self._recorded):
-            self._rewind(values, Branch(json.loads(header["rewinds"])))
+        if is_lost or (is_earlier and not self._branch.has(int(header["updates"]), self._recorded)):
+            self._rewind(values, Branch(json.loads(header["rewinds"])), is_lost=is_lost)
         else:
             self._keeper.load_records(values)
 
-    def _rewind(self, values: dict[str, Any], old: Branch) -> None:
+    def _rewind(self, values: dict[str, Any], old: Branch, *, is_lost: bool) -> None:
         def find_files() -> bytes:
             left = [it for it in self._files if "://" in it.path or os.path.lexists(it.place(old))]
             return json.dumps(left).encode()
 
         def find_records() -> bytes:
-            kept = {_numbers(it): it for it in self._own_folder.glob("step-*")}
-            ours = [it for it in kept if self._branch.has(it[1], it[0])]
+            kept.update({_numbers(it): it for it in self._own_folder.glob("step-*")})
+            ours = [it for it in kept if it[0] < end and self._branch.has(it[1], it[0])]
             return kept[max(ours)].read_bytes() if ours else b""
 
-        self._files = [_File(*it) for it in json.loads(self._from_rank_0(find_files))]
+        kept: dict[tuple[int, ...], Path] = {}
+        end = self._latest if is_lost else math.inf
+        files = [_File(*it) for it in json.loads(self._from_rank_0(find_files))]
+        self._files = [it for it in files if it.log_step < end]
+        suffix = f"-lost-{uuid4().hex[:8]}"
+        lost = [(it.place(old), it.aside(suffix)) for it in files if it.log_step >= end]
         content = self._from_rank_0(find_records)
         earlier = self._decode(content)[1] if content else deepcopy(self._initial)
         self._keeper.load_records(values | earlier)
-        self._keeper.forget_after(self._branch.last_shared_step(old))
+        shared = [self._updates - 1] if is_lost else []
+        if old.rewinds != self._branch.rewinds:
+            shared.append(self._branch.last_shared_step(old))
+        self._keeper.forget_after(min(shared))
         pairs = [(it.place(old), it.place(self._branch), it.path) for it in self._files]
         leaving = [(a, b) for a, b, path in pairs if a == path != b]
         returning = [(a, b) for a, b, path in pairs if a != path == b]
-        self._commit(_Moves(leaving + returning))
+        if self._commit(_Moves(lost + leaving + returning)):
+            for numbers in (it for it in kept if it[0] >= end):
+                kept[numbers].unlink(missing_ok=True)
+        if is_lost:
+            self._recorded = self._latest - 1
 
-    def _try_to_claim(self) -> bytes:
+    def _try_to_claim(self, *, is_lost: bool) -> bytes:
         self._claim = None
-        if not self._run.is_main or self._step_in_file() > self._latest:
+        if not self._run.is_main or (self._step_in_file() > self._latest and not is_lost):
             return b""
         claim = self._own_folder / f"claim-{self._latest}-{uuid4().int}"
         claim.mkdir(parents=True)
         others = [it for it in self._own_folder.glob("claim-*") if it != claim]
-        if any(_numbers(it)[0] > self._latest for it in others):
+        if any(_numbers(it)[0] > self._latest for it in others) and not is_lost:
             shutil.rmtree(claim, ignore_errors=True)
             return b""
         for other in others:
@@ -264,14 +313,19 @@ class Records:
         """Empty if this process does not own the records."""
         if beside is None:
             return b"none" if self._owns() else b""
-        folder, prefix = Path(beside).parent, f"{self._own_folder.name}-scratch-"
-        left_over = list(folder.glob(f"{prefix}*"))
+        folder, prefix = os.path.dirname(beside), f"{self._own_folder.name}-scratch-"
+        left_over = [it for it in _names_in(folder) if it.startswith(prefix)]
         if not self._owns():
             return b""
         for each in left_over:
-            shutil.rmtree(each, ignore_errors=True)
-        (scratch := folder / f"{prefix}{uuid4().hex}").mkdir(parents=True, exist_ok=True)
-        return str(scratch).encode()
+            _remove(os.path.join(folder, each))
+        scratch = os.path.join(folder, f"{prefix}{uuid4().hex}")
+        if "://" in scratch:
+            storage, path = fsspec.url_to_fs(scratch)
+            storage.makedirs(path, exist_ok=True)
+        else:
+            os.makedirs(scratch, exist_ok=True)
+        return scratch.encode()
 
     def _commit(self, moves: _Moves, *, keep: bool = False) -> bool:
         """Returns whether this process still owns the records."""
@@ -285,14 +339,14 @@ class Records:
             self._replace(self._path, self._keeper.save_records(), header)
             if keep:
                 name = f"step-{self._latest}-{self._updates}"
-                self._replace(self._own_folder / name, self._rewindable(), {})
+                self._replace(self._own_folder / name, self._rewindable(), {"digest": self._digest})
         except FileNotFoundError:
             if self._claim.exists():
                 raise
             self._keeper.resign()
             # The next owner may be making these moves, if the records had been replaced.
             if moves.scratch is not None and moves.scratch not in self._header().get("moves", ""):
-                shutil.rmtree(moves.scratch, ignore_errors=True)
+                _remove(moves.scratch)
             return False
         moves.make()
         return True
@@ -330,12 +384,11 @@ class Records:
         """An upload to the Hugging Face Hub leaves out names that begin with an underscore."""
         return self._folder / f"_spareline-{self._run.id}"
 
-    def _header(self) -> dict[str, str]:
-        if not self._path.exists():
-            return {}
-        with self._path.open("rb") as file:
+    def _header(self, path: Path | None = None) -> dict[str, str]:
+        with suppress(FileNotFoundError), (path or self._path).open("rb") as file:
             header = json.loads(file.read(int.from_bytes(file.read(8), "little")))
-        return dict(header["__metadata__"])
+            return dict(header["__metadata__"])
+        return {}
 
     def _step_in_file(self) -> int:
         return int(self._header().get("step", 0))
@@ -383,6 +436,35 @@ def _move(source: Path, target: Path) -> None:
         elif source.is_file() and target.is_dir() and not target.is_symlink():
             target.rename(source.with_name("replaced"))
         source.replace(target)
+
+
+def _move_objects(source: str, target: str) -> None:
+    """An object store copies by itself, so a process that pauses holds no write back."""
+    storage, old = fsspec.url_to_fs(source)
+    storage.invalidate_cache()
+    for each in storage.find(old):
+        new = fsspec.url_to_fs(target)[1] + each.removeprefix(old)
+        with suppress(FileNotFoundError):  # Another process has made this move.
+            storage.makedirs(os.path.dirname(new), exist_ok=True)
+            storage.mv(each, new)
+
+
+def _names_in(folder: str) -> list[str]:
+    with suppress(FileNotFoundError):
+        if "://" not in folder:
+            return os.listdir(folder)
+        storage, path = fsspec.url_to_fs(folder)
+        storage.invalidate_cache()
+        return [os.path.basename(it.rstrip("/")) for it in storage.ls(path, detail=False)]
+    return []
+
+
+def _remove(folder: str) -> None:
+    if "://" not in folder:
+        return shutil.rmtree(folder, ignore_errors=True)
+    storage, path = fsspec.url_to_fs(folder)
+    with suppress(OSError):
+        storage.rm(path, recursive=True)
 
 
 def _numbers(path: Path) -> tuple[int, ...]:

@@ -18,7 +18,7 @@ from spareline.state.containers import Containers, OwnAttributes, objects_in
 from spareline.state.model import modules
 from spareline.state.optimizers import tensors_in
 from spareline.state.shard import Content, Shard
-from spareline.tensors import is_sharded
+from spareline.tensors import have_same_bytes, is_sharded
 
 # Every host sends its settings to the leader, and the log keeps each version of them.
 _SETTINGS_CHARACTERS_MAX = 64_000
@@ -139,12 +139,12 @@ class Extras:
         before = self.read()
         change()
         after = self.read().items()
-        self.lent = {k: it for k, it in after if repr(it.values) != repr(before[k].values)}
+        self.lent = {k: it for k, it in after if has_changed(it, before[k])}
         yield
         lent, self.lent = self.lent, {}
         for name, now in self.read().items():
-            if name in lent and repr(now.values) == repr(lent[name].values):
-                self._set(name, before[name].values[entry_path(name)], now)
+            if name in lent and not has_changed(now, lent[name]):
+                self._set(name, before[name].values[entry_path(name)], before[name])
 
     def reset(self, initial: Mapping[str, Any], names: Collection[str] | None = None) -> None:
         """Gives entries these initial values. Their tensors stay as they are."""
@@ -173,6 +173,16 @@ class Extras:
         holder.load(kinds.restore(decoded, source.notes.get(path + kinds.NOTE, {})))
 
 
+def has_changed(now: Content, noted: Content) -> bool:
+    """The digest reads the noted tensors, which the script may have replaced by others."""
+    # Compared as text, because a NaN does not equal itself.
+    if repr(now.values) != repr(noted.values):
+        return True
+    pairs = ((tensor, noted.tensors[name]) for name, tensor in now.tensors.items())
+    replaced = [pair for pair in pairs if pair[0].data_ptr() != pair[1].data_ptr()]
+    return not all(have_same_bytes(*pair) for pair in replaced)
+
+
 def merge(saved: Any, theirs: Any, ours: Any) -> Any:
     """`saved`, with our value for each number or string that began differently in the two runs."""
     if all(isinstance(each, dict) and "dict" in each for each in (saved, theirs, ours)):
@@ -186,8 +196,8 @@ def merge(saved: Any, theirs: Any, ours: Any) -> Any:
     nodes = saved, theirs, ours
     if all(isinstance(each, list) and len(each) == len(saved) for each in nodes):
         return [merge(*items) for items in zip(*nodes, strict=True)]
-    has_changed = repr(tree.untyped(ours)) != repr(tree.untyped(theirs))
-    return ours if has_changed and _has_no_tensor(ours) else saved
+    is_new = repr(tree.untyped(ours)) != repr(tree.untyped(theirs))
+    return ours if is_new and _has_no_tensor(ours) else saved
 
 
 def _has_no_tensor(node: Any) -> bool:

@@ -29,6 +29,8 @@ struct Document {
     step_log: Vec<Span>,
     #[serde(default)]
     skipped_batches: Vec<u64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    undealt_batches: Vec<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,6 +87,7 @@ pub fn encode(manifest: &Manifest) -> Vec<u8> {
         shards: manifest.shards.iter().map(entry).collect(),
         step_log: spans.collect(),
         skipped_batches: manifest.skipped_batches.clone(),
+        undealt_batches: manifest.undealt_batches.clone(),
     };
     with_checksum(&serde_json::to_vec(&document).expect("a manifest has only strings as keys"))
 }
@@ -142,6 +145,7 @@ pub fn decode(bytes: &[u8]) -> Result<Manifest, String> {
         shards,
         step_log: spans.map(|span| (span.first_step, span.groups.into_iter().collect())).collect(),
         skipped_batches: document.skipped_batches,
+        undealt_batches: document.undealt_batches,
     })
 }
 
@@ -195,6 +199,7 @@ mod tests {
             shards: vec![shard(0, 0), shard(0, 1), shard(1, 0), shard(1, 1)],
             step_log: vec![(Step(1), [GroupId(0), GroupId(2)].into_iter().collect())],
             skipped_batches: vec![0, 0, 2],
+            undealt_batches: Vec::new(),
         }
     }
 
@@ -205,6 +210,8 @@ mod tests {
         assert_eq!(manifest.next_batches(), [9, 6, 5]);
         manifest.skipped_batches.clear();
         assert_eq!(manifest.next_batches(), [9, 6, 3]);
+        manifest.undealt_batches = vec![10, 10];
+        assert_eq!(decode(&encode(&manifest)).unwrap().next_batches(), [10, 10]);
     }
 
     #[test]

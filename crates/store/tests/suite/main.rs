@@ -39,6 +39,7 @@ fn manifest(shard: Shard) -> Manifest {
         shards: vec![shard],
         step_log: Vec::new(),
         skipped_batches: Vec::new(),
+        undealt_batches: Vec::new(),
     }
 }
 

@@ -134,9 +134,8 @@ class Loop:
         self.is_running = False
         if not self.run.is_main_group:
             raise RunExit(ExitReason.NOT_MAIN_GROUP)
-        self.records.take_over()
-        if self._observed != self._totals["step"]:
-            self._make_up_for_last_step()
+        has_observed = self._observed == self._totals["step"]
+        self.records.take_over(self._make_up_for_last_step, has_observed=has_observed)
         self._seek(self._totals["step"])
         if self._totals["step"] % self._steps_per_epoch:
             self._call_at_commit("on_epoch_end")

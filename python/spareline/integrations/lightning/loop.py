@@ -185,9 +185,9 @@ class Loop:
             step = self._progress["step"]
             if not self.run.is_main_group:
                 raise RunExit(ExitReason.NOT_MAIN_GROUP)
-            self.records.take_over()
-            if self._observed != step:
-                self._make_up_for_last_step(step)
+            self.records.take_over(
+                lambda: self._make_up_for_last_step(step), has_observed=self._observed == step
+            )
             if not self._position.ends_epoch(step):
                 self._position.after_update(step)
                 self._call_at_commit("on_train_epoch_end")

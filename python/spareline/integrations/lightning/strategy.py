@@ -119,15 +119,15 @@ class _Strategy(Strategy):
 
     def save_checkpoint(self, checkpoint: Any, filepath: Any, storage_options: Any = None) -> None:
         write = partial(super().save_checkpoint, checkpoint, storage_options=storage_options)
-        with self._changing_files(filepath, partial(write, filepath)) as (loop, is_local):
+        with self._changing_files(partial(write, filepath)) as (loop, can_rename):
             if loop is not None:
-                loop.records.save(str(filepath), write, in_place=not is_local)
+                loop.records.save(str(filepath), write, in_place=not can_rename)
 
     def remove_checkpoint(self, filepath: Any) -> None:
         remove = partial(super().remove_checkpoint, filepath)
-        with self._changing_files(filepath, remove) as (loop, is_local):
+        with self._changing_files(remove) as (loop, can_rename):
             if loop is not None:
-                loop.records.remove(str(filepath), None if is_local else remove)
+                loop.records.remove(str(filepath), None if can_rename else remove)
 
     def _fit(self, trainer: Any) -> None:
         fit = trainer.fit_loop
@@ -146,7 +146,7 @@ class _Strategy(Strategy):
 
     @contextmanager
     def _changing_files(
-        self, path: Any, outside_fit: Callable[[], None]
+        self, outside_fit: Callable[[], None]
     ) -> Iterator[tuple[Loop | None, bool]]:
         """Yields the loop if its records must make the change, and whether they can rename."""
         loop = self._running_loop()
@@ -159,7 +159,7 @@ class _Strategy(Strategy):
         io = self.checkpoint_io
         io = io.checkpoint_io if isinstance(io, AsyncCheckpointIO) and io.checkpoint_io else io
         with loop.run.evaluating(), replaced(self, "_checkpoint_io", io):
-            yield loop, type(io) is TorchCheckpointIO and "://" not in str(path)
+            yield loop, type(io) is TorchCheckpointIO
 
     def _running_loop(self) -> Loop | None:
         return self._loop if self._loop is not None and self._loop.is_running else None

@@ -55,6 +55,8 @@ pub struct ClusterView<'a> {
     pub step_log: &'a dyn Fn(Step) -> Vec<(Step, GroupSet)>,
     /// How many batches of a group were skipped up to a step.
     pub skips: &'a dyn Fn(Step, GroupId) -> u64,
+    /// A manifest's `undealt_batches`, from its step and the batch that each group had reached.
+    pub undealt: &'a dyn Fn(Step, Vec<u64>) -> Vec<u64>,
 }
 
 /// One host as the checkpoint manager sees it.

@@ -211,7 +211,7 @@ impl CheckpointManager {
 }
 
 pub(super) fn manifest(cluster: &ClusterView, checkpoint: &Checkpoint) -> Manifest {
-    Manifest {
+    let manifest = Manifest {
         run: cluster.run,
         run_name: cluster.spec.name.clone(),
         origin: cluster.spec.origin.clone(),
@@ -227,5 +227,8 @@ pub(super) fn manifest(cluster: &ClusterView, checkpoint: &Checkpoint) -> Manife
         skipped_batches: (0..cluster.groups_max)
             .map(|group| (cluster.skips)(checkpoint.step, GroupId(group)))
             .collect(),
-    }
+        undealt_batches: Vec::new(),
+    };
+    let undealt_batches = (cluster.undealt)(checkpoint.step, manifest.next_batches());
+    Manifest { undealt_batches, ..manifest }
 }

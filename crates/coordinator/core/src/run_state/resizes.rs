@@ -45,6 +45,27 @@ impl Resizes {
         let position = resizes.iter().rev().fold(nth, |nth, resize| resize.nth_unused(nth));
         Some(DealtBatch { position, groups: *groups })
     }
+
+    /// For each of the first groups, a batch from which on none was dealt up to `step`, at which
+    /// the groups had `reached` these batch numbers. Empty without a resize.
+    pub fn undealt(&self, step: Step, reached: &[u64]) -> Vec<u64> {
+        let Some(first) = self.0.first() else { return Vec::new() };
+        let resizes = &self.0[..self.0.partition_point(|resize| resize.after < step)];
+        let mut ends = resizes.iter().map(|it| &it.first_batches[..]).chain([reached]);
+        let mut undealt = ends.next().expect("`reached` is there")[..first.used.len()].to_vec();
+        for ((index, resize), end) in resizes.iter().enumerate().zip(ends) {
+            let groups = u64::from(resize.groups);
+            let used = (0..groups).zip(end.iter().zip(&resize.first_batches));
+            let last = used
+                .filter_map(|(it, (end, start))| Some(end.checked_sub(start + 1)? * groups + it));
+            if let Some(nth) = last.max() {
+                let position = resizes[..=index].iter().rev().fold(nth, |n, it| it.nth_unused(n));
+                let turn = position / undealt.len() as u64 + 1;
+                undealt.iter_mut().for_each(|it| *it = turn.max(*it));
+            }
+        }
+        undealt
+    }
 }
 
 impl Resize {
@@ -75,6 +96,18 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn no_batch_is_undealt_that_a_group_of_another_size_has_used() {
+        let mut resizes = Resizes::default();
+        assert_eq!(resizes.undealt(Step(9), &[9, 9, 9, 7]), []);
+        resizes.push(Step(9), (4, 2), vec![9, 9, 9, 7]);
+        assert_eq!(resizes.undealt(Step(8), &[8, 8, 8, 7]), [8, 8, 8, 7]);
+        // The 22 batches are the two that group 3 had left, and five whole turns.
+        assert_eq!(resizes.undealt(Step(20), &[20, 20, 9, 7]), [14; 4]);
+        resizes.push(Step(20), (2, 5), vec![20, 20, 9, 7, 0]);
+        assert_eq!(resizes.undealt(Step(21), &[21, 21, 10, 8, 1]), [16; 4]);
+    }
 
     proptest! {
         /// Each stage has a number of groups, and how many batches each of them uses.

@@ -140,6 +140,7 @@ impl Rig {
             digests: &|step| (step < position || paused).then_some(&logged[..]),
             step_log: &|_| Vec::new(),
             skips: &|_, _| 0,
+            undealt: &|_, _| Vec::new(),
         };
         question(&mut self.checkpoint_manager, self.now, &cluster)
     }
