@@ -4,19 +4,24 @@
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
+
 import ctypes
+import re
 import subprocess
 from pathlib import Path
+
 
 import pytest
 import torch
 from torch.utils.data import DataLoader
+
 
 from cluster import PATIENCE_S, Cluster
 from spareline import BatchId, SparelineError
 from spareline.data.loader import BatchFunction
 from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
+
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
@@ -65,17 +70,6 @@ def test_a_forked_worker_does_not_hang_where_proc_has_no_syscall(monkeypatch, tm
     try:
         assert next(batches).tolist() == [0, 1, 2, 3]
     except RuntimeError as error:
-        raise BugShows from error
-
-
-@open_bug("known-45")
-def test_the_drain_of_a_rank_whose_set_up_cannot_be_repeated_ends(cluster: Cluster):
-    options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 1"
-    cluster.launch(options, SCRIPT, cluster.out, "secret", "100000")
-    cluster.train(groups=2)
-    try:
-        cluster.command("drain", "--wait", cluster.holder(1, 0), check=False)
-    except subprocess.TimeoutExpired as error:
         raise BugShows from error
 
 
