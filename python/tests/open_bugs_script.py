@@ -3,6 +3,7 @@
 import os
 import sys
 import time
+from array import array
 from pathlib import Path
 
 import torch
@@ -47,12 +48,14 @@ if trouble == "flip":
     Lane.all_to_all = flipping(Lane.all_to_all, 1, 27)
 if trouble == "flip-low":
     Lane.all_reduce = flipping(Lane.all_reduce, 0, 6)
+# From step 5 on, the factors are 1, 2, 3 and so on.
+factors = array("d", range(1, 99))
 run = spareline.Run(model, torch.optim.SGD([model.weight], lr=1.0))
 
 
 def step(inputs: torch.Tensor) -> None:
     is_due = (run.current_step, run.group) == (8, 0) and (not is_sharded or dist.get_rank() == 1)
-    if is_due and trouble in ("file", "local-rank", "evaluation") and not killed.exists():
+    if is_due and trouble in ("file", "late", "local-rank", "evaluation") and not killed.exists():
         killed.touch()
         os.kill(os.getpid(), 9)
     mark = out / f"killed-{run.group}"
@@ -61,6 +64,8 @@ def step(inputs: torch.Tensor) -> None:
         os.kill(os.getpid(), 9)
     if trouble.startswith("file") and note.exists():
         inputs = inputs / 2
+    if trouble == "late" and run.current_step > 4:
+        inputs = inputs * factors.pop(0)
     if trouble == "local-rank":
         # The two ranks' mean is 1.
         inputs = inputs * (0.5 + int(os.environ["_".join(["LOCAL", "RANK"])]) % 2)

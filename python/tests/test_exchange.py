@@ -365,6 +365,19 @@ def test_rounding_is_never_taken_for_damage(lane_of, is_ordered, caplog):
     assert "damaged" not in caplog.text
 
 
+@pytest.mark.parametrize("wire_dtype", [torch.float32, torch.bfloat16])
+def test_no_extreme_value_is_taken_for_damage(lane_of, wire_dtype, caplog):
+    def body(host: Host, value: float) -> None:
+        host.backward()
+        for parameter in host.model.parameters():
+            parameter.grad = torch.randn_like(parameter).clamp(-1, 1) * value
+
+    lane = lane_of(3, wire_dtype=wire_dtype)
+    for lane.step, value in enumerate([torch.nan, torch.inf, 3.4e38, 3e33, 4.5e-41, 0], 1):
+        lane.exchange(lane.announce([1, 0, 1, 1, 0]), partial(body, value=value))
+    assert "damaged" not in caplog.text
+
+
 def test_a_path_that_damages_every_block_is_reported_by_its_ends(lane_of, monkeypatch):
     monkeypatch.setattr(layout, "_BUCKET_FLOATS_MIN", 1 << 20)
     monkeypatch.setattr(timeouts, "VERDICT_S", 0)

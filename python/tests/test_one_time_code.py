@@ -84,6 +84,24 @@ CORRECT = {
         "if is_due: model.train(); model.bias.requires_grad_(True); done = True\n"
         "loss.backward(); run.step()",
     ),
+    "a switch between two micro-batches": (
+        "model.forward = lambda x: Net.forward(model, x) * (1 + model.training)",
+        "model(batch).square().mean().backward()\n"
+        "if now() >= 11 and not done: model.eval(); done = True\n"
+        "model(batch + 1).square().mean().backward(); run.step()",
+    ),
+    "a switch before the backward pass of the second micro-batch": (
+        "",
+        "model(batch).square().mean().backward()\nloss = model(batch + 1).square().mean()\n"
+        "if now() >= 11 and not done: model.bias.requires_grad_(False); done = True\n"
+        "loss.backward(); run.step()",
+    ),
+    "a switch for one backward pass": (
+        "",
+        "is_due = now() >= 11 and not done\nloss = model(batch).square().mean()\n"
+        "if is_due: model.bias.requires_grad_(False)\nloss.backward()\n"
+        "if is_due: model.bias.requires_grad_(True); done = True\nrun.step()",
+    ),
     "a flag": ("", "if now() >= 10 and not done: hook(); done = True\nPASS"),
     "a handle": ("kept = None", "kept = kept or (hook() if now() >= 10 else None)\nPASS"),
     "a flag outside its branch": (

@@ -4,24 +4,18 @@
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
-
 import ctypes
-import re
-import subprocess
 from pathlib import Path
-
 
 import pytest
 import torch
 from torch.utils.data import DataLoader
-
 
 from cluster import PATIENCE_S, Cluster
 from spareline import BatchId, SparelineError
 from spareline.data.loader import BatchFunction
 from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
-
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
@@ -101,6 +95,13 @@ def test_hosts_that_all_lack_state_in_a_file_train_nothing_else(cluster: Cluster
     options = "--groups 2 --min-groups 2 --spares 0 --stored-sums sync"
     cluster.launch(options, SCRIPT, cluster.out, "file-everywhere", "12")
     ends_with_or_refuses(cluster, -4 - 8 / 2)
+
+
+@open_bug("samples-b1")
+def test_hidden_state_that_each_pass_advances_is_not_taken_for_noise(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --spares 1 --coordinators 1"
+    cluster.launch(options, SCRIPT, cluster.out, "late", "12")
+    ends_with_or_refuses(cluster, -4 - sum(range(9)))
 
 
 @open_bug("newhosts-b2")

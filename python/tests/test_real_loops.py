@@ -374,6 +374,23 @@ SOUND = {
         """,
         "FORWARD\nBACKWARD",
     ),
+    "cached functions of constants, of a shape and of an argument": (
+        "import functools\n@functools.cache\ndef ramp(): return torch.arange(x.shape[1]) / 4\n"
+        "@functools.cache\ndef late(): return held_out[0].mean()\n"
+        "@functools.cache\ndef root(n): return math.sqrt(n)",
+        "x = x * ramp() + root(int(index[0])) / 99 + (late() if run.current_step > 9 else 0)\n"
+        "FORWARD\nBACKWARD",
+    ),
+    "a file that is read by offset": (
+        "table = open(__file__, 'rb')",
+        "table.seek(run.current_step)\nx = x * table.read(1)[0] / 99\nFORWARD\nBACKWARD",
+    ),
+    "a pool of buffers, and a queue and a buffer for logs": (
+        "import queue\npool, lines, text = queue.Queue(), queue.Queue(), io.StringIO()\n"
+        "pool.put(0.5)\nwith open(__file__) as file: file.read()",
+        "share = pool.get(); x = x * share; pool.put(share)\nFORWARD\nlines.put(loss.item())\n"
+        "text.write('.')\nwith open(__file__) as file: print(file.read(1))\nBACKWARD",
+    ),
     "iterators that only logs read": (
         "prompts, spinner = itertools.cycle(held_out[0]), itertools.cycle('/-')\n"
         "file = open('/dev/null', 'w')",
@@ -668,6 +685,30 @@ UNSOUND = {
         "stats.see(x, y)\nx = x - stats.level\nFORWARD\nBACKWARD",
         "level",
     ),
+    "a cached function of the first batch": (
+        "import functools\n@functools.cache\ndef level(): return x.mean()",
+        "x = x - level()\nFORWARD\nBACKWARD",
+        "level",
+    ),
+    "a cached method of the first batch": (
+        "import functools\nclass Stats:\n  def see(self, x): self.x = x\n"
+        "  @functools.lru_cache(1)\n  def level(self): return self.x.mean()\nstats = Stats()",
+        "stats.see(x)\nx = x - stats.level()\nFORWARD\nBACKWARD",
+        "level",
+    ),
+    **{
+        f"a helper that begins late to read {what}": (
+            f"import queue\n{setup}\ndef factor(): return {read} if run.current_step > 4 else 1",
+            "x = x * factor()\nFORWARD\nBACKWARD",
+            "kept",
+        )
+        for what, setup, read in [
+            ("a file", "kept = open(__file__, 'rb')", "kept.read(1)[0]"),
+            ("lines", "kept = open(__file__)", "len(next(kept))"),
+            ("bytes", "kept = io.BytesIO(bytes(range(99)))", "kept.read(1)[0]"),
+            ("a queue", "kept = queue.Queue()\nfor n in range(99): kept.put(n)", "kept.get()"),
+        ]
+    },
     "noise that the first pass draws": (
         "cache = []\ndef noisy(x):\n  if not cache: cache.append(torch.randn_like(x))\n"
         "  return x + cache[0]",

@@ -379,6 +379,17 @@ def test_an_edit_of_a_borrowed_batch_shows_wherever_it_would_in_the_owners():
     assert repr(copy) == repr(batch)
 
 
+def test_a_borrowed_batch_of_a_fast_tokenizer_still_knows_its_words():
+    from tokenizers import Tokenizer, models, pre_tokenizers
+    from transformers import PreTrainedTokenizerFast
+
+    words = Tokenizer(models.WordLevel({"a": 0, "b": 1}, "a"))
+    words.pre_tokenizer = pre_tokenizers.Whitespace()
+    batch = PreTrainedTokenizerFast(tokenizer_object=words)(["a b b"], return_tensors="pt")
+    copy = unpack(pack(batch), like=batch)
+    assert copy.word_ids(0) == [0, 1, 2] and copy["input_ids"].equal(batch["input_ids"])
+
+
 def test_a_borrowed_batch_brings_no_other_class_and_loses_no_state():
     with pytest.raises(KeyError):
         unpack(pack(Tokens()), like={"image": torch.ones(1)})

@@ -251,10 +251,9 @@ def test_a_process_that_wakes_in_the_last_step_does_not_cost_its_save(
 
     woken = []
     if is_new:
-        with trainer_faults.stopping_after(monkeypatch, stub, 4):
-            with monkeypatch.context() as patch:
-                patch.setattr(Records, "catch_up", lambda *_: False)
-                train(4, aim=4)
+        with trainer_faults.stopping_after(monkeypatch, stub, 4), monkeypatch.context() as patch:
+            patch.setattr(Records, "catch_up", lambda *_: False)
+            train(4, aim=4)
     assert train(4, aim=4, while_saving=claim_and_die) == (4, 0, 4, [4])
     assert woken
 

@@ -17,8 +17,8 @@ from torch import Tensor
 _LENGTH_BYTES = 8
 _PLAIN = (type(None), bool, int, float, str)
 _BASES: tuple[Any, ...] = (OrderedDict, dict, list, tuple, object)
-# A fast tokenizer of Hugging Face's leaves its native objects here, beside the tensors.
-_LEFT_OUT = "_encodings"
+# A fast tokenizer of Hugging Face's leaves these beside the tensors. Their state is JSON.
+_ENCODING = "tokenizers.Encoding"
 
 
 def pack(batch: object) -> bytes:
@@ -52,6 +52,8 @@ def unpack(data: bytes, like: object) -> Any:
             case ["tensor", storage, dtype, offset, shape, strides]:
                 value = built[storage].new_empty(0, dtype=vars(torch)[dtype])
                 value.set_(built[storage].untyped_storage(), offset, shape, strides)
+            case ["encoding", blob]:
+                (value := own.classes[_ENCODING]()).__setstate__(blobs[blob])
             case ["enum", name, member]:
                 value = own.classes[name](get(member))
             case ["object", name, items, attributes]:
@@ -105,6 +107,8 @@ class _Packer:
             place = value.storage_offset(), list(value.shape), value.stride()
             return ["tensor", self._storage(value), dtype, *place]
         self.classes[name := f"{kind.__module__}.{kind.__qualname__}"] = kind
+        if name == _ENCODING:
+            return ["encoding", self._blob(value.__getstate__())]
         if isinstance(value, Enum):
             return ["enum", name, self.add(value.value)]
         reduce = kind.__reduce_ex__ is object.__reduce_ex__ and kind.__reduce__
@@ -118,7 +122,7 @@ class _Packer:
         state: Any = object.__getstate__(value)
         in_dict, in_slots = state if isinstance(state, tuple) else (state, None)
         attributes = {**(in_dict or {}), **(in_slots or {})}
-        packed = {key: self.add(None if key == _LEFT_OUT else it) for key, it in attributes.items()}
+        packed = {key: self.add(it) for key, it in attributes.items()}
         return ["object", name, list(map(self.add, items)), packed]
 
     def _storage(self, tensor: Tensor) -> int:

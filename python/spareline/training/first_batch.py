@@ -48,6 +48,14 @@ class FirstPass:
         for each in search.variables:
             with unless_unreadable:
                 self._before.setdefault(_place(each), []).append(each.read())
+        self._cached = {code: results() for code, results in search.caches.items()}
+
+    def cached_from_its_batch(self, scopes: Scopes, reached: Sequence[Scope]) -> list[str]:
+        """The functions whose `functools.cache` the pass has filled with a batch's values."""
+        caches = self._search.caches
+        filled = {code for code, before in self._cached.items() if caches[code]() > before}
+        returning = _Values(scopes, reached).returning if filled else ()
+        return sorted(it.code.co_name for it in returning if it.code in filled)
 
     def kept_from_its_batch(
         self, scopes: Scopes, reached: Sequence[Scope], watched: Iterable[Variable]
@@ -77,7 +85,7 @@ class _Values:
         self.symbols: set[str] = set()
         #: The variables that may hold them or a size, since a library may call their function.
         self._inputs: set[str] = set()
-        self._returning: set[Scope] = set()
+        self.returning: set[Scope] = set()
         self._inputs.update(*(it for scope in reached for it in _parameters(scope)))
         self.symbols.update(*_batch_of(scopes.loop) if scopes.loop else ())
         for scope in (it for it in reached if it.code.co_name == "forward"):
@@ -86,7 +94,7 @@ class _Values:
                 *(scope.symbols(ast.Name(it)) for it in first if not _A_SIZE.fullmatch(it))
             )
         size = None
-        while size != (size := (len(self.symbols), len(self._inputs), len(self._returning))):
+        while size != (size := (len(self.symbols), len(self._inputs), len(self.returning))):
             for scope in reached:
                 self._follow(scope)
 
@@ -99,7 +107,7 @@ class _Values:
         for node in filter(scope.is_in_pass, scope.nodes()):
             match node:
                 case ast.Return(ast.expr() as value) if self._has_values(value, scope):
-                    self._returning.add(scope)
+                    self.returning.add(scope)
                     # A cached property stores its result.
                     self.symbols.update(it + scope.code.co_name for it in scope.families)
                 case ast.Call(function, arguments, keywords):
@@ -116,7 +124,7 @@ class _Values:
             is_measured = _OF_THE_VALUES.fullmatch(getattr(function, "attr", ""))
             if _is_draw(part) or (is_measured and self._has(part, scope, self._inputs)):
                 return True
-            if self._returning.intersection(self._scopes.named_by(function, scope)):
+            if self.returning.intersection(self._scopes.named_by(function, scope)):
                 return True
         return self._has(node, scope, self.symbols)
 

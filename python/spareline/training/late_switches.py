@@ -2,8 +2,8 @@
 
 A pass may switch `training` or `requires_grad` for good once it has its gradient. If a flag or a
 trainer decides about that, the repeated pass does not make the switch again, so it is made here.
-If a flag decides about a switch between two calls of the model, or before the backward pass, each
-call gets the modes that it had in the first pass.
+If a flag decides about a switch between two calls of the model, or before a backward pass, each
+call gets the modes that it had in the first pass, and is followed by those that came next.
 """
 
 from collections.abc import Iterator
@@ -25,23 +25,25 @@ class LateSwitches:
         self._late: dict[int, bool] | None = None
         #: The modes at each of that pass's calls of a module, if those are followed.
         self._at_calls: list[list[bool]] = []
-        #: Those that a repeated pass has yet to get, and how many modules are running.
-        self._to_come: list[list[bool]] = []
-        self._depth = 0
+        #: Those at the first gradient after a call, by the number of calls so far, and at the end.
+        self._after_calls: dict[int, list[bool]] = {}
+        self._at_end: list[bool] = []
+        #: How many calls this pass has made, and how many modules are running.
+        self._calls = self._depth = 0
 
     def begin(self, step: int, *, will_switch_again: bool) -> None:
         """If the source shows that the pass makes all its switches again, all are undone."""
-        self._to_come, self._depth = [], 0
+        self._calls = self._depth = 0
+        if step != self._step or will_switch_again:
+            self._at_calls, self._after_calls, self._at_end = [], {}, []
         if step != self._step:
-            self._step, self._late, self._at_calls = step, None, []
+            self._step, self._late = step, None
             self._at_start, self._at_backward = self._attributes.modes(), []
         elif will_switch_again:
             self._attributes.set_modes(self._at_start)
             self._late = {}
         else:
             self._set({index: not is_on for index, is_on in (self._late or {}).items()})
-            if self._at_calls and self._at_backward:
-                self._to_come = [*self._at_calls, self._at_backward]
 
     @contextmanager
     def following_calls(self) -> Iterator[None]:
@@ -56,22 +58,30 @@ class LateSwitches:
         if torch.compiler.is_compiling():
             return
         self._depth += 1
-        if self._depth == 1 and not self._at_backward:
-            self._at_calls.append(self._attributes.modes())
-        elif self._depth == 1 and len(self._to_come) > 1:
-            self._attributes.set_modes(self._to_come.pop(0))
+        if self._depth == 1:
+            if self._calls < len(self._at_calls):
+                self._attributes.set_modes(self._at_calls[self._calls])
+            else:
+                self._at_calls.append(self._attributes.modes())
+            self._calls += 1
 
     def _leave(self, *_: object) -> None:
         if torch.compiler.is_compiling():
             return
         self._depth -= 1
-        if self._depth == 0 and len(self._to_come) == 1:
-            self._attributes.set_modes(self._to_come.pop())
+        if self._depth == 0 and self._calls in self._after_calls:
+            self._attributes.set_modes(self._after_calls[self._calls])
 
     def note_backward(self) -> None:
         self._at_backward = self._at_backward or self._attributes.modes()
+        if self._calls and self._calls not in self._after_calls:
+            self._after_calls[self._calls] = self._attributes.modes()
 
     def end(self) -> None:
+        if self._at_end:
+            self._attributes.set_modes(self._at_end)
+        elif self._calls:
+            self._at_end = self._attributes.modes()
         if self._late is not None:
             self._set(self._late)
         elif (now := self._attributes.modes()) == self._at_backward:
