@@ -2,8 +2,8 @@
 
 import copy
 import itertools
-import queue
 import re
+from array import array
 from pathlib import Path
 from signal import SIGKILL
 
@@ -129,12 +129,10 @@ class QueueOfItsOwn(Stepped):
     values = range(1, 99)
 
     def set_up(self):
-        self.factors = queue.SimpleQueue()
-        for each in self.values:
-            self.factors.put(each)
+        self.factors = array("d", self.values)
 
     def loss(self, batch):
-        return super().loss(batch) * self.factors.get_nowait()
+        return super().loss(batch) * self.factors.pop(0)
 
 
 @refused(DIFFERS)

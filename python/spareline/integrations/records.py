@@ -109,7 +109,8 @@ class Records:
         self._counters, self._keeper = counters, keeper
         #: The latest step that this process computed, by its number in the log and by its updates.
         self._latest = self._updates = 0
-        self._branch, self._digest = Branch([]), None
+        self._branch = Branch([])
+        self._digest: int | None = None
         #: The steps up to this one have been logged, evaluated and saved by some process.
         self._recorded = 0
         self._files: list[_File] = []
