@@ -14,5 +14,7 @@ The sum of each averaged slice is compared with those of its parts, up to the mo
 **Cost.** Each gradient is read several times more, and a GPU converts one slice at a time to 64 bits. The time has not been measured.
 
 **Attack.** A second reader went through the bound on rounding, for subnormal numbers, overflow and both wire types, and found no healthy round that it refuses. That reader built no new case.
+A third ran twelve kinds of gradient on Gloo: NaNs with any payload, infinities, the largest and subnormal numbers, spikes, ties in rounding, zeros and none at all. They had both wire types and both reductions, tensors of one element to two million,
+hosts without a block, and a replay's uneven shares. No round was taken for damaged. `test_no_extreme_value_is_taken_for_damage` keeps a part of that.
 
 **Still open.** newhosts-b2: the backend's own all-reduce shows no blocks, and adds in an order of its own. Only the comparison of sums applies, and a change within its bound on rounding, which grows with the slice, is also what a sound all-reduce might give.

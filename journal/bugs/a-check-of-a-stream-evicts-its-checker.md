@@ -17,3 +17,6 @@ Ids: DATA-19.
 - It used a restricted unpickler, although Spareline promises to unpickle nothing. `data/packing.py` now builds the batch without any constructor, and the test of that promise looks for `Unpickler` too.
 - Inputs and labels that were views of one tensor arrived as separate tensors. A loop that masks its labels in place would have got another gradient on the checker.
 - A batch that could not be lent still got its checker evicted.
+
+A third found that a fast tokenizer's batch lost its encodings, so a loop that calls `word_ids` raised on the checker. They now travel as their JSON (`test_a_borrowed_batch_of_a_fast_tokenizer_still_knows_its_words`).
+By reading, NumPy arrays that overlap still arrive apart, as they do in the owner's own copy for a redone step.

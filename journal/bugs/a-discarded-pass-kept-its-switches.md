@@ -22,4 +22,7 @@ in `test_one_time_code.py` and "counts and a late switch" in `test_lightning.py`
 The same switch between the forward and the backward pass was still not undone (scripts-a4). If the source shows that a named value decides about a switch after a call of the model,
 hooks now note the modes at each call of a module, and a repeated pass gets them again call by call. Only such scripts pay for those hooks, which do nothing inside compiled code.
 The tests are "a switch between the forward and the backward pass" and "switches before and between two forward passes" in `test_one_time_code.py`. They compare the weights, and replace
-an expected failure that compared the losses. Nobody but its author has attacked this part.
+an expected failure that compared the losses. A second reader found them as strict: the stub repeats step 11, and equal weights need equal passes.
+
+That reader found other weights if the flag's switch comes between two micro-batches, or before the second one's backward pass, because calls were followed only up to the first gradient. All calls are followed now,
+each with the modes of its next gradient, and the pass ends with the modes of the first one. Three more cases in `test_one_time_code.py` show that. Nobody else has attacked this change.

@@ -13,8 +13,15 @@ that the next owner takes away, so the file system itself fences a process that 
 **Tests.** `test_a_kill_at_any_moment_of_a_save` resumes from a copy of the folder after each rename and removal. `test_a_process_that_wakes_in_a_save_changes_nothing`, and the cases
 `hf-kill-leaves-a-deleted-best`, `lightning-kill-leaves-a-deleted-best` and `lightning-zombie-overwrites-the-best`.
 
-**Cost.** A save or a removal syncs the records once or twice more. `AsyncCheckpointIO` writes in the foreground during training. A checkpoint that goes to a URL or through a
-script's own `CheckpointIO` cannot be renamed, so for it the owner is checked only before the write.
+**Cost.** A save or a removal syncs the records once or twice more. `AsyncCheckpointIO` writes in the foreground during training. A checkpoint at a URL is copied once inside its store.
+One that goes through a script's own `CheckpointIO` is checked only before the write. No fix is possible there: that interface has no rename and no conditional write, the class may put the bytes anywhere, and a process can pause after any check of ours.
 
 **Attack.** The same runs as for [the rewinds](a-trainers-records-ignore-a-rewind.md) held, and left no scratch folder under FSDP2. The tests fail with the earlier code.
 A file system other than a local one was not tried.
+
+A later attack found two holes, and mended them. Nobody else has attacked those changes.
+
+- A process that woke in the last step took the records away, since its claim was no older, and the last checkpoint was lost if it then died. The process that goes on after the loop now takes them back and saves again, up to four times, and otherwise fails
+  (`test_a_process_that_wakes_in_the_last_step_does_not_cost_its_save`).
+- A save to a URL was written in place. It is now staged and moved like any other (`test_a_process_that_wakes_in_a_save_to_a_url_changes_nothing`). That has run only on fsspec's store in memory.
+  A store that copies a large object in parts could still complete the copy of a process that pauses before its last request.

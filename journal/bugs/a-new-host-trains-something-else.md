@@ -13,6 +13,7 @@ No transfer begins while that check is owed, since its generation would cancel t
 **Tests.** In `testing/sim/tests/bad_data.rs`, from `a_difference_that_follows_the_age_of_the_hosts_halts_the_run_before_it_commits` to `each_new_host_is_sampled_at_once_and_the_next_sample_comes_that_much_later`; one of them has noisy kernels.
 The two expected failures became ordinary tests in `python/tests/test_hidden_state.py`. Tests that expected the warning, or no sample after a second kill, now expect the halt and the sample. Four transcripts gained the check, and `slow_connect_after_a_kill` counts its two generations.
 `finish` in `testing/sim/tests/transfers.rs` leaves up to 1.1 s of checking out of a step's time, which is the one pass that the fix adds. A second reader found all its other limits unchanged.
+Another found the transcripts and `slow_connect_after_a_kill` as strict as before: each transcript only gained the four lines of one check, and the count of generations is still exact, so a redone round fails it.
 
 **Cost.** One pass for each return of a group, also with `sample_share = 0`. Two faulty spares in a row halt the run. Protocol 44, log format 36.
 
@@ -24,4 +25,5 @@ The two expected failures became ordinary tests in `python/tests/test_hidden_sta
 **Still open.**
 
 - newhosts-b1: with no older process left there is nothing to compare with, and the log's gradients are from before the value mattered or from other batches.
+- samples-b1: a hidden value that every pass advances makes each host differ from itself, which the run [takes for noise](three-values-that-no-host-sees-change.md).
 - newhosts-b3: a group that sat out a skip is not checked when it returns. Checking every group that a review had left out was tried. With passes of 20 s that made a step over 30 s late, and failed two existing tests.

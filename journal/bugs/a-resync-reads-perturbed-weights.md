@@ -13,4 +13,5 @@ waits for the run, and the script goes on only when they have ended (`quiet_snap
 
 **Cost.** Every host digests a chunk once more for each snapshot of it. In such a script, each process may spoil one save or one resync, and its later snapshots no longer overlap its passes.
 
-**Attack.** It has been read by somebody else, who wrote the tests, but not attacked with faults during a waiting snapshot.
+**Attack.** Somebody else wrote the tests. A third ran the script with a save in every second step and evaluations of 3 s that swap the weights, through four kills, two saves on request and a blackout.
+Every group returned, the stop saved and the audit passed. The kills were not aimed at a waiting snapshot.

@@ -9,8 +9,11 @@ held for every stream with a seed of its own, also under Hugging Face and Lightn
 
 **Fix.** `data/continuation.py` decides when the checkpoint is taken over. If an endless stream begins with the earlier run's first batch, each shard goes on where
 the manifest's step log and its count of skipped batches say that it was. These offsets and the stream's seed are part of the state, and the earlier resume points are kept.
-If the shards or the microbatches differ, the rest of the stream cannot be dealt out anew, and the run is refused. Data with random access, and a stream with
-`epochs`, still begin anew, as a second run of fine-tuning should. They warn if the order may be the same.
+If the shards or the microbatches differ, the rest of the stream cannot be dealt out anew, and the run is refused. A stream with `epochs` begins anew, since it asks for whole passes.
+
+Data with random access at first only warned, and repeated its samples. Now a loader over a dataset of the same length, and a function with the same first batch, go on too: the script
+gets a `BatchId` that counts on, while the log counts from 0. With as many shards and the same batch size, each shard goes on exactly. Otherwise the run begins after the last used sample.
+The manifest of a resized run says where that is (`undealt_batches`), because its step log does not. A function is opaque, so with another batch size nothing tells its data from other data, and it begins anew with a warning.
 
 **Tests.** The tests of streams and other data in `test_from_store.py`, `each_group_has_come_past_the_batches_of_its_steps_and_those_that_were_skipped`, the case
 `titan/from-store-repeats-the-samples`, and `test_through_every_kind_of_event_it_ends_as_plain_torchtitan_that_follows_the_log`. The case
@@ -18,7 +21,9 @@ If the shards or the microbatches differ, the rest of the stream cannot be dealt
 
 **Cost.** The protocol is version 44. Manifests have the field `skipped_batches`, and shards a note of how the stream is read. A stream from a checkpoint without that note is refused unless its order
 changes. A run that 51cc3b88 began from the store reads as it did. One that a later commit began before this fix resumes, but needs `skip_checks("new-samples")` to go back to its step 0.
-A stream without an exact `state_dict` reads up to its place, as on any host that takes over. A changed batch size hides that the data is the same, and gets only the warning.
+A stream without an exact `state_dict` reads up to its place, as on any host that takes over. A stream's changed batch size hides that the data is the same, and gets only the warning.
+Another dataset of the same length, or a function that only returns its batch's number, begins in its middle. A function that indexes a finite list needs `skip_checks("new-samples")` for a second pass.
+A loader's workers prefetch in vain if a run is resized whose origin had left its groups uneven. A script that chooses its samples by `run.current_step` still begins anew.
 
 **Attack.** These holes were found, and each has a test in `test_from_store.py` now.
 
@@ -33,3 +38,6 @@ A stream without an exact `state_dict` reads up to its place, as on any host tha
 It held with Hugging Face's and Lightning's trainers, with and without a length and across an epoch's end. With real processes it held after a run with a skipped batch and
 a long absence, through a blackout and a kill of the new run. The earlier versions' runs were stand-ins in the stub, not their own folders. The fix's tests of streams fail without it.
 The changed case still checks the same rates.
+
+The part about random access has been attacked only by its author, with a change of shape under FSDP2, and with a run that was resized from three groups to two. Its test of other data lost three cases, which now go on and have
+a test of their own, and a shuffle with another seed now warns.

@@ -14,4 +14,4 @@ were still within 1e-6 of those of the plain job that follows the log. But that 
 
 **Cost.** None.
 
-**Attack.** None.
+**Attack.** A second reader found the test as strict as before. It keeps its comparisons and limits, and a group that is put out without cause now fails its two new assertions, or stalls it.

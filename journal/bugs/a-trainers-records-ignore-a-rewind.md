@@ -18,4 +18,4 @@ so a rewind to a step of that version forgets the best checkpoint.
 
 **Attack.** Seven settings of `ModelCheckpoint`, among them `save_last="link"`, nested names and no version counter, left the same files as plain Lightning after a new host and after a rewind.
 Both trainers went through a rewind and then the kill of a rank under FSDP2, Lightning with distributed checkpoints. The abandoned checkpoints were set aside, and Hugging Face had the plain trainer's weights and best checkpoint.
-The tests of rewinds and of reopened runs fail with the earlier code. `accept-loss` and `accept_divergence` were not tried.
+The tests of rewinds and of reopened runs fail with the earlier code. [Steps that are lost or diverge](a-trainers-records-keep-lost-steps.md) were not followed.

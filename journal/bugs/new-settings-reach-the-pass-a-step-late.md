@@ -7,11 +7,12 @@ step had another gradient than plain PyTorch's with the new value.
 
 **Cause.** The state takes on a version of the settings in the update, so that a replay repeats the change and a pass leaves the digest alone.
 
-**Fix.** The passes of that step borrow the new values, and give them back before the state is read (`Extras.lending`).
+**Fix.** The passes of that step borrow the new values and the new schedule, and give them back before the state is read (`Extras.lending`).
 
-**Tests.** `test_the_first_pass_with_new_settings_has_them`, and the rates in `test_trainer_changes.py`.
+**Tests.** `test_the_first_pass_with_new_settings_has_them` and the two tests after it, and the rates in `test_trainer_changes.py`.
 
-**Cost.** In an earlier version's log, such a step gives another gradient if it must be computed again because its stored sum is lost. If the schedule itself has changed, a pass that
-reads the rate still sees the old schedule's for that step. The update has the new one.
+**Cost.** In an earlier version's log, such a step gives another gradient if it must be computed again because its stored sum is lost. A schedule that Spareline steps is caught up
+once more for each pass of that step. If its function changes something beside the rate, the pass still reads the old rate: such an effect could not be taken back when the pass is thrown away.
 
-**Attack.** Only by its author: a tensor beside the value, a key that is added, and `find_changes` inside the pass. Sharded runs and replays are those of `test_plan.py`.
+**Attack.** By its author: a tensor beside the value, a key that is added, and `find_changes` inside the pass. Sharded runs and replays are those of `test_plan.py`.
+A second reader showed that the first form lent no changed schedule, and mended that for a `LambdaLR`, a cosine, a scheduler that `on_step` steps and a rate that is a tensor. Nobody else has attacked that change.

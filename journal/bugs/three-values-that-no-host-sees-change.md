@@ -25,7 +25,9 @@ Only the usual form of each was read from the source.
 **Cost.** The source is searched three times at the start, and not once. An iterator or a patience that exists, but that an option keeps from being used, is refused until `host_local` names it.
 So is a generator from which only the first pass takes an item.
 
-Three tests of other refusals had scripts that the rule on iterators now refuses first. Two now use a queue, and one a list, so that they still reach their own checks.
+Three tests of other refusals had scripts that the rule on iterators now refuses first. Two now use an `array.array`, and one a list, so that they still reach their own checks.
+A second reader found `IteratorOfItsOwn` and `ParametersAddedLater` as strict as before: the first is still refused, and its old assertion lives on in those two, and the second has its old assertion.
+The names that `test_torch_compat.py` newly leaves out are Python's own, and none is PyTorch's.
 
 **Attack.** 75 new scripts ran on three hosts in turn. 21 of them finished with other weights, and 12 others were refused. These are now refused, and are cases in `test_real_loops.py`:
 
@@ -33,7 +35,10 @@ Three tests of other refusals had scripts that the rule on iterators now refuses
 - A stop by `next` of a count, by a heap, by a class's attribute, by a list that a helper is given, and by a library's object that the loop steps or updates and never resets.
 - A row of a module's first input, a cached property, a value that `torch.full` spreads, a hook on a parameter's gradient, and random numbers that the first pass keeps.
 
-Four still finish with other weights, and are [limits](../../docs/GUARANTEES.md#what-a-script-must-do) under known-27: a helper that begins late to read a file, a `BytesIO` or a queue, and `functools.cache` on a value of the first batch.
+Four more finished with other weights: a helper that begins late to read a file, a `BytesIO` or a queue, and `functools.cache` on a value of the first batch. The check of new processes did not catch the first three:
+every pass reads on, so each host differs from itself, and the run took that for noise and ended with status 0. Now the place in a file that the pass reads and never seeks in is watched, and so is the length of a queue that it may take from.
+A cached function without arguments is refused if the first pass fills it with a batch's values. These are cases in `test_real_loops.py`, and only their author has attacked them.
+Any other object of a library still passes for noise (samples-b1): a host that differs from itself is all that the leader can know of noisy kernels too.
 
 These correct scripts are accepted again: `if is_done: run.stop()` and a stop by the latest evaluation, an evaluation that reads an iterator before the pass, and a table in the first batch's shape.
 These need `host_local`: a stop by a meter that is reset after it is read, by a sum of times, or by a copy of the step in an attribute; a spent iterator that the loop still reads;
