@@ -21,7 +21,7 @@ A file system other than a local one was not tried.
 
 A later attack found two holes, and mended them. Nobody else has attacked those changes.
 
-- A process that woke in the last step took the records away, since its claim was no older, and the last checkpoint was lost if it then died. The process that goes on after the loop now takes them back and saves again, up to four times, and otherwise fails
+- A process that woke in the last step took the records away, since its claim was no older. If its successor was just making up for that step, the last checkpoint was lost. The process that goes on after the loop now takes them back and saves again, up to four times, and otherwise fails
   (`test_a_process_that_wakes_in_the_last_step_does_not_cost_its_save`).
 - A save to a URL was written in place. It is now staged and moved like any other (`test_a_process_that_wakes_in_a_save_to_a_url_changes_nothing`). That has run only on fsspec's store in memory.
   A store that copies a large object in parts could still complete the copy of a process that pauses before its last request.

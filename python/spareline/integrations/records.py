@@ -141,22 +141,20 @@ class Records:
             self._compare_with_recorded_step()
         return step > self._recorded and (self._has_claimed or not is_main_group)
 
-    def take_over(self, make_up: Callable[[], None], *, has_observed: bool) -> None:
+    def take_over(self, make_up: Callable[[], None]) -> None:
         """Call it in the process that goes on after the loop. It may only now be the main one.
 
-        `make_up` evaluates and saves the last step. A process that wakes in that step may take the
-        records away, since its claim is no older, and may not live to save. So we take them back.
+        `make_up` evaluates and saves the last step, unless the records have that. A process that
+        wakes in that step may take them away, and not live to save. So we take them back.
         """
         step = self._run.current_log_step
         for _ in range(_TAKE_OVERS_MAX):
-            is_due = self._is_superseded or not has_observed
             is_stale = step != self._latest or self._is_superseded or not self._has_claimed
             self._note_step(step)
             if is_stale:
                 self._read(warn=not self._has_claimed)
             self._compare_with_recorded_step()
-            if is_due:
-                make_up()
+            make_up()
             if not self._is_superseded:
                 return
         raise RuntimeError(f"another process keeps taking {self._path}, so the last save is lost")

@@ -134,8 +134,7 @@ class Loop:
         self.is_running = False
         if not self.run.is_main_group:
             raise RunExit(ExitReason.NOT_MAIN_GROUP)
-        has_observed = self._observed == self._totals["step"]
-        self.records.take_over(self._make_up_for_last_step, has_observed=has_observed)
+        self.records.take_over(self._make_up_for_last_step)
         self._seek(self._totals["step"])
         if self._totals["step"] % self._steps_per_epoch:
             self._call_at_commit("on_epoch_end")
@@ -145,6 +144,8 @@ class Loop:
     def _make_up_for_last_step(self) -> None:
         """The main process has died in that step's evaluation or save, and no other will follow."""
         step, history = self._totals["step"], self._state.log_history
+        if self._observed == step:
+            return
         history[:] = [it for it in history if it["step"] != step or not _is_evaluation(it)]
         self._trainer.control.should_training_stop = True
         self._observe(Commit(self._totals["step"], groups=0, loss=math.nan, grad_norm=None))

@@ -185,9 +185,7 @@ class Loop:
             step = self._progress["step"]
             if not self.run.is_main_group:
                 raise RunExit(ExitReason.NOT_MAIN_GROUP)
-            self.records.take_over(
-                lambda: self._make_up_for_last_step(step), has_observed=self._observed == step
-            )
+            self.records.take_over(lambda: self._make_up_for_last_step(step))
             if not self._position.ends_epoch(step):
                 self._position.after_update(step)
                 self._call_at_commit("on_train_epoch_end")
@@ -196,6 +194,8 @@ class Loop:
 
     def _make_up_for_last_step(self, step: int) -> None:
         """The main process has died in that step's validation or save, and no other will follow."""
+        if self._observed == step:
+            return
         trainer, fetcher = (
             self._trainer,
             _MicroBatches([], ends_epoch=self._position.ends_epoch(step)),
