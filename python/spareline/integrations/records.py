@@ -235,6 +235,7 @@ class Records:
             if has_lost_a_save:
                 self._files = []
                 self._keeper.load_records(self._keeper.save_records() | deepcopy(self._initial))
+                self._keeper.forget_after(self._updates - 1)
             if warn:
                 _log.warning(
                     "%s is missing, so the best checkpoint and early stopping may start afresh: "
