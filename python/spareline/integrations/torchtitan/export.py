@@ -2,7 +2,7 @@
 
 import os
 
-import fsspec  # type: ignore[import-untyped]
+import fsspec
 import torch.distributed as dist
 from torchtitan.components.checkpointer import CheckpointManager
 from torchtitan.tools import filesystem
