@@ -110,3 +110,10 @@ def test_a_hang_in_a_trainers_evaluation_is_left_behind(tmp_path):
     records.Records(run, {}, str(tmp_path), torch.device("cpu"), keeper)
     if run.evaluating_s > 30:
         raise BugShows
+
+
+@open_bug("samples-b1")
+def test_hidden_state_that_each_pass_advances_is_not_taken_for_noise(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --spares 1 --coordinators 1"
+    cluster.launch(options, SCRIPT, cluster.out, "late", "12")
+    ends_with_or_refuses(cluster, -4 - sum(range(9)))
