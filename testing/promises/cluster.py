@@ -73,6 +73,7 @@ def trim(status):
             h["name"]: [h["condition"], h["slot"] and h["slot"]["group"]]
             for h in status.get("hosts", [])
         },
+        "ranks": {h["name"]: h["slot"]["rank"] for h in status.get("hosts", []) if h["slot"]},
     }
 
 
@@ -536,6 +537,17 @@ class Cluster:
             except (OSError, ValueError):
                 pass
         return sorted(steps)
+
+    def shards_in_store(self, after):
+        """A hash of each shard of the store's complete checkpoints after a step."""
+        hashes = {}
+        for path in self.store.glob("*/step-*/*.safetensors"):
+            with contextlib.suppress(OSError):
+                if int(path.parent.name[5:]) > after and any(path.parent.glob("*.json")):
+                    hashes[str(path.relative_to(self.store))] = hashlib.sha256(
+                        path.read_bytes()
+                    ).hexdigest()
+        return hashes
 
     def copies_of(self, step):
         """Which hosts have each shard of a step on their disks."""

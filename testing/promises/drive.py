@@ -41,12 +41,14 @@ ORDERED = [
 
 
 # These are drawn only when asked for, so that every seed keeps its family.
-OTHER_FAMILIES = ["machines", "run", "launch"]
+OTHER_FAMILIES = ["machines", "run", "launch", "losses"]
 
 
 def plan_of(seed, seconds, family=None):
     if family in ("run", "launch"):
         return jobs.plan_of(seed, family)
+    if family == "losses":
+        return plan_of_losses(seed, seconds)
     rng, family = random.Random(seed), family or FAMILIES[seed % len(FAMILIES)]
     is_torch = family in ("pytorch", "pytorch-ends", "sharded") or (
         family in ("narrow", "long-steps") and rng.random() < 0.5
@@ -130,6 +132,21 @@ def plan_of(seed, seconds, family=None):
     if family == "machines":
         plan |= {"hosts": 4 * ranks + 2, "machine_hosts": 2, "store": rng.random() < 0.4}
     return plan
+
+
+def plan_of_losses(seed, seconds):
+    """Departures and an accepted loss, or lost sums and a hidden value, or a save that a signal cuts short."""
+    if seed % 5 == 4:
+        plan = jobs.plan_of(seed, ["run", "launch"][seed // 5 % 2])
+        return plan | {"family": "losses", "strikes": ["a handled signal"]}
+    plan = plan_of(seed, seconds / 3, ["operators", "pytorch", "machines", "sharded"][seed % 5])
+    plan["run"].pop("stored_sums", None)
+    if plan["trainer"] == "simulated":
+        plan |= {"rounds": ["departures"] * 3, "ending": "accept-loss"}
+    else:
+        plan |= {"rounds": ["sums_are_lost"] * 2, "ending": "hidden-value", "noisy": True}
+        plan |= {"seconds": 0, "bad": [], "fault": "kill"}
+    return plan | {"family": "losses"}
 
 
 class Driver:
@@ -591,6 +608,61 @@ class Driver:
             restored=c.latest["restores"] != restores,
         )
 
+    def departures(self):
+        """Several hosts are drained at once, maybe into a rewind. Each disk goes as soon as its drain has returned."""
+        c, rng = self.c, self.rng
+        if not self.settle() or not c.until(self.have_all_joined, 60):
+            return
+        if not (saved := c.ask("checkpoint", "save")["value"]):
+            return
+        if c.ask("checkpoint", "pin", step := saved["step"])["code"] != 0:
+            return
+        ranks = self.plan["run"]["hosts_per_group"]
+        most = len(c.hosts) - max(2, c.latest["min_groups"] * ranks)
+        victims, codes = rng.sample(c.hosts, rng.randint(min(2, most), most)), {}
+        c.kept_down |= set(victims)
+
+        def drain(name):
+            codes[name] = c.ask("drain", name, "--wait", limit=90)["code"]
+            if codes[name] == 0:
+                c.kill(name)
+                shutil.rmtree(c.disk(name))
+
+        threads = [threading.Thread(target=drain, args=(name,)) for name in victims]
+        for thread in threads:
+            thread.start()
+        time.sleep(rng.choice([0, 0.05, 0.3]))
+        if rng.random() < 0.5:
+            c.ask("rewind", "--to", step)
+        if rng.random() < 0.4:
+            c.kill(leader := c.leader())
+            c.start(leader)
+        for thread in threads:
+            thread.join()
+        export = c.ask("checkpoint", "export", "--step", step, limit=60)
+        c.note("departed", codes=codes, step=step, export=export["code"], status=c.latest)
+        c.ask("checkpoint", "unpin", step)
+
+    def sums_are_lost(self):
+        """A blackout, after which a whole lane has no stored sums, or one host if all are in one lane."""
+        c, rng = self.c, self.rng
+        if not self.settle():
+            return
+        time.sleep(rng.uniform(1, 3))
+        victims = [rng.choice(c.workers())]
+        if self.plan["run"]["hosts_per_group"] > 1:
+            lanes = c.latest["ranks"]
+            victims = [name for name in lanes if lanes[name] == lanes[victims[0]]]
+        c.kill(*c.hosts, *(c.coordinators if rng.random() < 0.5 else []))
+        for name in victims:
+            shutil.rmtree(c.disk(name) / "sums", ignore_errors=True)
+        c.note("blackout", wiped=victims)
+        if self.settle():
+            # The next loss must not meet the sums that have just lost copies.
+            for _ in range(2):
+                c.ask("checkpoint", "save")
+                time.sleep(1)
+
     def held_amid_faults(self):
         c, rng = self.c, self.rng
         if not self.settle():
@@ -753,6 +825,66 @@ class Driver:
                 if (s := c.get(n, "/status")) and s["value"] and s["value"]["current"]
             ],
         )
+
+    def a_loss_is_accepted(self):
+        """All coordinators go back to backups, and the operator gives up the rest. This is the last thing in a run."""
+        c = self.c
+        c.note("epilogue")
+        c.ask("checkpoint", "save", *["--durable"] * self.plan["store"])
+        c.ask("hold", "--wait")
+        kept = c.ask("log", "--json")["value"]
+        for name in c.coordinators:
+            c.back_up(name)
+        c.ask("resume", "--wait")
+        for _ in range(self.rng.choice([1, 4, 8])):
+            time.sleep(0.5)
+            c.ask("checkpoint", "save", *["--durable"] * self.plan["store"])
+        c.kill(*c.coordinators, *(c.hosts if self.rng.random() < 0.5 else []))
+        for name in c.coordinators:
+            c.swap_disk(name, "old")
+        c.start(*c.hosts)
+        time.sleep(3)
+        c.start(*c.coordinators)
+        time.sleep(8)
+        unknown = c.shards_in_store(after=len(kept) + 1)
+        code = c.ask("accept-loss", "--yes", limit=60)["code"]
+        c.step = 0
+        c.until(lambda: c.ask("status", "--json", limit=3)["code"] == 0, 30, 0.5)
+        if self.plan["store"] and c.until(
+            lambda: "forget-store" in str(c.latest) and c.step <= len(kept), 10
+        ):
+            c.ask("checkpoint", "forget-store", "--yes")
+        whole = self.settle("an accepted loss")
+        c.ask("checkpoint", "save")
+        c.ask("hold", "--wait")
+        exports = {
+            step: c.ask("checkpoint", "export", "--step", step, limit=60)["value"]
+            for step in self.list()
+        }
+        listed, left = self.list(), c.shards_in_store(after=len(kept) + 1)
+        c.note(
+            "loss-accepted",
+            code=code,
+            whole=whole,
+            status=c.latest,
+            kept=kept,
+            log=c.ask("log", "--json")["value"],
+            exports=[[step, it] for step, it in exports.items() if step in listed],
+            unknown=len(unknown),
+            changed=[name for name in unknown if left.get(name) != unknown[name]],
+        )
+
+    def new_processes_differ(self):
+        """Processes that start from now on compute other gradients after their warm-up. This is the last thing in a run."""
+        c = self.c
+        c.note("epilogue")
+        self.plan["is_odd"] = True
+        c.until(c.is_whole, self.patience)
+        spares = [name for name in c.hosts if name not in c.workers()]
+        c.kill(*(victims := [*spares, self.rng.choice(c.workers())]))
+        c.start(*victims)
+        c.until(lambda: c.latest["state"] == "halted", 75)
+        c.note("differed", status=c.latest)
 
     def new_settings(self):
         c = self.c
@@ -946,6 +1078,8 @@ class Driver:
                 "old-disks": self.all_disks_go_back,
                 "drift": self.the_update_changes,
                 "late-host": self.stop_while_a_host_starts,
+                "accept-loss": self.a_loss_is_accepted,
+                "hidden-value": self.new_processes_differ,
             }.get(ending):
                 c.ask("resume")
                 self.done.set()

@@ -28,6 +28,8 @@ STRIKES = {
     "a kill of the leader": ["main.linger"],
     "a kill of the launchers": ["main.linger"],
 }
+# Only the family `losses` draws these, so that every other seed keeps its strikes.
+OTHER_STRIKES = {"a handled signal": ["main.handle"]}
 
 
 def plan_of(seed, launcher):
@@ -162,7 +164,7 @@ class Scheduler:
 
     def struck_job(self, strike, is_training):
         c = self.c
-        for order in STRIKES[strike]:
+        for order in (STRIKES | OTHER_STRIKES)[strike]:
             c.order(*order.split("."))
 
         def meanwhile():

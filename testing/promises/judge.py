@@ -818,6 +818,16 @@ class Judge:
                 e,
                 str(e),
             )
+        for e in self.kinds["departed"]:
+            self.check(
+                "D44",
+                set(e["codes"].values()) == {0},
+                e,
+                f"the drains ended with {e['codes']}: {e['status']['summary']}",
+            )
+            self.check(
+                "D44 D22 B18", e["export"] == 0, e, f"the pinned step {e['step']} cannot be read"
+            )
         for e in self.kinds["refusal"]:
             self.check(e["promise"], e["ok"], e, f"{e['what']} was not refused")
         for e in self.kinds["blackout"]:
@@ -998,6 +1008,10 @@ class Judge:
                     e,
                     f"after {what} the statuses are {codes}",
                 )
+        for before, e in itertools.pairwise(self.kinds["job"]):
+            if set(before["codes"]) == {0} and before["model"]:
+                again = [x["node"] for x in self.kinds["finished"] if e["t0"] < x["t"] < e["t"]]
+                self.check("D55", not again, e, f"{again} ran the code after the loop once more")
         if self.kinds["job"]:
             self.check(
                 "D55 D56",
@@ -1027,6 +1041,30 @@ class Judge:
                 f"the copy ended with status {e['code']}",
             )
 
+    def accepted_loss(self, e):
+        log = e["log"] or []
+        self.check(
+            "D14 B14",
+            e["whole"],
+            e,
+            f"`accept-loss` exited {e['code']}, and now: {e['status']['summary']}",
+        )
+        self.check(
+            "D14 B18",
+            not log or log[: len(e["kept"])] == e["kept"],
+            e,
+            "steps that the backups had are lost",
+        )
+        hashes = replay.simulated(self.plan, log)[0]
+        for step, export in e["exports"] if log else []:
+            self.check("D24", export, e, f"step {step} is listed, and cannot be exported")
+            if export:
+                self.check(
+                    "D25 B3", export[1] == hashes.get(step), e, f"step {step} is not the replay's"
+                )
+        if e["unknown"]:
+            self.check("D37", not e["changed"], e, f"{e['changed']} were removed or replaced")
+
     def epilogue(self):
         for e in self.beyond:
             if e["kind"] == "gone-back":
@@ -1036,6 +1074,18 @@ class Judge:
                     e,
                     f"the run trains on: {e['states']}",
                 )
+            elif e["kind"] == "loss-accepted":
+                self.accepted_loss(e)
+            elif e["kind"] == "differed":
+                odd = {x["pid"] for x in self.beyond if x["kind"] == "odd-pass"}
+                taken = [x for x in self.beyond if x["kind"] == "commit" and x["pid"] in odd]
+                if odd:
+                    self.check(
+                        "D62",
+                        not taken,
+                        e,
+                        lambda: f"step {taken[0]['step']} has a new process's other gradient",
+                    )
             elif e["kind"] == "reopened":
                 self.check(
                     "D55",

@@ -103,6 +103,9 @@ def train_step(batch):
         may_hang("hang")
         if is_ordered("miscompute"):
             loss = loss * 1e5
+        if PLAN.get("is_odd"):
+            note("odd-pass")
+            loss = loss * 1.25
         if number in PLAN["bad"]:
             loss = loss * float("nan")
         time.sleep(PLAN["step_s"])
@@ -142,6 +145,9 @@ def strike(who):
         raise ValueError("the save has failed")
     if is_ordered("exit", who):
         sys.exit(7)
+    if is_ordered("handle", who):
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+        os.kill(os.getpid(), signal.SIGTERM)
     if is_ordered("linger", who):
         time.sleep(8)
 
