@@ -256,6 +256,11 @@ fn kill(world: &mut World, slot: &str) {
     world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
 }
 
+fn names_script(world: &World) -> bool {
+    let ending = world.run_state().and_then(|it| it.ending());
+    matches!(ending, Some(Ending::Failed(why)) if why.hint.contains("the script"))
+}
+
 /// Each new host lacks a value outside the run's state. The checker allows no wrong step.
 #[test]
 fn a_difference_that_follows_the_age_of_the_hosts_halts_the_run_before_it_commits() {
@@ -267,14 +272,32 @@ fn a_difference_that_follows_the_age_of_the_hosts_halts_the_run_before_it_commit
             let old = holder(&world, "g0r1");
             spares(&world).iter().for_each(|&it| world.inflict(Fault::Scale(it, 1), FOR_GOOD));
             (1..=killed).for_each(|group| kill(&mut world, &format!("g{group}r1")));
-            let names_script = |it: &World| {
-                let ending = it.run_state().and_then(|it| it.ending());
-                matches!(ending, Some(Ending::Failed(why)) if why.hint.contains("the script"))
-            };
             let case = format!("{killed} of {groups} groups, quorum {min_groups}");
             assert_eq!(world.run_until(LIMIT, names_script), Ok(true), "{case}");
             assert!(!caught(&world).contains(&old), "{case}");
         }
+    }
+}
+
+/// Under FSDP one new rank changes the gradients of its whole group, so no result names a rank.
+#[test]
+fn new_processes_do_not_outvote_an_older_one_that_has_left_the_dispute() {
+    for (min_groups, tries) in [(1, 1), (1, 2), (2, 1), (2, 2)] {
+        let mut shape = all_needed(2);
+        (shape.spec.min_groups, shape.spec.checks.sample_share) = (min_groups, 0.0);
+        let mut world = start(shape);
+        spares(&world).iter().for_each(|&it| world.inflict(Fault::Scale(it, 1), FOR_GOOD));
+        let renew = |world: &mut World, group: &str| {
+            kill(world, &format!("{group}r0"));
+            world.inflict(Fault::Scale(holder(world, &format!("{group}r1")), 1), FOR_GOOD);
+        };
+        renew(&mut world, "g1");
+        let has_tried =
+            |it: &World| it.run_state().is_some_and(|it| it.reviews().opinions.len() >= 4 * tries);
+        assert_eq!(world.run_until(LIMIT, has_tried), Ok(true));
+        renew(&mut world, "g0");
+        let case = format!("{tries} tries, quorum {min_groups}");
+        assert_eq!(world.run_until(LIMIT, names_script), Ok(true), "{case}");
     }
 }
 

@@ -132,9 +132,18 @@ pub fn rule(view: View, step: &StepResults, batch: &Batch, noise: f64) -> Ruling
             return Ruling::Wrong { wrong: wrong.clone(), right: right.clone() };
         }
     }
-    // A machine that erred only once leaves a result that nobody repeats.
-    let is_confirmed = now[1..].iter().any(|it| agree(own, it));
-    if is_confirmed { Ruling::Uncontested } else { Ruling::Open }
+    if !now[1..].iter().any(|it| agree(own, it)) {
+        return Ruling::Open;
+    }
+    // A machine that erred only once leaves a result that nobody repeats. But so does an older
+    // process that has left, and new ones alone cannot show that it erred.
+    let agreeing = || all.iter().copied().filter(|it| agree(own, it));
+    let is_outvoted = |it: &Opinion| {
+        is_older(it, agreeing())
+            && step.limits.is_plausible(&it.result())
+            && own.error(it).min(it.error(own)) > noise * MARGIN
+    };
+    if others().any(is_outvoted) { Ruling::NewAgainstOld } else { Ruling::Uncontested }
 }
 
 /// Whether the hosts of `old` may hold a value outside the run's state that those of `new` lack. They
