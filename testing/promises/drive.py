@@ -668,9 +668,10 @@ class Driver:
         if not self.settle():
             return
         after = rng.choice([None, c.step + 3 + int(3 / self.plan["step_s"])])
-        if c.ask("hold", *(["--after", after] if after else ["--wait"]))["code"] != 0:
+        if (hold := c.ask("hold", *(["--after", after] if after else ["--wait"])))["code"] != 0:
             return
-        began, last = now(), after or c.step + 1
+        # The polled step may be several steps old.
+        began, last = now(), after or int(re.findall(r"after step (\d+)", hold["err"])[-1])
 
         def restart_the_hosts():
             c.terminate(*c.hosts)

@@ -202,3 +202,20 @@ fn healthy_hosts_on_narrow_links_are_not_blamed() {
     let is_blamed = world.take_changes().iter().any(|it| matches!(it, Change::Fault { .. }));
     assert!(!is_blamed && breach != Some(Rule::NeedlessBlame), "known-50");
 }
+
+#[test]
+#[should_panic(expected = "promises-c3")]
+fn hosts_that_are_told_to_end_in_turn_leave_the_last_step_in_the_store() {
+    let mut shape = Shape { compute_time: ms(50), ..without_spares(2, 1) };
+    (shape.spec.min_groups, shape.spec.store) = (1, Some("store".into()));
+    shape.spec.checkpoint_every_steps = 0;
+    let mut world = at_step(shape, 0, 3);
+    for node in [holder(&world, "g0r0"), holder(&world, "g1r0")] {
+        world.inflict(Fault::Terminate(node), FOR_GOOD);
+        assert_eq!(world.run_for(secs(1)), Ok(()));
+    }
+    let has_ended = |it: &World| it.run_state().is_some_and(|it| it.ending().is_some());
+    assert_eq!(world.run_until(secs(300), has_ended), Ok(true));
+    let (run_state, last) = (world.run_state().unwrap(), world.committed());
+    assert!(run_state.catalog().iter().any(|it| it.step == last && it.is_durable()), "promises-c3");
+}
