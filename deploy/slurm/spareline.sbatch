@@ -108,6 +108,10 @@ export -f supervise coordinator machine
 printf 'export SPARELINE_%s=%q\n' COORDINATORS "$SPARELINE_COORDINATORS" \
     CREDENTIALS "$SPARELINE_CREDENTIALS" >"$run_dir/env"
 
+# The coordinators note there where in the log this job began.
+rm -f "$run_dir"/coordinators/*/first-term
+resume+=(--coordinators-in "$run_dir/coordinators")
+
 survive=(--overlap --no-kill --kill-on-bad-exit=0 --wait=0 --export=ALL --open-mode=append)
 srun "${survive[@]}" --job-name coordinators --output "$run_dir/logs/c%t.log" \
     --nodes ${#nodes[@]} --ntasks ${#nodes[@]} --ntasks-per-node 1 \

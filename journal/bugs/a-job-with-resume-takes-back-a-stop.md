@@ -14,4 +14,4 @@ A job that starts its coordinators gives its commands as of the beginning of the
 **Cost.** If the last job's stop ends only after the new coordinators have started, `--resume` undoes no more than that stop. Under `--rewind-to` and `--new-settings`, a job that is overtaken is refused.
 
 **Attack.** If the leader died after the stop, and the job first heard from the next one, the job counted from that later term and undid the stop (checkpoints-a5). The status now has the first term in which the coordinator's process has known a leader,
-and the job counts from there. The first of those tests now kills the leader too. A leader that has itself been restarted between the stop and the job's first status still does not know that term.
+and the job counts from there. The first of those tests now kills the leader too. A leader that has itself been restarted between the stop and the job's first status does not know that term, which was [fixed later](a-restarted-leader-lets-a-job-take-back-a-stop.md).

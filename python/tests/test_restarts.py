@@ -107,6 +107,21 @@ def test_a_job_does_not_take_back_a_stop_that_came_while_it_started(cluster: Clu
     assert not is_refused or ("--rewind-to" in flags and "steered otherwise" in cluster.output())
 
 
+def test_a_job_does_not_take_back_a_stop_although_its_leader_has_restarted(cluster: Cluster):
+    cluster.launch("--coordinators 1", script := write_script(cluster))
+    cluster.train(groups=2)
+    cluster.stop()
+    (nodes := cluster.dir / "nodes.json").unlink()
+    cluster.launch("--coordinators 1", script)
+    cluster.until("the coordinator ran", lambda: nodes.exists() and cluster.pids())
+    cluster.launcher.send_signal(SIGSTOP)
+    leader = cluster.leader()
+    cluster.command("stop")
+    cluster.send(SIGKILL, leader)
+    cluster.launcher.send_signal(SIGCONT)
+    assert cluster.launcher.wait(PATIENCE_S) == 0, cluster.output()
+
+
 @pytest.mark.parametrize("has_launcher", [False, True])
 def test_a_host_that_was_still_starting_does_not_undo_a_stop(machines: Machines, has_launcher):
     def start(name: str) -> subprocess.Popen:

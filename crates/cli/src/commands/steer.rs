@@ -1,9 +1,13 @@
 //! The commands by which an operator steers a run that is under way.
 
-use std::time::{Duration, Instant};
+use std::{
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
 
 use spareline_coordinator::{
     admin::{Client, Error},
+    first_term,
     status::{Checkpoints, Condition, Detail, State, Status},
 };
 use spareline_protocol::{LogId, PlanChange, Refusal, RefusalKind, Step};
@@ -58,6 +62,10 @@ pub enum Command {
         /// then stands
         #[arg(long, conflicts_with_all = ["new_settings", "wait"])]
         before_this_job: bool,
+        /// The folder that holds those coordinators' folders, from each of which the job has removed
+        /// the file `first-term`. The stop or hold then also stands if they have restarted since
+        #[arg(long, value_name = "DIR", requires = "before_this_job")]
+        coordinators_in: Option<PathBuf>,
         #[command(flatten)]
         options: Options,
     },
@@ -158,13 +166,17 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                 let message = format!("the run will have {groups} groups after its next step");
                 options.send(Plan(PlanChange::Resize(groups)), &message, is_whole).await
             }
-            Command::Resume { if_stopped, before_this_job, options, .. }
+            Command::Resume { if_stopped, before_this_job, coordinators_in, options, .. }
                 if if_stopped || before_this_job =>
             {
                 let client = options.cluster.client()?;
                 let status = client.current_status(Detail::Summary).await?;
                 let now = LogId { term: status.term, index: status.index };
-                let began_at = if before_this_job { start_of_job(&status) } else { now };
+                let began_at = if before_this_job {
+                    start_of_job(&status, coordinators_in.as_deref())
+                } else {
+                    now
+                };
                 announce_job(&client, began_at, !if_stopped).await?;
                 eprintln!("the next hosts may go on, unless the run has been stopped meanwhile");
                 Ok(())
@@ -225,9 +237,11 @@ impl Options {
     }
 }
 
-/// The place in the log at which a job began that has started the coordinators itself.
-pub fn start_of_job(status: &Status) -> LogId {
-    LogId { term: status.first_term, index: 0 }
+/// The place in the log at which a job began that has started the coordinators itself. Their
+/// folders know it even if the leader that gave the status has restarted since.
+pub fn start_of_job(status: &Status, folders_in: Option<&Path>) -> LogId {
+    let noted = folders_in.and_then(first_term::read);
+    LogId { term: status.first_term.min(noted.unwrap_or(u64::MAX)), index: 0 }
 }
 
 /// Tells the leader of a job that began at this place in the log, and that `resumes` the run or only

@@ -20,6 +20,7 @@ mod contain;
 mod disk;
 mod driver;
 mod first_origin;
+pub mod first_term;
 mod http;
 mod inbox;
 mod links;

@@ -9,6 +9,7 @@ use std::{
 use anyhow::anyhow;
 use spareline_coordinator::{
     admin::{Client, Error, Init, Initialized},
+    first_term,
     status::{Condition, Detail, State, Status},
 };
 use spareline_net::{Network, Role, Security};
@@ -63,6 +64,9 @@ enum Stop {
 
 impl<'a> Supervisor<'a> {
     pub fn start(args: &'a Args, folder: RunFolder) -> anyhow::Result<Self> {
+        for name in folder.coordinators.keys() {
+            first_term::forget(&folder.nodes().join(name))?;
+        }
         let (groups, spares) = (folder.spec.groups as usize, args.spares(&folder.spec) as usize);
         let ports = (0..groups + spares + folder.coordinators.len()).map(|_| Port::reserve());
         let ports = ports.collect::<Result<Vec<_>, _>>()?;
@@ -205,7 +209,9 @@ impl<'a> Supervisor<'a> {
         }
         let is_accepted =
             self.status.state == State::Halted && self.folder.newly_accepts_divergence;
-        let began_at = *self.began_at.get_or_insert(steer::start_of_job(&self.status));
+        let began_at = *self
+            .began_at
+            .get_or_insert_with(|| steer::start_of_job(&self.status, Some(&self.folder.nodes())));
         let resumes = self.args.resume || is_accepted;
         if !resumes && self.status.state == State::Stopped && self.status.is_finished {
             eprintln!(
@@ -347,7 +353,8 @@ async fn change_plan(
     new_settings: bool,
 ) -> anyhow::Result<()> {
     let client = cluster.client()?.with_timeout(INIT_TIMEOUT);
-    let mut seen = steer::start_of_job(&client.current_status(Detail::Summary).await?);
+    let status = client.current_status(Detail::Summary).await?;
+    let mut seen = steer::start_of_job(&status, Some(&hosts_dir));
     if let Some(to) = rewind_to {
         // A run that was killed has not ended, and only one that has can be rewound without hosts.
         seen = client.command_as_of(Command::StopNow, seen).await?;

@@ -27,6 +27,7 @@ use tokio::{
 use self::{admin_handler::AdminHandler, startup::Startup};
 use crate::{
     disk::{Disk, OpenError, SavedLog},
+    first_term,
     inbox::{CoordinatorMessage, Input},
     links::OpenLinks,
     peers::Peers,
@@ -194,6 +195,7 @@ impl Driver {
         if let (None, Ok(instance)) = (self.first_term, &self.instance) {
             let replica = instance.coordinator.replica().status();
             self.first_term = replica.leader.map(|_| replica.term);
+            self.first_term.into_iter().for_each(|term| first_term::note(&self.dir, term));
         }
     }
 
