@@ -49,7 +49,7 @@ have no stack from that hang.
 - The child can release the mutex. It has no other thread, and the threads that held the mutex only read the list.
   PyTorch does not export it, so the child starts a thread that runs one operation. If Linux says that this thread
   waits for a mutex inside `libtorch_cpu`, the child unlocks that. This costs one short thread for each fork.
-  It does nothing where `/proc` does not show a thread's system call.
+  It did nothing where `/proc` does not show a thread's system call, [until it stopped asking there](bugs/a-forked-loader-hangs-without-proc.md).
 
 `pytest python/tests/test_fork_lock.py` forks with the mutex held. Without the fix it times out.
 

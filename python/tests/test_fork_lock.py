@@ -29,7 +29,17 @@ def profiler_mutex() -> ctypes.c_void_p:
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux forks its workers")
-def test_a_worker_that_is_forked_while_pytorch_holds_its_lock_delivers_batches():
+@pytest.mark.parametrize("has_proc", [True, False])
+def test_a_worker_that_is_forked_while_pytorch_holds_its_lock_delivers_batches(
+    monkeypatch, has_proc
+):
+    def open_outside_proc(path, *args, **options):
+        if str(path).startswith("/proc/"):
+            raise FileNotFoundError(path)
+        return open(path, *args, **options)
+
+    if not has_proc:
+        monkeypatch.setattr("io.open", open_outside_proc)
     # The default collate_fn would move the batch to shared memory on the worker's first thread.
     options = {"num_workers": 1, "timeout": 60, "multiprocessing_context": "fork"}
     loader = DataLoader(range(4), 4, collate_fn=torch.tensor, **options)

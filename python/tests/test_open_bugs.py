@@ -4,17 +4,15 @@
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
-
-import ctypes
-import re
-import subprocess
 from pathlib import Path
-
 
 import pytest
 import torch
-from torch.utils.data import DataLoader
 
+from cluster import PATIENCE_S, Cluster
+from spareline import BatchId
+from spareline.data.loader import BatchFunction
+from test_launchers import Machines, machines  # noqa: F401
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
@@ -36,24 +34,14 @@ def ends_with_or_refuses(cluster: Cluster, weight: float) -> None:
         assert "hint:" in cluster.output()
 
 
-@open_bug("known-38")
-def test_a_forked_worker_does_not_hang_where_proc_has_no_syscall(monkeypatch, tmp_path):
-    monkeypatch.setattr("spareline.data.fork_lock.Path", lambda _: tmp_path / "absent")
-    options = {"num_workers": 1, "timeout": 15, "multiprocessing_context": "fork"}
-    loader = DataLoader(range(4), 4, collate_fn=torch.tensor, **options)
-    mutex, libc = profiler_mutex(), ctypes.CDLL(None)
-    torch.empty(0)
-    libc.pthread_mutex_lock(mutex)
-    try:
-        batches = iter(loader)
-    except SparelineError:
-        return
-    finally:
-        libc.pthread_mutex_unlock(mutex)
-    try:
-        assert next(batches).tolist() == [0, 1, 2, 3]
-    except RuntimeError as error:
-        raise BugShows from error
+@open_bug("gpu-a1")
+def test_a_batch_that_crashes_its_hosts_is_skipped(cluster: Cluster):
+    script = SCRIPT.with_name("fatal_batch_script.py")
+    cluster.launch("--groups 2 --min-groups 1 --spares 2", script, "cpu", "crash")
+    crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731
+    cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
+    if not cluster.skipped():
+        raise BugShows("the batch has ended three hosts")
 
 
 @open_bug("known-49")
@@ -79,16 +67,6 @@ def test_a_host_may_join_although_the_first_batch_of_a_function_has_become_unrea
         raise BugShows("the run would refuse this host for another batch size")
 
 
-@open_bug("gpu-a1")
-def test_a_batch_that_crashes_its_hosts_is_skipped(cluster: Cluster):
-    script = SCRIPT.with_name("fatal_batch_script.py")
-    cluster.launch("--groups 2 --min-groups 1 --spares 2", script, "cpu", "crash")
-    crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731
-    cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
-    if not cluster.skipped():
-        raise BugShows("the batch has ended three hosts")
-
-
 @open_bug("newhosts-b1")
 def test_hosts_that_all_lack_state_in_a_file_train_nothing_else(cluster: Cluster):
     options = "--groups 2 --min-groups 2 --spares 0 --stored-sums sync"
@@ -101,10 +79,3 @@ def test_a_low_bit_that_flips_in_the_backends_all_reduce_does_not_commit(cluster
     options = "--groups 2 --min-groups 2 --spares 0 --stored-sums sync --set reduction=backend"
     cluster.launch(options, SCRIPT, cluster.out, "flip-low", "8")
     ends_with_or_refuses(cluster, -8)
-
-
-from cluster import PATIENCE_S, Cluster
-from spareline import BatchId, SparelineError
-from spareline.data.loader import BatchFunction
-from test_fork_lock import profiler_mutex
-from test_launchers import Machines, machines  # noqa: F401

@@ -7,20 +7,25 @@ stays locked. The thread that sends its batches then blocks for ever. Or any of 
 a name lookup, or at its exit if it has reused the stack of a thread that had made one.
 
 Spareline's threads run beside the loader, and neither library resets its lock after a fork or
-exports it. So the child lets a new thread run into them, and asks Linux where that thread waits.
+exports it. So the child lets a new thread run into them, and finds the word on which that thread
+waits by waking each candidate in the two libraries' data. That needs nothing from `/proc`.
 """
 
 import ctypes
+import platform
+import struct
 import threading
-from pathlib import Path
+from collections.abc import Iterator
 
+import numpy as np
 import torch
 
 _POLL_S = 0.01
 _POLLS_MAX = 1000
-# The arguments with which glibc waits for a lock: FUTEX_WAIT_PRIVATE, and "locked with waiters".
-_WAITS_FOR_A_LOCK = ["0x80", "0x2"]
+_LOCKED_WITH_WAITERS = 2
 _FUTEX_WAKE_PRIVATE = 0x81
+_SYS_FUTEX = {"x86_64": 202, "aarch64": 98, "ppc64le": 221}.get(platform.machine())
+_PT_LOAD, _PF_W = 1, 2
 
 _libc = ctypes.CDLL(None)
 _start_resolver = getattr(_libc, "__res_init", lambda: None)
@@ -32,19 +37,13 @@ def release_inherited_locks() -> None:
     probe.start()
     for _ in range(_POLLS_MAX):
         probe.join(_POLL_S)
-        try:
-            call = Path(f"/proc/self/task/{probe.native_id}/syscall").read_text().split()
-        except OSError:  # The thread has ended, or this system does not say what it waits for.
-            return
-        if call[2:4] == _WAITS_FOR_A_LOCK:
-            lock = ctypes.c_void_p(address := int(call[1], 16))
-            if b"libtorch_cpu" in (library := _library_of(lock)):
-                _libc.pthread_mutex_unlock(lock)
-            elif b"/libc.so" in library:  # Its own locks are bare futexes.
-                ctypes.c_int.from_address(address).value = 0
-                _libc.syscall(ctypes.c_long(int(call[0])), lock, _FUTEX_WAKE_PRIVATE, 1)
         if not probe.is_alive():
             return
+        for address in _awaited_locks(_TORCH_DATA):
+            _libc.pthread_mutex_unlock(ctypes.c_void_p(address))
+        for address in _awaited_locks(_LIBC_DATA):  # Its own locks are bare futexes.
+            ctypes.c_int.from_address(address).value = 0
+            _wake(address)
 
 
 def _take_locks() -> None:
@@ -52,6 +51,35 @@ def _take_locks() -> None:
     _start_resolver()
 
 
-def _library_of(address: ctypes.c_void_p) -> bytes:
-    info = (ctypes.c_char_p * 4)()  # A `Dl_info`, whose first field is the library's path.
-    return (_libc.dladdr(address, info) and info[0]) or b""
+def _awaited_locks(segments: list[range]) -> Iterator[int]:
+    """A thread that is woken while its lock is still held just waits again."""
+    for segment in segments:
+        words = np.frombuffer((ctypes.c_int * len(segment)).from_address(segment.start), np.intc)
+        for index in np.flatnonzero(words == _LOCKED_WITH_WAITERS).tolist():
+            if _wake(segment[index]):
+                yield segment[index]
+
+
+def _wake(address: int) -> bool:
+    """Returns whether a thread was waiting there."""
+    woken = _libc.syscall(_SYS_FUTEX, ctypes.c_void_p(address), _FUTEX_WAKE_PRIVATE, 1)
+    return bool(woken == 1)
+
+
+def _writable_words(library: str) -> list[range]:
+    """The addresses of the words in a library's writable segments, from its ELF header."""
+    if _SYS_FUTEX is None or platform.libc_ver()[0] != "glibc":
+        return []
+    # A handle points to the library's `link_map`, which begins with its address.
+    base = ctypes.c_size_t.from_address(ctypes.CDLL(library)._handle).value
+    table, size, count = struct.unpack("32xQ14xHH", ctypes.string_at(base, 58))
+    headers = (ctypes.string_at(base + table + nth * size, 48) for nth in range(count))
+    return [
+        range(base + (start + 3) // 4 * 4, base + start + length - 3, 4)
+        for kind, flags, start, length in (struct.unpack("II8xQ16xQ", it) for it in headers)
+        if kind == _PT_LOAD and flags & _PF_W
+    ]
+
+
+_TORCH_DATA = _writable_words("libtorch_cpu.so")
+_LIBC_DATA = _writable_words("libc.so.6")
