@@ -18,7 +18,7 @@ from watch import Seen, Watcher
 #: The expectations that a busy machine can miss while every promise holds.
 SPEEDS = ("goodput", "checkpoint_age")
 #: The kinds of finding that are no broken promise.
-LEADS = ("speed", *(check.__name__ for check in service.CHECKS))
+LEADS = ("speed", *(check.__name__ for check in service.LOAD_DEPENDENT_CHECKS))
 
 
 def to_toml(scenario: dict) -> str:
@@ -96,7 +96,7 @@ def findings(case: Case, program: Path, folder: Path, seen: Seen) -> Iterator[tu
     record.pinned = {int(r.words[2]) for r in commands.replies_to(seen.replies, "checkpoint pin")}
     checks = [check_format, check_ending, *promises.CHECKS, last_checkpoint_is_on_disk]
     checks += [archive.store_is_in_order, *shortcuts.CHECKS]
-    checks += [service.check_figures, service.training_resumes, *service.CHECKS]
+    checks += [*service.CHECKS, *service.LOAD_DEPENDENT_CHECKS]
     for check in checks:
         yield from ((check.__name__, finding) for finding in check(record))
     for promise in commands.CHECKS:

@@ -122,7 +122,12 @@ def stalls_are_explained(record: Record, slack_s: float = 0) -> Iterator[str]:
             )
 
 
-def returns_to_full_strength(record: Record) -> Iterator[str]:
+def groups_return(record: Record) -> Iterator[str]:
+    """A busy machine can cost a group its place, but does not keep it out for twice the time."""
+    return returns_to_full_strength(record, is_lenient=True)
+
+
+def returns_to_full_strength(record: Record, is_lenient: bool = False) -> Iterator[str]:
     lasting = {f.node for f in record.faults if f.stop == math.inf and f.do in DISABLING}
     spares = len(record.hosts) - record.groups * record.ranks
     if len(lasting & set(record.hosts)) > spares * record.cluster.get("borrow_spares", True):
@@ -136,7 +141,12 @@ def returns_to_full_strength(record: Record) -> Iterator[str]:
     # A spare shows that it hangs only once it is tried.
     hung = record.struck(math.inf, math.inf, "hang")
     allowed = 2 * recovery_s(record) + len(hung) * (HUNG_JOINER_S + 3 * median_gap_s(record))
-    if calm_s > allowed and len(last["groups"]) < wanted:
+    if is_lenient:
+        since = max(resumed, default=0) - 2 * allowed
+        seen = {g for s, t in record.commit_t.items() if t >= since for g in record.log.get(s, [])}
+        if calm_s > 2 * allowed and len(seen) < wanted:
+            yield f"only the groups {seen} train in the last {2 * allowed:.0f} s, without a fault"
+    elif calm_s > allowed and len(last["groups"]) < wanted:
         yield f"it ends with {last}, {calm_s:.0f} s after the last fault"
 
 
@@ -169,7 +179,12 @@ def restores_are_needed(record: Record) -> Iterator[str]:
             yield f"every rank had a live copy at {record.at(restore['t'])}: {restore}"
 
 
-def checkpoints_go_on(record: Record) -> Iterator[str]:
+def checkpoints_never_stop(record: Record) -> Iterator[str]:
+    """A busy machine can delay a checkpoint, but not by twice what is allowed."""
+    return checkpoints_go_on(record, slack=2)
+
+
+def checkpoints_go_on(record: Record, slack: float = 1) -> Iterator[str]:
     # A lone host cannot make two copies, so the second promise forbids it any checkpoint.
     if len(record.hosts) == 1:
         return
@@ -177,8 +192,13 @@ def checkpoints_go_on(record: Record) -> Iterator[str]:
     troubled_t = max((f.stop for f in record.faults), default=0)
     calm = [s for s, t in record.commit_t.items() if t > troubled_t]
     allowed = 2 * every + 2 * recovery_s(record) / median_gap_s(record)
-    if every and calm and max(calm) - max(min(calm), *record.checkpoints, 0) > allowed:
+    if every and calm and max(calm) - max(min(calm), *record.checkpoints, 0) > slack * allowed:
         yield f"the last checkpoint is {max(record.checkpoints, default=0)} of {max(calm)} steps"
+
+
+def drains_cost_no_step(record: Record) -> Iterator[str]:
+    """A busy machine can get a host evicted, which the history then shows."""
+    return iter(()) if record.events("fenced") else drains_cost_nothing(record)
 
 
 def drains_cost_nothing(record: Record) -> Iterator[str]:
@@ -193,11 +213,20 @@ def drains_cost_nothing(record: Record) -> Iterator[str]:
                 yield f"step {step} has only the groups {groups}"
 
 
+#: No load on the machine excuses a finding of these.
 CHECKS = (
+    check_figures,
+    training_resumes,
+    groups_return,
+    restores_are_needed,
+    checkpoints_never_stop,
+    drains_cost_no_step,
+)
+#: A busy machine can cause a finding of these.
+LOAD_DEPENDENT_CHECKS = (
     drains_cost_nothing,
     stalls_are_explained,
     returns_to_full_strength,
     evictions_are_explained,
-    restores_are_needed,
     checkpoints_go_on,
 )
