@@ -8,8 +8,8 @@ mod staging;
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::{GroupId, NeedsGroup};
-use spareline_sim::{Detail, Disk, Fault, Flaw, Node, Rule, Shape, World};
+use spareline_protocol::GroupId;
+use spareline_sim::{Detail, Fault, Flaw, Rule, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 
 const fn secs(seconds: u64) -> Duration {
@@ -18,10 +18,6 @@ const fn secs(seconds: u64) -> Duration {
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
-}
-
-fn crash(node: Node, disk: Disk) -> Fault {
-    Fault::Crash { node, disk, loses_power: true }
 }
 
 #[track_caller]
@@ -41,10 +37,6 @@ fn train(world: &mut World, steps: u64) {
     (0..steps).for_each(|_| assert!(commits_within(world, FOR_GOOD)));
 }
 
-fn has_restored(world: &mut World) -> bool {
-    world.take_changes().iter().any(|it| matches!(it, Change::Restore { .. }))
-}
-
 fn without_spares(groups: u32, ranks: u32) -> Shape {
     Shape { spares_per_domain: 0, ..Shape::plain(groups, ranks) }
 }
@@ -53,29 +45,6 @@ fn without_spares(groups: u32, ranks: u32) -> Shape {
 fn with_slow_links(mut shape: Shape, mbit: u64, ballast_bytes: usize) -> Shape {
     (shape.link_bytes_per_s, shape.spec.link_mbit) = (Some(mbit * 125_000), mbit);
     Shape { ballast_bytes, compute_time: secs(19), parameters: 1 << 30, ..shape }
-}
-
-#[test]
-#[should_panic(expected = "known-18")]
-fn ranks_that_update_together_return_over_slow_links() {
-    for seed in 0..12 {
-        let mut shape = with_slow_links(Shape::plain(2, 3), 1, 1_100_000);
-        (shape.has_collectives, shape.needs_group) = (true, Some(NeedsGroup::ToUpdate));
-        (shape.own_exchange, shape.jitter, shape.latency) = (true, 0.05, ms(24));
-        (shape.spec.checkpoint_every_steps, shape.spec.store) = (1, Some("store".into()));
-        let mut world = at_step(shape, seed, 2);
-        let from = vec![holder(&world, "g0r0")];
-        let to = vec![holder(&world, "g0r2")];
-        world.inflict(Fault::Cut { from, to, is_one_way: false, severs: false }, FOR_GOOD);
-        let has = |groups| {
-            move |world: &World| {
-                let steps = world.run_state().unwrap().steps();
-                steps.groups(world.committed()).is_some_and(|it| it.len() == groups)
-            }
-        };
-        assert_eq!(world.run_until(FOR_GOOD, has(1)), Ok(true));
-        assert!(world.run_until(secs(3000), has(2)).unwrap(), "known-18");
-    }
 }
 
 #[test]
@@ -101,22 +70,6 @@ fn a_bad_batch_costs_under_30_s_beside_a_host_that_owes_a_check() {
         train(&mut world, steps);
         world.inflict(Fault::BadBatch(GroupId(0), Flaw::NotFinite), Duration::ZERO);
         assert!((0..3).all(|_| is_in_time(&mut world, secs(17))), "known-21");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known-22")]
-fn a_resync_that_ends_just_before_a_restore_prevents_it() {
-    let kill = |node| Fault::Crash { node, disk: Disk::Kept, loses_power: false };
-    for (seed, after_ms) in (0..5000).zip((200..2200).step_by(4).cycle()) {
-        let shape = Shape { latency: ms(25), chunk_time: secs(1), ..Shape::plain(2, 1) };
-        let mut world = at_step(Shape { chunks_max: 1, coordinators: 1, ..shape }, seed, 8);
-        let [first, source] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
-        world.inflict(kill(first), FOR_GOOD);
-        world.run_for(ms(after_ms)).unwrap();
-        world.inflict(kill(source), ms(10));
-        let breach = world.run_for(secs(2)).err().map(|it| it.rule);
-        assert_ne!(breach, Some(Rule::NeedlessRestore), "known-22");
     }
 }
 
@@ -174,22 +127,6 @@ fn a_subtly_wrong_host_costs_under_30_s() {
     let mut world = at_step(shape, 0, sound.committed().0);
     world.inflict(Fault::WrongSign(holder(&world, "g1r0")), FOR_GOOD);
     assert!(is_in_time(&mut world, secs(19)), "known-40");
-}
-
-#[test]
-#[should_panic(expected = "known-46")]
-fn a_new_leader_waits_for_a_live_host_that_is_slow_to_reconnect() {
-    for late_ms in (1000..12_000).step_by(500) {
-        let mut world = at_step(Shape { coordinators: 1, ..Shape::plain(2, 1) }, 0, 5);
-        let [dead, late] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
-        let from: Vec<_> = world.coordinator_nodes().collect();
-        world.inflict(crash(dead, Disk::Kept), ms(500));
-        world.inflict(crash(from[0], Disk::Kept), ms(500));
-        let cut = Fault::Cut { from, to: vec![late], is_one_way: false, severs: true };
-        world.inflict(cut, ms(late_ms));
-        train(&mut world, 2);
-        assert!(!has_restored(&mut world), "known-46");
-    }
 }
 
 #[test]

@@ -341,3 +341,40 @@ fn hosts_are_not_blamed_for_waiting_while_a_restore_lacks_a_shard() {
     let faults = Vec::from_iter(faults);
     assert!(faults.is_empty(), "{faults:?}");
 }
+
+fn has_restored(world: &mut World) -> bool {
+    world.take_changes().iter().any(|it| matches!(it, Change::Restore { .. }))
+}
+
+/// The last source dies at every moment of a resync. Once the state has arrived, it must be used.
+#[test]
+fn a_resync_that_ends_just_before_a_restore_prevents_it() {
+    let ms = Duration::from_millis;
+    let seeds = if std::env::var_os("FULL_FAULTS").is_some() { 5000 } else { 1000 };
+    for (seed, after_ms) in (0..seeds).zip((200..2200).step_by(4).cycle()) {
+        let shape = Shape { latency: ms(25), chunk_time: SECOND, ..Shape::plain(2, 1) };
+        let mut world = at_step(Shape { chunks_max: 1, coordinators: 1, ..shape }, seed, 8);
+        let [first, source] = assigned(&world);
+        crash(&mut world, [first], Disk::Kept, FOR_GOOD);
+        world.run_for(ms(after_ms)).unwrap();
+        crash(&mut world, [source], Disk::Kept, ms(10));
+        assert_eq!(world.run_for(2 * SECOND), Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_new_leader_waits_for_a_live_host_that_is_slow_to_reconnect() {
+    let ms = Duration::from_millis;
+    for late_ms in (1000..12_000).step_by(500) {
+        let mut world = at_step(Shape { coordinators: 1, ..Shape::plain(2, 1) }, 0, 5);
+        let [dead, late] = assigned(&world);
+        let from: Vec<_> = world.coordinator_nodes().collect();
+        for node in [dead, from[0]] {
+            world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, ms(500));
+        }
+        let cut = Fault::Cut { from, to: vec![late], is_one_way: false, severs: true };
+        world.inflict(cut, ms(late_ms));
+        train(&mut world, 2);
+        assert!(!has_restored(&mut world), "after {late_ms} ms");
+    }
+}

@@ -205,3 +205,27 @@ fn the_last_group_gets_a_leader_that_it_hears_without_waiting_for_a_long_step() 
     world.inflict(Fault::Cut { from, to, is_one_way: true, severs: false }, FOR_GOOD);
     assert_eq!(world.run_until(secs(30), |world| world.committed().0 > 2), Ok(true));
 }
+
+/// A state takes half a minute on these links, so a rank must not ask for it twice in one attempt.
+#[test]
+fn ranks_that_update_together_return_over_slow_links() {
+    for seed in 0..12 {
+        let mut shape = Shape { ballast_bytes: 1_100_000, ..Shape::plain(2, 3) };
+        (shape.link_bytes_per_s, shape.spec.link_mbit) = (Some(125_000), 1);
+        (shape.compute_time, shape.parameters) = (secs(19), 1 << 30);
+        (shape.has_collectives, shape.needs_group) = (true, Some(NeedsGroup::ToUpdate));
+        (shape.own_exchange, shape.jitter, shape.latency) = (true, 0.05, Duration::from_millis(24));
+        (shape.spec.checkpoint_every_steps, shape.spec.store) = (1, Some("store".into()));
+        let mut world = at_step(shape, seed, 2);
+        let (from, to) = (vec![holder(&world, "g0r0")], vec![holder(&world, "g0r2")]);
+        world.inflict(Fault::Cut { from, to, is_one_way: false, severs: false }, FOR_GOOD);
+        let has = |groups| {
+            move |world: &World| {
+                let steps = world.run_state().unwrap().steps();
+                steps.groups(world.committed()).is_some_and(|it| it.len() == groups)
+            }
+        };
+        assert_eq!(world.run_until(FOR_GOOD, has(1)), Ok(true));
+        assert_eq!(world.run_until(secs(3000), has(2)), Ok(true), "seed {seed}");
+    }
+}

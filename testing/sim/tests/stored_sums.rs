@@ -527,3 +527,20 @@ fn a_replay_gets_past_an_outlier_that_its_only_checker_cannot_check() {
     assert_eq!(halt(&world), None);
     assert!(world.counts().replayed_steps > 10);
 }
+
+#[test]
+fn a_replay_that_halts_at_its_first_step_uses_the_sum_once_it_is_back() {
+    let mut shape = shape();
+    shape.spec.timeouts.sum_holder = SECOND * 10;
+    let mut world = trained(shape, 1);
+    let late = holders(&world);
+    black_out(&mut world, |node| (Disk::Kept, if late.contains(&node) { LIMIT } else { SECOND }));
+    let has_halted = |world: &World| world.run_state().is_some_and(|it| it.ending().is_some());
+    assert_eq!(world.run_until(LIMIT / 2, has_halted), Ok(true));
+    assert_eq!(world.run_for(SECOND), Ok(()));
+    world.heal();
+    black_out(&mut world, |_| (Disk::Kept, SECOND));
+    world.command(Command::Resume);
+    train(&mut world, 1);
+    assert_eq!(world.counts().loaded_steps, 1);
+}

@@ -40,6 +40,7 @@ mod backpressure;
 mod blocks;
 mod control;
 mod io;
+mod late_ranks;
 mod lifecycle;
 mod machine;
 mod pings;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use spareline_coordinator_core::run_state::{Cause, Checkpoint, Fault, PlacedShard};
-use spareline_protocol::{Ending, GroupSet, LogId, RefusalKind, Slot, Step};
+use spareline_protocol::{Ending, GroupId, GroupSet, LogId, RefusalKind, Slot, Step};
 
 use crate::{
     record::{
@@ -26,8 +26,10 @@ impl World {
         self.checker.counts.fences += 1;
         let name = self.host_name(by, host);
         self.checker.last_mentioned = self.named(&name);
+        let sent_away_at = self.named(&name).and_then(|it| self.checker.sent_away_at.get(&it));
+        let troubled_at = self.checker.troubled_at.max(sent_away_at.copied());
         let is_quiet = self.faults.is_empty()
-            && self.checker.troubled_at.is_none_or(|at| self.now > at + self.settling_time());
+            && troubled_at.is_none_or(|at| self.now > at + self.settling_time());
         // A flipped bit in a spare can go unnoticed for any length of time. So can a wrong gradient
         // in a run that is paused.
         let trainer = self.named(&name).map(|node| &self.hosts[node.0].trainer);
@@ -56,20 +58,31 @@ impl World {
         }
     }
 
+    /// The step in flight must have a bad batch, or a host that may have computed it wrongly.
+    pub(super) fn check_halt_for_data(&mut self, cause: &str) {
+        let (checker, replay) = (&self.checker, &self.checker.replay);
+        let is_flawed = |group| checker.flaws.contains_key(&replay.position(replay.part(group, 0)));
+        // A pass may begin before the previous step's commit has reached every coordinator.
+        let was_miscomputed = checker.arithmetic_faults > 0
+            && (checker.steps_since_arithmetic_fault <= 1 || self.has(super::is_arithmetic));
+        let is_explained = was_miscomputed || (0..replay.groups()).map(GroupId).any(is_flawed);
+        if !is_explained || checker.expect > Expect::Anything {
+            self.breach(Rule::NeedlessBlame, format!("the run halts without need: {cause}"));
+        }
+        self.checker.has_halted_for_data = true;
+    }
+
     pub(crate) fn check_ending(&mut self, node: Node, ending: &Ending) {
         self.trace_summary(|world| format!("{} ends: {ending:?}", world.name(node)));
         let Ending::Failed(refusal) = ending else { return };
         let is_excused = match refusal.kind {
-            RefusalKind::BadData => {
-                (self.checker.arithmetic_faults > 0 || !self.checker.flaws.is_empty())
-                    && self.checker.expect == Expect::Anything
-            }
             // The halt itself was checked when it was logged.
+            RefusalKind::BadData => self.checker.has_halted_for_data,
             RefusalKind::Halted | RefusalKind::BadScript => self.checker.counts.halts > 0,
             RefusalKind::OtherRun => self.hosts[node.0].is_stray,
             // The host then exits, so the leader is right to find its connection closed.
             RefusalKind::LogBehind | RefusalKind::Replaced => {
-                self.checker.troubled_at = Some(self.now);
+                self.checker.sent_away_at.insert(node, self.now);
                 self.checker.log.was_over_budget()
             }
             _ => false,

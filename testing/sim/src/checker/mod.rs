@@ -26,6 +26,13 @@ use crate::{
 /// How many steps after its own a sum is still looked for among the listed ones.
 const LATE_SUMS_MAX: u64 = 4;
 
+fn is_arithmetic(fault: &Fault) -> bool {
+    matches!(
+        fault,
+        Fault::Nan(_) | Fault::Miscompute(_) | Fault::MiscomputeAlike(_) | Fault::Scale(..)
+    )
+}
+
 impl World {
     pub(crate) fn breach(&mut self, rule: Rule, what: String) {
         self.checker.breach.get_or_insert(Breach { rule, at: self.now, what });
@@ -59,8 +66,9 @@ impl World {
                 self.checker.store_troubled_at = Some(self.now)
             }
             Fault::Flip(_) | Fault::Flaky(_) => self.checker.steps_since_loss = 0,
-            Fault::Nan(_) | Fault::Miscompute(_) | Fault::MiscomputeAlike(_) | Fault::Scale(..) => {
-                self.checker.arithmetic_faults += 1
+            _ if is_arithmetic(fault) => {
+                self.checker.arithmetic_faults += 1;
+                self.checker.steps_since_arithmetic_fault = 0;
             }
             _ => {}
         }
@@ -101,6 +109,7 @@ impl World {
         match *change {
             Change::Committed { step, .. } | Change::Replayed { step } => {
                 self.check_ancestor(step);
+                self.checker.steps_since_arithmetic_fault += 1;
                 self.check_spread();
                 self.check_round(by, log_id, step);
                 self.check_listing(by, log_id);
@@ -171,6 +180,10 @@ impl World {
     fn check_end(&mut self, ending: &Ending) {
         match ending {
             Ending::Finished(last) => self.check_finish(*last),
+            Ending::Failed(refusal) if refusal.kind == RefusalKind::BadData => {
+                self.checker.counts.halts += u64::from(self.checker.expects_halt);
+                self.check_halt_for_data(&refusal.cause);
+            }
             Ending::Failed(_) if self.checker.expects_halt => self.checker.counts.halts += 1,
             Ending::Failed(refusal)
                 if matches!(refusal.kind, RefusalKind::Halted | RefusalKind::BadScript) =>

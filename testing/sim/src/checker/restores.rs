@@ -23,6 +23,8 @@ pub(super) const CALM_MIN: Duration = secs(4);
 const STORE_CALM_MIN: Duration = secs(30);
 /// The time that the leader may need to hear of a shard that a host has just written.
 const NEWS_TIME_MAX: Duration = ms(200);
+/// The time that a new leader may need to hear from a healthy host.
+const HELLO_TIME_MAX: Duration = secs(1);
 
 impl World {
     /// The leader decided at `decided_at` to restore this step.
@@ -40,11 +42,8 @@ impl World {
         if let Some(newer) = self.newer_at_hand(step, decided_at).filter(|_| goes_back) {
             self.breach(Rule::Checkpoint, format!("step {step} is restored, with {newer} at hand"));
         }
-        // After its own loss of power, a leader takes hosts that are slow to reconnect for dead.
-        let is_settled =
-            self.checker.latest_proposer.is_some_and(|it| self.was_calm_at(it, decided_at));
         let mut ranks = self.shape.spec.ranks();
-        if goes_back && is_settled && ranks.all(|rank| self.has_live_copy(rank, decided_at)) {
+        if goes_back && ranks.all(|rank| self.has_live_copy(rank, decided_at)) {
             self.breach(Rule::NeedlessRestore, "every slice had a live copy".into());
         }
         // One step may still commit after a loss, with votes that were cast before it.
@@ -61,8 +60,9 @@ impl World {
     /// Whatever was chosen, the run must not go on replaying steps that a checkpoint has. It gets
     /// the time to verify and to fetch that checkpoint, for which it needs a leader.
     pub(super) fn check_replayed(&mut self, step: Step, decided_at: Time) {
-        let allowance = CALM_MIN + self.shape.checkpoint_transfer_time();
-        let has_had_time = decided_at > self.checker.elected_at + allowance;
+        let transfer = self.shape.checkpoint_transfer_time();
+        let allowance = CALM_MIN + transfer;
+        let has_had_time = decided_at > self.checker.elected_at + HELLO_TIME_MAX + transfer;
         let newer = self.newer_at_hand(step, decided_at.saturating_sub(allowance));
         if let Some(newer) = newer.filter(|_| has_had_time) {
             self.breach(Rule::Checkpoint, format!("step {step} is replayed, with {newer} at hand"));

@@ -121,6 +121,12 @@ pub struct Checker {
     pub steps_since_loss: u64,
     /// How many times a host has begun or ceased to compute wrongly.
     pub arithmetic_faults: u64,
+    /// How many steps have been committed or replayed since then.
+    pub steps_since_arithmetic_fault: u64,
+    /// The log has a halt for bad data that a fault explains.
+    pub has_halted_for_data: bool,
+    /// When each host was last refused after a loss of log entries.
+    pub sent_away_at: BTreeMap<Node, Time>,
     /// Whether a coordinator was ever configured with another `min_groups`.
     pub has_lowered_quorum: bool,
     /// The bad batches, by their position in the data.

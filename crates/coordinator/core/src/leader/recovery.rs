@@ -6,9 +6,9 @@
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
-use spareline_protocol::{GroupSet, HostId, Now, Rank, Timeouts};
+use spareline_protocol::{Activity, GroupSet, HostId, HostPhase, Now, Rank, Timeouts};
 
-use super::{Presence, View, detector::check_last_copy};
+use super::{Presence, View, detector::check_last_copy, sessions::Session};
 use crate::run_state::{Cause, RunState};
 
 #[derive(Debug)]
@@ -57,9 +57,7 @@ impl Recovery {
         if ready_count > std::mem::replace(&mut self.ready_count, ready_count) {
             self.arrival_at = view.now;
         }
-        let is_quiet = view.now > self.arrival_at + Timeouts::RESTORE_WAIT;
-        let is_lost = !view.run_state.is_loading()
-            && (lost_lane(view).is_some() || is_quiet && is_blackout(view));
+        let is_lost = !view.run_state.is_loading() && lost_lane(view).is_some();
         self.lost_since = is_lost.then(|| self.lost_since.unwrap_or(view.now));
     }
 
@@ -104,7 +102,16 @@ impl Recovery {
         // verify their shards meanwhile.
         let is_sure = |since| view.now > since + view.run_state.spec().heartbeat() * 3;
         let is_away = |(host, _)| !view.is_alive(host);
-        self.lost_since.is_some_and(is_sure)
+        // The wait for a copy is bounded, because a corrupt one is fetched again and again.
+        let is_copy_near = |since| {
+            // What a source has sent before its death may still be in the network.
+            let may_be_in_flight = !is_sure(since + view.heartbeat_timeout);
+            let is_near = |rank| {
+                is_copy_arriving(view, rank) || may_be_in_flight && was_resyncing(view, rank)
+            };
+            view.now < since + view.timeouts().outage && lost_lanes(view).all(is_near)
+        };
+        self.lost_since.is_some_and(|since| is_sure(since) && !is_copy_near(since))
             && !(self.expects_returns(view.now)
                 && view.run_state.assignments().hosts().any(is_away))
     }
@@ -114,20 +121,43 @@ pub(super) fn ready_groups(view: View) -> GroupSet {
     view.run_state.spec().group_ids().filter(|&group| view.is_group_ready(group)).collect()
 }
 
-/// Whether enough slots for a quorum are vacant or have a live host, and no host has told this
-/// leader of any state, be it a peer's. The hosts that it has not heard from have then most likely lost
-/// power too, and are not merely cut off.
-fn is_blackout(view: View) -> bool {
-    let (spec, assignments) = (view.run_state.spec(), view.run_state.assignments());
-    let emptied = spec
-        .slots()
-        .filter(|&slot| assignments.holder(slot).is_none_or(|host| view.is_alive(host)));
-    emptied.count() >= spec.quorum_hosts()
-        && assignments.hosts().all(|(host, _)| !view.session(host).has_seen_state)
-}
-
 /// A rank whose state no live host has, and no absent host is expected to bring back.
 pub(super) fn lost_lane(view: View) -> Option<Rank> {
+    lost_lanes(view).find(|&rank| !(view.run_state.is_loading() && is_copy_arriving(view, rank)))
+}
+
+/// Whether a host is still receiving, installing or verifying this rank's state, and so may need
+/// nothing more from a source that is gone.
+fn is_copy_arriving(view: View, rank: Rank) -> bool {
+    lane_sessions(view, rank).any(|Session { report, .. }| {
+        let Activity { phase, elapsed, waits_for, .. } = report.activity;
+        let limit = match waits_for {
+            Some(_) => view.run_state.spec().heartbeat() * 3,
+            None => view.timeouts().outage,
+        };
+        report.restore == view.run_state.restore()
+            && (report.recovery_source.is_some() || report.received_permille == 1000)
+            && matches!(phase, HostPhase::Resync | HostPhase::Update | HostPhase::Checksum)
+            && elapsed < limit
+    })
+}
+
+/// Whether a host was to get this rank's state before the run paused.
+fn was_resyncing(view: View, rank: Rank) -> bool {
+    lane_sessions(view, rank).any(|it| {
+        it.report.activity.phase == HostPhase::Resync
+            && it.watched_since < view.timing().round_began_at
+    })
+}
+
+/// Those of the live hosts that have this rank, or are taking it over.
+fn lane_sessions(view: View<'_>, rank: Rank) -> impl Iterator<Item = &Session> {
+    let hosts = view.run_state.assignments().hosts();
+    let lane = hosts.filter(move |(_, it)| it.role.target_slot().is_some_and(|at| at.rank == rank));
+    lane.filter(move |&(host, _)| view.is_alive(host)).map(move |(host, _)| view.session(host))
+}
+
+fn lost_lanes(view: View) -> impl Iterator<Item = Rank> {
     let assignments = view.run_state.assignments();
     let may_have_copy = |host: HostId| {
         let silent_for = view.session(host).silent_for(view.now);
@@ -148,5 +178,5 @@ pub(super) fn lost_lane(view: View) -> Option<Rank> {
             record.role.target_slot().map(|slot| slot.rank).or(view.copy(host))
         })
         .collect();
-    view.run_state.spec().ranks().find(|rank| !possible_copies.contains(rank))
+    view.run_state.spec().ranks().filter(move |rank| !possible_copies.contains(rank))
 }

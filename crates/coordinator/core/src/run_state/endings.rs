@@ -151,6 +151,8 @@ impl RunState {
     }
 
     pub(super) fn note_ending(&mut self) {
+        // The next job may bring a sum that this one has given up, and need not restore again.
+        self.stored_sums.try_again(self.position.next());
         self.endings.has_finished = self.has_finished();
         if !self.is_job_ending() || !matches!(self.ending, Some(Ending::Stopped(_))) {
             self.endings.ended_by = Some(self.log_id);

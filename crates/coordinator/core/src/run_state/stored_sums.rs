@@ -150,8 +150,12 @@ impl StoredSums {
         self.recomputed.insert(step);
     }
 
-    pub(super) fn await_sum(&mut self, step: Step) {
+    pub(super) fn try_again(&mut self, step: Step) {
         self.recomputed.remove(&step);
+    }
+
+    pub(super) fn await_sum(&mut self, step: Step) {
+        self.try_again(step);
         self.recomputation = Recomputation::Inexact;
     }
 

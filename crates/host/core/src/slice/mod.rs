@@ -123,6 +123,16 @@ impl Slice {
         matches!(self.state(), State::Empty)
     }
 
+    /// Whether a resync that began anew would only ask for the same state again. Its answer would
+    /// queue behind the first one.
+    pub fn is_fetching_latest(&self, view: &ClusterView) -> bool {
+        matches!(self.state(), State::Resyncing(it) if it.step() == view.last_committed())
+    }
+
+    pub fn is_arriving(&self, now: Now) -> bool {
+        matches!(self.state(), State::Resyncing(it) if it.is_arriving(now))
+    }
+
     pub fn has_digest(&self, digest: Digest) -> bool {
         self.verified().is_some_and(|verified| verified.digest == digest)
     }
@@ -460,7 +470,7 @@ impl Slice {
         // During an update the memory has already left the step that `resync` still names. A chunk
         // of that step could never be installed, and would hold up all later ones.
         if applying.is_none_or(|step| at.step >= step) {
-            resync.on_chunk(source, chunk);
+            resync.on_chunk(chunk);
         }
     }
 

@@ -25,7 +25,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use spareline_protocol::{Chunk, Digest, Incarnation, Now, PeerMessage, RunSpec, StateId, Step};
+use spareline_protocol::{
+    Chunk, Digest, Incarnation, Now, PeerMessage, RunSpec, StateId, Step, Timeouts,
+};
 
 use super::{
     fetcher::{Fetcher, PeerRequest, best_tier},
@@ -119,7 +121,8 @@ pub struct Resync {
     /// With fewer chunks than this, fetching them again is cheaper than fetching the next sum.
     restart_below: u64,
     received_bytes: u64,
-    last_source: Option<Incarnation>,
+    /// Who sent the latest piece, and when it came.
+    last_piece: Option<(Incarnation, Now)>,
 }
 
 impl Resync {
@@ -141,7 +144,7 @@ impl Resync {
             // Unless the link is known to be slow, applying a sum takes as long as fetching it.
             restart_below: chunking.chunks_per_sum * if spec.link_mbit == 0 { 2 } else { 1 },
             received_bytes: 0,
-            last_source: None,
+            last_piece: None,
             chunking,
         }
     }
@@ -172,7 +175,13 @@ impl Resync {
     }
 
     pub fn last_source(&self) -> Option<Incarnation> {
-        self.last_source
+        self.last_piece.map(|(source, _)| source)
+    }
+
+    /// Whether a part of the state has come lately, and more is awaited.
+    pub fn is_arriving(&self, now: Now) -> bool {
+        self.requests.in_flight() > 0
+            && self.last_piece.is_some_and(|(_, at)| now < at + Timeouts::CHUNK_REPLY)
     }
 
     pub fn permille(&self) -> u16 {
@@ -238,6 +247,7 @@ impl Resync {
         chunk: ReceivedChunk,
     ) -> Option<ReceivedChunk> {
         self.requests.on_heard(now, source);
+        self.last_piece = Some((source, now));
         self.pieces.add(source, piece, chunk)
     }
 
@@ -251,13 +261,12 @@ impl Resync {
         self.requests.on_heard(now, source);
     }
 
-    pub fn on_chunk(&mut self, source: Incarnation, chunk: ReceivedChunk) {
+    pub fn on_chunk(&mut self, chunk: ReceivedChunk) {
         let which = chunk.which;
         let is_usable = which.of == self.chunking.chunks && chunk.at.step >= self.step;
         if is_usable && (self.requests.remove(&which.index) || self.accept_late(which.index)) {
             self.received_bytes += chunk.bytes.len() as u64;
             self.arrived.insert(which.index, chunk);
-            self.last_source = Some(source);
             self.requests.reset_failures();
         }
     }
@@ -388,7 +397,7 @@ mod tests {
     fn answer(resync: &mut Resync, now: Now, step: u64, (source, which): (Peer, Chunk)) {
         let chunk = ReceivedChunk { at: at(step), which, digest: DIGEST, bytes: Bytes::new() };
         resync.adapt_window(now, source.incarnation, 0, 4);
-        resync.on_chunk(source.incarnation, chunk);
+        resync.on_chunk(chunk);
         assert!(resync.accounts_for_every_chunk());
     }
 
