@@ -54,7 +54,7 @@ def _take_locks() -> None:
 def _awaited_locks(segments: list[range]) -> Iterator[int]:
     """A thread that is woken while its lock is still held just waits again."""
     for segment in segments:
-        words = np.frombuffer((ctypes.c_int * len(segment)).from_address(segment.start), np.intc)
+        words = np.ctypeslib.as_array((ctypes.c_int * len(segment)).from_address(segment.start))
         for index in np.flatnonzero(words == _LOCKED_WITH_WAITERS).tolist():
             if _wake(segment[index]):
                 yield segment[index]
