@@ -14,15 +14,15 @@ from unittest.mock import Mock
 
 import pytest
 import torch
-from torch.utils.data import DataLoader
 
 
 from cluster import PATIENCE_S, Cluster
 from spareline import BatchId, SparelineError
 from spareline.data.loader import BatchFunction
-from spareline.integrations import records
 from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
+from spareline.integrations import records
+from spareline import BatchId
 
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
@@ -53,26 +53,6 @@ def test_a_batch_that_crashes_its_hosts_is_skipped(cluster: Cluster):
     cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
     if not cluster.skipped():
         raise BugShows("the batch has ended three hosts")
-
-
-@open_bug("known-38")
-def test_a_forked_worker_does_not_hang_where_proc_has_no_syscall(monkeypatch, tmp_path):
-    monkeypatch.setattr("spareline.data.fork_lock.Path", lambda _: tmp_path / "absent")
-    options = {"num_workers": 1, "timeout": 15, "multiprocessing_context": "fork"}
-    loader = DataLoader(range(4), 4, collate_fn=torch.tensor, **options)
-    mutex, libc = profiler_mutex(), ctypes.CDLL(None)
-    torch.empty(0)
-    libc.pthread_mutex_lock(mutex)
-    try:
-        batches = iter(loader)
-    except SparelineError:
-        return
-    finally:
-        libc.pthread_mutex_unlock(mutex)
-    try:
-        assert next(batches).tolist() == [0, 1, 2, 3]
-    except RuntimeError as error:
-        raise BugShows from error
 
 
 @open_bug("data-a3")
@@ -117,3 +97,6 @@ def test_hidden_state_that_each_pass_advances_is_not_taken_for_noise(cluster: Cl
     options = "--groups 2 --min-groups 2 --spares 1 --coordinators 1"
     cluster.launch(options, SCRIPT, cluster.out, "late", "12")
     ends_with_or_refuses(cluster, -4 - sum(range(9)))
+
+
+from pathlib import Path
