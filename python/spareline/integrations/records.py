@@ -16,6 +16,7 @@ The trainer's files change only by a replacement of that file, and only its owne
 
 import json
 import logging
+import math
 import os
 import shutil
 from collections.abc import Callable, Sequence
@@ -98,6 +99,8 @@ class Records:
             )
         self._run, self._folder, self._device = run, Path(folder).absolute(), device
         self._counters, self._keeper = counters, keeper
+        # A process that is left behind loses the records to the next main one, and so its save.
+        run.evaluating_s = math.inf
         #: The latest step that this process computed, by its number in the log and by its updates.
         self._latest = self._updates = 0
         self._branch = Branch([])
