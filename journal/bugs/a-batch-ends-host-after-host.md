@@ -1,6 +1,6 @@
 # A batch ends host after host
 
-Ids: gpu-1. gpu-a1 is open.
+Ids: gpu-1, gpu-a1. checks-a2 is open.
 
 **How it showed.** On the fake GPU, one batch had a token beyond the vocabulary. Its device-side assert ended each host that took the slot, and the group
 was out for the rest of the run. An `IndexError` in a `for` loop did the same on CPUs.
@@ -16,8 +16,15 @@ without asking for a check. The leader keeps the machines that were in the group
 
 **Cost.** Such a batch ends two processes or more, and three or more if it is no assert or the group is sharded. The other groups repeat one pass at the skip. A new leader counts anew.
 
-**Open.** A crash by a signal, an illegal address and a hang are not counted (gpu-a1). No report says which batch such a process had, and two unrelated kills must not cost a
-sound one. No fix was tried. Without a spare, no second machine tries the batch.
+**Crashes and hangs** (gpu-a1) name no batch. The launcher now reports a process that a signal such as SIGSEGV or an illegal address has ended, and never one that was killed. The leader counts that, or a pass that does not return,
+for the batch that the host had yet to finish when it was fenced (protocol 44). A hang must strike three teams. It counts only after `load_batch_s`, or one hung machine and two spares that compile in their first passes would cost a sound batch.
+Each hang used up a spare for good, so a spare that is still in its pass after `load_batch_s` is now killed (`a_host_that_has_lost_its_slot_and_still_hangs_becomes_a_spare_again`).
+The other tests are the cases `crash`, `hang` and `address` of the test above, `test_a_batch_whose_hosts_are_killed_is_not_skipped` and `a_crash_or_a_hang_counts_only_in_the_hosts_own_pass`. Only its author has attacked this part.
 
-**Attack.** Only by its author. The unit test has a faulty mate, a second host of the same machine, a late report, an outage, and an error that only new processes raise.
+**Open.** checks-a2: without a spare, no second machine tries the batch. And a batch that only new processes have met cannot be told from something that they lack, unless it trips an assert.
+
+**Attack.** The unit test has a faulty mate, a second host of the same machine, a late report, an outage, and an error that only new processes raise.
 On the fake GPU, one host made its mate trip an assert on every batch. Three processes ended, that host was replaced, and nothing was skipped. A group of two ranks with one spare skipped its bad batch after three failures.
+
+A second reader found two ways in which one faulty machine could get a sound batch skipped, and mended both. A team's machines were looked up when its report came, so a faulty machine was cleared if its host had come back elsewhere by then
+(`a_machine_stays_suspect_although_its_host_has_moved_before_the_report`). And the suspects were numbers of hosts in a run on one machine, and of machines otherwise, so they were mixed up when a second machine joined. That one was found by reading.

@@ -1,6 +1,6 @@
 # A bit that flips in the exchange commits
 
-Ids: known-30. newhosts-b2 is open.
+Ids: known-30, newhosts-b2.
 
 **How it showed.** One bit of a gradient was flipped as it was handed to the all-to-all. All hosts applied the same wrong sum, so their digests agreed.
 
@@ -15,4 +15,6 @@ The sum of each averaged slice is compared with those of its parts, up to the mo
 
 **Attack.** A second reader went through the bound on rounding, for subnormal numbers, overflow and both wire types, and found no healthy round that it refuses. That reader built no new case.
 
-**Still open.** newhosts-b2: the backend's own all-reduce shows no blocks, and adds in an order of its own. Only the comparison of sums applies, and a change within its bound on rounding, which grows with the slice, is also what a sound all-reduce might give.
+**The backend's own all-reduce** (newhosts-b2) shows no blocks, and a low bit is within its rounding. So each slice is reduced twice on the same communicator, and each host compares the words of its two results.
+A backend need not repeat its order of addition, so what is sent again goes through the ordered exchange, and such a backend costs time but stops nothing. This doubles the traffic of that mode. A bit that flips alike in both all-reduces is still missed.
+The tests are the case `flip-low` of the test above, `test_any_bit_that_flips_in_the_backends_sum_is_sent_again` and `test_a_backend_that_never_repeats_its_sum_holds_up_no_step`. Only its author has attacked it, and it has not run on a real GPU.

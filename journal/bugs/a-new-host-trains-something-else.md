@@ -1,6 +1,6 @@
 # A new host trains something else
 
-Ids: known-27, known-28. Two neighbours are open: newhosts-b1 and newhosts-b3.
+Ids: known-27, known-28, newhosts-b3. A neighbour is open: newhosts-b1.
 
 **How it showed.** A script kept a value in a file, or used `LOCAL_RANK` under another name. After a kill the new process computed other gradients, and the job ended with status 0 and other weights.
 
@@ -21,7 +21,14 @@ The two expected failures became ordinary tests in `python/tests/test_hidden_sta
 - A restore made every process count as old, so a rewind just after a kill spared the new one its check.
 - A process that had only been paused was not checked, although it may have missed the step that changed the value. Now it counts as new.
 
-**Still open.**
+**A group that sat out a skip** (newhosts-b3) was not checked when it returned. Now every group that has missed a step counts as new, whatever the reason. That costs one pass for each such skip,
+and [the rules for long passes](checks-make-a-long-step-late.md) keep it from adding to other checks. The test is `a_process_that_has_missed_a_step_for_a_skip_is_checked_like_a_new_one`.
+At first this let two machines that had been caught before halt the run when they returned, as if the script were at fault (`two_caught_machines_that_keep_returning_halt_nothing`).
+`a_group_that_fails_while_its_batch_is_checked_costs_the_others_no_further_pass` now gives its last five steps that one pass more. Its limit for the step with the failure is unchanged. No second reader has checked that yet.
 
-- newhosts-b1: with no older process left there is nothing to compare with, and the log's gradients are from before the value mattered or from other batches.
-- newhosts-b3: a group that sat out a skip is not checked when it returns. Checking every group that a review had left out was tried. With passes of 20 s that made a step over 30 s late, and failed two existing tests.
+**Still open: newhosts-b1, for which no complete fix is possible.** Take two runs of one script that halves its inputs once a file of its own process exists. In the first, native code creates that file just after the last commit. In the second it never does.
+Then all processes end, and new ones start without the file. Nothing that Spareline can read differs between the runs: the log, the checkpoints, the sums, and every pass that a new process can compute. So it must do the same in both.
+Going on is wrong in the first, and refusing is wrong in the second, which is every correct script after a stop. A blackout leaves no time to compute a further batch on the old processes, and that batch would only move the example by one step.
+
+A part of it could be caught: if the value changed before the last committed pass, and the restore replays that step from a stored sum, the step could also be computed and its norm compared with the log's.
+That was not built. It would halt the runs for which stored sums exist, whose kernels or code do not repeat a step, unless their noise is within the tolerance.

@@ -23,7 +23,7 @@ from typing import Any
 from spareline._native import SparelineError
 
 #: A `ScriptActivity` of the protocol, or `None` for code whose failure must not end the run.
-Activity = dict[str, Any] | None
+Activity = dict[str, Any] | str | None
 
 # A faulty machine shows in Python as one of these. PyTorch's errors are all RuntimeErrors.
 _MAY_BE_MACHINE = (RuntimeError, OSError, MemoryError)
@@ -36,6 +36,9 @@ _DEVICE_FAULTS = re.compile(
 LATE_COLLECTIVE = "a collective failed after the loop had ended"
 #: CUDA's words, by which the leader knows it too. Libraries such as cuBLAS fail with their own.
 DEVICE_ASSERT = "device-side assert"
+#: These ruin a process's GPU too, but are as often the fault of its machine.
+DEVICE_CRASH = re.compile(r"illegal (memory access|address|instruction)|misaligned address")
+CRASHED = "crashed"
 _MESSAGE_CHARACTERS_MAX = 300
 # A trainer may enter a block in every step.
 _EVALUATED_EVERY_S = 10.0
@@ -113,7 +116,7 @@ def report_error(
     # Many mistakes raise in the same line of a library, so its callers are part of the origin.
     origin = " ".join([name, *(f"{frame.name}:{frame.lineno}" for frame in frames[-8:])])
     message = f"{name}: {error}".partition("\n")[0][:_MESSAGE_CHARACTERS_MAX]
-    if follows_assert and DEVICE_ASSERT not in message:
+    if follows_assert and during != CRASHED and DEVICE_ASSERT not in message:
         message += f" (after a {DEVICE_ASSERT})"
     fields = {
         "origin": origin,
@@ -142,7 +145,7 @@ class CrashReporter:
         self, activity: Callable[[], Activity], look_for_assert: Callable[[], object]
     ) -> None:
         self._activity, self._look_for_assert = activity, look_for_assert
-        #: The pass that has tripped a device-side assert, and the error that has shown it.
+        #: The pass that has tripped a device-side assert, or `CRASHED`, and its error.
         self.tripped: tuple[Activity, Exception] | None = None
         #: An exception on its way up. Libraries such as Hydra catch it and call `sys.exit(1)`.
         self.escaping: BaseException | None = None

@@ -1,9 +1,14 @@
-"""A script in which batch 5 of group 1 has a token beyond the vocabulary, on rank 0."""
+"""A script in which batch 5 of group 1 has a token beyond the vocabulary, on rank 0.
+
+Some of its modes let that batch do something else to its process.
+"""
 
 import os
 import resource
+import signal
 import sys
 import time
+from pathlib import Path
 
 import torch
 from torch.distributed.fsdp import fully_shard
@@ -22,14 +27,19 @@ run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.01))
 
 def load(batch_id: spareline.BatchId) -> torch.Tensor:
     is_bad = (batch_id.group, batch_id.batch, batch_id.rank) == (1, 5, 0)
-    if how == "crash" and is_bad:
-        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-        os.abort()
     return torch.arange(8) + 16 * is_bad
 
 
 def train_step(tokens: torch.Tensor) -> None:
     time.sleep(0.05)
+    if tokens[0] >= 16:
+        if how in ("crash", "kill"):
+            resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+            os.kill(os.getpid(), signal.SIGSEGV if how == "crash" else signal.SIGKILL)
+        elif how == "hang":
+            time.sleep(3600)
+        elif how == "address":
+            Path(os.environ["FAKEGPU_FAULTS"], f"gpu-ruined-{os.getpid()}").touch()
     loss = model(tokens.to(device)).sum()
     loss.backward()
     run.step(loss)

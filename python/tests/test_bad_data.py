@@ -130,25 +130,42 @@ def test_a_spare_shows_which_of_two_groups_is_wrong(cluster: Cluster):
 
 
 @pytest.mark.parametrize(
-    ("device", "how"), [("cuda", "train"), ("cuda", "for"), ("cuda", "sharded"), ("cpu", "for")]
+    ("device", "how"),
+    [("cuda", how) for how in ("train", "for", "sharded", "address")]
+    + [("cpu", how) for how in ("for", "crash", "hang")],
 )
-def test_a_batch_that_ends_its_process_is_skipped(cluster: Cluster, device: str, how: str):
+def test_a_batch_that_ends_its_process_is_skipped(cluster: Cluster, monkeypatch, device, how):
+    monkeypatch.setenv("FAKEGPU_FAULTS", str(cluster.out))
     if device == "cuda" and not find_spec("fakegpu"):
         pytest.skip("this needs testing/fakegpu/run")
     ranks = 1 + (how == "sharded")
     options = f"--groups 2 --min-groups 1 --hosts-per-group {ranks} --spares {ranks} {GPU_OPTIONS}"
+    # A process that hangs is started again after this time, and is needed for a further try.
+    options += " --set timeouts.load_batch_s=3" * (how == "hang")
     cluster.launch(options, SCRIPT.with_name("fatal_batch_script.py"), device, how)
     cluster.until("the batch was skipped", cluster.skipped)
     cluster.train(groups=2, steps=3)
     closed = [it for it in cluster.status()["evictions"] if "closed" in it["reason"]]
-    assert {it["slot"]["group"] for it in closed if it["slot"]} == {1}
+    assert how == "hang" or {it["slot"]["group"] for it in closed if it["slot"]} == {1}
     cluster.stop()
     assert cluster.skipped().keys() == {(1, 5)}
     cluster.command("audit", cluster.dir)
 
 
-def test_a_bit_that_flips_in_the_exchange_does_not_commit(cluster: Cluster):
-    script = SCRIPT.with_name("open_bugs_script.py")
-    cluster.launch("--groups 2 --min-groups 2 --spares 0", script, cluster.out, "flip", "8")
+def test_a_batch_whose_hosts_are_killed_is_not_skipped(cluster: Cluster):
+    script = SCRIPT.with_name("fatal_batch_script.py")
+    cluster.launch("--groups 2 --min-groups 1 --spares 2", script, "cpu", "kill")
+    kills = lambda: cluster.output().count("and is restarted")  # noqa: E731
+    cluster.until("four hosts were killed", lambda: cluster.skipped() or kills() > 3)
+    assert not cluster.skipped()
+
+
+@pytest.mark.parametrize(
+    ("trouble", "options"),
+    [("flip", ""), ("flip-low", "--stored-sums sync --set reduction=backend")],
+)
+def test_a_bit_that_flips_in_the_exchange_does_not_commit(cluster: Cluster, trouble, options):
+    script, options = SCRIPT.with_name("open_bugs_script.py"), f"--spares 0 {options}"
+    cluster.launch(f"--groups 2 --min-groups 2 {options}", script, cluster.out, trouble, "8")
     cluster.finish(0)
     assert list(cluster.out.glob("*.note")) and cluster.export()["weight"].eq(-8).all()

@@ -337,8 +337,8 @@ def test_any_bit_that_flips_in_a_block_is_sent_again(lane_of, workers, wire_dtyp
             lane.run_step(workers=workers)
 
 
-@pytest.mark.parametrize("bit", [30, 31])
-def test_a_high_bit_that_flips_in_the_backends_sum_is_sent_again(lane_of, bit, monkeypatch):
+@pytest.mark.parametrize(("call", "bit"), [(0, 30), (0, 31), (0, 2), (1, 2)])
+def test_any_bit_that_flips_in_the_backends_sum_is_sent_again(lane_of, call, bit, monkeypatch):
     def body(host: Host) -> None:
         host.backward()
         for parameter in host.model.parameters():
@@ -346,8 +346,23 @@ def test_a_high_bit_that_flips_in_the_backends_sum_is_sent_again(lane_of, bit, m
 
     lane = lane_of(2)
     lane.is_ordered = False
-    flip_in_calls(monkeypatch, "all_reduce", [0], bit)
+    flip_in_calls(monkeypatch, "all_reduce", [call], bit)
     lane.run_step(body)
+
+
+@pytest.mark.parametrize("workers", [None, [0, 0, 2, 2]])
+def test_a_backend_that_never_repeats_its_sum_holds_up_no_step(lane_of, workers, monkeypatch):
+    all_reduce, shifts = Collectives.all_reduce, count(1)
+
+    def vary(lane: Collectives, tensor: torch.Tensor):
+        if tensor.is_floating_point() and lane.rank == 0:
+            tensor.mul_(1 + next(shifts) * 1e-6)
+        return all_reduce(lane, tensor)
+
+    lane = lane_of(3)
+    lane.is_ordered = False
+    monkeypatch.setattr(Collectives, "all_reduce", vary)
+    lane.run_step(workers=workers)
 
 
 @pytest.mark.parametrize("is_ordered", [True, False])

@@ -5,12 +5,16 @@ The fix moves its test to the file of its subject. `testing/bugs/` has the other
 """
 
 import ctypes
+import re
+import subprocess
 from pathlib import Path
 from unittest.mock import Mock
+
 
 import pytest
 import torch
 from torch.utils.data import DataLoader
+
 
 from cluster import PATIENCE_S
 from spareline import BatchId, SparelineError
@@ -18,6 +22,7 @@ from spareline.data.loader import BatchFunction
 from spareline.integrations import records
 from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
+
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
@@ -73,14 +78,14 @@ def test_a_host_may_join_although_the_first_batch_of_a_function_has_become_unrea
         raise BugShows("the run would refuse this host for another batch size")
 
 
-@open_bug("gpu-a1")
-def test_a_batch_that_crashes_its_hosts_is_skipped(cluster: Cluster):
+@open_bug("checks-a2")
+def test_a_batch_that_crashes_its_host_is_skipped_without_a_spare(cluster: Cluster):
     script = SCRIPT.with_name("fatal_batch_script.py")
-    cluster.launch("--groups 2 --min-groups 1 --spares 2", script, "cpu", "crash")
+    cluster.launch("--groups 2 --min-groups 1 --spares 0", script, "cpu", "crash")
     crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731
     cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
     if not cluster.skipped():
-        raise BugShows("the batch has ended three hosts")
+        raise BugShows("the batch has ended three processes")
 
 
 @open_bug("newhosts-b1")
@@ -88,13 +93,6 @@ def test_hosts_that_all_lack_state_in_a_file_train_nothing_else(cluster: Cluster
     options = "--groups 2 --min-groups 2 --spares 0 --stored-sums sync"
     cluster.launch(options, SCRIPT, cluster.out, "file-everywhere", "12")
     ends_with_or_refuses(cluster, -4 - 8 / 2)
-
-
-@open_bug("newhosts-b2")
-def test_a_low_bit_that_flips_in_the_backends_all_reduce_does_not_commit(cluster: Cluster):
-    options = "--groups 2 --min-groups 2 --spares 0 --stored-sums sync --set reduction=backend"
-    cluster.launch(options, SCRIPT, cluster.out, "flip-low", "8")
-    ends_with_or_refuses(cluster, -8)
 
 
 @open_bug("known-16")

@@ -49,4 +49,7 @@ pub enum ScriptActivity {
     /// It has changed something that a new host would lack, and Spareline has refused it for that.
     /// The message ends with the remedy.
     Refused,
+    /// Its process has died of a fault such as a segmentation fault or an illegal address on its GPU.
+    /// Only the leader knows whether it had a batch then.
+    Crashed,
 }

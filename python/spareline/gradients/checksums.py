@@ -2,7 +2,8 @@
 
 The blocks of the ordered exchange are compared exactly, as integers, between the two ends of each
 path. An addition rounds, so a slice's average is compared with its parts only up to the most that
-rounding could explain. That is all that can be known of the backend's own all-reduce.
+rounding could explain. The backend's own all-reduce is done twice, and its two results count as
+the ends of a path from each host to itself.
 """
 
 from collections.abc import Sequence

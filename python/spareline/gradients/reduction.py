@@ -7,8 +7,8 @@ slice of a bucket:
 2. The host adds its blocks in float32, in ascending order of group, and divides by their number.
 3. A second all-to-all gives every host all the averaged blocks.
 
-That moves as many bytes as a ring. `BackendAllReduce` leaves all that to NCCL or Gloo. It has one
-launch for a slice and only two peers, but its order of addition depends on the communicator.
+That moves as many bytes as a ring. `BackendAllReduce` leaves all that to NCCL or Gloo. It has only
+two peers, but its order of addition depends on the communicator, and it sends everything twice.
 
 A last small collective, the report, carries the notes and names the buckets to be sent again.
 Those are the guesses that were wrong, and all of them if the `checksums` show damage.
@@ -108,6 +108,7 @@ class Reduction(ABC):
         #: By slice: the squared norm of the average.
         self._squares: dict[int, Tensor] = {}
         self._checksums = Checksums(lane.size, self._buffer.device, settings.wire_dtype)
+        self._has_seen_damage = False
         #: The slices that are on their way, oldest first, each with the works that it waits for.
         self._in_flight: deque[tuple[_Steps, list[dist.Work | None]]] = deque()
 
@@ -195,7 +196,9 @@ class Reduction(ABC):
                 raise PeerLostError("a peer's report did not arrive intact")
             damage = self._checksums.compare(decoded.checksums, len(self._workers))
             figures = bool(has_finite_notes), float(norm_squared)
-            return Report.of(decoded, self._lane.rank, *figures, *damage)
+            report = Report.of(decoded, self._lane.rank, *figures, *damage)
+            self._has_seen_damage |= report.is_damaged
+            return report
 
         return wait
 
@@ -354,11 +357,24 @@ class OrderedExchange(Reduction):
         return self._lane.all_to_all(rows.view(-1), row.repeat(len(rows)))
 
 
-class BackendAllReduce(Reduction):
+class BackendAllReduce(OrderedExchange):
+    """The backend shows no blocks to compare, and a small error looks like its rounding. So each
+    slice is reduced twice, and must come out the same.
+
+    A backend need not repeat its order of addition. So what is sent again goes the ordered way.
+    """
+
     def _average(self, start: int, sources: list[Tensor], target: Tensor) -> _Steps:
+        if self._has_seen_damage:
+            yield from super()._average(start, sources, target)
+            return
         # Only in a replay does a host have several gradients, or none.
-        total = _add_up(sources) if sources else target.zero_()
-        yield [self._lane.all_reduce(total)]
+        total, rank = _add_up(sources) if sources else target.zero_(), self._lane.rank
+        with self._buffer.scratch() as floats:
+            again = floats[: len(total)].copy_(total)
+            yield [self._lane.all_reduce(total), self._lane.all_reduce(again)]
+            self._checksums.sent[rank] += of_words(total)
+            self._checksums.received[rank] += of_words(again)
         self._extremes[start] = total.div_(self._divisor).aminmax()
 
     def _gather(self, row: Tensor, rows: Tensor) -> dist.Work | None:

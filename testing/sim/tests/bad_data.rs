@@ -324,10 +324,22 @@ fn a_process_that_has_missed_a_step_is_checked_like_a_new_one() {
 }
 
 #[test]
-#[should_panic(expected = "newhosts-b3")]
 fn a_process_that_has_missed_a_step_for_a_skip_is_checked_like_a_new_one() {
     let bad_batch = |_: &World| Fault::BadBatch(GroupId(1), Flaw::NotFinite);
-    assert!(is_caught_on_its_return(bad_batch, Duration::ZERO), "newhosts-b3");
+    assert!(is_caught_on_its_return(bad_batch, Duration::ZERO));
+}
+
+/// They have missed steps when they return, but they were wrong before that.
+#[test]
+fn two_caught_machines_that_keep_returning_halt_nothing() {
+    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(4, 1) };
+    shape.spec.min_groups = 2;
+    let mut world = start(shape);
+    for slot in ["g1r0", "g2r0"] {
+        world.inflict(Fault::Miscompute(holder(&world, slot)), FOR_GOOD);
+    }
+    assert_eq!(world.run_for(LIMIT), Ok(()));
+    assert_eq!(world.run_state().unwrap().ending(), None);
 }
 
 #[test]
@@ -558,7 +570,10 @@ fn a_group_that_fails_while_its_batch_is_checked_costs_the_others_no_further_pas
         world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
         let rest = pass * 2 + Duration::from_secs(3) - delay;
         assert_eq!(world.run_until(rest, |it| it.committed() > step), Ok(true), "{delay_s} s");
-        assert_eq!(skips(&commit(&mut world, 5)), [(1, SkipReason::NotFinite)]);
+        // The group is checked when it returns from the skip, which takes one pass.
+        let goal = Step(world.committed().0 + 5);
+        assert_eq!(world.run_until(LIMIT + pass, |it| it.committed() >= goal), Ok(true));
+        assert_eq!(skips(&world.take_changes()), [(1, SkipReason::NotFinite)]);
     }
 }
 
@@ -595,7 +610,8 @@ fn a_long_step_in_which_a_batch_was_checked_is_not_sampled_too() {
 fn commit_in_time(world: &mut World, pass: Duration, case: &str) {
     let step = world.committed();
     let verdict = world.run_until(pass + Duration::from_secs(30), |it| it.committed() > step);
-    assert_eq!(verdict, Ok(true), "{case}");
+    let summary: Vec<_> = world.take_trace().iter().map(ToString::to_string).collect();
+    assert_eq!(verdict, Ok(true), "{case}: {summary:#?}");
 }
 
 /// The one sound group can check only one of the two doubtful batches in a pass.
@@ -657,6 +673,81 @@ fn a_long_step_puts_off_a_third_opinion_and_the_wrong_host_is_still_caught() {
     // The checker allows no wrong step, so the host must not work again without a check.
     (0..6).for_each(|nth| commit_in_time(&mut world, pass, &format!("step {nth}")));
     assert_eq!(blamed(&world.take_changes()), [("g2r1".into(), Cause::Miscomputed)]);
+}
+
+/// Groups of one rank, after this many steps.
+fn with_long_passes(shape: Shape, pass_s: u64, steps: u64) -> World {
+    let shape = Shape { compute_time: Duration::from_secs(pass_s), ..shape };
+    let mut world = World::new(shape, 0, Detail::Summary);
+    assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() >= Step(steps)), Ok(true));
+    world
+}
+
+#[test]
+fn a_bad_batch_costs_under_30_s_beside_a_host_that_owes_a_check() {
+    for (slot, group) in [("g2r0", 0), ("g0r0", 2)] {
+        for steps in 3..9 {
+            let shape = Shape { has_collectives: true, spares_per_domain: 0, ..Shape::plain(3, 1) };
+            let mut world = with_long_passes(shape, 16, 2);
+            world.inflict(Fault::Nan(holder(&world, slot)), FOR_GOOD);
+            (0..steps).for_each(|_| drop(commit(&mut world, 1)));
+            world.inflict(Fault::BadBatch(GroupId(group), Flaw::NotFinite), Duration::ZERO);
+            let case = format!("{slot}, after {steps} steps");
+            (0..12).for_each(|_| commit_in_time(&mut world, Duration::from_secs(17), &case));
+            assert_eq!(skips(&world.take_changes()), [(group, SkipReason::NotFinite)], "{case}");
+        }
+    }
+}
+
+/// The checker allows no wrong step.
+#[test]
+fn a_subtly_wrong_host_costs_under_30_s() {
+    for (groups, min_groups) in [(4, 3), (4, 2), (4, 1), (3, 2), (3, 1), (7, 6), (7, 3)] {
+        let mut shape = Shape::plain(groups, 1);
+        (shape.spec.min_groups, shape.spec.checks.sample_share) = (min_groups, 0.1);
+        // A run without faults shows which step has the first sample.
+        let mut sound = with_long_passes(shape.clone(), 18, 1);
+        let has_sample = |it: &World| it.run_state().unwrap().reviews().sampled_at > Step(0);
+        assert_eq!(sound.run_until(FOR_GOOD, has_sample), Ok(true));
+        for group in 0..groups {
+            let mut world = with_long_passes(shape.clone(), 18, sound.committed().0);
+            let node = holder(&world, &format!("g{group}r0"));
+            world.inflict(Fault::WrongSign(node), FOR_GOOD);
+            let case = format!("g{group} of {groups}, quorum {min_groups}");
+            (0..8).for_each(|_| commit_in_time(&mut world, Duration::from_secs(19), &case));
+            assert_eq!(caught(&world), [node], "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_step_with_no_time_for_any_check_goes_on_without_the_doubtful_group() {
+    for is_the_batch in [false, true] {
+        let mut world = with_long_passes(Shape::plain(3, 1), 35, 3);
+        let node = holder(&world, "g1r0");
+        let bad_batch = Fault::BadBatch(GroupId(1), Flaw::NotFinite);
+        world.inflict(if is_the_batch { bad_batch } else { Fault::Nan(node) }, FOR_GOOD);
+        // A bad batch is the one after that in flight.
+        (0..1 + u32::from(is_the_batch))
+            .for_each(|_| commit_in_time(&mut world, Duration::from_secs(35), ""));
+        let changes = Vec::from_iter((0..6).flat_map(|_| commit(&mut world, 1)));
+        assert_eq!(skips(&changes).len(), usize::from(is_the_batch));
+        assert_eq!(caught(&world), Vec::from_iter((!is_the_batch).then_some(node)));
+    }
+}
+
+/// Noise keeps a new process from ever being confirmed, which must not keep its group out.
+#[test]
+fn a_group_with_long_and_noisy_passes_returns_after_it_was_put_off() {
+    let mut world = with_long_passes(Shape::plain(4, 1), 20, 3);
+    world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
+    kill(&mut world, "g1r0");
+    assert_eq!(world.run_for(FOR_GOOD / 6), Ok(()));
+    world.inflict(Fault::BadBatch(GroupId(1), Flaw::NotFinite), Duration::ZERO);
+    world.inflict(Fault::Nan(holder(&world, "g2r0")), Duration::from_secs(45));
+    assert_eq!(world.run_for(FOR_GOOD / 4), Ok(()));
+    world.take_changes();
+    assert_eq!(short_steps(&commit(&mut world, 3)), 0);
 }
 
 /// A batch that needs two checks in a row would otherwise be put off whenever its group is back.

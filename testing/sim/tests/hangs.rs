@@ -56,6 +56,21 @@ fn a_spare_takes_over_if_the_only_group_or_a_rank_in_every_group_hangs_in_a_pass
 }
 
 #[test]
+fn a_host_that_has_lost_its_slot_and_still_hangs_becomes_a_spare_again() {
+    let mut world = at_step(Shape::plain(3, 1), 0, 5);
+    let process = |world: &World, node| {
+        let assignments = world.run_state().unwrap().assignments();
+        assignments.host(assignments.named(&world.name(node)).unwrap()).peer
+    };
+    world.run_for(Duration::from_millis(500)).unwrap();
+    let node = hang(&mut world, &["g1r0"], true, FOR_GOOD)[0];
+    let before = process(&world, node);
+    world.run_for(secs(290)).unwrap();
+    assert_eq!(process(&world, node), before);
+    assert_eq!(world.run_until(secs(60), |it| process(it, node) != before), Ok(true));
+}
+
+#[test]
 fn a_rank_that_hangs_in_a_collective_of_every_group_costs_minutes_at_most() {
     let mut world = at_step(Shape { has_collectives: true, ..Shape::plain(2, 2) }, 0, 5);
     for node in ["g0r1", "g1r1"].map(|slot| holder(&world, slot)) {

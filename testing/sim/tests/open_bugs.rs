@@ -92,19 +92,6 @@ fn a_dead_path_costs_under_30_s_after_steps_with_checks() {
 }
 
 #[test]
-#[should_panic(expected = "known-21")]
-fn a_bad_batch_costs_under_30_s_beside_a_host_that_owes_a_check() {
-    for steps in 3..9 {
-        let shape = Shape { has_collectives: true, compute_time: secs(16), ..without_spares(3, 1) };
-        let mut world = at_step(shape, 0, 2);
-        world.inflict(Fault::Nan(holder(&world, "g2r0")), FOR_GOOD);
-        train(&mut world, steps);
-        world.inflict(Fault::BadBatch(GroupId(0), Flaw::NotFinite), Duration::ZERO);
-        assert!((0..3).all(|_| is_in_time(&mut world, secs(17))), "known-21");
-    }
-}
-
-#[test]
 #[should_panic(expected = "known-22")]
 fn a_resync_that_ends_just_before_a_restore_prevents_it() {
     let kill = |node| Fault::Crash { node, disk: Disk::Kept, loses_power: false };
@@ -153,16 +140,12 @@ fn the_models_padding_makes_no_group_look_slow() {
 }
 
 #[test]
-#[should_panic(expected = "known-40")]
-fn a_subtly_wrong_host_costs_under_30_s() {
-    let mut shape = Shape { compute_time: secs(18), ..Shape::plain(4, 1) };
-    (shape.spec.min_groups, shape.spec.checks.sample_share) = (3, 0.1);
-    // A run without faults shows which step has the first sample.
-    let mut sound = at_step(shape.clone(), 0, 1);
-    while commits_within(&mut sound, secs(25)) {}
-    let mut world = at_step(shape, 0, sound.committed().0);
-    world.inflict(Fault::WrongSign(holder(&world, "g1r0")), FOR_GOOD);
-    assert!(is_in_time(&mut world, secs(19)), "known-40");
+#[should_panic(expected = "checks-a1")]
+fn the_return_of_a_group_with_passes_of_35_s_costs_under_30_s() {
+    let mut world = at_step(Shape { compute_time: secs(35), ..Shape::plain(3, 1) }, 0, 3);
+    world.inflict(crash(holder(&world, "g1r0"), Disk::Kept), FOR_GOOD);
+    assert!(is_in_time(&mut world, secs(36)));
+    assert!((0..5).all(|_| is_in_time(&mut world, secs(36))), "checks-a1");
 }
 
 #[test]

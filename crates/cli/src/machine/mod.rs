@@ -169,6 +169,8 @@ impl Machine {
             if !node.is_leaving || self.ending.is_met() {
                 self.leader.tell(node.name(), &node.machine, node.has_joined_later(), error);
             }
+        } else if node.is_host() {
+            self.leader.tell_if_crashed(node.name(), &node.machine, exit);
         }
         // Other hosts of this machine may be saving the model, so the verdict comes later.
         if node.is_leaving || node.is_host() && is_past_end {

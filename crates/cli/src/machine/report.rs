@@ -5,8 +5,11 @@ use std::{
     ffi::OsString,
     fs::{File, read_link},
     io::Write,
+    os::unix::process::ExitStatusExt,
+    process::ExitStatus,
 };
 
+use rustix::process::Signal;
 use serde::Deserialize;
 use spareline_coordinator::admin::Client;
 use spareline_protocol::{Command, GroupId, ScriptActivity, ScriptError, Step};
@@ -94,6 +97,24 @@ impl ToLeader {
         let (host, machine) = (host.into(), machine.into());
         let error = ScriptError { origin, message, may_be_machine, during, block, host, machine };
         self.send(Command::ScriptFailed(error));
+    }
+
+    /// Tells of a process that a fault of its own has ended. A kill says nothing about its batch.
+    pub fn tell_if_crashed(&self, host: &str, machine: &str, exit: ExitStatus) {
+        let faults = [Signal::SEGV, Signal::BUS, Signal::ILL, Signal::FPE, Signal::ABORT];
+        // A shell adds 128 to the signal that has ended its child.
+        let signal = exit.signal().or(exit.code().map(|code| code - 128));
+        if faults.iter().any(|it| Some(it.as_raw()) == signal) {
+            self.send(Command::ScriptFailed(ScriptError {
+                origin: "crash".into(),
+                message: exit.to_string(),
+                may_be_machine: true,
+                during: ScriptActivity::Crashed,
+                block: None,
+                host: host.into(),
+                machine: machine.into(),
+            }));
+        }
     }
 
     /// Halts the run, which would otherwise ignore what the script has decided on one host.

@@ -81,7 +81,11 @@ impl Leader {
             self.sessions.timing.lacked_copy_at = now;
         }
         let mut suspicions = detect(self.sessions.view(now, run_state), &self.stragglers);
-        self.fence(now, run_state, &mut suspicions)
+        let fence = self.fence(now, run_state, &mut suspicions);
+        if let Some(Entry::Reconfigure { membership, .. }) = &fence {
+            self.fatal_batches.note_faults(self.sessions.view(now, run_state), &membership.faults);
+        }
+        fence
             .or_else(|| self.transfers.decide(self.sessions.view(now, run_state)))
             .or_else(|| review::check_early(self.sessions.view(now, run_state)))
             .or_else(|| {

@@ -1,9 +1,12 @@
-//! Batches whose exception ends the process, so that no other group can be asked to check them.
+//! Batches that end their process or hang it, so that no other group can be asked to check them.
 //!
 //! A device-side assert does that, and so does any exception in a `for` loop or a sharded model.
 //! The group's next hosts would die of the same batch for ever. So it is skipped once no machine
 //! has taken part in all of its failures. One rank can hand garbage to another, so the ranks that
 //! survive count too, and spares take their slots after the second failure.
+//!
+//! A crash or a hang names no batch. It counts for the one that the host had yet to finish when its
+//! group was fenced.
 //!
 //! A new leader starts with no reports.
 
@@ -12,10 +15,18 @@ use std::{
     sync::Arc,
 };
 
-use spareline_protocol::{GroupId, GroupSet, HostId, ScriptActivity, ScriptError, Step};
+use spareline_protocol::{
+    Blocker, GroupId, GroupSet, HostId, HostPhase, ScriptActivity, ScriptError, Step,
+};
 
-use super::detector::{Severity, Suspicion};
+use super::{
+    View,
+    detector::{Severity, Suspicion},
+};
 use crate::run_state::{Cause, Change, Fault, RunState};
+
+/// So many teams must hang on a batch, or crash on it while nothing commits.
+const TEAMS_TO_RULE_OUT_CHANCE: usize = 3;
 
 #[derive(Default)]
 pub(super) struct FatalBatches {
@@ -23,11 +34,28 @@ pub(super) struct FatalBatches {
     teams: BTreeMap<HostId, Arc<Team>>,
     /// For each group, the latest of its batches that has ended a process.
     fatal: BTreeMap<GroupId, Fatal>,
+    /// The hosts that were fenced in their own passes, with their batches, until they train again.
+    fenced: BTreeMap<HostId, (GroupId, u64)>,
+    /// The hosts that have crashed since they last trained. That may be known before they are fenced.
+    crashed: BTreeSet<HostId>,
+}
+
+/// How a batch has failed.
+#[derive(Clone, PartialEq)]
+enum Failure {
+    /// With its origin.
+    Exception(String),
+    /// A device-side assert shows in whichever call comes next, so it has no origin.
+    Assert,
+    Crash,
+    Hang,
 }
 
 /// The hosts of a group, from when it enters the participants until one of them leaves.
 struct Team {
     hosts: Vec<HostId>,
+    /// Where they were then. A host may have come back on another machine by the time of a report.
+    machines: BTreeSet<u32>,
     first_batch: u64,
     /// The last committed step when it began.
     since: Step,
@@ -35,13 +63,15 @@ struct Team {
 
 struct Fatal {
     batch: u64,
-    origin: String,
+    failure: Failure,
     /// The team of the first report, and the last committed step at the time. A process may take
     /// longer to exit than its successor takes to fail.
     first: (Arc<Team>, Step),
-    latest: Arc<Team>,
-    /// The places that were in every team that has failed. See [`place_of`].
-    suspects: BTreeSet<u32>,
+    /// The latest teams that have failed, the newest last.
+    latest: Vec<Arc<Team>>,
+    /// The hosts and the machines that were in every team that has failed.
+    hosts: BTreeSet<HostId>,
+    machines: BTreeSet<u32>,
     /// Whether another team has failed too, and an outage of all groups does not explain that.
     recurs: bool,
     /// Whether it is not merely that new processes lack something.
@@ -73,58 +103,147 @@ impl FatalBatches {
 
     fn note_teams(&mut self, run_state: &RunState, groups: &GroupSet) {
         for group in groups.iter().filter(|&it| run_state.participants().contains(it)) {
-            let hosts = run_state.assignments().members(group).iter().flatten().copied().collect();
+            let assignments = run_state.assignments();
+            let hosts = Vec::from_iter(assignments.members(group).iter().flatten().copied());
+            let machines = hosts.iter().map(|&it| assignments.host(it).machine.0).collect();
             let (first_batch, since) = (run_state.next_batch(group), run_state.committed());
-            let team = Arc::new(Team { hosts, first_batch, since });
-            self.teams.extend(team.hosts.iter().map(|&host| (host, team.clone())));
+            let team = Arc::new(Team { hosts, machines, first_batch, since });
+            for &host in &team.hosts {
+                self.teams.insert(host, team.clone());
+                self.fenced.remove(&host);
+                self.crashed.remove(&host);
+            }
         }
     }
 
     pub fn note(&mut self, run_state: &RunState, error: &ScriptError) {
-        let ScriptActivity::Pass { group, batch, is_caught: false } = error.during else { return };
-        let team = run_state.assignments().named(&error.host).and_then(|it| self.teams.get(&it));
-        let Some(team) = team.filter(|_| is_next(run_state, group, batch)) else { return };
-        // An assert shows in whichever call comes next.
-        let is_assert = error.message.contains("device-side assert");
-        let origin = if is_assert { "assert" } else { &error.origin };
-        // Without a line there was no exception, as when a handler of SIGTERM exits.
-        if !is_assert && !origin.contains(':') {
+        let Some(host) = run_state.assignments().named(&error.host) else { return };
+        match error.during {
+            ScriptActivity::Crashed => {
+                self.crashed.insert(host);
+                self.count_fenced(run_state, host, Failure::Crash);
+            }
+            ScriptActivity::Pass { group, batch, is_caught: false } => {
+                // Without a line there was no exception, as when a handler of SIGTERM exits.
+                if error.message.contains("device-side assert") {
+                    self.count(run_state, host, (group, batch), Failure::Assert);
+                } else if error.origin.contains(':') {
+                    let failure = Failure::Exception(error.origin.clone());
+                    self.count(run_state, host, (group, batch), failure);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Call this before the faults are applied.
+    pub fn note_faults(&mut self, view: View, faults: &[Fault]) {
+        let run_state = view.run_state;
+        let activity = |host| view.session(host).report.activity;
+        // A pass that waits for another group may crash or hang for a fault of that one.
+        let is_in_own_pass = |&host: &HostId| {
+            view.participates(host)
+                && run_state.position() == run_state.committed()
+                && !view.has_gradient(host)
+                && activity(host).phase != HostPhase::UserCode
+                && activity(host).waits_for != Some(Blocker::Peers)
+        };
+        for &Fault { host, cause, .. } in faults {
+            let Some(group) = view.group(host) else { continue };
+            // Which rank is late may be a guess. But the mates of a dead rank may abort because of it.
+            let is_late = matches!(cause, Cause::Late | Cause::Stuck | Cause::Hung);
+            let hosts = view.members(group).filter(|&it| is_late || it == host);
+            let batch = (group, run_state.next_batch(group));
+            self.fenced.extend(hosts.filter(is_in_own_pass).map(|it| (it, batch)));
+            if self.crashed.contains(&host) {
+                self.count_fenced(run_state, host, Failure::Crash);
+            }
+        }
+    }
+
+    /// Call this before hung processes are killed.
+    pub fn note_hangs(&mut self, view: View) {
+        let hangs = |&host: &HostId| {
+            view.hangs_in_a_pass(host) && view.session(host).report.activity.waits_for.is_none()
+        };
+        for host in Vec::from_iter(self.fenced.keys().copied().filter(hangs)) {
+            self.count_fenced(view.run_state, host, Failure::Hang);
+            self.fenced.remove(&host);
+        }
+    }
+
+    fn count_fenced(&mut self, run_state: &RunState, host: HostId, failure: Failure) {
+        if let Some(&batch) = self.fenced.get(&host) {
+            self.count(run_state, host, batch, failure);
+        }
+    }
+
+    fn count(&mut self, run_state: &RunState, host: HostId, of: (GroupId, u64), failure: Failure) {
+        let (group, batch) = of;
+        let Some(team) = self.teams.get(&host).filter(|_| is_next(run_state, group, batch)) else {
+            return;
+        };
+        // The other ranks may raise something else when one has gone.
+        let is_assert = failure == Failure::Assert;
+        let stands = |it: &Fatal| it.batch == batch && (it.failure == failure || !is_assert);
+        let earlier = self.fatal.remove(&group);
+        let is_the_batchs = is_assert || team.first_batch < batch;
+        let new = Fatal {
+            batch,
+            failure: failure.clone(),
+            first: (team.clone(), run_state.committed()),
+            latest: Vec::new(),
+            hosts: team.hosts.iter().copied().collect(),
+            machines: team.machines.clone(),
+            recurs: false,
+            is_the_batchs,
+        };
+        let fatal = self.fatal.entry(group).or_insert(earlier.filter(stands).unwrap_or(new));
+        if fatal.failure != failure || fatal.latest.iter().any(|it| Arc::ptr_eq(it, team)) {
             return;
         }
-        let places = BTreeSet::from_iter(team.hosts.iter().map(|&it| place_of(run_state, it)));
-        // The other ranks may raise something else when one has gone.
-        let stands = |it: &Fatal| it.batch == batch && (it.origin == origin || !is_assert);
-        let earlier = self.fatal.remove(&group).filter(stands);
-        let fatal = self.fatal.entry(group).or_insert(earlier.unwrap_or_else(|| Fatal {
-            batch,
-            origin: origin.into(),
-            first: (team.clone(), run_state.committed()),
-            latest: team.clone(),
-            suspects: places.clone(),
-            recurs: false,
-            is_the_batchs: is_assert,
-        }));
-        if fatal.origin == origin {
-            let (first, reported_at) = &fatal.first;
-            fatal.suspects.retain(|it| places.contains(it));
-            fatal.recurs |= !Arc::ptr_eq(first, team) && (is_assert || team.since > *reported_at);
-            fatal.is_the_batchs |= team.first_batch < batch;
-            fatal.latest = team.clone();
+        fatal.hosts.retain(|it| team.hosts.contains(it));
+        fatal.machines.retain(|it| team.machines.contains(it));
+        fatal.is_the_batchs |= is_the_batchs;
+        if fatal.latest.len() == TEAMS_TO_RULE_OUT_CHANCE {
+            fatal.latest.remove(0);
         }
+        fatal.latest.push(team.clone());
+        let (first, reported_at) = &fatal.first;
+        let is_no_outage = team.since > *reported_at;
+        let is_no_chance = fatal.latest.len() == TEAMS_TO_RULE_OUT_CHANCE;
+        fatal.recurs |= !Arc::ptr_eq(first, team)
+            && match failure {
+                Failure::Assert => true,
+                Failure::Exception(_) => is_no_outage,
+                Failure::Crash => is_no_outage || is_no_chance,
+                Failure::Hang => is_no_chance,
+            };
     }
 
     /// The groups whose next batches are to be skipped.
     pub fn proven(&self, run_state: &RunState) -> impl Iterator<Item = GroupId> {
-        self.recurring(run_state).filter(|(_, it)| it.suspects.is_empty()).map(|(group, _)| group)
+        let has_no_suspect = |it: &Fatal| {
+            if is_one_machine(run_state) { it.hosts.is_empty() } else { it.machines.is_empty() }
+        };
+        self.recurring(run_state).filter(move |(_, it)| has_no_suspect(it)).map(|(group, _)| group)
     }
 
     /// Has spares take the slots of hosts that could still be the cause. This blames nobody. A slot
     /// changes hands once for each failure, because the spare may be of the same machine.
     pub fn wants_spares(&self, run_state: &RunState) -> impl Iterator<Item = Suspicion> {
         let hosts = self.recurring(run_state).flat_map(move |(group, fatal)| {
-            let members = fatal.latest.hosts.iter().zip(run_state.assignments().members(group));
+            let members = fatal
+                .latest
+                .last()
+                .into_iter()
+                .flat_map(|it| &it.hosts)
+                .zip(run_state.assignments().members(group));
             let stayed = members.filter(|&(&then, &now)| now == Some(then)).map(|it| it.0);
-            stayed.filter(move |&&host| fatal.suspects.contains(&place_of(run_state, host)))
+            stayed.filter(move |&&host| match is_one_machine(run_state) {
+                true => fatal.hosts.contains(&host),
+                false => fatal.machines.contains(&run_state.assignments().host(host).machine.0),
+            })
         });
         hosts.map(|&host| Suspicion {
             fault: Fault::new(host, Cause::Hung),
@@ -144,10 +263,9 @@ fn is_next(run_state: &RunState, group: GroupId, batch: u64) -> bool {
     group.0 < run_state.spec().groups && run_state.next_batch(group) == batch
 }
 
-/// Its machine. In a run on one machine, another host is as far away as the work can go.
-fn place_of(run_state: &RunState, host: HostId) -> u32 {
-    let assignments = run_state.assignments();
-    if assignments.machine_count() > 1 { assignments.host(host).machine.0 } else { host.0 }
+/// In a run on one machine, another host is as far away as the work can go.
+fn is_one_machine(run_state: &RunState) -> bool {
+    run_state.assignments().machine_count() <= 1
 }
 
 #[cfg(test)]
@@ -156,7 +274,10 @@ mod tests {
 
     use super::*;
     use crate::{
-        leader::testing::{Cluster, identity},
+        leader::{
+            Leader, LinkId,
+            testing::{Cluster, NOW, identity, ms},
+        },
         placement::Move,
         run_state::{Entry, Membership},
     };
@@ -175,6 +296,88 @@ mod tests {
         let log_id = LogId { term: 1, index: run_state.log_id().index + 1 };
         let changes = run_state.apply(log_id, entry);
         batches.on_applied(run_state, &changes);
+    }
+
+    /// The second team has a host of m23 again, so that machine may have caused both failures.
+    #[test]
+    fn a_machine_stays_suspect_although_its_host_has_moved_before_the_report() {
+        let mut cluster = Cluster::new();
+        let mut hosts = Vec::from_iter((24..27).map(identity));
+        hosts[2].machine = "m23".into();
+        cluster.append(Entry::Join { hosts, model: None });
+        let mut batches = FatalBatches::new(&cluster.run_state);
+        let batch = (GROUP, cluster.run_state.next_batch(GROUP));
+        let mut moved = identity(23);
+        (moved.machine, moved.peer) = ("m27".into(), identity(27).peer);
+        cluster.append(Entry::Join { hosts: vec![moved], model: None });
+        let during = ScriptActivity::Pass { group: GROUP, batch: batch.1, is_caught: false };
+        batches.note(&cluster.run_state, &error(21, ASSERT, during));
+        train_with(&mut cluster.run_state, &mut batches, [24, 25, 26]);
+        batches.note(&cluster.run_state, &error(24, ASSERT, during));
+        assert_eq!(batches.proven(&cluster.run_state).count(), 0);
+        assert_eq!(batches.wants_spares(&cluster.run_state).count(), 1);
+    }
+
+    #[test]
+    #[rustfmt::skip]
+    fn a_crash_or_a_hang_counts_only_in_the_hosts_own_pass() {
+        // Whether rank 0 hangs, has its gradient and waits for others, and the teams after the first.
+        type Row = (&'static str, bool, bool, Option<Blocker>, &'static [[u32; 3]], bool);
+        const OTHERS: &[[u32; 3]] = &[[24, 25, 26], [27, 28, 29]];
+        let rows: &[Row] = &[
+            ("two crashes", false, false, None, &[[24, 25, 26]], true),
+            ("crashes in the exchange", false, true, None, OTHERS, false),
+            ("crashes behind another group", false, false, Some(Blocker::Peers), OTHERS, false),
+            ("crashes beside one mate", false, false, None, &[[24, 25, 23], [27, 28, 23]], false),
+            ("two hangs", true, false, None, &[[24, 25, 26]], false),
+            ("three hangs", true, false, None, OTHERS, true),
+            ("three slow passes", true, false, None, OTHERS, false),
+            ("hangs in a collective", true, false, Some(Blocker::Collective), OTHERS, false),
+            ("hangs beside one mate", true, false, None, &[[24, 25, 23], [27, 28, 23]], false),
+        ];
+        for &(name, hangs, has_gradient, waits_for, later, is_proven) in rows {
+            for is_reported_first in [false, true] {
+                let mut cluster = Cluster::new();
+                cluster.append(Entry::Join { hosts: (24..30).map(identity).collect(), model: None });
+                cluster.leader = Leader::new(NOW, 1, &cluster.run_state, 0);
+                let mut batches = FatalBatches::new(&cluster.run_state);
+                cluster.commit();
+                for &team in [[21, 22, 23]].iter().chain(later) {
+                    train_with(&mut cluster.run_state, &mut batches, team);
+                    cluster.doing("g7r0", HostPhase::Compute, 100).waits_for = waits_for;
+                    let step = cluster.run_state.position().next();
+                    cluster.session("g7r0").report.computed = has_gradient.then_some(step);
+                    let fault = Fault::new(HostId(team[0]), if hangs { Cause::Late } else { Cause::Closed });
+                    for is_report in [is_reported_first, !is_reported_first] {
+                        if !is_report {
+                            batches.note_faults(cluster.leader.view(NOW, &cluster.run_state), &[fault]);
+                            cluster.evict(&[GROUP.0], None);
+                        } else if !hangs {
+                            batches.note(&cluster.run_state, &error(team[0], "", ScriptActivity::Crashed));
+                        }
+                    }
+                    let session = cluster.session("g7r0");
+                    (session.link, session.heard_at) = (Some(LinkId(0)), NOW);
+                    let seconds = if name == "three slow passes" { 200 } else { 301 };
+                    session.report.activity.cancelled_for = hangs.then_some(ms(seconds * 1000));
+                    batches.note_hangs(cluster.leader.view(NOW, &cluster.run_state));
+                    cluster.commit();
+                }
+                assert_eq!(batches.proven(&cluster.run_state).count() == 1, is_proven, "{name}");
+            }
+        }
+    }
+
+    fn error(host: u32, message: &str, during: ScriptActivity) -> ScriptError {
+        ScriptError {
+            origin: "train_step:7".into(),
+            message: message.into(),
+            may_be_machine: true,
+            during,
+            block: None,
+            host: format!("h{host}"),
+            machine: String::new(),
+        }
     }
 
     #[test]
@@ -205,16 +408,8 @@ mod tests {
                 train_with(&mut cluster.run_state, &mut batches, team);
                 cluster.evict(&[GROUP.0], None);
                 let batch = cluster.run_state.next_batch(GROUP);
-                let error = ScriptError {
-                    origin: "train_step:7".into(),
-                    message: message.into(),
-                    may_be_machine: true,
-                    during: ScriptActivity::Pass { group: GROUP, batch, is_caught: false },
-                    block: None,
-                    host: format!("h{host}"),
-                    machine: String::new(),
-                };
-                batches.note(&cluster.run_state, &error);
+                let during = ScriptActivity::Pass { group: GROUP, batch, is_caught: false };
+                batches.note(&cluster.run_state, &error(host, message, during));
                 if commits {
                     cluster.commit();
                 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use spareline_protocol::{Ending, HostId, HostPhase, Notice, Now, Refusal};
 
 use super::{Leader, View, detector::time_alone};
-use crate::run_state::{Cause, Entry, Evidence, Fault, Phase, RunState};
+use crate::run_state::{Cause, Entry, Evidence, Fault, Phase, Role, RunState};
 
 const TRIES_MAX: u32 = 4;
 /// Each try gets this many times as long as the one before.
@@ -64,6 +64,14 @@ impl View<'_> {
         time * RETRY_FACTOR.pow(hangs.retries.max(is_recent.into()).min(TRIES_MAX - 1))
     }
 
+    /// Whether it is still in a pass that was called off long ago. One that compiles would have ended.
+    pub(super) fn hangs_in_a_pass(&self, host: HostId) -> bool {
+        let activity = &self.session(host).report.activity;
+        matches!(activity.phase, HostPhase::Compute | HostPhase::LoadBatch)
+            && activity.cancelled_for.is_some_and(|it| it > self.timeouts().load_batch)
+            && self.is_alive(host)
+    }
+
     /// Whether a paused run has waited long enough for a host that it has given up.
     fn must_restart(&self, host: HostId) -> bool {
         let (timeouts, activity) = (self.timeouts(), self.session(host).report.activity);
@@ -89,14 +97,19 @@ impl View<'_> {
 }
 
 impl Leader {
-    /// Ends the processes that hang in a run which cannot go on without them.
+    /// Ends the processes that hang in a run which cannot go on without them, and the spares that still
+    /// hang in a pass. A batch that hangs every host would otherwise use those up.
     pub(super) fn restart_hung_hosts(&mut self, now: Now, run_state: &RunState) {
         let view = self.sessions.view(now, run_state);
-        if view.is_paused() && !matches!(run_state.phase(), Phase::Held | Phase::Ended(_)) {
-            let hosts = run_state.assignments().hosts().map(|(host, _)| host);
-            for host in Vec::from_iter(hosts.filter(|&host| view.must_restart(host))) {
-                self.tell(run_state, host, Notice::Hung);
-            }
+        let waits = view.is_paused() && !matches!(run_state.phase(), Phase::Held | Phase::Ended(_));
+        let hosts = run_state.assignments().hosts().map(|(host, _)| host);
+        let is_spare = |host| run_state.assignments().host(host).role == Role::Spare;
+        let hung = hosts.filter(|&it| {
+            waits && view.must_restart(it) || is_spare(it) && view.hangs_in_a_pass(it)
+        });
+        self.fatal_batches.note_hangs(view);
+        for host in Vec::from_iter(hung) {
+            self.tell(run_state, host, Notice::Hung);
         }
     }
 

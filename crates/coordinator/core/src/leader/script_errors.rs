@@ -54,6 +54,7 @@ impl ScriptErrors {
                 (run_state.committed(), Some((group, batch)))
             }
             ScriptActivity::After(step) => (step, None),
+            ScriptActivity::Crashed => return None,
             ScriptActivity::Refused => {
                 let (cause, hint) = error.message.split_once("\n\nhint: ")?;
                 return Some(Refusal::bad_script(format!("on {}, {cause}", error.host), hint));

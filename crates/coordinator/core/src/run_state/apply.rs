@@ -292,12 +292,7 @@ impl RunState {
         } else {
             self.steps.append(step, &participants);
             for group in self.spec.group_ids() {
-                // A review has taken its passes already, and a further one could make a step too late.
-                let is_in_review = self.assignments.is_on_probation(group)
-                    || self.reviews.deferred.iter().any(|it| it.check.of == group);
-                if participants.contains(group) || !is_in_review {
-                    self.assignments.set_group_untried(group, !participants.contains(group));
-                }
+                self.assignments.set_group_untried(group, !participants.contains(group));
             }
             out.push(Change::Committed { step, groups: participants.clone(), loss });
             participants.clone()

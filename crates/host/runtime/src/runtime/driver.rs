@@ -202,9 +202,7 @@ impl Driver {
             }
             Effect::End(ending) => self.task_queue.end(ending),
             Effect::Abort => {
-                eprintln!(
-                    "spareline: the training script hangs, and the run waits for it, so its process is killed"
-                );
+                eprintln!("spareline: the training script hangs, so its process is killed");
                 // An exit would run handlers, which may wait for whatever the trainer waits for.
                 _ = rustix::process::kill_process(
                     rustix::process::getpid(),

@@ -4,11 +4,13 @@
 //! costs, because it lacks all that the script keeps outside the run's state. One that has missed
 //! a step counts as new too.
 //!
+//! In a sample each group computes the batch of the next, or [three compute the same](in_threes).
+//!
 //! Other samples take `sample_share` of the run's time, and come that much later after such a one.
 
 use spareline_protocol::{Check, GroupId, Rank};
 
-use super::results::checked;
+use super::{LATENESS_MAX, longest_pass, results::checked};
 use crate::{
     leader::View,
     run_state::{Review, RunState},
@@ -27,12 +29,42 @@ pub fn sample(view: View, cost: f64, has_time: bool) -> Option<Review> {
     }
     let interval = cost / share - cost;
     let due_in = due_in(interval, reviews.sampled_early_by, since);
-    if !(due_in == 0 && has_time && since > 0 && share > 0.0 || has_new_beside_old(view)) {
+    let is_owed = has_new_beside_old(view) && !has_compared_the_new(view);
+    if !(due_in == 0 && has_time && since > 0 && share > 0.0 || is_owed) {
         return None;
     }
     // The ring changes if a group leaves or enters during the step, and only its new links are missing.
-    let checks = missing_links(view);
+    let checks = in_threes(view).unwrap_or_else(|| missing_links(view));
     (!checks.is_empty()).then_some(Review::Sample { checks, early_by: due_in })
+}
+
+/// The missing checks of a sample in which a majority names a wrong host at once.
+///
+/// In the ring, one wrong host puts three groups in doubt, until a further pass has cleared two. This
+/// is for a step that has no time for that pass, and that could go on without the wrong host.
+/// It still compares every host, but only every third batch. A new process's is one of those.
+fn in_threes(view: View) -> Option<Vec<Check>> {
+    let mut groups = Vec::from_iter(view.run_state.participants().iter());
+    let new = Vec::from_iter((0..groups.len()).filter(|&it| is_new(view, groups[it])));
+    let is_needed = longest_pass(view) * 2 >= LATENESS_MAX
+        && groups.len() > view.quorum()
+        && view.run_state.spec().checks.sample_share < 1.0;
+    if !is_needed || groups.len() < 3 || new.len() > 1 {
+        return None;
+    }
+    let in_turn = (view.run_state.position().0 % groups.len() as u64) as usize;
+    groups.rotate_left(new.first().copied().unwrap_or(in_turn));
+    let last = groups.len() / 3 - 1;
+    let checks = (0..).zip(&groups).map(|(at, &by)| Check { of: groups[last.min(at / 3) * 3], by });
+    Some(checks.filter(|&it| it.of != it.by && checked(view, it).is_none()).collect())
+}
+
+/// Whether an older process has computed the batch of each new one in this step.
+fn has_compared_the_new(view: View) -> bool {
+    let groups = view.run_state.participants().iter();
+    let (new, old): (Vec<_>, Vec<_>) = groups.partition(|&it| is_new(view, it));
+    let has_result = |check| checked(view, check).is_some_and(|it| it.norm().is_some());
+    new.iter().all(|&of| old.iter().any(|&by| has_result(Check { of, by })))
 }
 
 /// The checks that are yet to be made for each participant to have computed the batch of the next.
