@@ -5,24 +5,19 @@ The fix moves its test to the file of its subject. `testing/bugs/` has the other
 """
 
 import ctypes
-import re
-import subprocess
 from pathlib import Path
 from unittest.mock import Mock
-
 
 import pytest
 import torch
 from torch.utils.data import DataLoader
 
-
-from cluster import PATIENCE_S
+from cluster import PATIENCE_S, Cluster
 from spareline import BatchId, SparelineError
 from spareline.data.loader import BatchFunction
 from spareline.integrations import records
 from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
-
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
