@@ -30,7 +30,7 @@ fn has_ended(world: &World) -> bool {
 }
 
 fn restores(world: &World) -> u64 {
-    world.run_state().unwrap().restore().0.into()
+    world.run_state().unwrap().restore().0
 }
 
 fn with_spares(groups: u32, ranks: u32) -> Shape {
@@ -60,7 +60,7 @@ fn a_host_that_has_lost_its_slot_and_still_hangs_becomes_a_spare_again() {
     let mut world = at_step(Shape::plain(3, 1), 0, 5);
     let process = |world: &World, node| {
         let assignments = world.run_state().unwrap().assignments();
-        assignments.host(assignments.named(&world.name(node)).unwrap()).peer
+        assignments.host(assignments.named(world.name(node)).unwrap()).peer
     };
     world.run_for(Duration::from_millis(500)).unwrap();
     let node = hang(&mut world, &["g1r0"], true, FOR_GOOD)[0];
