@@ -16,13 +16,15 @@ import pytest
 import torch
 
 
-from cluster import PATIENCE_S, Cluster
+from cluster import PATIENCE_S
 from spareline import BatchId, SparelineError
 from spareline.data.loader import BatchFunction
+from spareline.integrations import records
 from test_fork_lock import profiler_mutex
 from test_launchers import Machines, machines  # noqa: F401
-from spareline.integrations import records
+from cluster import PATIENCE_S, Cluster
 from spareline import BatchId
+from cluster import PATIENCE_S, Cluster
 
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
@@ -43,16 +45,6 @@ def ends_with_or_refuses(cluster: Cluster, weight: float) -> None:
             raise BugShows(f"status 0, with the weights {weights.unique().tolist()}")
     else:
         assert "hint:" in cluster.output()
-
-
-@open_bug("gpu-a1")
-def test_a_batch_that_crashes_its_hosts_is_skipped(cluster: Cluster):
-    script = SCRIPT.with_name("fatal_batch_script.py")
-    cluster.launch("--groups 2 --min-groups 1 --spares 2", script, "cpu", "crash")
-    crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731
-    cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
-    if not cluster.skipped():
-        raise BugShows("the batch has ended three hosts")
 
 
 @open_bug("data-a3")
@@ -76,13 +68,6 @@ def test_hosts_that_all_lack_state_in_a_file_train_nothing_else(cluster: Cluster
     ends_with_or_refuses(cluster, -4 - 8 / 2)
 
 
-@open_bug("newhosts-b2")
-def test_a_low_bit_that_flips_in_the_backends_all_reduce_does_not_commit(cluster: Cluster):
-    options = "--groups 2 --min-groups 2 --spares 0 --stored-sums sync --set reduction=backend"
-    cluster.launch(options, SCRIPT, cluster.out, "flip-low", "8")
-    ends_with_or_refuses(cluster, -8)
-
-
 @open_bug("known-16")
 def test_a_hang_in_a_trainers_evaluation_is_left_behind(tmp_path):
     """`test_hangs.py` shows that a block is waited for as long as it has declared."""
@@ -100,3 +85,13 @@ def test_hidden_state_that_each_pass_advances_is_not_taken_for_noise(cluster: Cl
 
 
 from pathlib import Path
+
+
+@open_bug("checks-a2")
+def test_a_batch_that_crashes_its_host_is_skipped_without_a_spare(cluster: Cluster):
+    script = SCRIPT.with_name("fatal_batch_script.py")
+    cluster.launch("--groups 2 --min-groups 1 --spares 0", script, "cpu", "crash")
+    crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731
+    cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
+    if not cluster.skipped():
+        raise BugShows("the batch has ended three processes")

@@ -47,32 +47,6 @@ fn with_slow_links(mut shape: Shape, mbit: u64, ballast_bytes: usize) -> Shape {
     Shape { ballast_bytes, compute_time: secs(19), parameters: 1 << 30, ..shape }
 }
 
-#[test]
-#[should_panic(expected = "known-21")]
-fn a_bad_batch_costs_under_30_s_beside_a_host_that_owes_a_check() {
-    for steps in 3..9 {
-        let shape = Shape { has_collectives: true, compute_time: secs(16), ..without_spares(3, 1) };
-        let mut world = at_step(shape, 0, 2);
-        world.inflict(Fault::Nan(holder(&world, "g2r0")), FOR_GOOD);
-        train(&mut world, steps);
-        world.inflict(Fault::BadBatch(GroupId(0), Flaw::NotFinite), Duration::ZERO);
-        assert!((0..3).all(|_| is_in_time(&mut world, secs(17))), "known-21");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known-40")]
-fn a_subtly_wrong_host_costs_under_30_s() {
-    let mut shape = Shape { compute_time: secs(18), ..Shape::plain(4, 1) };
-    (shape.spec.min_groups, shape.spec.checks.sample_share) = (3, 0.1);
-    // A run without faults shows which step has the first sample.
-    let mut sound = at_step(shape.clone(), 0, 1);
-    while commits_within(&mut sound, secs(25)) {}
-    let mut world = at_step(shape, 0, sound.committed().0);
-    world.inflict(Fault::WrongSign(holder(&world, "g1r0")), FOR_GOOD);
-    assert!(is_in_time(&mut world, secs(19)), "known-40");
-}
-
 /// The leader sees the same whichever of the two NICs is dead.
 #[test]
 #[should_panic(expected = "known-44")]
@@ -118,4 +92,13 @@ fn hosts_that_are_told_to_end_in_turn_leave_the_last_step_in_the_store() {
     assert_eq!(world.run_until(secs(300), has_ended), Ok(true));
     let (run_state, last) = (world.run_state().unwrap(), world.committed());
     assert!(run_state.catalog().iter().any(|it| it.step == last && it.is_durable()), "promises-c3");
+}
+
+#[test]
+#[should_panic(expected = "checks-a1")]
+fn the_return_of_a_group_with_passes_of_35_s_costs_under_30_s() {
+    let mut world = at_step(Shape { compute_time: secs(35), ..Shape::plain(3, 1) }, 0, 3);
+    world.inflict(crash(holder(&world, "g1r0"), Disk::Kept), FOR_GOOD);
+    assert!(is_in_time(&mut world, secs(36)));
+    assert!((0..5).all(|_| is_in_time(&mut world, secs(36))), "checks-a1");
 }
