@@ -8,9 +8,12 @@ mod staging;
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::{GroupId, NeedsGroup};
-use spareline_sim::{Detail, Disk, Fault, Flaw, Node, Rule, Shape, World};
+use spareline_sim::{Disk, Fault, Node, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
+
+fn crash(node: Node, disk: Disk) -> Fault {
+    Fault::Crash { node, disk, loses_power: true }
+}
 
 const fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
