@@ -37,14 +37,26 @@ class _PatchOnImport(MetaPathFinder):
         return spec
 
 
+def _loopback(name: str, world_size: int | None) -> str | None:
+    """Other ranks may be on machines where the same name leads to this one's network."""
+    if name == "localhost":
+        return "127.0.0.1"
+    flags = 0 if world_size == 1 else socket.AI_NUMERICHOST
+    with suppress(OSError, UnicodeError):
+        ip = str(socket.getaddrinfo(name, None, flags=flags)[0][4][0])
+        return ip if ip == "::1" or ip.startswith("127.") else None
+    return None
+
+
 def _patch(rendezvous: Any) -> None:
     original = rendezvous.TCPStore
 
     def make_store(*args: Any, **kwargs: Any) -> Any:
         names = "host_name", "port", "world_size", "is_master", "timeout", "multi_tenant"
         given = dict(zip(names, args, strict=False)) | kwargs
-        ip = "127.0.0.1" if given["host_name"] == "localhost" else given["host_name"]
-        if given.get("is_master") and (ip == "::1" or ip.startswith("127.")):
+        if given.get("is_master") and (
+            ip := _loopback(given["host_name"], given.get("world_size"))
+        ):
             # If the port is taken, PyTorch shares this process's store there, or reports it.
             with suppress(OSError):
                 family = socket.AF_INET6 if ip == "::1" else socket.AF_INET

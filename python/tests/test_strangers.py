@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 import socket
 import ssl
@@ -132,6 +133,25 @@ def test_a_launcher_refuses_a_folder_of_another_user(secured: SecuredCluster, th
     )
     assert done.returncode == 2
     assert "belongs to another user" in done.stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder to another user")
+def test_a_rootless_container_takes_no_other_user_for_root(cluster: Cluster):
+    """Root and all other users from outside show as the same one there."""
+    container = ["unshare", "--user", "--map-root-user"]
+    if subprocess.run([*container, "true"], capture_output=True).returncode != 0:
+        pytest.skip("this needs a user namespace")
+    (theirs := cluster.out / "public/theirs").mkdir(parents=True)
+    theirs.parent.chmod(0o1777)
+    theirs.chmod(0o770)
+    os.chown(theirs, 4242, os.getegid())
+    # This user stands for the root of the machine, who has installed the program.
+    os.chown(program := shutil.copy(SPARELINE, cluster.out), 4243, -1)
+    command = [*container, program, "credentials", theirs / "keys"]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+    os.remove(program)
+    assert "belongs to another user" in done.stderr
+    assert not list(theirs.iterdir())
 
 
 def launch(secured: SecuredCluster, *words: object) -> subprocess.Popen:
@@ -327,11 +347,12 @@ def test_credentials_alone_do_not_open_torch_distributed(secured, monkeypatch, c
         Connection(0, [], None)
 
 
-def test_a_group_at_any_loopback_address_listens_only_there(monkeypatch):
+@pytest.mark.parametrize("name", ["127.0.0.9", "0x7f000009"])
+def test_a_group_at_any_loopback_address_listens_only_there(monkeypatch, name):
     # The patch ends with the test.
     monkeypatch.setattr(sys.modules["torch.distributed.rendezvous"], "TCPStore", dist.TCPStore)
     master_store.keep_on_loopback()
-    monkeypatch.setenv("MASTER_ADDR", "127.0.0.9")
+    monkeypatch.setenv("MASTER_ADDR", name)
     monkeypatch.setenv("MASTER_PORT", "0")
     before = listeners(os.getpid())
     _store, *_ = next(dist.rendezvous("env://", 0, 1))

@@ -23,6 +23,7 @@ const PRIVATE: u32 = 0o700;
 const GROUP_WRITES: u32 = 0o020;
 const ALL_WRITE: u32 = 0o002;
 const STICKY: u32 = 0o1000;
+const UNMAPPED_UID: u32 = 65534;
 const LINKS_MAX: u32 = 40;
 pub(crate) const PROBE_PREFIX: &str = ".spareline-probe-";
 
@@ -194,7 +195,7 @@ fn check_parent(folder: &Path) -> Result<(), Failure> {
     let metadata = folder.metadata()?;
     let is_hidden = |folder: &Path| folder.metadata().is_ok_and(|it| it.mode() & 0o011 == 0);
     if metadata.mode() & (ALL_WRITE | STICKY) != ALL_WRITE
-        || is_roots(&metadata)
+        || may_be_roots(&metadata)
         || folder.ancestors().any(is_hidden)
     {
         return Ok(());
@@ -215,9 +216,17 @@ fn check_owner(path: &Path, metadata: &Metadata) -> Result<(), Failure> {
     )))
 }
 
+/// In a user namespace, as in a rootless container, all users from outside show as one. Root is
+/// among them, but so is every stranger.
+fn is_roots(metadata: &Metadata) -> bool {
+    let unmapped = fs::read_to_string("/proc/sys/kernel/overflowuid").ok();
+    let unmapped = unmapped.and_then(|it| it.trim().parse().ok()).unwrap_or(UNMAPPED_UID);
+    may_be_roots(metadata) && metadata.uid() != unmapped
+}
+
 /// In a user namespace, root's files show another number. And whoever owns this program has as much
 /// power over it as root.
-fn is_roots(metadata: &Metadata) -> bool {
+fn may_be_roots(metadata: &Metadata) -> bool {
     let has_same_owner = |path| fs::metadata(path).is_ok_and(|it| it.uid() == metadata.uid());
     metadata.uid() == 0 || has_same_owner("/") || has_same_owner("/proc/self/exe")
 }
