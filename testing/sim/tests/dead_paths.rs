@@ -78,3 +78,20 @@ fn a_dead_path_among_48_groups_costs_under_30_s_after_a_step_with_a_check() {
     kill_nic(&mut world, FOR_GOOD);
     commit_within(&mut world, secs(30 + 5));
 }
+
+/// The round of a check exchanges nothing.
+#[test]
+fn a_check_does_not_make_the_leader_forget_how_long_exchanges_stand_still() {
+    let mut world = at_step(on_gpus(3), 0, 1);
+    for nth in 0..12 {
+        if nth == 9 {
+            world.inflict(Fault::BadBatch(GroupId(0), Flaw::Outlier), Duration::ZERO);
+        }
+        kill_nic(&mut world, secs(4));
+        commit_within(&mut world, FOR_GOOD);
+    }
+    world.take_changes();
+    kill_nic(&mut world, secs(7));
+    commit_within(&mut world, FOR_GOOD);
+    assert!(!world.take_changes().iter().any(|it| matches!(it, Change::Participants { .. })));
+}

@@ -146,9 +146,15 @@ impl TimingStats {
         self.standstill = time.max(self.standstill);
     }
 
+    /// Records the exchange of the step that is about to commit. A lone group has none.
+    pub fn end_exchange(&mut self, participants: &GroupSet) {
+        if participants.len() > 1 {
+            self.standstills.push(self.standstill);
+        }
+    }
+
     /// Records the step that is about to commit. The first after a pause has no known length.
     pub fn end_step(&mut self, took: Option<Duration>) {
-        self.standstills.push(self.standstill);
         let Some(took) = took else { return };
         self.step.push(took);
         if self.round_began_at == self.step_began_at {
@@ -158,7 +164,11 @@ impl TimingStats {
 
     /// Records another round of the same step, whose participants were `before` and are `after`.
     pub fn begin_round(&mut self, now: Now, before: &GroupSet, after: &GroupSet, is_review: bool) {
-        (self.round_began_at, self.standstill) = (now, Duration::ZERO);
+        self.round_began_at = now;
+        // The round of a check may exchange nothing, and the step then commits the earlier sum.
+        if !is_review {
+            self.standstill = Duration::ZERO;
+        }
         if !after.is_empty() {
             self.hangs.note_work(now);
         }

@@ -423,6 +423,14 @@ fn long_steps_delay_no_redo_and_slow_exchanges_only_by_a_bounded_time() {
 }
 
 #[test]
+fn a_lone_group_says_nothing_about_how_long_exchanges_stand_still() {
+    let mut cluster = Cluster::new();
+    cluster.timing().standstills.push(ms(9000));
+    cluster.timing().end_exchange(&GroupSet::from_iter([GroupId(0)]));
+    assert_eq!(cluster.timing().standstills.smallest(), ms(9000));
+}
+
+#[test]
 fn a_step_with_a_check_does_not_delay_the_redo_for_a_pass_that_is_held_up() {
     let (mut cluster, groups) = (Cluster::new(), GroupSet::from_iter([GroupId(0)]));
     for _ in 0..9 {
