@@ -1,4 +1,7 @@
-"""Trains a model whose gradient has 4 MB. `ports_script.py DEVICE BUCKETS`"""
+"""Trains a model whose gradient has 4 MB. `ports_script.py DEVICE BUCKETS [apart]`
+
+With `apart` it has 64 MB, and h0 has another address than the rest, as on a machine of its own.
+"""
 
 import os
 import sys
@@ -14,7 +17,11 @@ if device == "cuda":
 else:
     # `test_ports` has made an interface for each host.
     os.environ["GLOO_SOCKET_IFNAME"] = f"data{os.environ['SPARELINE_NAME'][1:]}"
-model = torch.nn.ParameterList(torch.zeros(1 << 16) for _ in range(16)).to(device)
+is_apart = "apart" in sys.argv
+if is_apart and os.environ["SPARELINE_NAME"] == "h0":
+    os.environ["SPARELINE_ADVERTISE"] = "127.0.0.2"
+floats = 1 << (20 if is_apart else 16)
+model = torch.nn.ParameterList(torch.zeros(floats) for _ in range(16)).to(device)
 run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=1.0))
 for batch in run.batches(lambda _: torch.ones(1), steps=1_000_000):
     (sum(each.sum() for each in model) * batch.to(device)).sum().backward()

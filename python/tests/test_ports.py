@@ -39,6 +39,15 @@ def test_only_a_few_ports_that_explain_every_slow_path_are_blamed():
     assert slow_paths({(0, 1): SLOW, (0, 2): FAST, (1, 2): SLOW}, 2, AMPLE) == {1: [0, 2]}
 
 
+def test_a_host_is_not_slow_because_its_peers_share_a_machine():
+    def blamed(network: float) -> list[int]:
+        measured = rates(3, lambda a, b: network if a == 0 else 100 * FAST)
+        return list(slow_paths(measured, 3, 10 * FAST, inner={(1, 2)}))
+
+    assert blamed(FAST) == blamed(1e7) == []
+    assert blamed(SLOW) == [0]
+
+
 def test_the_ends_of_the_most_dead_paths_are_blamed_unless_all_are_dead():
     assert list(dead_paths(rates(4, lambda a, b: 0 if 2 in (a, b) else SLOW), 4)) == [2]
     assert dead_paths(rates(4, lambda a, b: 0 if (a, b) == (1, 3) else SLOW), 4) == {1: [3], 3: [1]}
@@ -47,7 +56,12 @@ def test_the_ends_of_the_most_dead_paths_are_blamed_unless_all_are_dead():
     assert dead_paths({(0, 1): FAST, (0, 2): 0, (1, 2): 0}, 2) == {}
 
 
-def start(cluster: Cluster, groups: int, min_groups: int) -> None:
+def start(cluster: Cluster, groups: int, min_groups: int, *arguments: str) -> None:
+    launch(cluster, groups, min_groups, *arguments)
+    cluster.train(groups=groups, steps=10)
+
+
+def launch(cluster: Cluster, groups: int, min_groups: int, *arguments: str) -> None:
     """The run gets a network namespace of its own, and so cannot be asked for its status."""
     namespace = ["unshare", "--net", "--map-root-user", "sh", "-ec"]
     set_up = "PATH=$PATH:/usr/sbin:/sbin; ip link set lo up mtu 1500; " + "".join(
@@ -62,12 +76,11 @@ def start(cluster: Cluster, groups: int, min_groups: int) -> None:
     # The hosts of a busy machine are uneven, and nobody may be evicted for that.
     options += [f"--set=timeouts.{key}_min_s=3" for key in ("heartbeat", "blocking", "late")]
     script = Path(__file__).with_name("ports_script.py")
-    command = [SPARELINE, "run", "--dir", cluster.dir, *options, script, "cpu", "1"]
+    command = [SPARELINE, "run", "--dir", cluster.dir, *options, script, "cpu", "1", *arguments]
     with open(cluster.out / "output", "w") as output:
         cluster.launcher = subprocess.Popen(
             [*namespace, set_up + 'exec "$@"', "sh", *command], stdout=output, stderr=output
         )
-    cluster.train(groups=groups, steps=10)
 
 
 def throttle(cluster: Cluster, addresses: str, port: str) -> None:
@@ -118,4 +131,22 @@ def test_a_slowdown_that_all_share_evicts_nobody(cluster: Cluster, groups: int):
     start(cluster, groups, 1)
     throttle(cluster, "10.9.0.0/16", "rate 20mbit/limit 100")
     cluster.train(groups=groups, steps=4)
+    assert not cluster.events("fenced", "c*")
+
+
+@in_full
+def test_a_port_that_is_slow_from_the_start_costs_its_host(cluster: Cluster):
+    launch(cluster, 3, 2)
+    cluster.until("the namespace is set up", lambda: any(cluster.dir.rglob("c0.log")))
+    throttle(cluster, "10.9.0.1", "rate 5mbit/limit 100")
+    cluster.until("a host was evicted", lambda: cluster.events("fenced", "c*"))
+    assert {it["host"] for it in cluster.events("fenced", "c*")} == {"h0"}
+
+
+@in_full
+@pytest.mark.parametrize("groups", [2, 3])
+def test_a_host_on_a_machine_of_its_own_is_not_evicted_for_that(cluster: Cluster, groups: int):
+    start(cluster, groups, 1, "apart")
+    throttle(cluster, "10.9.0.1", "rate 150mbit/limit 1000")
+    cluster.train(groups=groups, steps=3)
     assert not cluster.events("fenced", "c*")

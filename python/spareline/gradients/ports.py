@@ -5,9 +5,9 @@ every host of a lane has waited unusually long for the sum, they pair off three 
 measures its path. They share the rates through a store, and so all come to the same conclusion.
 A rate is only judged against the others, so a slowdown that all share is blamed on nobody.
 
-Over Gloo this runs beside the exchange, which goes on unless a culprit is found. NCCL's kernels may
-wait behind one another, so there the exchange is given up first. A path that is dead on NCCL is
-left to `probe`.
+Over Gloo this runs beside the exchange, which goes on unless a port looks slow. Then it is given
+up, and the paths are measured again without its traffic. NCCL's kernels may wait behind one
+another, so there the exchange is given up first. A path that is dead on NCCL is left to `probe`.
 """
 
 import errno
@@ -17,7 +17,7 @@ import socket
 import threading
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import Future, wait
 from contextlib import suppress
 from functools import partial
@@ -54,6 +54,8 @@ _ENOUGH_BYTES_MIN = 1 << 19
 # Lower rates are too coarse to compare.
 _RATE_MIN = _MESSAGE_BYTES_MIN / timeouts.PORT_TEST_S
 _RATE_UNCONGESTED = 100e6
+# A path inside a machine does not show what the network can do. We expect only this of that.
+_RATE_OF_ANY_NETWORK = 12.5e6
 # Linux answers a blackhole route with EINVAL.
 _NO_PATH = errno.EHOSTUNREACH, errno.ENETUNREACH, errno.EINVAL
 _WAITS_KEPT = 5
@@ -190,8 +192,9 @@ class PortWatch:
                     if is_nccl:
                         round.give_up("it is late, so its hosts test their ports")
                     is_idle = not all(board.gather(lane.is_connected or is_nccl))
-                    rates, peers = self._measure(round, name, board, meter)
-                self._conclude(round, rates, peers, is_idle=is_idle)
+                    ends = self._own_bad_paths(round, name, board, meter, is_idle=is_idle)
+                if ends:
+                    self._blame_self(round, ends)
         finally:
             meter.paths.close()
             forget_store(lane.peers[0], name)
@@ -222,10 +225,42 @@ class PortWatch:
             time.sleep(_POLL_S)
         paths.close()
 
+    def _own_bad_paths(
+        self, round: Round, name: str, board: "_Board", meter: "_Meter", *, is_idle: bool
+    ) -> list[Peer]:
+        """The other ends of this host's bad paths, if it is at fault."""
+        lane, is_given_up = round.lane, _is_nccl(round.lane)
+        rates, inner, peers = self._measure(round, name, board, meter)
+        bad = dead_paths(rates, lane.size) if is_idle else {}
+        if not bad and self._given_up != _attempt(round):
+            bad = slow_paths(rates, lane.size, self._ample_rate, inner)
+            if bad and not (is_given_up or is_idle):
+                # The exchange queues at the narrowest port, which then looks far slower than it is.
+                is_given_up = True
+                round.give_up("a port looks slow, so its hosts test it alone")
+                rates, inner, peers = self._measure(round, f"{name}/again", board, meter)
+                bad = slow_paths(rates, lane.size, self._ample_rate, inner)
+            if bad or is_given_up:
+                self._given_up = _attempt(round)
+        if is_given_up and not bad:
+            # The network has changed for all, so the next steps need no test.
+            self._waits[True].clear()
+            self._waits[False].clear()
+        if bad and not self._waits[round.overlaps]:
+            # The leader blames nobody while a run starts. That slowness must not become the usual.
+            for waits in self._waits.values():
+                waits.extend([0.0] * (_WAITS_KEPT - len(waits)))
+        if lane.rank in bad:
+            _log.warning("%s has these rates by rank, in bytes a second: %s", lane.name, rates)
+        return [peers[end] for end in bad.get(lane.rank, [])]
+
     def _measure(
         self, round: Round, name: str, board: "_Board", meter: "_Meter"
-    ) -> tuple[dict[Pair, float], list[Peer]]:
-        """Returns the rates, and the peers. Those of a lane of two end with this host's witness."""
+    ) -> tuple[dict[Pair, float], set[Pair], list[Peer]]:
+        """Returns the rates, the paths that stay inside a machine, and the peers.
+
+        Those of a lane of two end with this host's witness.
+        """
         lane, rank, peers = round.lane, round.lane.rank, list(round.lane.peers)
         # A dead path that this test misses comes up in the test of a later generation.
         turns = _turns(lane.size, round.roster.round[1])
@@ -244,29 +279,15 @@ class PortWatch:
             for a, b in turn:
                 ends_saw = measured[a], measured[b]
                 rates[a, b] = _UNKNOWN if _UNKNOWN in ends_saw else max(ends_saw)
+        inner = {(a, b) for a, b in rates if peers[a].ip == peers[b].ip}
         if lane.size == 2 and rates[0, 1] < self._ample_rate:
             witness = self._host.witness()
             peers += [witness] if witness else []
             third = witness and meter.open_to_witness(witness, peers[rank])
             rates[0, 2], rates[1, 2] = board.gather(meter.rate(third))
-        return {pair: rate for pair, rate in rates.items() if rate != _UNKNOWN}, peers
-
-    def _conclude(
-        self, round: Round, rates: dict[Pair, float], peers: list[Peer], *, is_idle: bool
-    ) -> None:
-        lane = round.lane
-        bad = dead_paths(rates, lane.size) if is_idle else {}
-        if not bad and self._given_up != _attempt(round):
-            bad = slow_paths(rates, lane.size, self._ample_rate)
-            if bad or _is_nccl(lane):
-                self._given_up = _attempt(round)
-        if _is_nccl(lane) and not bad:
-            # The network has changed for all, so the next steps need no test.
-            self._waits[True].clear()
-            self._waits[False].clear()
-        if lane.rank in bad:
-            _log.warning("%s has these rates by rank, in bytes a second: %s", lane.name, rates)
-            self._blame_self(round, [peers[end] for end in bad[lane.rank]])
+            is_beside = board.gather(witness is not None and witness.ip == peers[rank].ip)
+            inner |= {(end, 2) for end in (0, 1) if is_beside[end]}
+        return {pair: rate for pair, rate in rates.items() if rate != _UNKNOWN}, inner, peers
 
 
 def dead_paths(rates: Mapping[Pair, float], size: int) -> dict[int, list[int]]:
@@ -282,9 +303,17 @@ def dead_paths(rates: Mapping[Pair, float], size: int) -> dict[int, list[int]]:
     return _by_rank([end for end, count in counts.items() if count == max(counts.values())], dead)
 
 
-def slow_paths(rates: Mapping[Pair, float], size: int, ample: float) -> dict[int, list[int]]:
-    """The few ranks whose own ports explain all slow paths, each with the other ends of those."""
-    limit = min(ample, max(rates.values(), default=0.0) / _SLOW_FACTOR)
+def slow_paths(
+    rates: Mapping[Pair, float], size: int, ample: float, inner: Collection[Pair] = ()
+) -> dict[int, list[int]]:
+    """The few ranks whose own ports explain all slow paths, each with the other ends of those.
+
+    Args:
+        inner: The paths that stay inside a machine.
+    """
+    capped = inner if any(pair not in inner for pair in rates) else ()
+    expected = (min(rates[it], _RATE_OF_ANY_NETWORK if it in capped else math.inf) for it in rates)
+    limit = min(ample, max(expected, default=0.0) / _SLOW_FACTOR)
     slow = [pair for pair, rate in rates.items() if max(rate, _RATE_MIN) < limit]
     paths, slow_ones = (Counter(end for pair in it for end in pair) for it in (rates, slow))
     culprits = [rank for rank in range(size) if slow_ones[rank] == paths[rank] > 1]
