@@ -237,3 +237,17 @@ fn a_stop_by_signals_saves_although_the_signals_come_apart() {
         assert_eq!(saved, Some(world.committed()));
     }
 }
+
+#[test]
+fn a_run_that_ends_before_its_spare_has_started_saves_with_that_spare() {
+    let mut shape = Shape::plain(1, 1);
+    (shape.compute_time, shape.last_step) = (Duration::from_millis(50), Some(Step(3)));
+    (shape.spares_per_domain, shape.spec.store) = (1, Some("store".into()));
+    let mut world = World::new(shape, 0, Detail::Summary);
+    let spare = world.host_nodes().last().unwrap();
+    world.inflict(Fault::Crash { node: spare, disk: Disk::Kept, loses_power: true }, Duration::from_millis(2500));
+    let has_ended = |it: &World| it.run_state().is_some_and(|it| it.ending().is_some());
+    assert_eq!(world.run_until(Duration::from_secs(300), has_ended), Ok(true));
+    let catalog = world.run_state().unwrap().catalog();
+    assert!(catalog.iter().any(|it| it.step == Step(3) && it.is_durable()));
+}

@@ -309,6 +309,13 @@ impl Leader {
         if !is_asked_to_stop && (is_arriving || !is_settled) {
             return None;
         }
+        // A short run can end before the host that would keep the second copy has started.
+        if !is_asked_to_stop
+            && run_state.assignments().hosts().nth(1).is_none()
+            && self.recovery.has_arrivals(now)
+        {
+            return None;
+        }
         self.checkpoint_manager.request_save();
         let is_new = self.stopping_since.is_none();
         let is_store_settled = self.with_cluster(now, run_state, |it, cluster| {
