@@ -1,6 +1,6 @@
 # Checks make a long step late
 
-Ids: known-21, known-40, and the half of promises-11 about a NaN. checks-a1 is open.
+Ids: known-21, known-40, and the half of promises-11 about a NaN. checks-a1, also found as promises-c2, is open.
 
 **How it showed.** With passes of 16 s, a bad batch beside a host that owed a check made a step 32 s late. With 18 s, a host with a wrong sign did, in a sampled step. With 35 s, one NaN did.
 

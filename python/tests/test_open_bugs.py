@@ -4,28 +4,17 @@
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
-
-import ctypes
-import re
-import subprocess
 from pathlib import Path
 from unittest.mock import Mock
-
 
 import pytest
 import torch
 
-
-from cluster import PATIENCE_S
-from spareline import BatchId, SparelineError
-from spareline.data.loader import BatchFunction
-from spareline.integrations import records
-from test_fork_lock import profiler_mutex
-from test_launchers import Machines, machines  # noqa: F401
 from cluster import PATIENCE_S, Cluster
 from spareline import BatchId
-from cluster import PATIENCE_S, Cluster
-
+from spareline.data.loader import BatchFunction
+from spareline.integrations import records
+from test_launchers import Machines, machines  # noqa: F401
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
@@ -82,9 +71,6 @@ def test_hidden_state_that_each_pass_advances_is_not_taken_for_noise(cluster: Cl
     options = "--groups 2 --min-groups 2 --spares 1 --coordinators 1"
     cluster.launch(options, SCRIPT, cluster.out, "late", "12")
     ends_with_or_refuses(cluster, -4 - sum(range(9)))
-
-
-from pathlib import Path
 
 
 @open_bug("checks-a2")
