@@ -44,9 +44,9 @@ The family `losses` does, and is the first to exercise D37 and D62. In `run` and
 |---|---|---|
 | 43250be9 | 2000 to 2002 | All held. |
 | 43250be9 | 2003 | D62 was broken: two groups with a new process each outvoted an older one. That is [promises-c1](bugs/new-processes-outvote-one-that-has-left.md), which is fixed. |
-| 2ee9e619, with that fix | 2003 to 2012, and 2014 | All held. |
+| 2ee9e619, with that fix | 2003 to 2014 | All held. |
 
-The second run of seed 2003 gave the spare another slot, so only the simulator's test shows the fix. In that run and in 2008, both with FSDP2, the disputed step was still being retried
+The second run of seed 2003 gave the spare another slot, so only the simulator's test shows the fix. In that run, and in 2008 and 2013, all with FSDP2, the disputed step was still being retried
 after a minute, when the seed ended. Nothing had committed, but we did not see the halt.
 
 In seed 2000 the accepted loss had removed six checkpoints of the old log. The restore waited ten seconds for each before it replayed from a pinned one. That breaks no promise.
