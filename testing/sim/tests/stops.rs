@@ -245,7 +245,10 @@ fn a_run_that_ends_before_its_spare_has_started_saves_with_that_spare() {
     (shape.spares_per_domain, shape.spec.store) = (1, Some("store".into()));
     let mut world = World::new(shape, 0, Detail::Summary);
     let spare = world.host_nodes().last().unwrap();
-    world.inflict(Fault::Crash { node: spare, disk: Disk::Kept, loses_power: true }, Duration::from_millis(2500));
+    world.inflict(
+        Fault::Crash { node: spare, disk: Disk::Kept, loses_power: true },
+        Duration::from_millis(2500),
+    );
     let has_ended = |it: &World| it.run_state().is_some_and(|it| it.ending().is_some());
     assert_eq!(world.run_until(Duration::from_secs(300), has_ended), Ok(true));
     let catalog = world.run_state().unwrap().catalog();
