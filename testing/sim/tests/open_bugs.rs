@@ -44,8 +44,6 @@ fn without_spares(groups: u32, ranks: u32) -> Shape {
     Shape { spares_per_domain: 0, ..Shape::plain(groups, ranks) }
 }
 
-/// Links on which a host's state takes about half a minute.
-
 /// The leader sees the same whichever of the two NICs is dead.
 #[test]
 #[should_panic(expected = "known-44")]
