@@ -8,13 +8,15 @@ Ids: known-22, known-46.
 A new leader that heard only from restarted hosts assumed a blackout, and gave the others one second (known-46).
 
 **Fix.** A restore waits, for at most `outage_s`, while a host of each lost lane is receiving, installing or verifying the state. If such a host was resyncing when the run paused, it waits at least one more
-heartbeat timeout, because what a dead source has sent may still be in the network. The guess of a blackout is gone, so a host that the leader has not heard from gets `outage_s` like any silent one. The checker's `is_settled` is gone too.
+heartbeat timeout, because what a dead source has sent may still be in the network. A leader assumes a blackout only after a heartbeat timeout and 3 s. By then a healthy host has reconnected. The checker's `is_settled` is gone.
 
 **Tests.** `a_resync_that_ends_just_before_a_restore_prevents_it` and `a_new_leader_waits_for_a_live_host_that_is_slow_to_reconnect`, which were expected failures.
 The first had been changed to try 5,000 seeds, since its race is narrow. A second reader found that this only made it stricter. It now fails for any breach, and tries the first 1,000 of them unless `FULL_FAULTS` is set.
 Seed 598 still failed with the first half of the fix, and showed the bytes in the network.
 
-**Cost.** After a blackout of the hosts and the leader, a host with a slot that stays dead delays the restore by up to 15 s. [The guess](../independent-audit.md) had been added to save those.
+**Cost.** After a blackout of the hosts and the leader, a host with a slot that stays dead delays the restore by about 3 s more. We first dropped [the guess](../independent-audit.md) altogether, and the audit's `blackout-less-a-domain` then stalled for 17.5 s, where it allows 10.
+So known-46 stays open for a host that is cut off from the leader for longer, and `a_new_leader_waits_for_a_live_host_that_is_cut_off_from_it` is expected to fail with the old test's delays from 6 s on.
+State from that host would prevent the guess. Why the restarted hosts get none in that test has not been traced.
 A piece of the state that comes over a second after its source's death can still be too late, since nothing tells the leader of it.
 
 **Attack.** None yet.

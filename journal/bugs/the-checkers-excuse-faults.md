@@ -12,6 +12,8 @@ Ids: none. These excuses had been added after failures, and were wider than thei
 
 The excuses for a late unpin, a lost `run.stop()`, a rewind beside a host that is forced out and a checkpoint with one copy had already gone with their bugs.
 
+**Tests.** 8,000 new seeds passed. On an overloaded machine, none of the audit's 244 cases had one of its four findings.
+
 **Cost.** None.
 
 **Attack.** None yet.

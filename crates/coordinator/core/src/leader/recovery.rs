@@ -57,7 +57,11 @@ impl Recovery {
         if ready_count > std::mem::replace(&mut self.ready_count, ready_count) {
             self.arrival_at = view.now;
         }
-        let is_lost = !view.run_state.is_loading() && lost_lane(view).is_some();
+        // A live host must first notice that its leader is gone, and its next dial may be backed off.
+        let is_quiet =
+            view.now > self.arrival_at + view.heartbeat_timeout + Timeouts::OUTAGE_RETURN;
+        let is_lost = !view.run_state.is_loading()
+            && (lost_lane(view).is_some() || is_quiet && is_blackout(view));
         self.lost_since = is_lost.then(|| self.lost_since.unwrap_or(view.now));
     }
 
@@ -109,7 +113,9 @@ impl Recovery {
             let is_near = |rank| {
                 is_copy_arriving(view, rank) || may_be_in_flight && was_resyncing(view, rank)
             };
-            view.now < since + view.timeouts().outage && lost_lanes(view).all(is_near)
+            view.now < since + view.timeouts().outage
+                && lost_lane(view).is_some()
+                && lost_lanes(view).all(is_near)
         };
         self.lost_since.is_some_and(|since| is_sure(since) && !is_copy_near(since))
             && !(self.expects_returns(view.now)
@@ -119,6 +125,18 @@ impl Recovery {
 
 pub(super) fn ready_groups(view: View) -> GroupSet {
     view.run_state.spec().group_ids().filter(|&group| view.is_group_ready(group)).collect()
+}
+
+/// Whether enough slots for a quorum are vacant or have a live host, and no host has told this
+/// leader of any state, be it a peer's. The hosts that it has not heard from have then most likely lost
+/// power too, and are not merely cut off.
+fn is_blackout(view: View) -> bool {
+    let (spec, assignments) = (view.run_state.spec(), view.run_state.assignments());
+    let emptied = spec
+        .slots()
+        .filter(|&slot| assignments.holder(slot).is_none_or(|host| view.is_alive(host)));
+    emptied.count() >= spec.quorum_hosts()
+        && assignments.hosts().all(|(host, _)| !view.session(host).has_seen_state)
 }
 
 /// A rank whose state no live host has, and no absent host is expected to bring back.

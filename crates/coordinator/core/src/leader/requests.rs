@@ -110,6 +110,7 @@ impl Leader {
             || report.trouble != session.report.trouble
             || report.reception != session.report.reception && self.votes.is_complete();
         session.rejoin.note(now, &session.report, &report);
+        session.has_seen_state |= report.shows_state();
         session.report = report;
         self.on_heard(now, run_state, host);
         if is_urgent {

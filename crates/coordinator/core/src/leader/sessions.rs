@@ -44,6 +44,9 @@ pub struct Session {
     pub(super) last_step: Option<Step>,
     /// The host's latest report.
     pub report: Report,
+    /// Whether it has ever reported a state, or a peer that sends it one. After a blackout no host
+    /// can do either.
+    pub(super) has_seen_state: bool,
     /// When it last connected, was assigned, or was told to restore a checkpoint.
     pub(super) watched_since: Now,
     /// When it last reported that it had finished a pass or a rendezvous.
