@@ -12,7 +12,8 @@ from datetime import timedelta
 #: all evicted, so they first give the leader time to find the culprit.
 VERDICT_S = 10.0
 #: A new NCCL communicator is probed if it takes this long to connect, or then moves nothing for
-#: this long. Both double after each probe that finds no broken path.
+#: this long. Both double after each probe that finds no broken path. A lane's shrink again once a
+#: new communicator has needed less.
 NCCL_CONNECT_S, NCCL_STALL_S = 10.0, 3.0
 #: A lane has fewer ranks than a group, and the whole run waits for it. So it gets less to connect.
 LANE_CONNECT_S = 8.0
@@ -22,6 +23,12 @@ ABORT_S = 5.0
 PROBE_PAIR_S = 4.0
 #: The hosts of a probe wait this long for one another.
 PROBE_MEET_S = 10.0
+#: A lane tests its ports once all of its hosts have waited this much longer than usual for a sum.
+PORT_LATE_S = 2.5
+#: On NCCL, a host that knows no usual time yet waits this long instead.
+PORT_FIRST_LATE_S = 12.0
+#: In that test, a pair sends for at most this long.
+PORT_TEST_S = 1.5
 
 # The ranks of a group
 

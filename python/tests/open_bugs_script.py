@@ -3,6 +3,7 @@
 import os
 import sys
 import time
+from array import array
 from pathlib import Path
 
 import torch
@@ -15,7 +16,6 @@ from spareline.gradients.lane import Lane
 out, trouble, steps = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])
 is_sharded = trouble == "local-rank"
 note, killed = out / f"{os.getpid()}.note", out / "killed"
-is_replacement = killed.exists()
 
 
 class Model(torch.nn.Module):
@@ -47,12 +47,14 @@ if trouble == "flip":
     Lane.all_to_all = flipping(Lane.all_to_all, 1, 27)
 if trouble == "flip-low":
     Lane.all_reduce = flipping(Lane.all_reduce, 0, 6)
+# From step 5 on, the factors are 1, 2, 3 and so on.
+factors = array("d", range(1, 99))
 run = spareline.Run(model, torch.optim.SGD([model.weight], lr=1.0))
 
 
 def step(inputs: torch.Tensor) -> None:
     is_due = (run.current_step, run.group) == (8, 0) and (not is_sharded or dist.get_rank() == 1)
-    if is_due and trouble in ("file", "local-rank", "evaluation") and not killed.exists():
+    if is_due and trouble in ("file", "late", "local-rank") and not killed.exists():
         killed.touch()
         os.kill(os.getpid(), 9)
     mark = out / f"killed-{run.group}"
@@ -61,6 +63,8 @@ def step(inputs: torch.Tensor) -> None:
         os.kill(os.getpid(), 9)
     if trouble.startswith("file") and note.exists():
         inputs = inputs / 2
+    if trouble == "late" and run.current_step > 4:
+        inputs = inputs * factors.pop(0)
     if trouble == "local-rank":
         # The two ranks' mean is 1.
         inputs = inputs * (0.5 + int(os.environ["_".join(["LOCAL", "RANK"])]) % 2)
@@ -70,10 +74,6 @@ def step(inputs: torch.Tensor) -> None:
     commit = run.step(loss)
     if commit and commit.step == 4 and trouble.startswith("file"):
         note.touch()
-    if commit and commit.step % 5 == 0 and run.is_main and trouble == "evaluation":
-        with run.evaluating():
-            assert not is_replacement, "this process cannot evaluate"
-            (out / f"evaluated-{commit.step}").touch()
 
 
 run.train(step, lambda _: torch.ones(4096), steps=steps)

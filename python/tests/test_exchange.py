@@ -13,6 +13,7 @@ from functools import partial, reduce
 from importlib import import_module
 from itertools import combinations, count
 from queue import SimpleQueue
+from unittest.mock import MagicMock, Mock
 
 import numpy as np
 import pytest
@@ -26,6 +27,7 @@ from spareline.gradients import layout, probe, reduction, transfer
 from spareline.gradients.averaging import Gradients
 from spareline.gradients.lane import Lane as Collectives
 from spareline.gradients.reduction import Reduction
+from spareline.gradients.rounds import Rounds
 from spareline.gradients.stream import SideStream
 from spareline.parallel.communicator import Backends, PeerLostError
 from spareline.state.state import State
@@ -337,8 +339,8 @@ def test_any_bit_that_flips_in_a_block_is_sent_again(lane_of, workers, wire_dtyp
             lane.run_step(workers=workers)
 
 
-@pytest.mark.parametrize("bit", [30, 31])
-def test_a_high_bit_that_flips_in_the_backends_sum_is_sent_again(lane_of, bit, monkeypatch):
+@pytest.mark.parametrize(("call", "bit"), [(0, 30), (0, 31), (0, 2), (1, 2)])
+def test_any_bit_that_flips_in_the_backends_sum_is_sent_again(lane_of, call, bit, monkeypatch):
     def body(host: Host) -> None:
         host.backward()
         for parameter in host.model.parameters():
@@ -346,8 +348,23 @@ def test_a_high_bit_that_flips_in_the_backends_sum_is_sent_again(lane_of, bit, m
 
     lane = lane_of(2)
     lane.is_ordered = False
-    flip_in_calls(monkeypatch, "all_reduce", [0], bit)
+    flip_in_calls(monkeypatch, "all_reduce", [call], bit)
     lane.run_step(body)
+
+
+@pytest.mark.parametrize("workers", [None, [0, 0, 2, 2]])
+def test_a_backend_that_never_repeats_its_sum_holds_up_no_step(lane_of, workers, monkeypatch):
+    all_reduce, shifts = Collectives.all_reduce, count(1)
+
+    def vary(lane: Collectives, tensor: torch.Tensor):
+        if tensor.is_floating_point() and lane.rank == 0:
+            tensor.mul_(1 + next(shifts) * 1e-6)
+        return all_reduce(lane, tensor)
+
+    lane = lane_of(3)
+    lane.is_ordered = False
+    monkeypatch.setattr(Collectives, "all_reduce", vary)
+    lane.run_step(workers=workers)
 
 
 @pytest.mark.parametrize("is_ordered", [True, False])
@@ -362,6 +379,19 @@ def test_rounding_is_never_taken_for_damage(lane_of, is_ordered, caplog):
     for lane.step, scale in enumerate([1e-44, 1e-38, 1, 1e30], 1):
         results = lane.exchange(lane.announce(), partial(body, scale=scale))
         assert all(isinstance(each, Done.Exchanged) for each in results)
+    assert "damaged" not in caplog.text
+
+
+@pytest.mark.parametrize("wire_dtype", [torch.float32, torch.bfloat16])
+def test_no_extreme_value_is_taken_for_damage(lane_of, wire_dtype, caplog):
+    def body(host: Host, value: float) -> None:
+        host.backward()
+        for parameter in host.model.parameters():
+            parameter.grad = torch.randn_like(parameter).clamp(-1, 1) * value
+
+    lane = lane_of(3, wire_dtype=wire_dtype)
+    for lane.step, value in enumerate([torch.nan, torch.inf, 3.4e38, 3e33, 4.5e-41, 0], 1):
+        lane.exchange(lane.announce([1, 0, 1, 1, 0]), partial(body, value=value))
     assert "damaged" not in caplog.text
 
 
@@ -898,3 +928,12 @@ def test_a_transfer_fills_tensors_of_any_strides_from_windows_of_any_size():
         transfer._Concatenated(sent).read(start, rows)
         transfer._Concatenated(received).write(start, rows[0])
     assert all(map(torch.equal, sent, received))
+
+
+@pytest.mark.parametrize(("waited_s", "patience"), [(0.1, 1), (4.0, 3), (20.0, 8)])
+def test_deadlines_that_probes_have_doubled_shrink_to_what_a_new_lane_needed(waited_s, patience):
+    round = Mock(strain=0.0, has_launched_all=True, is_finished=True)
+    rounds = MagicMock(_patience=8, _announced=round, _probe=None)
+    Rounds._watch_exchange(rounds, round, waited_s, has_moved=False)
+    Rounds._announce(rounds, None)
+    assert rounds._patience == patience

@@ -13,6 +13,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 import pytest
 import torch
+import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from safetensors.torch import load_file
 from torch import nn
@@ -158,6 +159,30 @@ def test_collectives_work_before_in_and_after_the_loop_also_for_a_replacement(cl
     assert_identical(torch.load(cluster.out / "final.pt"), saved)
 
 
+@NEEDS_NEW_TORCH
+def test_a_new_rank_keeps_its_mates_record_before_the_group_has_met_again(cluster: Cluster):
+    """The mate may be the reason why it cannot meet, and be replaced next."""
+
+    def replace(rank: int) -> dist.Store:
+        def port() -> str | None:
+            held = cluster.out / f"{cluster.pids().get(cluster.holder(1, rank))}.held"
+            return held.read_text() if held.exists() else None
+
+        cluster.send(SIGKILL, cluster.holder(1, rank))
+        return dist.TCPStore("127.0.0.1", int(cluster.until("a new process waited", port)))
+
+    options = "--groups 2 --hosts-per-group 2 --spares 2 --coordinators 1"
+    cluster.launch(options, HERE / "records_script.py", cluster.out)
+    cluster.train(groups=2)
+    (hold := cluster.out / "hold").touch()
+    store = replace(0)
+    cluster.until("it had the record", lambda: store.check(["setup-record/1"]))
+    replace(1)
+    hold.unlink()
+    cluster.train(groups=2)
+    assert not any("must run set-up" in it.read_text() for it in cluster.dir.glob("logs/h*.log"))
+
+
 @pytest.mark.parametrize("set_up", ["secret", "large"])
 def test_the_drain_of_a_rank_whose_set_up_cannot_be_repeated_ends(cluster: Cluster, set_up: str):
     options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 1"
@@ -166,6 +191,13 @@ def test_the_drain_of_a_rank_whose_set_up_cannot_be_repeated_ends(cluster: Clust
     cluster.command("drain", "--wait", cluster.holder(1, 0))
     cluster.train(groups=2)
     assert not cluster.events("restore")
+
+
+def test_the_status_says_why_such_a_rank_cannot_leave_the_only_group(cluster: Cluster):
+    cluster.launch("--groups 1 --hosts-per-group 2 --spares 1", HERE / "drain_script.py", "secret")
+    cluster.train(groups=1)
+    cluster.command("drain", cluster.holder(0, 0))
+    cluster.until("it warns", lambda: "the only group" in str(cluster.status().get("warnings")))
 
 
 def test_groups_that_the_loop_makes_work_after_a_rank_is_replaced(cluster: Cluster):

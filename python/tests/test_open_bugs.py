@@ -1,10 +1,10 @@
 """Bugs that are still open. Each test demands the right behaviour, and is expected to fail.
 
-
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 import torch
@@ -12,6 +12,7 @@ import torch
 from cluster import PATIENCE_S, Cluster
 from spareline import BatchId
 from spareline.data.loader import BatchFunction
+from spareline.integrations import records
 from test_launchers import Machines, machines  # noqa: F401
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
@@ -32,25 +33,6 @@ def ends_with_or_refuses(cluster: Cluster, weight: float) -> None:
             raise BugShows(f"status 0, with the weights {weights.unique().tolist()}")
     else:
         assert "hint:" in cluster.output()
-
-
-@open_bug("gpu-a1")
-def test_a_batch_that_crashes_its_hosts_is_skipped(cluster: Cluster):
-    script = SCRIPT.with_name("fatal_batch_script.py")
-    cluster.launch("--groups 2 --min-groups 1 --spares 2", script, "cpu", "crash")
-    crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731
-    cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
-    if not cluster.skipped():
-        raise BugShows("the batch has ended three hosts")
-
-
-@open_bug("known-49")
-def test_a_run_does_not_go_on_without_its_evaluations(cluster: Cluster):
-    cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, cluster.out, "evaluation", "26")
-    cluster.launcher.wait(PATIENCE_S)
-    assert (cluster.out / "evaluated-5").exists()
-    if max(cluster.commits()) == 26 and not (cluster.out / "evaluated-25").exists():
-        raise BugShows("the other group never evaluated")
 
 
 @open_bug("data-a3")
@@ -74,8 +56,27 @@ def test_hosts_that_all_lack_state_in_a_file_train_nothing_else(cluster: Cluster
     ends_with_or_refuses(cluster, -4 - 8 / 2)
 
 
-@open_bug("newhosts-b2")
-def test_a_low_bit_that_flips_in_the_backends_all_reduce_does_not_commit(cluster: Cluster):
-    options = "--groups 2 --min-groups 2 --spares 0 --stored-sums sync --set reduction=backend"
-    cluster.launch(options, SCRIPT, cluster.out, "flip-low", "8")
-    ends_with_or_refuses(cluster, -8)
+@open_bug("known-16")
+def test_a_hang_in_a_trainers_evaluation_is_left_behind(tmp_path):
+    """`test_hangs.py` shows that a block is waited for as long as it has declared."""
+    run, keeper = Mock(evaluating_s=0.0), Mock(save_records=dict)
+    records.Records(run, {}, str(tmp_path), torch.device("cpu"), keeper)
+    if run.evaluating_s > 30:
+        raise BugShows
+
+
+@open_bug("samples-b1")
+def test_hidden_state_that_each_pass_advances_is_not_taken_for_noise(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --spares 1 --coordinators 1"
+    cluster.launch(options, SCRIPT, cluster.out, "late", "12")
+    ends_with_or_refuses(cluster, -4 - sum(range(9)))
+
+
+@open_bug("checks-a2")
+def test_a_batch_that_crashes_its_host_is_skipped_without_a_spare(cluster: Cluster):
+    script = SCRIPT.with_name("fatal_batch_script.py")
+    cluster.launch("--groups 2 --min-groups 1 --spares 0", script, "cpu", "crash")
+    crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731
+    cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
+    if not cluster.skipped():
+        raise BugShows("the batch has ended three processes")

@@ -1,13 +1,14 @@
 """Turns a batch into bytes for another host, and back. Nothing is pickled.
 
 The receiver builds only objects of the classes that its own batches have, and calls no constructor.
-Values that are one object or share memory stay so, since a loop may edit its batch in place.
+Values that are one object, and tensors with one storage, stay so, since a loop may edit its batch.
 """
 
 import io
 import json
 from collections import OrderedDict
 from enum import Enum
+from types import MemberDescriptorType
 from typing import Any
 
 import numpy as np
@@ -17,8 +18,8 @@ from torch import Tensor
 _LENGTH_BYTES = 8
 _PLAIN = (type(None), bool, int, float, str)
 _BASES: tuple[Any, ...] = (OrderedDict, dict, list, tuple, object)
-# A fast tokenizer of Hugging Face's leaves its native objects here, beside the tensors.
-_LEFT_OUT = "_encodings"
+# A fast tokenizer of Hugging Face's leaves these beside the tensors. Their state is JSON.
+_ENCODING = "tokenizers.Encoding"
 
 
 def pack(batch: object) -> bytes:
@@ -51,13 +52,18 @@ def unpack(data: bytes, like: object) -> Any:
                 value = torch.tensor(np.frombuffer(blobs[blob], np.uint8), device=device)
             case ["tensor", storage, dtype, offset, shape, strides]:
                 value = built[storage].new_empty(0, dtype=vars(torch)[dtype])
-                value.set_(built[storage].untyped_storage(), offset, shape, strides)
-            case ["enum", name, member]:
+                size = (memory := built[storage].untyped_storage()).nbytes()
+                # PyTorch enlarges a storage that is too small, with whatever its allocator holds.
+                if value.set_(memory, offset, shape, strides).untyped_storage().nbytes() != size:
+                    raise ValueError("this is not a packed batch")
+            case ["encoding", blob]:
+                (value := own.classes[_ENCODING]()).__setstate__(blobs[blob])
+            case ["enum", name, member] if issubclass(own.classes[name], Enum):
                 value = own.classes[name](get(member))
             case ["object", name, items, attributes]:
                 value = _build(own.classes[name], list(map(get, items)))
                 for key, attribute in attributes.items():
-                    object.__setattr__(value, key, get(attribute))
+                    _put(value, key, get(attribute))
             case _:
                 raise ValueError("this is not a packed batch")
         built.append(value)
@@ -75,6 +81,14 @@ def _build(kind: Any, items: list[Any]) -> Any:
         for key, item in zip(items[::2], items[1::2], strict=True):
             base.__setitem__(value, key, item)
     return value
+
+
+def _put(value: object, key: str, attribute: object) -> None:
+    """Unlike `setattr`, this runs no setter, which would be given its own result."""
+    if isinstance(slot := getattr(type(value), key, None), MemberDescriptorType):
+        slot.__set__(value, attribute)
+    else:
+        vars(value)[key] = attribute
 
 
 class _Packer:
@@ -100,11 +114,15 @@ class _Packer:
         if kind is np.ndarray or isinstance(value, np.generic):
             np.save(file := io.BytesIO(), value, allow_pickle=False)
             return ["numpy", self._blob(file.getvalue()), kind is np.ndarray]
-        if kind is Tensor and not (value.requires_grad or value.is_conj() or value.is_quantized):
+        if kind is Tensor and not (
+            value.requires_grad or value.is_conj() or value.is_quantized or vars(value)
+        ):
             dtype = str(value.dtype).removeprefix("torch.")
             place = value.storage_offset(), list(value.shape), value.stride()
             return ["tensor", self._storage(value), dtype, *place]
         self.classes[name := f"{kind.__module__}.{kind.__qualname__}"] = kind
+        if name == _ENCODING:
+            return ["encoding", self._blob(value.__getstate__())]
         if isinstance(value, Enum):
             return ["enum", name, self.add(value.value)]
         reduce = kind.__reduce_ex__ is object.__reduce_ex__ and kind.__reduce__
@@ -118,7 +136,7 @@ class _Packer:
         state: Any = object.__getstate__(value)
         in_dict, in_slots = state if isinstance(state, tuple) else (state, None)
         attributes = {**(in_dict or {}), **(in_slots or {})}
-        packed = {key: self.add(None if key == _LEFT_OUT else it) for key, it in attributes.items()}
+        packed = {key: self.add(it) for key, it in attributes.items()}
         return ["object", name, list(map(self.add, items)), packed]
 
     def _storage(self, tensor: Tensor) -> int:

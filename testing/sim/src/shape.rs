@@ -78,6 +78,8 @@ pub struct Shape {
     pub parameters: u64,
     pub chunks_max: u32,
     pub own_exchange: bool,
+    /// How long the hosts of a new communicator take to find its dead path.
+    pub probe_time: Duration,
     /// Whether such trainers would send the state to a returning group too, as they do over NCCL.
     pub wants_transfer: bool,
     /// How often one host aborts at the very end of a transfer.
@@ -123,6 +125,7 @@ impl Shape {
             parameters: 16,
             chunks_max: 2,
             own_exchange: false,
+            probe_time: ms(7000),
             wants_transfer: true,
             transfer_abort_chance: 0.0,
             has_collectives: false,
@@ -168,6 +171,7 @@ impl Shape {
             parameters: rng.pick(&[1000, 50_000 * ranks as u64, 1 << 30]),
             chunks_max: rng.pick(&[1, 2, 5, 24]),
             own_exchange: rng.chance(0.15) | rng.chance(0.25),
+            probe_time: ms(7000),
             wants_transfer: rng.chance(0.75),
             transfer_abort_chance: 0.03,
             has_collectives: rng.chance(0.35),
@@ -250,10 +254,7 @@ impl Shape {
         let exchange_time = rng.between(self.compute_time / 20, self.compute_time);
         let mbit = (self.exchange_bytes() * 8).div_ceil(exchange_time.as_micros() as u64);
         self.link_bytes_per_s = Some(mbit * 125_000);
-        // Unless told the rate, hosts send blocks of 256 KiB. On a link that needs about half a
-        // second for one to each group, a healthy host looks cut off, so its user must declare it.
-        let is_declared = mbit < 16 + 4 * u64::from(self.spec.groups) || rng.chance(0.5);
-        self.spec.link_mbit = if is_declared { mbit } else { 0 };
+        self.spec.link_mbit = if rng.chance(0.5) { mbit } else { 0 };
     }
 
     /// The most that one host sends in an exchange: a lone reducer sends the sum to every group.

@@ -8,9 +8,12 @@ mod staging;
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::GroupId;
-use spareline_sim::{Detail, Fault, Flaw, Rule, Shape, World};
+use spareline_sim::{Disk, Fault, Node, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
+
+fn crash(node: Node, disk: Disk) -> Fault {
+    Fault::Crash { node, disk, loses_power: true }
+}
 
 const fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
@@ -47,95 +50,58 @@ fn with_slow_links(mut shape: Shape, mbit: u64, ballast_bytes: usize) -> Shape {
     Shape { ballast_bytes, compute_time: secs(19), parameters: 1 << 30, ..shape }
 }
 
+/// The leader sees the same whichever of the two NICs is dead.
 #[test]
-#[should_panic(expected = "known-20")]
-fn a_dead_path_costs_under_30_s_after_steps_with_checks() {
-    let shape = Shape { own_exchange: true, compute_time: secs(19), ..without_spares(2, 1) };
-    let mut world = at_step(shape, 0, 0);
-    // This is the batch of step 2, which is the first step that the leader times.
-    world.inflict(Fault::BadBatch(GroupId(0), Flaw::Outlier), Duration::ZERO);
-    train(&mut world, 2);
-    let (node, to) = (holder(&world, "g1r0"), vec![holder(&world, "g0r0")]);
-    world.inflict(Fault::DeadPath { node, to }, FOR_GOOD);
-    assert!(is_in_time(&mut world, secs(20)), "known-20");
-}
-
-#[test]
-#[should_panic(expected = "known-21")]
-fn a_bad_batch_costs_under_30_s_beside_a_host_that_owes_a_check() {
-    for steps in 3..9 {
-        let shape = Shape { has_collectives: true, compute_time: secs(16), ..without_spares(3, 1) };
-        let mut world = at_step(shape, 0, 2);
-        world.inflict(Fault::Nan(holder(&world, "g2r0")), FOR_GOOD);
-        train(&mut world, steps);
-        world.inflict(Fault::BadBatch(GroupId(0), Flaw::NotFinite), Duration::ZERO);
-        assert!((0..3).all(|_| is_in_time(&mut world, secs(17))), "known-21");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known-23")]
-fn steps_that_have_stalled_do_not_lengthen_the_next_stall() {
-    let mut shape = Shape { own_exchange: true, ..Shape::plain(4, 1) };
-    shape.spec.min_groups = 4;
-    let mut world = at_step(shape, 0, 1);
-    let cut_off = |world: &mut World, lasting| {
-        let node = holder(world, "g1r0");
+#[should_panic(expected = "known-44")]
+fn a_dead_nic_is_told_from_its_only_peer_without_a_witness() {
+    for slot in ["g0r0", "g1r0"] {
+        let mut world = at_step(Shape { own_exchange: true, ..without_spares(2, 1) }, 0, 5);
+        let node = holder(&world, slot);
         let to = world.host_nodes().filter(|&it| it != node).collect();
-        world.inflict(Fault::DeadPath { node, to }, lasting);
-    };
-    for lasting_s in [3, 3, 3, 10, 10, 10, 10, 25, 25, 25] {
-        cut_off(&mut world, secs(lasting_s));
-        train(&mut world, 1);
-    }
-    cut_off(&mut world, FOR_GOOD);
-    assert!(is_in_time(&mut world, secs(1)), "known-23");
-}
-
-#[test]
-#[should_panic(expected = "known-25")]
-fn the_models_padding_makes_no_group_look_slow() {
-    let mut shape = Shape { ballast_bytes: 1_100_000, floats: 270, ..Shape::plain(9, 1) };
-    (shape.link_bytes_per_s, shape.spec.link_mbit) = (Some(3_750_000), 30);
-    (shape.spec.checkpoint_every_steps, shape.spec.min_groups) = (1, 2);
-    (shape.jitter, shape.latency, shape.has_collectives) = (0.05, ms(21), true);
-    for seed in 0..5 {
-        let breach = World::new(shape.clone(), seed, Detail::Nothing).run_for(secs(120)).err();
-        assert_ne!(breach.map(|it| it.rule), Some(Rule::NeedlessBlame), "known-25");
+        world.inflict(Fault::DeadPath { node, to }, FOR_GOOD);
+        train(&mut world, 2);
+        let blamed = world.take_changes().into_iter().find_map(|it| match it {
+            Change::Fault { slot, .. } => slot,
+            _ => None,
+        });
+        assert_eq!(blamed.unwrap().to_string(), slot, "known-44");
     }
 }
 
+/// The probe begins only when a new communicator has started and has had 8 s to connect.
 #[test]
-#[should_panic(expected = "known-39")]
-fn a_rank_that_hangs_in_every_group_costs_minutes_at_most() {
-    let mut world = at_step(Shape { has_collectives: true, ..Shape::plain(2, 2) }, 0, 5);
-    for node in ["g0r1", "g1r1"].map(|slot| holder(&world, slot)) {
-        world.inflict(Fault::HangInCollective(node), FOR_GOOD);
+#[should_panic(expected = "known-41")]
+fn a_dead_path_on_which_a_connect_hangs_costs_under_30_s_among_48_groups() {
+    let shape = Shape { own_exchange: true, probe_time: secs(2 + 8 + 15), ..Shape::plain(48, 1) };
+    let mut world = at_step(shape, 0, 3);
+    let (node, to) = (holder(&world, "g46r0"), vec![holder(&world, "g47r0")]);
+    world.inflict(Fault::DeadPath { node, to }, FOR_GOOD);
+    // The next communicator takes 2 s to start too, which this simulation leaves out.
+    assert!(commits_within(&mut world, secs(30 - 2)), "known-41");
+}
+
+#[test]
+#[should_panic(expected = "promises-c3")]
+fn hosts_that_are_told_to_end_in_turn_leave_the_last_step_in_the_store() {
+    let mut shape = Shape { compute_time: ms(50), ..without_spares(2, 1) };
+    (shape.spec.min_groups, shape.spec.store) = (1, Some("store".into()));
+    shape.spec.checkpoint_every_steps = 0;
+    let mut world = at_step(shape, 0, 3);
+    for node in [holder(&world, "g0r0"), holder(&world, "g1r0")] {
+        world.inflict(Fault::Terminate(node), FOR_GOOD);
+        assert_eq!(world.run_for(secs(1)), Ok(()));
     }
-    world.run_for(secs(2)).unwrap();
-    assert!(commits_within(&mut world, secs(600)), "known-39");
+    let has_ended = |it: &World| it.run_state().is_some_and(|it| it.ending().is_some());
+    assert_eq!(world.run_until(secs(300), has_ended), Ok(true));
+    let (run_state, last) = (world.run_state().unwrap(), world.committed());
+    assert!(run_state.catalog().iter().any(|it| it.step == last && it.is_durable()), "promises-c3");
 }
 
 #[test]
-#[should_panic(expected = "known-40")]
-fn a_subtly_wrong_host_costs_under_30_s() {
-    let mut shape = Shape { compute_time: secs(18), ..Shape::plain(4, 1) };
-    (shape.spec.min_groups, shape.spec.checks.sample_share) = (3, 0.1);
-    // A run without faults shows which step has the first sample.
-    let mut sound = at_step(shape.clone(), 0, 1);
-    while commits_within(&mut sound, secs(25)) {}
-    let mut world = at_step(shape, 0, sound.committed().0);
-    world.inflict(Fault::WrongSign(holder(&world, "g1r0")), FOR_GOOD);
-    assert!(is_in_time(&mut world, secs(19)), "known-40");
-}
-
-#[test]
-#[should_panic(expected = "known-50")]
-fn healthy_hosts_on_narrow_links_are_not_blamed() {
-    let mut shape = with_slow_links(Shape::plain(4, 1), 2, 1_100_000);
-    shape.spec.link_mbit = 0;
-    let mut world = World::new(shape, 0, Detail::Log);
-    let breach = world.run_for(secs(600)).err().map(|it| it.rule);
-    let is_blamed = world.take_changes().iter().any(|it| matches!(it, Change::Fault { .. }));
-    assert!(!is_blamed && breach != Some(Rule::NeedlessBlame), "known-50");
+#[should_panic(expected = "checks-a1")]
+fn the_return_of_a_group_with_passes_of_35_s_costs_under_30_s() {
+    let mut world = at_step(Shape { compute_time: secs(35), ..Shape::plain(3, 1) }, 0, 3);
+    world.inflict(crash(holder(&world, "g1r0"), Disk::Kept), FOR_GOOD);
+    assert!(is_in_time(&mut world, secs(36)));
+    assert!((0..5).all(|_| is_in_time(&mut world, secs(36))), "checks-a1");
 }

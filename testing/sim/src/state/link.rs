@@ -4,9 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use spareline_protocol::JobId;
 
-use crate::state::{
-    connection::{ConnectionId, Packet},
-    event::ShardStoreWork,
+use crate::{
+    state::{
+        connection::{ConnectionId, Packet},
+        event::ShardStoreWork,
+    },
+    time::Time,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,6 +28,8 @@ pub enum OnSent {
 pub struct Link {
     /// Each transfer has the number of bytes that it has yet to send.
     pub flows: BTreeMap<Flow, VecDeque<(u64, OnSent)>>,
+    /// When the frame at the head of a flow began, or last gave its receiver a sign of progress.
+    pub shown_at: BTreeMap<Flow, Time>,
     pub last_served: Option<Flow>,
     pub is_busy: bool,
 }
@@ -32,6 +37,20 @@ pub struct Link {
 impl Link {
     pub fn has_queued(&self, flow: Flow) -> bool {
         self.flows.contains_key(&flow)
+    }
+
+    /// Returns what has been sent in full. That includes the pings that come next, which take no
+    /// bandwidth and so need no turn of their own.
+    pub fn end_turn(&mut self) -> Vec<OnSent> {
+        let mut sent = Vec::new();
+        if let Some(queue) = self.last_served.and_then(|flow| self.flows.get_mut(&flow)) {
+            while let Some((_, on_sent)) = queue.pop_front_if(|(left, _)| *left == 0) {
+                sent.push(on_sent);
+            }
+        }
+        self.flows.retain(|_, queue| !queue.is_empty());
+        self.is_busy = false;
+        sent
     }
 
     /// Drops the transfers of the jobs that the leader has cancelled.
@@ -52,5 +71,19 @@ impl Link {
             );
         }
         self.flows.retain(|_, queue| !queue.is_empty());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_takes_no_bandwidth_waits_for_no_turn_of_its_own() {
+        let transfer = |left| (left, OnSent::Checkpoint(ShardStoreWork::Job(JobId::default())));
+        let flows = [(Flow::Checkpoints, [0, 0, 0, 9, 0].map(transfer).into())].into();
+        let mut link =
+            Link { flows, last_served: Some(Flow::Checkpoints), is_busy: true, ..Link::default() };
+        assert_eq!(link.end_turn().len(), 3);
     }
 }

@@ -3,23 +3,20 @@
 use std::{cell::LazyCell, collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{
-    Blocker, GroupSet, HostId, HostPhase, NeedsGroup, PlacementHint, Rank, Slot, Timeouts,
+    GroupSet, HostId, HostPhase, NeedsGroup, PlacementHint, Rank, Slot, Timeouts,
 };
 
 use super::{
     Presence, View,
     copies::Copies,
     detector::{Severity, Suspicion, is_busy},
-    leavers::{Leavers, has_quorum_of_stayers},
+    leavers::{Leavers, has_quorum_of_stayers, stuck_handover},
     response::replacement_timeout,
 };
 use crate::{
     placement::{FAILURES_TOLERATED_MAX, Health, Move, Occupancy, Occupant, Spare},
     run_state::{Cause, Handover, HostRecord, Membership, Phase, Role},
 };
-
-/// A replacement that is blocked in its set-up for this long has found no record to repeat it from.
-const RECORD_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// Fills the slots of the groups that are not participating, and chooses replacements for the hosts
 /// of those that are.
@@ -256,16 +253,7 @@ impl Scheduler<'_> {
         if membership.participants.len() < 2 || !membership.moves.is_empty() {
             return;
         }
-        let is_leaving = |slot| assignments.holder(slot).is_some_and(|it| view.is_leaving(it));
-        let is_stuck = |&(&slot, &host): &(&Slot, &HostId)| {
-            let activity = view.activity(host);
-            is_leaving(slot)
-                && self.is_working(slot)
-                && (activity.phase, activity.waits_for)
-                    == (HostPhase::Init, Some(Blocker::Collective))
-                && activity.blocked > RECORD_WAIT_MAX
-        };
-        if let Some((slot, _)) = assignments.replacements().iter().find(is_stuck) {
+        if let Some(slot) = stuck_handover(view) {
             return membership.participants.remove(slot.group);
         }
         let groups = unreplaced.iter().filter(|&it| membership.participants.contains(it));
@@ -288,12 +276,14 @@ impl Scheduler<'_> {
     }
 
     /// Whether the lane can do without this host's state. If not, the host keeps its slot, because
-    /// a new leader would not know that a silent spare has a copy.
+    /// a new leader would not know that a silent spare has a copy. One whose trainer hangs can still
+    /// say so, and serve its successor.
     fn is_dispensable(&self, copies: &Copies, host: HostId, rank: Rank) -> bool {
         let view = self.view;
+        let is_hung = view.run_state.assignments().host(host).blamed == Some(Cause::Hung);
         view.run_state.is_loading()
             || copies.has_other(rank, host)
-            || (view.is_alive(host) && !view.has_copy(host))
+            || view.is_alive(host) && (!view.has_copy(host) || is_hung && view.is_current(host))
     }
 
     /// Whether a leaving host may still get a slot. A stop may need every host for a last restore.
@@ -368,9 +358,10 @@ impl Scheduler<'_> {
             // its host is alive.
             Presence::Closed | Presence::Silent if self.expects_returns => Health::Suspect,
             // A spare would have to start over too, and the hosts would displace each other without
-            // end.
+            // end. An unfit host would only bring its fault back.
             Presence::Closed
                 if session.report.restarting
+                    && !record.is_unfit()
                     && session.silent_for(view.now) < Timeouts::RESTART_WAIT_MAX =>
             {
                 Health::Suspect
@@ -378,6 +369,14 @@ impl Scheduler<'_> {
             Presence::Closed => Health::Failed,
             Presence::Silent if session.silent_for(view.now) > grace => Health::Failed,
             Presence::Silent | Presence::Awaited => Health::Suspect,
+            // The loss of a rank would abort the collectives of an evaluation that may yet finish.
+            Presence::Alive
+                if session.report.activity.phase == HostPhase::UserCode
+                    && view.needs_group(host) != NeedsGroup::ToCompute
+                    && !self.suspicions.iter().any(is_stuck) =>
+            {
+                Health::Healthy
+            }
             // If no spare has replaced an unfit host soon after its quarantine ends, it gets
             // another chance.
             Presence::Alive
@@ -452,9 +451,8 @@ mod tests {
         }
     }
 
-    /// This bug is open. The host waits for its own restart, and so keeps the slot from a spare.
+    /// All ranks start over after the probe of a set-up, and so does the one that it has named.
     #[test]
-    #[should_panic(expected = "known-42")]
     fn a_blamed_host_that_announces_a_restart_makes_way_for_a_spare() {
         let mut cluster = Cluster::new();
         cluster.evict(&[7], Some(("g7r0", Cause::Unreachable)));
@@ -473,7 +471,7 @@ mod tests {
         assert_eq!(health(&cluster), Health::Failed);
         let session = cluster.session("g7r0");
         (session.closed, session.report.restarting) = (true, true);
-        assert_eq!(health(&cluster), Health::Failed, "known-42");
+        assert_eq!(health(&cluster), Health::Failed);
     }
 
     /// Otherwise its group would need two spares for one vacant slot, and the run would wait.

@@ -82,6 +82,7 @@ impl RunState {
                 }
                 out.extend(change.map(Change::Catalog));
             }
+            Entry::EvaluationFailed(host) => self.assignments.note_failed_evaluation(host),
             Entry::Drain(host) => self.assignments.drain(host, false),
             Entry::ForceOut(host) => self.assignments.drain(host, true),
             Entry::LastStep(step) => {
@@ -291,12 +292,7 @@ impl RunState {
         } else {
             self.steps.append(step, &participants);
             for group in self.spec.group_ids() {
-                // A review has taken its passes already, and a further one could make a step too late.
-                let is_in_review = self.assignments.is_on_probation(group)
-                    || self.reviews.deferred.iter().any(|it| it.check.of == group);
-                if participants.contains(group) || !is_in_review {
-                    self.assignments.set_group_untried(group, !participants.contains(group));
-                }
+                self.assignments.set_group_untried(group, !participants.contains(group));
             }
             out.push(Change::Committed { step, groups: participants.clone(), loss });
             participants.clone()
@@ -310,7 +306,9 @@ impl RunState {
             self.recent.pop_front();
         }
         let restore = self.restore;
+        let main_group = participants.iter().min_by_key(|&it| self.assignments.precedence(it));
         let record = StepRecord {
+            main_group,
             restore,
             step,
             generation,

@@ -152,9 +152,9 @@ impl Committed {
         let participants = &self.record.participants;
         match self.voted_as.map(|slot| slot.group) {
             Some(own) if self.record.is_loaded => {
-                StepRole::Loader { is_first: participants.iter().next() == Some(own) }
+                StepRole::Loader { is_first: self.record.main_group == Some(own) }
             }
-            Some(own) if participants.iter().next() == Some(own) => StepRole::FirstParticipant,
+            Some(own) if self.record.main_group == Some(own) => StepRole::FirstParticipant,
             Some(own) if participants.contains(own) => StepRole::Participant,
             _ => StepRole::Standby,
         }
@@ -323,6 +323,11 @@ impl Sums {
         self.slow_sources.retain(|_, since| now < *since + backoff);
         let silent = self.give_up(|_, since| now > since + timeout);
         self.slow_sources.extend(silent.into_iter().map(|source| (source, now)));
+    }
+
+    pub fn on_heard(&mut self, now: Now, source: Incarnation) {
+        let downloads = self.steps.iter_mut().filter_map(Committed::download);
+        downloads.for_each(|download| download.requests.on_heard(now, source));
     }
 
     fn give_up(&mut self, is_lost: impl Fn(Incarnation, Now) -> bool) -> Vec<Incarnation> {

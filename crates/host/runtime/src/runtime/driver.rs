@@ -201,6 +201,14 @@ impl Driver {
                 tracing::error!(cause = why.cause, "this host has no more work");
             }
             Effect::End(ending) => self.task_queue.end(ending),
+            Effect::Abort => {
+                eprintln!("spareline: the training script hangs, so its process is killed");
+                // An exit would run handlers, which may wait for whatever the trainer waits for.
+                _ = rustix::process::kill_process(
+                    rustix::process::getpid(),
+                    rustix::process::Signal::KILL,
+                );
+            }
         }
     }
 
