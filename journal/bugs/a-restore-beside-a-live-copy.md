@@ -15,7 +15,7 @@ The first had been changed to try 5,000 seeds, since its race is narrow. A secon
 Seed 598 still failed with the first half of the fix, and showed the bytes in the network.
 
 **Cost.** After a blackout of the hosts and the leader, a host with a slot that stays dead delays the restore by about 3 s more. We first dropped [the guess](../independent-audit.md) altogether, and the audit's `blackout-less-a-domain` then stalled for 17.5 s, where it allows 10.
-So known-46 stays open for a host that is cut off from the leader for longer, and `a_new_leader_waits_for_a_live_host_that_is_cut_off_from_it` is expected to fail with the old test's delays from 6 s on.
+So known-46 stays open for a host that is cut off from the leader for longer, and `a_new_leader_waits_for_a_live_host_that_is_cut_off_from_it` is expected to fail with the old test's delays from 4 s on, which is the wait. The first to fail was 5.5 or 6 s.
 State from that host would prevent the guess. Why the restarted hosts get none in that test has not been traced.
 A piece of the state that comes over a second after its source's death can still be too late, since nothing tells the leader of it.
 

@@ -44,12 +44,6 @@ fn without_spares(groups: u32, ranks: u32) -> Shape {
     Shape { spares_per_domain: 0, ..Shape::plain(groups, ranks) }
 }
 
-/// Links on which a host's state takes about half a minute.
-fn with_slow_links(mut shape: Shape, mbit: u64, ballast_bytes: usize) -> Shape {
-    (shape.link_bytes_per_s, shape.spec.link_mbit) = (Some(mbit * 125_000), mbit);
-    Shape { ballast_bytes, compute_time: secs(19), parameters: 1 << 30, ..shape }
-}
-
 /// The leader sees the same whichever of the two NICs is dead.
 #[test]
 #[should_panic(expected = "known-44")]

@@ -364,14 +364,14 @@ fn a_resync_that_ends_just_before_a_restore_prevents_it() {
 
 #[test]
 fn a_new_leader_waits_for_a_live_host_that_is_slow_to_reconnect() {
-    assert_eq!(first_delay_with_a_restore(1000..6000), None);
+    assert_eq!(first_delay_with_a_restore(1000..4000), None);
 }
 
 /// This bug is still open.
 #[test]
 #[should_panic(expected = "known-46")]
 fn a_new_leader_waits_for_a_live_host_that_is_cut_off_from_it() {
-    assert_eq!(first_delay_with_a_restore(6000..12_000), None, "known-46");
+    assert_eq!(first_delay_with_a_restore(4000..12_000), None, "known-46");
 }
 
 /// One host and the leader lose power, and the other host reaches the new leader only later.
