@@ -105,7 +105,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         script.more.push((variable.into(), launched_at.into()));
         let (hosts, _master_ports) = args.hosts(&script)?;
         eprintln!("logs: {}", script.logs.display());
-        let machine = Machine::new(hosts, client.clone(), args.show_stderr);
+        let machine = Machine::new(hosts, client.clone(), args.show_stderr).starting_from(&status);
         supervise(machine, &client.with_timeout(STATUS_TIMEOUT), addresses, signals).await
     })
 }

@@ -58,6 +58,11 @@ pub(super) struct Ending {
 }
 
 impl Ending {
+    /// For a launcher that has this status before it starts any host. Its next may show a later end.
+    pub fn after(status: &Status) -> Self {
+        Self { found: status.current.then_some(status.end.id), ..Self::default() }
+    }
+
     pub fn is_met(&self) -> bool {
         self.met.is_some()
     }
@@ -324,5 +329,16 @@ mod tests {
     #[test]
     fn the_last_save_of_a_run_that_has_trained_on_is_no_retry() {
         assert!(!gives_up([(false, None), (true, None), (true, None)]));
+    }
+
+    #[test]
+    fn an_end_that_comes_before_the_first_poll_is_not_taken_for_the_last_jobs() {
+        let stopped = |id| {
+            let end = RunEnd { id, ..RunEnd::default() };
+            Status { current: true, state: State::Stopped, end, ..Status::default() }
+        };
+        let mut ending = Ending::after(&stopped(26));
+        ending.observe(&mut [], &stopped(35));
+        assert!(ending.is_met());
     }
 }

@@ -59,6 +59,12 @@ impl Machine {
         Self { nodes, failed_starts: 0, terminal, leader, ending: Ending::default() }
     }
 
+    /// Notes the status that the run had before any of these hosts was started.
+    pub fn starting_from(mut self, status: &Status) -> Self {
+        self.ending = Ending::after(status);
+        self
+    }
+
     pub fn hosts(&self) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(|node| node.is_host())
     }

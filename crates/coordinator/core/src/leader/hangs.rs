@@ -16,45 +16,13 @@ use std::time::Duration;
 use spareline_protocol::{Ending, HostId, HostPhase, Notice, Now, Refusal};
 
 use super::{Leader, View, detector::time_alone};
-use crate::run_state::{Cause, Entry, Evidence, Fault, Phase, Role, RunState};
+use crate::run_state::{Entry, Phase, Role, RunState};
 
 const TRIES_MAX: u32 = 4;
 /// Each try gets this many times as long as the one before.
 const RETRY_FACTOR: u32 = 4;
 /// For this long after a hang, every step gets the time of a second try. Slow work tends to recur.
 const MEMORY: Duration = Duration::from_secs(24 * 3600);
-
-/// The hangs that have paused the run.
-#[derive(Debug, Default)]
-pub(super) struct Hangs {
-    /// How often the run has gone on after one, since it last committed a step.
-    retries: u32,
-    /// Whether the present pause has one.
-    is_open: bool,
-    retried_at: Option<Now>,
-}
-
-impl Hangs {
-    /// Call this for each fault that the log has applied.
-    pub fn note_fault(&mut self, run_state: &RunState, fault: Fault) {
-        let Evidence::Overdue { phase, limit, .. } = fault.evidence else { return };
-        let timeouts = &run_state.spec().timeouts;
-        self.is_open |= fault.cause == Cause::Hung
-            && !matches!(phase, HostPhase::Idle | HostPhase::Resync | HostPhase::Rendezvous)
-            && limit >= timeouts.outage.min(timeouts.no_peers)
-            && !run_state.phase().is_working();
-    }
-
-    pub fn note_work(&mut self, now: Now) {
-        if std::mem::take(&mut self.is_open) {
-            (self.retries, self.retried_at) = (self.retries + 1, Some(now));
-        }
-    }
-
-    pub fn note_commit(&mut self) {
-        self.retries = 0;
-    }
-}
 
 impl View<'_> {
     /// What this try gets of a time after which the first would be given up.

@@ -6,7 +6,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use spareline_protocol::{GroupId, GroupSet, Now, RunSpec, Timeouts};
 
-use super::hangs::Hangs;
+use super::hang_count::Hangs;
 use crate::run_state::Timings;
 
 /// The short timeouts apply only once some leader has seen this many rounds of heartbeats.

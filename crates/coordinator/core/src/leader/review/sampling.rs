@@ -8,9 +8,11 @@
 //!
 //! Other samples take `sample_share` of the run's time, and come that much later after such a one.
 
-use spareline_protocol::{Check, GroupId, Rank};
+use std::time::Duration;
 
-use super::{LATENESS_MAX, longest_pass, results::checked};
+use spareline_protocol::{Check, GroupId, HostPhase, Rank};
+
+use super::results::checked;
 use crate::{
     leader::View,
     run_state::{Review, RunState},
@@ -18,6 +20,14 @@ use crate::{
 
 /// Early samples put the next one off by at most this many intervals.
 const DEBT_INTERVALS_MAX: u64 = 4;
+/// Checks may make a step this late. The rest of the 30 s is for the exchange.
+pub(super) const LATENESS_MAX: Duration = Duration::from_secs(25);
+
+pub(super) fn longest_pass(view: View) -> Duration {
+    let passes =
+        view.workers().filter_map(|(_, it)| view.activity(it).times.get(HostPhase::Compute));
+    passes.max().unwrap_or_default()
+}
 
 /// The sample that this step should have, if any. A sampled step takes `cost` steps longer than others.
 pub fn sample(view: View, cost: f64, has_time: bool) -> Option<Review> {
