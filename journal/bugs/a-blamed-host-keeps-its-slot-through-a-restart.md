@@ -13,4 +13,4 @@ As before, it gets another chance if no spare has come soon after its quarantine
 
 **Cost.** A spare may take the slot of a host whose NIC was repaired within its quarantine.
 
-**Attack.** None.
+**Attack.** None. A second reader saw both tests fail without the fix.

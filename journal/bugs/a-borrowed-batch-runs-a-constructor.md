@@ -13,4 +13,5 @@ That needs a lying host or `--insecure-network`. Without any forgery, a property
 
 **Cost.** A batch with such a tensor is read from the epoch's beginning.
 
-**Attack.** Pickles and object arrays in the place of an array, negative and overflowing strides, and a function as a dtype were refused before and need no fix. Nobody but its author has attacked the fix.
+**Attack.** Pickles and object arrays in the place of an array, negative and overflowing strides, and a function as a dtype were refused before and need no fix. A second reader forged 18 batches, with offsets beyond the storage, empty and meta storages, quantized types, short arrays, an archive, `__class__` as an attribute and foreign classes.
+None ran code or showed other memory.

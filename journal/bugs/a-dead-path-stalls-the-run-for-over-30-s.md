@@ -23,4 +23,5 @@ begins without it. On a link that needs over 4 s for one slice, its first step i
 **Still open.** The probe among 48 groups took up to 15 s on the model. With 4 s until the redo, 2 s for each of two starts and 8 s for a connect that hangs, that is 31 s. We have added
 these up, and not run them together. `a_dead_path_on_which_a_connect_hangs_costs_under_30_s_among_48_groups` puts them into the simulator, and is expected to fail.
 
-**Attack.** None.
+**Attack.** A second reader found that [a check hid the usual standstill](a-check-hides-how-long-exchanges-take.md), which is fixed. Steps of 6 to 330 s on narrow links were not redone while each coordinator was paused in turn.
+The two unit tests of the leader's limits, and the test of a slow stored sum, fail if those limits are taken back.

@@ -18,3 +18,5 @@ now warns and goes on. `test_a_job_whose_reports_cannot_be_written_saves_once_an
 
 A second reader made the group through `init_device_mesh`, `tcp://`, port 0, the store without libuv, and the script's own `MASTER_ADDR`. All stayed on loopback but for `127.0.0.2` and `::1`, which the patch
 did not know. It now takes any loopback address: see `test_a_group_at_any_loopback_address_listens_only_there`.
+
+A third reader got a store on every interface with `LOCALHOST`, `0:0:0:0:0:0:0:1` and a machine's name that leads to loopback. The patch now resolves the name for a group of one, and takes any numeric form for a larger one.

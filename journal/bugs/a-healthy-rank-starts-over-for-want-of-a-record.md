@@ -13,4 +13,4 @@ So the only copy of its record had gone with the first rank 0. We do not have th
 
 **Cost.** Until its group has met, a rank polls the stores of its two holders.
 
-**Attack.** None.
+**Attack.** None. A second reader found by the code that the early copy is sealed like the later one.

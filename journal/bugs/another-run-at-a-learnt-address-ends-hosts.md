@@ -12,4 +12,5 @@ Ids: security-a9.
 
 **Cost.** If a new run has replaced most coordinators but one of the old run is left, its hosts wait with a warning where they used to exit.
 
-**Attack.** The case above now trains on, also through a host's restart. Nobody but its author has attacked this fix.
+**Attack.** The case above now trains on, also through a host's restart. A second reader gave the other run the only address that a running host was given. The host stayed, and left only when its own two coordinators were killed too, as intended.
+Without the fix, the unit test fails, and the test with processes failed in one of two runs.

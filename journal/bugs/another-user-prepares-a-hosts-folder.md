@@ -16,3 +16,5 @@ Ids: security-3.
 
 **Second attack.** Another user's folder or link was refused in the path of a data folder, the credentials, a history and a new store. Under umask 002, all folders had mode 0700, and shards and sums 0600.
 [A folder that was cleaned away and made again](another-user-remakes-a-cleaned-folder.md) ran a module, which is fixed.
+
+**Third attack.** In [a rootless container](a-rootless-container-takes-a-stranger-for-root.md) another user's module ran, which is fixed.

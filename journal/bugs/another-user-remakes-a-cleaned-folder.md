@@ -13,4 +13,5 @@ of `/var/tmp` may do. Another user made it again, and the next host to restart i
 
 **Cost.** Below `/tmp` or `/var/tmp`, a host in a PID namespace of its own no longer finds the launcher's `sitecustomize`, and must import `spareline` before it makes a process group.
 
-**Attack.** The module no longer runs in the case above. Nobody but its author has attacked this fix.
+**Attack.** The module no longer runs in the case above. A second reader saw the test fail without the fix, and found no way around the descriptor by reading.
+In [a rootless container](a-rootless-container-takes-a-stranger-for-root.md) the check of owners before it could be passed, which is fixed.

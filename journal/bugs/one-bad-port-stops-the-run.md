@@ -17,5 +17,7 @@ The cases `known/dead-gloo-network`, `known/slow-gloo-network`, `promises/gradie
 **Cost.** Each host has two or three more threads that poll. A test sends for up to 4.5 s. On NCCL a slowdown that all share costs one exchange and one test when it begins,
 and so does a healthy exchange of over 12 s before the hosts know its usual time. The NCCL side has run only on the fake GPU.
 
-**Attack.** Only by its author: two, three and four groups, a lone bad path, and a slowdown of all hosts. On the fake GPU the last evicted two healthy groups: all gave up
+**Attack.** By its author: two, three and four groups, a lone bad path, and a slowdown of all hosts. On the fake GPU the last evicted two healthy groups: all gave up
 the exchange alike, and the leader blamed the first to say so. It now waits a heartbeat timeout for the others.
+A second reader had [a healthy host evicted, and a slow one kept](a-host-on-its-own-machine-looks-slow.md), which is fixed.
+By the code, the test opens only communicators like the lane's own, and reads only numbers from the stores.

@@ -13,4 +13,4 @@ the one that is cut off has more broken links. The simulator's excuse `is_state_
 
 **Cost.** One more notice, in protocol 44.
 
-**Attack.** Only by its author, and by the simulator's seeds.
+**Attack.** Only by its author, and by the simulator's seeds. A second reader saw the test fail without the fix.

@@ -13,4 +13,4 @@ and a reducer timed each sender by its last block of any kind. The second was th
 
 **Cost.** None.
 
-**Attack.** None.
+**Attack.** A second reader saw both tests fail without the fixes. With two and four groups on links of 2,000 and 400 kbit/s, nobody looked slow.
