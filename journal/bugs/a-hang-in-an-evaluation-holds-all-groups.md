@@ -14,8 +14,10 @@ the former one's save and best metric are then dropped. So leaving a slow, silen
 
 **Tests.** `python/tests/test_hangs.py`, the detector's `a_checker_that_the_step_can_do_without_gets_little_time_to_load`, and for what is open `test_a_hang_in_a_trainers_evaluation_is_left_behind`.
 
-**Cost.** An evaluation that waits for another process for over 20 s, and has not declared that, costs its group a resync. If the run ends before it does, it is killed a minute later.
+**Cost.** An evaluation that waits for another process for over 20 s, and has not declared that, costs its group a resync. If the run ends before it does, it is killed after a minute without work.
 One that hangs in a loop which prints or keeps the CPU busy may look alive, and is then waited for as before.
 A sharded group that hangs there stays out for `user_code_s`, and if the quorum needs it, the run waits that long.
 
-**Attack.** None by anybody but its author. It has not run on a GPU.
+**Attack.** A block that was left behind and went back to work was killed after the run's end, with status 0: [hangs-a1](a-long-save-is-taken-for-a-hang.md).
+A silent block at the last step was waited for. Under torchtitan with FSDP, a validation that was silent for 25 s was left behind and finished, and the other group validated the last step and exported.
+The limit for a checker's loader was only read. It has not run on a GPU.

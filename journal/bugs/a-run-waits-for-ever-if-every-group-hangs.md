@@ -14,8 +14,9 @@ always took longer was restored in a loop.
 
 **Tests.** `testing/sim/tests/hangs.rs`, and `test_a_job_finishes_although_every_group_hangs`.
 
-**Cost.** A healthy pass that takes over a minute and ten steps on every group is thrown away once, and up to three times if it takes over 16 minutes.
-The same goes for an evaluation outside `run.evaluating()`, which without a spare is killed after five minutes and replayed. The protocol has a new notice.
-An operator's stop still waits for no restore, so if the last update hangs everywhere it ends unsaved, and the next start replays the step.
+**Cost.** A healthy pass that shows [no work](a-long-save-is-taken-for-a-hang.md) for over a minute and ten steps on every group is thrown away once, and up to three times if it takes over 16 minutes.
+The same goes for such an evaluation outside `run.evaluating()`, which without a spare is killed after five minutes and replayed. The protocol has a new notice.
+An operator's stop still waits for no restore, so if the last update hangs everywhere it [ends unsaved](a-stop-during-a-hung-update-ends-unsaved.md), and the next start replays the step.
 
-**Attack.** None by anybody but its author. A real hung GPU was not tried.
+**Attack.** Healthy scripts were run with shortened limits. A long save outside `run.evaluating()` was killed with status 0, and a long `on_step` cost a restore: [hangs-a1](a-long-save-is-taken-for-a-hang.md).
+These held, with the right weights: a lone group's silent block at the last step, inside `on_step`, and in a sharded group beside a spare. A real hung GPU was not tried.

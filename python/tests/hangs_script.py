@@ -33,7 +33,18 @@ def hang_until_released() -> None:
         time.sleep(0.1)
 
 
+def save_until_released() -> None:
+    """It stands for a long save, which the script has not declared."""
+    once()
+    while not (out / "released").exists():
+        (out / "saving").write_bytes(bytes(1 << 20))
+        time.sleep(0.1)
+    (out / "saved").touch()
+
+
 def on_step(commit: spareline.Commit) -> None:
+    if trouble == "saves-in-update" and commit.step == 8:
+        save_until_released()
     if trouble == "update" and commit.step == steps and once(f"hung-{run.group}"):
         hang_until_released()
 
@@ -48,6 +59,8 @@ def evaluate(step: int) -> None:
     if trouble == "raises" and step % 5 == 0:
         with run.evaluating():
             assert not is_replacement, "this process cannot evaluate"
+    elif trouble == "saves" and step == 8:
+        save_until_released()
     elif trouble == "silent" and step == 8:
         with run.evaluating():
             once()

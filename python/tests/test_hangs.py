@@ -1,7 +1,9 @@
 """Scripts that hang, and evaluations that only seem to. The simulator has the larger shapes."""
 
+import subprocess
 import time
 from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -9,6 +11,7 @@ import torch
 
 from cluster import PATIENCE_S, Cluster
 from spareline.training.signs_of_life import watching
+from spareline.training.slow_work import SlowWork
 
 SCRIPT = Path(__file__).with_name("hangs_script.py")
 FOREVER = 1_000_000
@@ -74,6 +77,26 @@ def test_an_evaluation_that_makes_progress_or_has_declared_its_time_is_waited_fo
     assert not [it for it in cluster.status()["evictions"] if "user code" in it["reason"]]
 
 
+@pytest.mark.parametrize("trouble", ["saves", "saves-in-update"])
+def test_the_only_group_is_not_given_up_while_it_is_at_work(cluster: Cluster, trouble: str):
+    launch(cluster, "--groups 1 --spares 1", trouble, 12, no_peers_s=5, outage_s=5)
+    cluster.until("it was saving", (cluster.out / "struck").exists)
+    time.sleep(9)
+    (cluster.out / "released").touch()
+    cluster.finish()
+    assert (cluster.out / "saved").exists()
+    assert "g0 is out" not in cluster.output()
+
+
+def test_the_end_of_the_run_waits_for_a_host_that_was_left_behind_and_is_at_work(cluster: Cluster):
+    launch(cluster, "--groups 2 --min-groups 1 --spares 0", "saves", 40)
+    cluster.until("the run had ended", (cluster.out / "weight").exists)
+    time.sleep(6)  # Any other host that is behind has been killed by now.
+    (cluster.out / "released").touch()
+    cluster.finish()
+    assert (cluster.out / "saved").exists()
+
+
 def test_a_checker_whose_loader_hangs_is_left_behind(cluster: Cluster):
     options = "--groups 3 --min-groups 2 --spares 0 --set checks.sample_share=0.3"
     launch(cluster, options, "check", FOREVER, late_max_s=2)
@@ -106,3 +129,40 @@ def test_signs_of_life(tmp_path: Path, work: Callable[[Path], object], is_alive:
             work(tmp_path / "file")
     assert bool(signs) == is_alive
     assert not torch.nn.modules.module._global_forward_pre_hooks
+
+
+class Calls(torch.nn.Module):
+    def forward(self, work: Callable[[], object]) -> None:
+        work()
+
+
+def poll_and_log(path: Path) -> None:
+    for _ in range(30):
+        path.write_text("trying again")
+        time.sleep(0.1)
+
+
+COPY = "for i in $(seq 20); do head -c 2000000 /dev/zero > /dev/null; sleep 0.1; done"
+
+
+@pytest.mark.parametrize(
+    ("work", "is_at_work"),
+    [
+        (poll_and_log, False),
+        (lambda _: (Calls()(lambda: time.sleep(0.3)), time.sleep(0.4)), True),
+        (lambda _: subprocess.run(COPY, shell=True, check=True), True),
+    ],
+    ids=["polls and logs", "calls a module", "waits for a process that copies"],
+)
+def test_slow_work(tmp_path: Path, work: Callable[[Path], object], is_at_work: bool):
+    signs: list[int] = []
+    deadline = time.monotonic() + PATIENCE_S * is_at_work
+
+    def watch() -> None:
+        with closing(SlowWork(lambda: 8, signs.append)):
+            work(tmp_path / "file")
+            while not signs and time.monotonic() < deadline:
+                work(tmp_path / "file")
+
+    Calls()(watch)
+    assert bool(signs) == is_at_work

@@ -120,13 +120,17 @@ def test_a_joining_machine_whose_evaluations_fail_does_not_end_the_run(machines:
     machines.begin("groups=2", "min_groups=2", "timeouts.step_retry_s=0.1")
     sound = {name: machines.add(name, 1, ERRORS, machines.out, "nowhere", FOREVER) for name in "ab"}
     machines.train(groups=2)
-    machines.add("c", 1, ERRORS, machines.out, "evaluation", FOREVER)
-    machines.until("it was a spare", lambda: machines.status()["host_counts"]["spare"] == 1)
+    machines.add("c", 2, ERRORS, machines.out, "evaluation", FOREVER)
+    machines.until("it had spares", lambda: machines.status()["host_counts"]["spare"] == 2)
+    # It gets both groups, or the other one would take over the evaluations.
+    sound[machines.holder(1).removesuffix("-0")].kill()
+    machines.until("it had a group", lambda: machines.holder(1).startswith("c-"))
+    machines.train(groups=2)
     sound[machines.holder(0).removesuffix("-0")].kill()
-    machines.until("it had failed", lambda: "c-0 has ended" in machines.output())
-    # The other group evaluates from now on, every ten steps.
-    machines.train(groups=2, steps=50)
-    assert machines.holder(0) == "c-0"
+    ends = re.compile(r"c-\d has ended")
+    machines.until("it had kept failing", lambda: len(ends.findall(machines.output())) >= 3)
+    machines.train(groups=2)
+    assert "the script keeps raising `KeyError" in machines.status()["script_error"]
 
 
 def test_a_machine_restarts_one_process_outlives_faults_and_drains(machines: Machines):

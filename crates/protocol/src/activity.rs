@@ -19,6 +19,8 @@ pub struct Activity {
     pub waits_for: Option<Blocker>,
     /// How long ago the trainer was told to abort its task, if it has still not returned.
     pub cancelled_for: Option<Duration>,
+    /// Whether the script takes long, but has lately called modules or moved data.
+    pub is_at_work: bool,
     /// How many collectives the trainer has entered in its current or latest set-up, rendezvous or
     /// forward and backward pass, in all of its process groups together.
     pub collectives: u32,

@@ -22,6 +22,8 @@ use super::{
 const STRAGGLER_GRACE: Duration = Duration::from_secs(3);
 /// One that was left behind in an evaluation may yet finish that, but may also hang in it.
 const EVALUATION_GRACE: Duration = Duration::from_secs(60);
+/// Neither is killed this soon after it was seen at work, because it may be writing a save.
+const AT_WORK_GRACE: Duration = Duration::from_secs(20);
 /// For how many ticks a process may be found stopped, as by SIGSTOP. A job that is suspended as a
 /// whole has no ticks.
 const FROZEN_TICKS_MAX: u32 = 100;
@@ -276,7 +278,14 @@ fn end_if_useless(host: &mut Node, status: &Status, since_end: Duration) {
     let has_raised = host.life.last_error.as_ref().is_some_and(|it| it.after().is_some());
     let is_behind = group.is_none() && end.is_behind(name) && !(host.life.has_left || has_raised);
     let grace = if host.life.is_evaluating { EVALUATION_GRACE } else { STRAGGLER_GRACE };
-    let is_straggler = is_behind && since_end > grace;
+    let is_at_work = host.life.at_work_at.is_some_and(|at| at.elapsed() < grace.max(AT_WORK_GRACE));
+    let is_straggler = is_behind && since_end > grace && !is_at_work;
+    if is_straggler && host.life.is_evaluating {
+        eprintln!(
+            "warning: {name} is killed in run.evaluating(), where it has long been silent; that \
+             evaluation or save is lost. If it only waits, declare that: run.evaluating(seconds=...)"
+        );
+    }
     // The leader may only have missed this launcher's news, which is now on its way.
     host.life.doomed_ticks = if has_failed { host.life.doomed_ticks + 1 } else { 0 };
     if is_straggler || host.life.doomed_ticks > doomed_ticks_max(status) {

@@ -65,6 +65,7 @@ pub(super) struct Life {
     pub is_released: bool,
     pub has_left: bool,
     pub is_evaluating: bool,
+    pub at_work_at: Option<Instant>,
     is_dismissed: bool,
     is_signalled: bool,
     /// The script's process, if the node's own is only a wrapper.
@@ -231,6 +232,7 @@ impl Node {
                 Report::Dismissed => self.life.is_dismissed = true,
                 Report::Wrapped(pid) => self.life.script = Pid::from_raw(pid.max(0)),
                 Report::Evaluating(is_in_block) => self.life.is_evaluating = is_in_block,
+                Report::AtWork => self.life.at_work_at = Some(Instant::now()),
                 Report::Left => self.life.has_left = true,
                 Report::Returned => self.life.has_left = false,
                 Report::Signalled => (self.life.is_signalled, self.life.is_released) = (true, true),

@@ -28,6 +28,8 @@ pub enum Report {
     Evaluated(String),
     /// Whether it is in such a block, which is taking a while.
     Evaluating(bool),
+    /// Its script takes long over one step, but calls modules or moves data.
+    AtWork,
     /// A check has found something that the user must see, although the process goes on.
     Warning(String),
     /// It has left its loop with the final weights, as a host of this group.

@@ -194,6 +194,7 @@ impl ActivityTracker {
             elapsed,
             waits_for,
             cancelled_for,
+            is_at_work: self.progress.is_at_work,
             collectives,
             blocked,
             group_version,

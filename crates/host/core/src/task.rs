@@ -194,6 +194,8 @@ pub struct TaskProgress {
     pub user_code: Duration,
     /// The time spent in [`ScriptPhase::LoadBatch`].
     pub load_batch: Duration,
+    /// Whether the script takes long, but has lately called modules or moved data.
+    pub is_at_work: bool,
 }
 
 impl TaskProgress {

@@ -56,6 +56,11 @@ impl Progress {
         self.0.lock().note_script_progress(Instant::now() + quiet_for);
     }
 
+    /// Says that the script is seen to be at work, and counts as that for `lasting`.
+    pub fn note_work(&self, lasting: Duration) {
+        self.0.lock().at_work_until = Some(Instant::now() + lasting);
+    }
+
     pub(crate) fn on_task_issued(&self) {
         self.0.lock().reset(Instant::now());
     }
@@ -77,6 +82,7 @@ struct Counters {
     script: Option<(ScriptPhase, Instant)>,
     user_code: Stopwatch,
     load_batch: Stopwatch,
+    at_work_until: Option<Instant>,
 }
 
 impl Counters {
@@ -119,6 +125,7 @@ impl Counters {
             script: self.script.map(|(phase, since)| (phase, now.saturating_duration_since(since))),
             user_code: self.user_code.read(now),
             load_batch: self.load_batch.read(now),
+            is_at_work: self.at_work_until.is_some_and(|until| now < until),
         }
     }
 }

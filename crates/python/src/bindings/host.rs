@@ -291,6 +291,11 @@ impl Host {
         self.progress.note_script_progress(quiet_for.unwrap_or_default());
     }
 
+    /// Says that the script is seen to be at work, and counts as that for `lasting_s`.
+    fn note_work(&self, lasting_s: u32) {
+        self.progress.note_work(std::time::Duration::from_secs(lasting_s.into()));
+    }
+
     fn report_settings(
         &self,
         rank: u32,

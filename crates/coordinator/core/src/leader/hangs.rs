@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Ending, HostId, HostPhase, Notice, Now, Refusal};
+use spareline_protocol::{Activity, Ending, HostId, HostPhase, Notice, Now, Refusal};
 
 use super::{Leader, View, detector::time_alone};
 use crate::run_state::{Cause, Entry, Evidence, Fault, Phase, Role, RunState};
@@ -64,11 +64,18 @@ impl View<'_> {
         time * RETRY_FACTOR.pow(hangs.retries.max(is_recent.into()).min(TRIES_MAX - 1))
     }
 
+    /// A script that is at work is only slow, so it gets the time of an evaluation if that is more.
+    /// To give it up could cost a save that it is writing, or a restore.
+    pub(super) fn unless_at_work(&self, activity: Activity, limit: Duration) -> Duration {
+        if activity.is_at_work { limit.max(self.timeouts().user_code) } else { limit }
+    }
+
     /// Whether it is still in a pass that was called off long ago. One that compiles would have ended.
     pub(super) fn hangs_in_a_pass(&self, host: HostId) -> bool {
-        let activity = &self.session(host).report.activity;
+        let activity = self.session(host).report.activity;
+        let limit = self.unless_at_work(activity, self.timeouts().load_batch);
         matches!(activity.phase, HostPhase::Compute | HostPhase::LoadBatch)
-            && activity.cancelled_for.is_some_and(|it| it > self.timeouts().load_batch)
+            && activity.cancelled_for.is_some_and(|it| it > limit)
             && self.is_alive(host)
     }
 
@@ -91,7 +98,7 @@ impl View<'_> {
         is_blamed
             && is_stuck
             && self.is_alive(host)
-            && activity.elapsed > wait
+            && activity.elapsed > self.unless_at_work(activity, wait)
             && self.now > self.timing().round_began_at + wait
     }
 }

@@ -407,6 +407,7 @@ fn check_abort(view: View, host: HostId, limit: Duration) -> Option<Suspicion> {
 pub fn check_last_copy(view: View, host: HostId) -> Option<Suspicion> {
     let activity = view.activity(host);
     let limit = view.after_hangs(view.timeouts().outage) + view.run_state.step_time() * 3;
+    let limit = view.unless_at_work(activity, limit);
     let is_waiting = activity.waits_for == Some(Blocker::Peers)
         || matches!(activity.phase, HostPhase::Idle | HostPhase::UserCode);
     let is_stuck =

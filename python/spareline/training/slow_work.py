@@ -1,0 +1,77 @@
+"""Tells a script that takes long over one step, but is at work, from one that hangs.
+
+A process that hangs is replaced and killed. So it must not be one that evaluates or saves without
+`run.evaluating()`, or that has been left behind in such a block. Unlike in `signs_of_life`, a pass
+may be running, so nothing is hooked. And a real hang may stop the whole run, so a loop that polls
+or logs does not count.
+"""
+
+import sys
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from spareline import launcher
+
+_POLL_S = 0.5
+#: For how long a sign of work counts.
+_LASTING_S = 15
+#: A save moves more than this between two polls, and a logger less.
+_BYTES_MIN = 512 * 1024
+_POLLS_PER_REPORT = 8
+
+
+class SlowWork:
+    """Watches the thread that creates it, whenever `step` has not changed between two polls."""
+
+    def __init__(self, step: Callable[[], int | None], note_work: Callable[[int], None]) -> None:
+        self._step, self._note_work = step, note_work
+        self._watched, self._is_closed = threading.get_ident(), threading.Event()
+        self._thread = threading.Thread(target=self._watch, name="slow work", daemon=True)
+        self._thread.start()
+
+    def close(self) -> None:
+        self._is_closed.set()
+        self._thread.join()
+
+    def _watch(self) -> None:
+        step, before, until_report = None, None, 0
+        while not self._is_closed.wait(_POLL_S):
+            earlier, step, until_report = step, self._step(), until_report - 1
+            if step is None or step != earlier:
+                before = None
+                continue
+            calls, moved = self._module_calls(), _bytes_moved()
+            if before is not None:
+                more = sum(count - before[1].get(task, count) for task, count in moved.items())
+                if calls != before[0] or more >= _BYTES_MIN:
+                    self._note_work(_LASTING_S)
+                    if until_report <= 0:
+                        launcher.report("at_work")
+                        until_report = _POLLS_PER_REPORT
+            before = calls, moved
+
+    def _module_calls(self) -> list[tuple[int, int]]:
+        """The stack without what the innermost module is doing, which may be to poll."""
+        calls: list[tuple[int, int]] = []
+        frame = sys._current_frames().get(self._watched)
+        while frame is not None:
+            if calls or frame.f_code.co_name == "forward":
+                calls.append((id(frame), frame.f_lasti if calls else id(frame.f_code)))
+            frame = frame.f_back
+        return calls
+
+
+def _bytes_moved() -> dict[Path, int]:
+    """What each of Python's threads, and each process that it has started, has read and written."""
+    tasks = [Path(f"/proc/self/task/{thread.native_id}") for thread in threading.enumerate()]
+    for thread in list(tasks):
+        with suppress(OSError):
+            tasks += [Path("/proc", pid) for pid in (thread / "children").read_text().split()]
+    moved = {}
+    for task in tasks:
+        with suppress(OSError):
+            lines = (task / "io").read_text().splitlines()[:2]
+            moved[task] = sum(int(line.split()[1]) for line in lines)
+    return moved
