@@ -1,6 +1,7 @@
 """What `spareline run` and `spareline launch` show, restart and give up on."""
 
 import os
+import re
 import subprocess
 import sys
 from contextlib import closing
