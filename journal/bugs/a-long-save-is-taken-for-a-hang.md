@@ -15,7 +15,7 @@ or kills one, is then `user_code_s`, and after the run's end its launcher lets i
 
 **Tests.** `test_the_only_group_is_not_given_up_while_it_is_at_work`, `test_the_end_of_the_run_waits_for_a_host_that_was_left_behind_and_is_at_work` and `test_slow_work`.
 
-**Cost.** A thread that wakes twice a second, and a flag in each report. A script that loops for ever over a module or a large file holds a run that needs it for `user_code_s`.
+**Cost.** A thread that wakes twice a second, and a flag in each report. A script that loops for ever and prints, or calls a module, holds a run that needs it for `user_code_s`.
 After a step of over a second, a real hang may be given up 15 s later, and killed up to 20 s later at the end of the run.
 Work that shows neither sign, such as a wait for a remote service, is still taken for a hang unless `run.evaluating(seconds=...)` declares it.
 Each rank is judged alone after the end, so one that only waits for a saving rank is killed.

@@ -136,9 +136,9 @@ class Calls(torch.nn.Module):
         work()
 
 
-def poll_and_log(path: Path) -> None:
+def poll(_: Path) -> None:
     for _ in range(30):
-        path.write_text("trying again")
+        Path(__file__).read_text()
         time.sleep(0.1)
 
 
@@ -148,11 +148,12 @@ COPY = "for i in $(seq 20); do head -c 2000000 /dev/zero > /dev/null; sleep 0.1;
 @pytest.mark.parametrize(
     ("work", "is_at_work"),
     [
-        (poll_and_log, False),
+        (poll, False),
+        (lambda path: (path.write_text("saved"), time.sleep(0.1)), True),
         (lambda _: (Calls()(lambda: time.sleep(0.3)), time.sleep(0.4)), True),
         (lambda _: subprocess.run(COPY, shell=True, check=True), True),
     ],
-    ids=["polls and logs", "calls a module", "waits for a process that copies"],
+    ids=["polls", "writes", "calls a module", "waits for a process that copies"],
 )
 def test_slow_work(tmp_path: Path, work: Callable[[Path], object], is_at_work: bool):
     signs: list[int] = []

@@ -22,6 +22,7 @@ _POLL_S = 0.25
 _BUSY_SHARE_MIN = 0.05
 #: A hook on all modules can make `torch.compile` compile again, so it is the last resort.
 _HOOK_AFTER_S = 2.0
+_REPORT_EVERY_S = 4.0
 
 
 @contextmanager
@@ -54,6 +55,7 @@ class _Watch:
             stack.callback(launcher.report, {"evaluating": False})
             cpu_s, io, place = self._sample()
             alive_at, is_hooked = time.monotonic(), False
+            reported_at = alive_at
             while not self.is_over.wait(_POLL_S):
                 before, (cpu_s, io, place) = (cpu_s, io, place), self._sample()
                 is_busy = cpu_s - before[0] > _POLL_S * _BUSY_SHARE_MIN
@@ -62,6 +64,9 @@ class _Watch:
                     self._has_called_module, alive_at = False, now
                     if now < deadline:
                         note_progress()
+                    if now > reported_at + _REPORT_EVERY_S:
+                        launcher.report("at_work")
+                        reported_at = now
                 elif not is_hooked and now > alive_at + _HOOK_AFTER_S:
                     register = torch.nn.modules.module.register_module_forward_pre_hook
                     stack.callback(register(self._on_call).remove)

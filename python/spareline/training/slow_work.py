@@ -2,8 +2,8 @@
 
 A process that hangs is replaced and killed. So it must not be one that evaluates or saves without
 `run.evaluating()`, or that has been left behind in such a block. Unlike in `signs_of_life`, a pass
-may be running, so nothing is hooked. And a real hang may stop the whole run, so a loop that polls
-or logs does not count.
+may be running, so nothing is hooked. And a real hang may stop the whole run, so a loop that only
+polls does not count, and neither do the loggers in other threads.
 """
 
 import sys
@@ -17,7 +17,7 @@ from spareline import launcher
 _POLL_S = 0.5
 #: For how long a sign of work counts.
 _LASTING_S = 15
-#: A save moves more than this between two polls, and a logger less.
+#: A save in another thread moves more than this between two polls, and a logger less.
 _BYTES_MIN = 512 * 1024
 _POLLS_PER_REPORT = 8
 
@@ -28,6 +28,7 @@ class SlowWork:
     def __init__(self, step: Callable[[], int | None], note_work: Callable[[int], None]) -> None:
         self._step, self._note_work = step, note_work
         self._watched, self._is_closed = threading.get_ident(), threading.Event()
+        self._task = Path(f"/proc/self/task/{threading.get_native_id()}")
         self._thread = threading.Thread(target=self._watch, name="slow work", daemon=True)
         self._thread.start()
 
@@ -42,15 +43,15 @@ class SlowWork:
             if step is None or step != earlier:
                 before = None
                 continue
-            calls, moved = self._module_calls(), _bytes_moved()
+            own, moved = (self._module_calls(), _read_and_written(self._task)[1]), _bytes_moved()
             if before is not None:
-                more = sum(count - before[1].get(task, count) for task, count in moved.items())
-                if calls != before[0] or more >= _BYTES_MIN:
+                more = sum(max(0, now - before[1].get(task, now)) for task, now in moved.items())
+                if own != before[0] or more >= _BYTES_MIN:
                     self._note_work(_LASTING_S)
                     if until_report <= 0:
                         launcher.report("at_work")
                         until_report = _POLLS_PER_REPORT
-            before = calls, moved
+            before = own, moved
 
     def _module_calls(self) -> list[tuple[int, int]]:
         """The stack without what the innermost module is doing, which may be to poll."""
@@ -69,9 +70,12 @@ def _bytes_moved() -> dict[Path, int]:
     for thread in list(tasks):
         with suppress(OSError):
             tasks += [Path("/proc", pid) for pid in (thread / "children").read_text().split()]
-    moved = {}
-    for task in tasks:
-        with suppress(OSError):
-            lines = (task / "io").read_text().splitlines()[:2]
-            moved[task] = sum(int(line.split()[1]) for line in lines)
-    return moved
+    return {task: sum(_read_and_written(task)) for task in tasks}
+
+
+def _read_and_written(task: Path) -> tuple[int, int]:
+    try:
+        _, read, _, written, *_ = (task / "io").read_text().split()
+    except (OSError, ValueError):
+        return 0, 0
+    return int(read), int(written)
