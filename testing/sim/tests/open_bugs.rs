@@ -115,3 +115,16 @@ fn a_group_returns_to_a_lone_one_over_a_narrow_link_without_link_mbit() {
     assert_eq!(world.run_until(secs(30), has(1)), Ok(true));
     assert!(world.run_until(secs(600), has(2)).unwrap(), "gradients-a4");
 }
+
+#[test]
+#[should_panic(expected = "hangs-a2")]
+fn a_stop_saves_the_last_step_although_its_update_hangs_everywhere() {
+    let mut world = at_step(Shape { spares_per_domain: 2, ..Shape::plain(1, 1) }, 0, 5);
+    let node = holder(&world, "g0r0");
+    world.inflict(Fault::Hang { node, is_deaf: true }, FOR_GOOD);
+    world.command(spareline_protocol::Command::Stop);
+    let has_ended = |it: &World| it.run_state().is_some_and(|it| it.ending().is_some());
+    assert_eq!(world.run_until(secs(600), has_ended), Ok(true));
+    let (run_state, last) = (world.run_state().unwrap(), world.committed());
+    assert!(run_state.catalog().iter().any(|it| it.step == last), "hangs-a2");
+}
