@@ -25,7 +25,10 @@ Another found the transcripts and `slow_connect_after_a_kill` as strict as befor
 **A group that sat out a skip** (newhosts-b3) was not checked when it returned. Now every group that has missed a step counts as new, whatever the reason. That costs one pass for each such skip,
 and [the rules for long passes](checks-make-a-long-step-late.md) keep it from adding to other checks. The test is `a_process_that_has_missed_a_step_for_a_skip_is_checked_like_a_new_one`.
 At first this let two machines that had been caught before halt the run when they returned, as if the script were at fault (`two_caught_machines_that_keep_returning_halt_nothing`).
-`a_group_that_fails_while_its_batch_is_checked_costs_the_others_no_further_pass` now gives its last five steps that one pass more. Its limit for the step with the failure is unchanged. No second reader has checked that yet.
+`a_group_that_fails_while_its_batch_is_checked_costs_the_others_no_further_pass` now gives its last five steps that one pass more. Its limit for the step with the failure is unchanged. A second reader found that the added time is exactly the one pass that the fix costs, and that the skips are asserted as before.
+
+The same reader had two caught machines return as spares, with three kinds of fault, four pairs of lost hosts and three gaps (`two_caught_machines_that_return_as_spares_halt_nothing_and_cost_no_batch`).
+Two that were wrong alike still counted as new processes that agree against an older one. A majority of caught machines now decides nothing, and a spare gives the further opinion. Nobody else has attacked that.
 
 **Still open: newhosts-b1, for which no complete fix is possible.** Take two runs of one script that halves its inputs once a file of its own process exists. In the first, native code creates that file just after the last commit. In the second it never does.
 Then all processes end, and new ones start without the file. Nothing that Spareline can read differs between the runs: the log, the checkpoints, the sums, and every pass that a new process can compute. So it must do the same in both.
@@ -34,4 +37,4 @@ Going on is wrong in the first, and refusing is wrong in the second, which is ev
 A part of it could be caught: if the value changed before the last committed pass, and the restore replays that step from a stored sum, the step could also be computed and its norm compared with the log's.
 That was not built. It would halt the runs for which stored sums exist, whose kernels or code do not repeat a step, unless their noise is within the tolerance.
 
-**Still open: samples-b1.** A hidden value that every pass advances makes each host differ from itself, which the run [takes for noise](three-values-that-no-host-sees-change.md).
+A hidden value that every pass advances makes each host differ from itself. That has [its own page](hidden-state-is-taken-for-noise.md).

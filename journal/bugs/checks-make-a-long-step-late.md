@@ -14,7 +14,7 @@ A group that is left out contributes nothing, so no gradient that is contradicte
 
 **Cost.** A sample in threes still compares every host, but only every third batch, so it misses more errors that strike only one pass. With passes of 25 s or more, a real outlier keeps its group out for a step.
 
-**Attack.** Only by its author. Putting an owed check off after a retry kept a group out for ever, which an existing test showed. Leaving out all three groups of the ring only moved the two passes to their return.
+**Attack.** A second reader made a step [go on without its only checker](a-step-goes-on-without-its-only-checker.md), and mended that. The author found two flaws. Putting an owed check off after a retry kept a group out for ever, which an existing test showed. Leaving out all three groups of the ring only moved the two passes to their return.
 
 **Still open.** checks-a1: the first gradient of a group that returns is checked, which takes one pass. After a kill, training goes on in time with passes of any length, but with passes of 35 s the step of the return is 35 s late.
 Committing first would let a wrong gradient through. A safe fix needs a step in which a group takes part and computes only a check, which the log cannot express.

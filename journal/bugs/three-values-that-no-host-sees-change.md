@@ -27,6 +27,7 @@ So is a generator from which only the first pass takes an item.
 
 Three tests of other refusals had scripts that the rule on iterators now refuses first. Two now use an `array.array`, and one a list, so that they still reach their own checks.
 A second reader found `IteratorOfItsOwn` and `ParametersAddedLater` as strict as before: the first is still refused, and its old assertion lives on in those two, and the second has its old assertion.
+`QueueOfItsOwn` went from a queue to that array once queues were watched. Another reader found its factors and its expected refusal unchanged, and the queue among the cases of `test_real_loops.py`.
 The names that `test_torch_compat.py` newly leaves out are Python's own, and none is PyTorch's.
 
 **Attack.** 75 new scripts ran on three hosts in turn. 21 of them finished with other weights, and 12 others were refused. These are now refused, and are cases in `test_real_loops.py`:
@@ -38,7 +39,7 @@ The names that `test_torch_compat.py` newly leaves out are Python's own, and non
 Four more finished with other weights: a helper that begins late to read a file, a `BytesIO` or a queue, and `functools.cache` on a value of the first batch. The check of new processes did not catch the first three:
 every pass reads on, so each host differs from itself, and the run took that for noise and ended with status 0. Now the place in a file that the pass reads and never seeks in is watched, and so is the length of a queue that it may take from.
 A cached function without arguments is refused if the first pass fills it with a batch's values. These are cases in `test_real_loops.py`, and only their author has attacked them.
-Any other object of a library still passes for noise (samples-b1): a host that differs from itself is all that the leader can know of noisy kernels too.
+Any other object of a library shows only in the gradients, which [the leader compares](hidden-state-is-taken-for-noise.md).
 
 These correct scripts are accepted again: `if is_done: run.stop()` and a stop by the latest evaluation, an evaluation that reads an iterator before the pass, and a table in the first batch's shape.
 These need `host_local`: a stop by a meter that is reset after it is read, by a sum of times, or by a copy of the step in an attribute; a spent iterator that the loop still reads;

@@ -47,14 +47,22 @@ if trouble == "flip":
     Lane.all_to_all = flipping(Lane.all_to_all, 1, 27)
 if trouble == "flip-low":
     Lane.all_reduce = flipping(Lane.all_reduce, 0, 6)
-# From step 5 on, the factors are 1, 2, 3 and so on.
+# Each pass from step 5 on takes the next of these.
 factors = array("d", range(1, 99))
+if trouble == "late-slow":
+    factors = array("d", [1 + n / 64 for n in range(99)])
+if trouble == "late-wobble":
+    factors = array("d", [1 + n * n % 11 / 64 for n in range(99)])
 run = spareline.Run(model, torch.optim.SGD([model.weight], lr=1.0))
 
 
 def step(inputs: torch.Tensor) -> None:
     is_due = (run.current_step, run.group) == (8, 0) and (not is_sharded or dist.get_rank() == 1)
-    if is_due and trouble in ("file", "late", "local-rank") and not killed.exists():
+    if (
+        is_due
+        and (trouble.startswith(("late", "local")) or trouble == "file")
+        and not killed.exists()
+    ):
         killed.touch()
         os.kill(os.getpid(), 9)
     mark = out / f"killed-{run.group}"
@@ -63,7 +71,7 @@ def step(inputs: torch.Tensor) -> None:
         os.kill(os.getpid(), 9)
     if trouble.startswith("file") and note.exists():
         inputs = inputs / 2
-    if trouble == "late" and run.current_step > 4:
+    if trouble.startswith("late") and run.current_step > 4:
         inputs = inputs * factors.pop(0)
     if trouble == "local-rank":
         # The two ranks' mean is 1.

@@ -213,7 +213,7 @@ def loader(size: int = 2, *, samples: int = 50, shuffle: bool = True) -> DataLoa
         (lambda _: [random.random()], 0),
     ],
 )
-def test_data_with_random_access_goes_on_too(stub, monkeypatch, source, seed: int):
+def test_data_with_random_access_goes_on_too(stub, monkeypatch, caplog, source, seed: int):
     expected = read(source, 11)
     stub.step, stub.shards, stub.digest = 0, [], None
     seen = read(source, 3)
@@ -221,6 +221,7 @@ def test_data_with_random_access_goes_on_too(stub, monkeypatch, source, seed: in
         start_from_store(monkeypatch, stub, seed)
         seen += read(source, 2) + read(source, 4)
     assert seen == expected
+    assert "those samples again" not in caplog.text
 
 
 def test_the_body_goes_on_with_its_batch_id_and_its_random_numbers(stub, monkeypatch):

@@ -65,11 +65,11 @@ def test_a_hang_in_a_trainers_evaluation_is_left_behind(tmp_path):
         raise BugShows
 
 
-@open_bug("samples-b1")
-def test_hidden_state_that_each_pass_advances_is_not_taken_for_noise(cluster: Cluster):
+@open_bug("samples-b2")
+def test_hidden_state_that_wobbles_with_each_pass_is_not_taken_for_noise(cluster: Cluster):
     options = "--groups 2 --min-groups 2 --spares 1 --coordinators 1"
-    cluster.launch(options, SCRIPT, cluster.out, "late", "12")
-    ends_with_or_refuses(cluster, -4 - sum(range(9)))
+    cluster.launch(options, SCRIPT, cluster.out, "late-wobble", "12")
+    ends_with_or_refuses(cluster, -12 - sum(n * n % 11 / 64 for n in range(8)))
 
 
 @open_bug("checks-a2")

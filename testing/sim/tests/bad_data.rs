@@ -1005,3 +1005,114 @@ fn one_machine_whose_loss_is_wrong_gets_no_batch_skipped() {
         assert_eq!(skips(&commit(&mut world, 3)).len(), groups as usize);
     }
 }
+
+/// Every pass advances a value outside the run's state, so each host differs from itself.
+#[test]
+fn passes_that_drift_or_differ_widely_are_not_taken_for_noise() {
+    let faults: [(_, fn(Node) -> Fault); _] =
+        [("drift", Fault::Drifting), ("size", Fault::Erratic)];
+    for (name, fault) in faults {
+        for (groups, spares_per_domain) in [(2, 0), (2, 2), (3, 2), (4, 0), (6, 2)] {
+            let mut shape = Shape { spares_per_domain, ..Shape::plain(groups, 1) };
+            (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 1.0);
+            let mut world = start(shape);
+            world.host_nodes().for_each(|node| world.inflict(fault(node), FOR_GOOD));
+            let (step, case) = (world.committed(), format!("{name}, {groups} groups"));
+            assert_eq!(world.run_until(LIMIT, names_script), Ok(true), "{case}");
+            assert_eq!((world.committed(), caught(&world)), (step, vec![]), "{case}");
+        }
+    }
+}
+
+/// Runs until this group is among the participants, or no longer is.
+#[track_caller]
+fn until_takes_part(world: &mut World, group: u32, takes_part: bool) {
+    let has = |it: &World| it.run_state().map(|it| it.participants().contains(GroupId(group)));
+    assert_eq!(world.run_until(FOR_GOOD, |it| has(it) == Some(takes_part)), Ok(true));
+}
+
+/// The group that returns is new, or was caught before. The checker allows no wrong step.
+#[test]
+fn a_bad_batch_of_the_only_trusted_group_spares_the_other_no_check() {
+    for (pass_s, was_caught) in [(1, false), (1, true), (30, false), (30, true)] {
+        let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(2, 1) };
+        (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 0.0);
+        let leave = |shape| {
+            let mut world = with_long_passes(shape, pass_s, 3);
+            let node = holder(&world, "g1r0");
+            let fault = if was_caught { Fault::Nan(node) } else { Fault::Pause(node) };
+            world.inflict(fault, Duration::from_secs(10 + pass_s * 4));
+            until_takes_part(&mut world, 1, false);
+            assert_eq!(world.run_for(Duration::from_secs(9 + pass_s * 3)), Ok(()));
+            until_takes_part(&mut world, 1, false);
+            world.inflict(Fault::Scale(node, 1), FOR_GOOD);
+            world
+        };
+        // A twin shows with which step the group returns.
+        let (mut world, mut twin) = (leave(shape.clone()), leave(shape));
+        until_takes_part(&mut twin, 1, true);
+        let before = twin.committed().previous();
+        assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() >= before), Ok(true));
+        world.inflict(Fault::BadBatch(GroupId(0), Flaw::NotFinite), Duration::ZERO);
+        assert_eq!(world.run_for(LIMIT * 5), Ok(()), "{pass_s} s, caught: {was_caught}");
+    }
+}
+
+/// The new processes in the middle of the ring confirm each other, and all others are in doubt.
+#[test]
+fn a_long_step_does_not_go_on_with_new_processes_alone() {
+    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(4, 1) };
+    (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 0.0);
+    let mut world = with_long_passes(shape, 20, 3);
+    let nodes = ["g1r0", "g2r0", "g3r0"].map(|slot| holder(&world, slot));
+    nodes.iter().for_each(|&node| world.inflict(Fault::Pause(node), Duration::from_secs(70)));
+    commit(&mut world, 1);
+    nodes.iter().for_each(|&node| world.inflict(Fault::Scale(node, 1), FOR_GOOD));
+    assert_eq!(world.run_until(FOR_GOOD, names_script), Ok(true));
+}
+
+/// Spares replace two faulty hosts, which come back when those spares or the third group fail.
+#[test]
+fn two_caught_machines_that_return_as_spares_halt_nothing_and_cost_no_batch() {
+    let firsts: [fn(Node) -> Fault; _] =
+        [Fault::Miscompute, Fault::WrongSign, |it| Fault::Scale(it, 1)];
+    let losses = [[0, 1], [1, 0], [0, 2], [2, 1]];
+    for (nth, first) in firsts.into_iter().enumerate() {
+        for (lost, gap_s) in losses.into_iter().flat_map(|it| [0, 2, 5].map(|gap| (it, gap))) {
+            let mut shape = Shape::plain(3, 1);
+            (shape.spec.min_groups, shape.spec.checks.sample_share) = (3, 1.0);
+            let mut world = start(shape);
+            let faulty = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
+            for fault in [first(faulty[0]), Fault::Scale(faulty[1], 1)] {
+                world.inflict(fault, FOR_GOOD);
+                commit(&mut world, 6);
+            }
+            for group in lost {
+                let node = holder(&world, &format!("g{group}r0"));
+                let crash = Fault::Crash { node, disk: Disk::Kept, loses_power: false };
+                world.inflict(crash, Duration::from_secs(40));
+                assert_eq!(world.run_for(Duration::from_secs(gap_s)), Ok(()));
+            }
+            let case = format!("fault {nth}, {lost:?}, {gap_s} s");
+            assert_eq!(world.run_for(LIMIT), Ok(()), "{case}");
+            assert_eq!(world.run_state().unwrap().ending(), None, "{case}");
+            assert_eq!(skips(&commit(&mut world, 3)), [], "{case}");
+            assert!(caught(&world).iter().all(|it| faulty.contains(it)), "{case}");
+        }
+    }
+}
+
+/// With many groups, other groups check each try, so only two measure the noise.
+#[test]
+fn noise_that_is_first_measured_too_low_seldom_costs_a_host() {
+    let costs_a_host = |&seed: &u64| {
+        let mut shape = Shape { spares_per_domain: 2, jitter: 0.1, ..Shape::plain(6, 1) };
+        (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 1.0);
+        let mut world = World::new(shape, seed, Detail::Summary);
+        commit(&mut world, 3);
+        world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
+        assert_eq!(skips(&commit(&mut world, 2)), []);
+        !caught(&world).is_empty()
+    };
+    assert!((0..60).filter(costs_a_host).count() < 5);
+}

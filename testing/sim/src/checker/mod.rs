@@ -29,7 +29,12 @@ const LATE_SUMS_MAX: u64 = 4;
 fn is_arithmetic(fault: &Fault) -> bool {
     matches!(
         fault,
-        Fault::Nan(_) | Fault::Miscompute(_) | Fault::MiscomputeAlike(_) | Fault::Scale(..)
+        Fault::Nan(_)
+            | Fault::Miscompute(_)
+            | Fault::MiscomputeAlike(_)
+            | Fault::Scale(..)
+            | Fault::Erratic(_)
+            | Fault::Drifting(_)
     )
 }
 

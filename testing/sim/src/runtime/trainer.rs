@@ -509,8 +509,13 @@ impl World {
         let draw = crate::model::mix(self.now.as_nanos() as u64 ^ node.0 as u64) % 1000;
         let is_spike =
             flaw == Some(Flaw::LossSpike) || self.has(|it| *it == Fault::WrongLoss(node));
-        let is_noisy = self.has(|it| *it == Fault::Noisy(node));
-        let scale = if is_noisy { scale * (0.95 + draw as f64 / 1e4) } else { scale };
+        let unrepeatable = [
+            (Fault::Noisy(node), 0.95 + draw as f64 / 1e4),
+            (Fault::Erratic(node), 3_f64.powf(draw as f64 / 500.0 - 1.0)),
+            (Fault::Drifting(node), 1.03_f64.powf(self.now.as_secs_f64())),
+        ];
+        let factor = unrepeatable.iter().find(|(fault, _)| self.has(|it| it == fault));
+        let scale = scale * factor.map_or(1.0, |it| it.1);
         let floats = floats.iter().map(|&word| f64::from(f32::from_bits(word)) * scale);
         let mut summary: Summary =
             floats.map(|sum| Summary { norm_squared: sum * sum, sum, hash: 0 }).sum();

@@ -97,6 +97,10 @@ pub enum Fault {
     Scale(Node, i32),
     /// What the host reports of each pass is off by up to 5%, as with kernels that are very noisy.
     Noisy(Node),
+    /// The same by up to a factor of three, as if each pass read on in a file of its own.
+    Erratic(Node),
+    /// What the host reports of each pass grows by 3% a second, as with a schedule of its own.
+    Drifting(Node),
     /// The host's losses are far too large, and its gradients are right.
     WrongLoss(Node),
     /// The group's next batch has this flaw for good.
@@ -166,6 +170,8 @@ impl Fault {
             | Self::MiscomputeAlike(node)
             | Self::Scale(node, _)
             | Self::Noisy(node)
+            | Self::Erratic(node)
+            | Self::Drifting(node)
             | Self::WrongLoss(node)
             | Self::WrongSign(node)
             | Self::Rot(node)

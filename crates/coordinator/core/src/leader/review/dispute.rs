@@ -2,10 +2,10 @@
 //! right.
 //!
 //! The step is retried, and the log keeps the results. If two machines each differ from themselves
-//! about as much as from each other, the cause is noise. Otherwise a spare takes one side's slot for
+//! about as much as from each other, the cause may be noise. Otherwise a spare takes one side's slot for
 //! the next try, and gives the third opinion. If that changes nothing, the other side is replaced.
 
-use spareline_protocol::{GroupId, HostId, Step};
+use spareline_protocol::{HostId, Step};
 
 use super::{
     compare::{GroupResult, MARGIN},
@@ -69,22 +69,6 @@ pub fn earlier<'a>(view: View<'a>, batch: &'a Batch) -> impl Iterator<Item = &'a
     view.run_state.reviews().opinions.iter().filter(|it| it.part == batch.part)
 }
 
-/// See [`Reviews::noise`](crate::run_state::Reviews::noise). One machine alone that cannot repeat its
-/// result may be faulty, so this is the spread of the second worst group.
-pub fn noise(view: View, step: &StepResults) -> f64 {
-    let reviews = view.run_state.reviews();
-    let mut spreads: Vec<(f64, GroupId)> = Vec::new();
-    for batch in step.batches.iter().filter(|it| earlier(view, it).next().is_some()) {
-        for own in opinions(view, batch).iter().chain(earlier(view, batch)) {
-            let repeats = earlier(view, batch).filter(|it| it.hosts == own.hosts);
-            spreads.extend(repeats.map(|it| (own.error(it).min(it.error(own)), own.by)));
-        }
-    }
-    spreads.sort_by(|a, b| b.0.total_cmp(&a.0));
-    let second = spreads.iter().find(|it| it.1 != spreads[0].1);
-    second.map_or(0.0, |it| it.0).max(reviews.noise)
-}
-
 /// Call this only for a batch whose own result is finite.
 pub fn rule(view: View, step: &StepResults, batch: &Batch, noise: f64) -> Ruling {
     let (assignments, now) = (view.run_state.assignments(), opinions(view, batch));
@@ -119,11 +103,16 @@ pub fn rule(view: View, step: &StepResults, batch: &Batch, noise: f64) -> Ruling
                 && it.error(right) * MARGIN < error
         };
         let seconds = Vec::from_iter(all.iter().filter(seconds));
+        if are_discredited(view, seconds.iter().copied().chain([&right]).copied(), wrong) {
+            continue;
+        }
         if !seconds.is_empty() && is_older(wrong, seconds.iter().copied().chain([&right]).copied())
         {
             return Ruling::NewAgainstOld;
         }
+        // Two caught machines that agree may also have recovered, so it takes a spare to tell.
         let is_outranked = suspects.iter().any(is_convicted)
+            && !all.iter().any(|it| is_clear(it) && agree(wrong, it))
             && !right.hosts.iter().any(is_convicted)
             && has_repeated(right);
         // Two machines that took turns in one group would also agree if the script's gradient
@@ -132,18 +121,31 @@ pub fn rule(view: View, step: &StepResults, batch: &Batch, noise: f64) -> Ruling
             return Ruling::Wrong { wrong: wrong.clone(), right: right.clone() };
         }
     }
-    if !now[1..].iter().any(|it| agree(own, it)) {
+    let agreeing = || all.iter().copied().filter(|it| agree(own, it));
+    if !now[1..].iter().any(|it| agree(own, it))
+        || others().any(|it| are_discredited(view, agreeing(), it))
+    {
         return Ruling::Open;
     }
     // A machine that erred only once leaves a result that nobody repeats. But so does an older
     // process that has left, and new ones alone cannot show that it erred.
-    let agreeing = || all.iter().copied().filter(|it| agree(own, it));
     let is_outvoted = |it: &Opinion| {
         is_older(it, agreeing())
             && step.limits.is_plausible(&it.result())
             && own.error(it).min(it.error(own)) > noise * MARGIN
     };
     if others().any(is_outvoted) { Ruling::NewAgainstOld } else { Ruling::Uncontested }
+}
+
+/// Whether all of a majority have been caught before, and `rival` has not. They may have one fault.
+pub fn are_discredited<'a>(
+    view: View,
+    majority: impl IntoIterator<Item = &'a Opinion>,
+    rival: &Opinion,
+) -> bool {
+    let is_convicted = |&host: &HostId| view.run_state.assignments().host(host).trust.is_convicted;
+    let was_caught = |it: &Opinion| it.hosts.iter().any(is_convicted);
+    !was_caught(rival) && majority.into_iter().all(was_caught)
 }
 
 /// Whether the hosts of `old` may hold a value outside the run's state that those of `new` lack. They

@@ -1,0 +1,122 @@
+//! Measures the kernels' noise, by how far machines differ from themselves in a dispute.
+//!
+//! A script whose every pass advances a value outside the run's state makes them differ too. But
+//! noise is small, and has no direction.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use spareline_protocol::PassOutcome;
+
+use super::{
+    compare::{GroupResult, MARGIN},
+    dispute::{earlier, opinions},
+    results::{Batch, StepResults},
+};
+use crate::leader::View;
+
+/// No kernel changes a group's whole gradient by more than this share of it.
+const NOISE_MAX: f64 = 0.25;
+/// Noise moves the results of two machines one way this often in a row less than once in ten million.
+const BACK_OFFS_TO_RULE_OUT_CHANCE: u32 = 6;
+
+/// Two results of a machine are often close by chance, but four seldom are.
+const BACK_OFFS_TO_MEASURE: u32 = 3;
+
+/// Why the differences of machines from themselves do not pass for noise.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Doubt {
+    /// Every repeat has made the gradient larger, or every one smaller.
+    Drift,
+    /// They are too large.
+    Size,
+}
+
+pub struct Noise {
+    /// See [`Reviews::noise`](crate::run_state::Reviews::noise).
+    pub level: f64,
+    pub doubt: Option<Doubt>,
+    /// Whether the doubt has lasted too long to be chance.
+    pub is_hidden_state: bool,
+}
+
+/// What the same hosts have got from one batch, oldest first. There are at least two results.
+type Repeats = Vec<GroupResult>;
+
+impl Noise {
+    pub fn of(view: View, step: &StepResults) -> Self {
+        let (reviews, policy) = (view.run_state.reviews(), view.run_state.spec().checks);
+        let repeats = repeats(view, step);
+        let level = spread(&repeats, GroupResult::clone);
+        let rises = repeats.iter().flat_map(|it| it.windows(2));
+        let rises = rises.map(|it| it[0].norm().partial_cmp(&it[1].norm()));
+        let rises = Vec::from_iter(BTreeSet::from_iter(rises));
+        let doubt = match rises[..] {
+            [Some(way)] if way.is_ne() && level * MARGIN > policy.tolerance => Some(Doubt::Drift),
+            _ if spread(&repeats, whole) > size_max(view) => Some(Doubt::Size),
+            _ => None,
+        };
+        let is_hidden_state = doubt.is_some()
+            && reviews.back_offs >= BACK_OFFS_TO_RULE_OUT_CHANCE
+            && repeats.iter().filter(|it| it.len() > 3).count() > 1;
+        Self { level: level.max(reviews.noise), doubt, is_hidden_state }
+    }
+}
+
+/// Whether the step has been repeated so often that a small spread is no chance.
+pub fn is_measured(view: View) -> bool {
+    view.run_state.reviews().back_offs >= BACK_OFFS_TO_MEASURE
+}
+
+pub fn is_too_wide_for_noise(view: View, batch: &Batch) -> bool {
+    width(&Vec::from_iter(results(view, batch).iter().map(whole))) > size_max(view)
+}
+
+/// Whether noise would explain the batch's results, if its level has come out too low by chance.
+pub fn may_be_noise(view: View, batch: &Batch, noise: &Noise) -> bool {
+    batch.results.iter().all(|it| it.is_near(batch.own()))
+        && width(&results(view, batch)) <= noise.level * MARGIN * MARGIN
+}
+
+/// The finite results of all tries.
+fn results(view: View, batch: &Batch) -> Vec<GroupResult> {
+    opinions(view, batch).iter().chain(earlier(view, batch)).map(|it| it.result()).collect()
+}
+
+/// A run whose passes are meant to differ has no samples.
+fn size_max(view: View) -> f64 {
+    let policy = view.run_state.spec().checks;
+    if policy.sample_share > 0.0 { NOISE_MAX.max(policy.tolerance * MARGIN) } else { f64::INFINITY }
+}
+
+fn repeats(view: View, step: &StepResults) -> Vec<Repeats> {
+    let mut all = Vec::new();
+    for batch in step.batches.iter().filter(|it| earlier(view, it).next().is_some()) {
+        let (now, mut by_hosts) = (opinions(view, batch), BTreeMap::<_, Repeats>::new());
+        for opinion in earlier(view, batch).chain(&now) {
+            by_hosts.entry(&opinion.hosts).or_default().push(opinion.result());
+        }
+        all.extend(by_hosts.into_values().filter(|it| it.len() > 1));
+    }
+    all
+}
+
+/// One machine alone that cannot repeat its result may be faulty, so this is the spread of the second
+/// worst group.
+fn spread(repeats: &[Repeats], measure: fn(&GroupResult) -> GroupResult) -> f64 {
+    let of = |it: &Repeats| (width(&Vec::from_iter(it.iter().map(measure))), it[0].by);
+    let mut spreads = Vec::from_iter(repeats.iter().map(of));
+    spreads.sort_by(|a, b| b.0.total_cmp(&a.0));
+    spreads.iter().find(|it| it.1 != spreads[0].1).map_or(0.0, |it| it.0)
+}
+
+/// The largest difference between two of these, as a share of the larger.
+fn width(results: &[GroupResult]) -> f64 {
+    let pairs = results.iter().flat_map(|a| results.iter().map(move |b| (a, b)));
+    pairs.map(|(a, b)| a.error(b).min(b.error(a))).fold(0.0, f64::max)
+}
+
+/// The gradient as one rank's. The worst of many ranks is far noisier than that.
+fn whole(result: &GroupResult) -> GroupResult {
+    let summary = result.ranks.iter().filter_map(|it| it.summary()).sum();
+    GroupResult { by: result.by, ranks: vec![PassOutcome::Finite(summary)] }
+}
