@@ -63,3 +63,6 @@ In seed 2000 the accepted loss had removed six checkpoints of the old log. The r
 
 No later commit has been checked, so neither have the fixes to hangs and to dead networks. We did not run the new family on a commit from before the fixes that it aims at.
 It draws no `drain --force`, and no stop while a job starts. The trainers, the refusals of scripts, S3, GPUs and a loss of power are still outside the checker.
+
+A second reader checked the change to `held_amid_faults`. The step in the reply of `hold --wait` allows no later commit, where the old bound could allow one.
+The old bound also limited how late the hold could begin, but by a poll of unknown age, and D42 promises nothing of the kind. The judge's own check of holds is unchanged.

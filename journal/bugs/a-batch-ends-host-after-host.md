@@ -19,7 +19,7 @@ without asking for a check. The leader keeps the machines that were in the group
 **Crashes and hangs** (gpu-a1) name no batch. The launcher now reports a process that a signal such as SIGSEGV or an illegal address has ended, and never one that was killed. The leader counts that, or a pass that does not return,
 for the batch that the host had yet to finish when it was fenced (protocol 44). A hang must strike three teams. It counts only after `load_batch_s`, or one hung machine and two spares that compile in their first passes would cost a sound batch.
 Each hang used up a spare for good, so a spare that is still in its pass after `load_batch_s` is now killed (`a_host_that_has_lost_its_slot_and_still_hangs_becomes_a_spare_again`).
-The other tests are the cases `crash`, `hang` and `address` of the test above, `test_a_batch_whose_hosts_are_killed_is_not_skipped` and `a_crash_or_a_hang_counts_only_in_the_hosts_own_pass`. Only its author has attacked this part.
+The other tests are the cases `crash`, `hang` and `address` of the test above, `test_a_batch_whose_hosts_are_killed_is_not_skipped` and `a_crash_or_a_hang_counts_only_in_the_hosts_own_pass`. A second reader had one host crash, and hang, in three teams with other mates each time. Nothing was skipped, and reading showed no way for one machine to be absent from a team that it fails.
 
 **Open.** checks-a2: without a spare, no second machine tries the batch. And a batch that only new processes have met cannot be told from something that they lack, unless it trips an assert.
 

@@ -41,3 +41,4 @@ The changed case still checks the same rates.
 
 The part about random access has been attacked only by its author, with a change of shape under FSDP2, and with a run that was resized from three groups to two. Its test of other data lost three cases, which now go on and have
 a test of their own, and a shuffle with another seed now warns.
+A second reader found the three stricter than before, since their samples must now equal those of an unbroken run. But no case was left that forbade a needless warning, so their test now does.

@@ -329,6 +329,8 @@ mod tests {
             ("crashes in the exchange", false, true, None, OTHERS, false),
             ("crashes behind another group", false, false, Some(Blocker::Peers), OTHERS, false),
             ("crashes beside one mate", false, false, None, &[[24, 25, 23], [27, 28, 23]], false),
+            ("one host crashes in three teams", false, false, None, &[[21, 25, 26], [21, 28, 29]], false),
+            ("one host hangs in three teams", true, false, None, &[[21, 25, 26], [21, 28, 29]], false),
             ("two hangs", true, false, None, &[[24, 25, 26]], false),
             ("three hangs", true, false, None, OTHERS, true),
             ("three slow passes", true, false, None, OTHERS, false),
