@@ -14,4 +14,6 @@ The older result was then taken for that of a machine which had erred once. The 
 
 **Cost.** If the older machine really was faulty, and no other older process has computed the batch, the run halts where it used to go on.
 
-**Attack.** Nobody but its author has attacked it.
+**Attack.** A second reader let three new processes return beside one older process, which died after its check, while the others gave a third opinion. Its result was in no log yet, and their gradient committed.
+Now a difference from the only older group is disputed at once, which logs it (`new_processes_do_not_outlast_the_only_older_one_that_has_contradicted_them`). That costs such a step one retry, and only its author has attacked it.
+If several older groups all die during that pass, their results are still lost, and the case is that of newhosts-b1.

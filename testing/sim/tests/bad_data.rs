@@ -1116,3 +1116,22 @@ fn noise_that_is_first_measured_too_low_seldom_costs_a_host() {
     };
     assert!((0..60).filter(costs_a_host).count() < 5);
 }
+
+/// It dies at any time after its check, also while other groups give a third opinion.
+#[test]
+fn new_processes_do_not_outlast_the_only_older_one_that_has_contradicted_them() {
+    for (groups, delay_ms) in [(3, 300), (3, 900), (4, 300), (4, 1500), (5, 300)] {
+        let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(groups, 1) };
+        (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 0.0);
+        let mut world = start(shape);
+        let nodes = Vec::from_iter((1..groups).map(|it| holder(&world, &format!("g{it}r0"))));
+        nodes.iter().for_each(|&node| world.inflict(Fault::Pause(node), Duration::from_secs(10)));
+        commit(&mut world, 1);
+        nodes.iter().for_each(|&node| world.inflict(Fault::Scale(node, 1), FOR_GOOD));
+        let is_checking = |it: &World| !it.run_state().unwrap().reviews().checks.is_empty();
+        assert_eq!(world.run_until(LIMIT, is_checking), Ok(true));
+        assert_eq!(world.run_for(Duration::from_millis(1000 + delay_ms)), Ok(()));
+        kill(&mut world, "g0r0");
+        assert_eq!(world.run_until(LIMIT, names_script), Ok(true), "{groups}, {delay_ms} ms");
+    }
+}
