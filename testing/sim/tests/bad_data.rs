@@ -1009,8 +1009,8 @@ fn one_machine_whose_loss_is_wrong_gets_no_batch_skipped() {
 /// Every pass advances a value outside the run's state, so each host differs from itself.
 #[test]
 fn passes_that_drift_or_differ_widely_are_not_taken_for_noise() {
-    let faults: [(_, fn(Node) -> Fault); _] =
-        [("drift", Fault::Drifting), ("size", Fault::Erratic)];
+    type Inflict = fn(Node) -> Fault;
+    let faults: [(_, Inflict); _] = [("drift", Fault::Drifting), ("size", Fault::Erratic)];
     for (name, fault) in faults {
         for (groups, spares_per_domain) in [(2, 0), (2, 2), (3, 2), (4, 0), (6, 2)] {
             let mut shape = Shape { spares_per_domain, ..Shape::plain(groups, 1) };
