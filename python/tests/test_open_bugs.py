@@ -4,21 +4,17 @@
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
-
 from pathlib import Path
 from unittest.mock import Mock
 
-
 import pytest
 import torch
-
 
 from cluster import PATIENCE_S, Cluster
 from spareline import BatchId
 from spareline.data.loader import BatchFunction
 from spareline.integrations import records
 from test_launchers import Machines, machines  # noqa: F401
-
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
