@@ -11,6 +11,6 @@ The step went on without those three, and the gradient of the new process in the
 
 **Tests.** `a_long_step_does_not_go_on_with_new_processes_alone` and `a_bad_batch_of_the_only_trusted_group_spares_the_other_no_check`. Both fail without the fix.
 
-**Cost.** Such a step makes its checks at once, which takes up to three passes more, however late it is.
+**Cost.** Such a step makes its checks at once, which takes several passes, however late it is.
 
 **Attack.** Nobody but its author has attacked it.
