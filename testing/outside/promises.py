@@ -90,6 +90,9 @@ def checkpoints_are_whole(record: Record) -> Iterator[str]:
                 for node in shard["nodes"]
                 if stored_t.get((node, step, shard["start"], shard["stop"]), math.inf) <= event["t"]
             }
+            uploads = ((e["step"], e["index"]) for e in record.events("durable"))
+            if holders and "(store)" in shard["nodes"] and (step, event["index"]) in uploads:
+                continue
             if len(holders) < 2:
                 yield f"only {holders} had stored {shard} of step {step}"
             if len({record.nodes[node]["domain"] for node in holders}) < min(2, len(domains)):

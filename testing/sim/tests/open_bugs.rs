@@ -19,10 +19,6 @@ const fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
 
-const fn ms(milliseconds: u64) -> Duration {
-    Duration::from_millis(milliseconds)
-}
-
 #[track_caller]
 fn commits_within(world: &mut World, limit: Duration) -> bool {
     let before = world.committed();
@@ -74,23 +70,6 @@ fn a_dead_path_on_which_a_connect_hangs_costs_under_30_s_among_48_groups() {
     world.inflict(Fault::DeadPath { node, to }, FOR_GOOD);
     // The next communicator takes 2 s to start too, which this simulation leaves out.
     assert!(commits_within(&mut world, secs(30 - 2)), "known-41");
-}
-
-#[test]
-#[should_panic(expected = "promises-c3")]
-fn hosts_that_are_told_to_end_in_turn_leave_the_last_step_in_the_store() {
-    let mut shape = Shape { compute_time: ms(50), ..without_spares(2, 1) };
-    (shape.spec.min_groups, shape.spec.store) = (1, Some("store".into()));
-    shape.spec.checkpoint_every_steps = 0;
-    let mut world = at_step(shape, 0, 3);
-    for node in [holder(&world, "g0r0"), holder(&world, "g1r0")] {
-        world.inflict(Fault::Terminate(node), FOR_GOOD);
-        assert_eq!(world.run_for(secs(1)), Ok(()));
-    }
-    let has_ended = |it: &World| it.run_state().is_some_and(|it| it.ending().is_some());
-    assert_eq!(world.run_until(secs(300), has_ended), Ok(true));
-    let (run_state, last) = (world.run_state().unwrap(), world.committed());
-    assert!(run_state.catalog().iter().any(|it| it.step == last && it.is_durable()), "promises-c3");
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! A clean stop must save its last step, also when that is difficult.
 
+mod staging;
+
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Tier;
@@ -236,4 +238,43 @@ fn a_stop_by_signals_saves_although_the_signals_come_apart() {
         let saved = world.run_state().unwrap().catalog().newest_in(Tier::Disks);
         assert_eq!(saved, Some(world.committed()));
     }
+}
+
+/// All hosts but those of the last group have handed over and left when these get their signal.
+fn told_to_end_in_turn(groups: u32, ranks: u32, gap: Duration, is_store_down: bool) -> World {
+    let compute_time = Duration::from_millis(50);
+    let mut shape = Shape { compute_time, spares_per_domain: 0, ..Shape::plain(groups, ranks) };
+    (shape.spec.min_groups, shape.spec.store) = (1, Some("store".into()));
+    shape.spec.checkpoint_every_steps = 0;
+    let mut world = staging::at_step(shape, 0, 3);
+    if is_store_down {
+        world.inflict(Fault::StoreDown, secs(3600));
+    }
+    for group in 0..groups {
+        let nodes = (0..ranks).map(|rank| staging::holder(&world, &format!("g{group}r{rank}")));
+        for node in Vec::from_iter(nodes) {
+            world.inflict(Fault::Terminate(node), staging::FOR_GOOD);
+        }
+        assert_eq!(world.run_for(if group + 1 < groups { gap } else { secs(0) }), Ok(()));
+    }
+    world
+}
+
+#[test]
+fn hosts_that_are_told_to_end_in_turn_leave_the_last_step_in_the_store() {
+    for (groups, ranks, gap) in [(2, 1, 1), (5, 1, 1), (2, 1, 20), (2, 2, 1)] {
+        let mut world = told_to_end_in_turn(groups, ranks, secs(gap), false);
+        assert_eq!(world.run_until(secs(20), has_ended), Ok(true), "{groups}x{ranks}");
+        let catalog = world.run_state().unwrap().catalog();
+        assert_eq!(catalog.newest_in(Tier::Store), Some(world.committed()));
+    }
+}
+
+#[test]
+fn the_last_hosts_only_copy_is_not_called_complete() {
+    let mut world = told_to_end_in_turn(2, 1, secs(1), true);
+    assert_eq!(world.run_until(secs(300), has_ended), Ok(true));
+    let catalog = world.run_state().unwrap().catalog();
+    assert!(catalog.get(world.committed()).is_some_and(|it| !it.is_complete()));
+    assert!(catalog.newest_in(Tier::Disks) < Some(world.committed()));
 }

@@ -73,22 +73,34 @@ impl Recorder {
     }
 }
 
+/// Names the store among the nodes of a shard. No host can have this name.
+const STORE: &str = "(store)";
+
 fn name(run_state: &RunState, host: HostId) -> &str {
     &run_state.assignments().host(host).name
 }
 
 fn write_history(history: &History, run_state: &RunState, index: u64, change: &Change) {
-    let copies = |PlacedShard { shard, holders }: &PlacedShard| ShardCopies {
-        start: shard.start,
-        stop: shard.stop,
-        nodes: holders.iter().map(|&holder| name(run_state, holder).to_owned()).collect(),
+    let copies = |placed: &PlacedShard| {
+        let hosts = placed.holders.iter().map(|&holder| name(run_state, holder));
+        let nodes = hosts.chain(placed.is_lone().then_some(STORE)).map(str::to_owned).collect();
+        ShardCopies { start: placed.shard.start, stop: placed.shard.stop, nodes }
     };
     let event = match change {
         Change::Committed { step, groups, .. } => Event::Committed { step: *step, groups },
         Change::Catalog(CatalogChange::Complete { step, shards }) => {
+            if shards.iter().any(PlacedShard::is_lone) {
+                return;
+            }
             Event::Checkpoint { step: *step, shards: shards.iter().map(copies).collect() }
         }
-        Change::Catalog(CatalogChange::Durable { step }) => Event::Durable { step: *step },
+        Change::Catalog(CatalogChange::Durable { step }) => {
+            if let Some(it) = run_state.catalog().get(*step).filter(|it| it.has_lone_shard()) {
+                let shards = it.shards.iter().map(copies).collect();
+                history.record(index, Event::Checkpoint { step: *step, shards });
+            }
+            Event::Durable { step: *step }
+        }
         Change::Restore { id, step } => Event::Restore { id: *id, step: *step },
         &Change::Skipped(SkippedBatch { step, group, batch, reason }) => {
             Event::Skipped { group, batch, step, why: reason.to_string() }
@@ -161,6 +173,11 @@ fn log(run_state: &RunState, change: &Change) {
         }
         Change::Restore { id, step } => {
             warn!(id = id.0, step = step.0, "restoring from a checkpoint")
+        }
+        Change::Catalog(CatalogChange::Complete { step, shards })
+            if shards.iter().any(PlacedShard::is_lone) =>
+        {
+            warn!(step = step.0, "no host can take a checkpoint's second copy, so the store will")
         }
         Change::Catalog(CatalogChange::Complete { step, .. }) => {
             info!(step = step.0, "a checkpoint is complete")

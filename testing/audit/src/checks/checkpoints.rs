@@ -32,7 +32,12 @@ pub fn whole(&Evidence { run, record, log, .. }: &Evidence) -> Check {
     check
 }
 
-pub fn stored_twice(&Evidence { run, record, .. }: &Evidence) -> Check {
+/// A stop that finds no host for a shard's second copy names the store in its place.
+fn names_the_store(shard: &Shard) -> bool {
+    shard.nodes.iter().any(|node| node == "(store)")
+}
+
+pub fn stored_twice(&Evidence { run, record, log, .. }: &Evidence) -> Check {
     let mut check = Check::new("two nodes had stored each shard, for that same step");
     if run.partial {
         return check.skip(PARTIAL);
@@ -40,10 +45,14 @@ pub fn stored_twice(&Evidence { run, record, .. }: &Evidence) -> Check {
     let copies = Copies::new(record);
     for (step, at, shard) in shards(record) {
         let holders = copies.of(step, at.index, shard);
-        check.require(holders.len() >= 2, || {
-            let (count, nodes) = (holders.len(), &shard.nodes);
-            format!("{} names {nodes:?}, of which {count} had stored it", describe(step, shard))
-        });
+        let is_uploaded = log.durable.get(&step).is_some_and(|it| !at.index.is_before(it.index));
+        check.require(
+            holders.len() + usize::from(names_the_store(shard) && is_uploaded) >= 2,
+            || {
+                let (count, nodes) = (holders.len(), &shard.nodes);
+                format!("{} names {nodes:?}, of which {count} had stored it", describe(step, shard))
+            },
+        );
     }
     check
 }
@@ -70,7 +79,7 @@ pub fn in_two_domains(&Evidence { record, .. }: &Evidence) -> Check {
             own.any(|fault| fault.action == "drain" || fault.t + GONE_AFTER_S <= at.t)
         };
         let is_alone = || domains.iter().all(|(node, it)| used.contains(it) || has_left(node));
-        check.require(used.len() >= 2 || is_alone(), || {
+        check.require(used.len() >= 2 || names_the_store(shard) || is_alone(), || {
             format!("{} is on {:?}, in one domain", describe(step, shard), shard.nodes)
         });
     }

@@ -16,7 +16,13 @@ use crate::{
 };
 
 impl World {
-    pub(super) fn check_checkpoint(&mut self, log_id: LogId, step: Step, shards: Vec<Shard>) {
+    pub(super) fn check_checkpoint(
+        &mut self,
+        log_id: LogId,
+        step: Step,
+        placed: &[PlacedShard],
+        is_stopping: bool,
+    ) {
         self.checker.counts.checkpoints += 1;
         // An entry from an old disk may commit long after a lost branch has removed its shards.
         let log = &self.checker.log;
@@ -32,9 +38,13 @@ impl World {
         // No leader may drop such an entry, so `check_listed_after_loss` demands a label instead.
         let is_from_backup = log.tips.len() > 1 && !is_recent
             || log.is_loss_accepted && log.tips.iter().any(is_overtaken);
-        for shard in &shards {
+        // A stop's lone shard has its second copy in the store, before the checkpoint is complete.
+        let may_be_lone = is_stopping && self.shape.spec.store.is_some();
+        let shards: Vec<_> = placed.iter().map(|it| it.shard).collect();
+        for placed @ PlacedShard { shard, .. } in placed {
+            let needed = if may_be_lone && placed.is_lone() { 1 } else { 2 };
             let on_any_host = (*shard, Node(0))..=(*shard, Node(usize::MAX));
-            if self.checker.copies.range(on_any_host).count() < 2 && !is_from_backup {
+            if self.checker.copies.range(on_any_host).count() < needed && !is_from_backup {
                 self.breach(Rule::Checkpoint, format!("checkpoint {step} lacks a second copy"));
             }
         }

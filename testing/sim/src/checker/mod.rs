@@ -153,11 +153,10 @@ impl World {
             Change::Plan(event) => self.check_plan_event(log_id, event),
             Change::Catalog(CatalogChange::Complete { step, ref shards }) => {
                 self.check_holders(by, log_id, shards);
-                self.check_checkpoint(
-                    log_id,
-                    step,
-                    shards.iter().map(|placed| placed.shard).collect(),
-                );
+                let is_stopping = self.run_state_of(by).is_none_or(|it| {
+                    it.hold().is_some() || it.is_finished() || it.ending().is_some()
+                });
+                self.check_checkpoint(log_id, step, shards, is_stopping);
             }
             Change::Catalog(CatalogChange::Durable { step }) => self.check_durable(step),
             Change::Assigned { host, .. } | Change::Replacement { host, .. } => {
