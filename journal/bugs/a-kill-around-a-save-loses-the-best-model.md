@@ -25,3 +25,5 @@ A later attack found two holes, and mended them. Nobody else has attacked those 
   (`test_a_process_that_wakes_in_the_last_step_does_not_cost_its_save`).
 - A save to a URL was written in place. It is now staged and moved like any other (`test_a_process_that_wakes_in_a_save_to_a_url_changes_nothing`). That has run only on fsspec's store in memory.
   A store that copies a large object in parts could still complete the copy of a process that pauses before its last request.
+
+A third reader saved to `memory://` and `local://` with one name, with many and into a subfolder, and found the best two checkpoints and no staged file.

@@ -22,8 +22,9 @@ The manifest of a resized run says where that is (`undealt_batches`), because it
 **Cost.** The protocol is version 44. Manifests have the field `skipped_batches`, and shards a note of how the stream is read. A stream from a checkpoint without that note is refused unless its order
 changes. A run that 51cc3b88 began from the store reads as it did. One that a later commit began before this fix resumes, but needs `skip_checks("new-samples")` to go back to its step 0.
 A stream without an exact `state_dict` reads up to its place, as on any host that takes over. A stream's changed batch size hides that the data is the same, and gets only the warning.
-Another dataset of the same length, or a function that only returns its batch's number, begins in its middle. A function that indexes a finite list needs `skip_checks("new-samples")` for a second pass.
-A loader's workers prefetch in vain if a run is resized whose origin had left its groups uneven. A script that chooses its samples by `run.current_step` still begins anew.
+Another dataset of the same length, or a function that only returns its batch's number, begins in its middle. A function that indexes a finite list of which the earlier run has used only a part needs `skip_checks("new-samples")` for a whole pass.
+A loader's workers prefetch in vain if a run is resized whose origin had left its groups uneven. A script that chooses its samples by `run.current_step` still begins anew, because the new run counts its steps from 1.
+A function is called up to seven more times when the origin is loaded, outside the protection against batches that crash or hang.
 
 **Attack.** These holes were found, and each has a test in `test_from_store.py` now.
 
@@ -39,5 +40,16 @@ It held with Hugging Face's and Lightning's trainers, with and without a length 
 a long absence, through a blackout and a kill of the new run. The earlier versions' runs were stand-ins in the stub, not their own folders. The fix's tests of streams fail without it.
 The changed case still checks the same rates.
 
-The part about random access has been attacked only by its author, with a change of shape under FSDP2, and with a run that was resized from three groups to two. Its test of other data lost three cases, which now go on and have
+Its author attacked the part about random access with a change of shape under FSDP2, and with a run that was resized from three groups to two. Its test of other data lost three cases, which now go on and have
 a test of their own, and a shuffle with another seed now warns.
+
+A second reader ran a loader and a function through three runs in a row, with a kill, resizes from two groups to three and to one, a blackout before the first save and a change of shape. No sample came twice.
+That reader found and mended four holes, each with a test in `test_from_store.py` or `test_trainer_records.py`. Nobody else has attacked these changes.
+
+- One epoch under Hugging Face or Lightning began in the middle of a pass, so it had some samples twice and others never. A trainer that counts epochs now begins a whole one.
+- A function whose shards or groups have files of their own repeated samples silently in another shape. Unless it deals its batches in turn, as `indices` does, every shard now begins after the furthest one.
+- A function over a list that the earlier run had used up raised or gave empty batches. It now begins anew, with a warning.
+- A function that ignores its `BatchId`, as one that reads `run.current_step` does, repeated silently. It now warns.
+
+Two limits stay. In another shape, the batches that absent groups had left wait for the next epoch: they are cut to the old shape's size and places, and passing over a sample is safer than repeating one.
+A loop that picks samples by `run.current_step` in its body, beside a source that does vary, cannot be told from one that reads a schedule by it.

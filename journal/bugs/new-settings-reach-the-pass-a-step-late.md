@@ -15,4 +15,5 @@ step had another gradient than plain PyTorch's with the new value.
 once more for each pass of that step. If its function changes something beside the rate, the pass still reads the old rate: such an effect could not be taken back when the pass is thrown away.
 
 **Attack.** By its author: a tensor beside the value, a key that is added, and `find_changes` inside the pass. Sharded runs and replays are those of `test_plan.py`.
-A second reader showed that the first form lent no changed schedule, and mended that for a `LambdaLR`, a cosine, a scheduler that `on_step` steps and a rate that is a tensor. Nobody else has attacked that change.
+A second reader showed that the first form lent no changed schedule, and mended that for a `LambdaLR`, a cosine, a scheduler that `on_step` steps and a rate that is a tensor.
+A third reader changed the length and the rate of six more of PyTorch's schedulers, among them a `SequentialLR` and a `ChainedScheduler`, and each pass read its update's rate.

@@ -37,7 +37,7 @@ The names that `test_torch_compat.py` newly leaves out are Python's own, and non
 
 Four more finished with other weights: a helper that begins late to read a file, a `BytesIO` or a queue, and `functools.cache` on a value of the first batch. The check of new processes did not catch the first three:
 every pass reads on, so each host differs from itself, and the run took that for noise and ended with status 0. Now the place in a file that the pass reads and never seeks in is watched, and so is the length of a queue that it may take from.
-A cached function without arguments is refused if the first pass fills it with a batch's values. These are cases in `test_real_loops.py`, and only their author has attacked them.
+A cached function without arguments is refused if the first pass fills it with a batch's values. These are cases in `test_real_loops.py`.
 Any other object of a library still passes for noise (samples-b1): a host that differs from itself is all that the leader can know of noisy kernels too.
 
 These correct scripts are accepted again: `if is_done: run.stop()` and a stop by the latest evaluation, an evaluation that reads an iterator before the pass, and a table in the first batch's shape.
@@ -45,3 +45,7 @@ These need `host_local`: a stop by a meter that is reset after it is read, by a 
 a buffer that begins as a copy of the first batch; and an activation that a hook stores by `update`.
 
 `make test-struck-loops` takes twenty more through a real kill and a real blackout. Thirteen give plain PyTorch's weights bit for bit. Seven are refused before step 1, and give them with the remedy.
+
+A third reader ran 32 sound loops with files, queues and cached functions. Three were refused for a cached value that only a log reads, or for an open archive that `ZipFile` seeks in. Those now pass, and are cases in `test_real_loops.py`.
+Two are still refused, and need `host_local`: a queue of buffers that grows in the first pass, which looks like a queue of earlier batches, and a cached function of the batch that each pass clears.
+In one, a cached function drew random numbers in the first pass only, so its weights were not plain PyTorch's. Five more ways to cache a value of the first batch were refused.

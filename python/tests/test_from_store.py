@@ -3,6 +3,7 @@
 import json
 import random
 from contextlib import closing, suppress
+from itertools import product
 
 import pytest
 import torch
@@ -14,8 +15,11 @@ from torch.utils.data import DataLoader
 import spareline
 import stub_host
 from cluster import Cluster
-from spareline import convert
+from spareline import BatchId, convert
 from spareline._native import Task
+from spareline.data.continuation import EarlierData, begin_after
+from spareline.data.loader import BatchFunction
+from spareline.data.resume_points import ResumePoints
 from trainer_faults import start_from_store, use_stub
 
 
@@ -263,6 +267,58 @@ def test_other_data_with_random_access_begins_at_its_beginning(stub, monkeypatch
     read(first, 3)
     start_from_store(monkeypatch, stub)
     assert read(other, 1) == [[0, 1]]
+
+
+BATCHES = [[0, 1], [2, 3], [4, 5]]
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        lambda it: BATCHES[it.batch],
+        lambda it: [*range(6)][2 * it.batch :][:2],
+        lambda it: torch.arange(6)[2 * it.batch :][:2],
+    ],
+)
+@pytest.mark.filterwarnings("ignore:To copy construct")
+def test_a_list_that_is_used_up_begins_anew(stub, monkeypatch, caplog, source):
+    read(source, 3)
+    start_from_store(monkeypatch, stub)
+    assert [list(it) for it in read(source, 3)] == BATCHES
+    assert "has used up" in caplog.text
+
+
+def test_a_function_that_ignores_its_batch_id_does_not_repeat_silently(stub, monkeypatch, caplog):
+    read(lambda _: [0], 3)
+    start_from_store(monkeypatch, stub)
+    read(lambda _: [0], 1)
+    assert "not by run.current_step" in caplog.text
+
+
+@pytest.mark.parametrize("shapes", [((2, 1), (4, 1)), ((1, 2), (2, 1)), ((2, 2), (3, 1))], ids=str)
+@pytest.mark.parametrize(
+    ("function", "is_without_gap"),
+    [
+        (lambda it: (it.group * it.ranks + it.rank, it.batch), False),
+        (lambda it: (it.group, it.batch * it.ranks + it.rank), False),
+        (lambda it: ((it.batch * it.groups + it.group) * it.ranks + it.rank, 0), True),
+        (lambda it: (*it.indices(1, 999, shuffle=False), random.random()), True),
+    ],
+    ids=["a file for each shard", "a file for each group", "dealt by hand", "augmented"],
+)
+def test_a_function_repeats_nothing_in_another_shape(shapes, function, is_without_gap: bool):
+    seen, earlier = [], None
+    for groups, ranks in shapes:
+        points = [ResumePoints() for _ in range(ranks)]
+        for rank, own in enumerate(points):
+            (source := BatchFunction(function, own)).probe(BatchId(0, 0, rank, 1, ranks, 0))
+            if earlier is not None:
+                begin_after(earlier, source, own, BatchId(0, 0, rank, groups, ranks, 0))
+            for group, batch in product(range(groups), range(6)):
+                seen.append(source(source.place(BatchId(group, batch, rank, groups, ranks, 0))))
+        earlier = EarlierData(0, [6] * groups, {}, points)
+    assert len(set(seen)) == len(seen)
+    assert not is_without_gap or sorted(it for it, _ in seen) == list(range(len(seen)))
 
 
 # Each rank notes the samples of its committed steps. Its arguments are a folder and a step.

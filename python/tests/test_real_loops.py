@@ -381,6 +381,15 @@ SOUND = {
         "x = x * ramp() + root(int(index[0])) / 99 + (late() if run.current_step > 9 else 0)\n"
         "FORWARD\nBACKWARD",
     ),
+    "a cached first loss that only a log reads": (
+        "import functools\n@functools.cache\ndef first_loss(): return loss.item()",
+        "FORWARD\nprint(loss.item() / first_loss())\nBACKWARD",
+    ),
+    "an archive that each pass opens": (
+        "import zipfile\nwith zipfile.ZipFile(raw := io.BytesIO(), 'w') as archive:\n"
+        "  for n in range(40): archive.writestr(str(n), '.' * n)",
+        "x = x * len(zipfile.ZipFile(raw).read(str(run.current_step))) / 9\nFORWARD\nBACKWARD",
+    ),
     "a file that is read by offset": (
         "table = open(__file__, 'rb')",
         "table.seek(run.current_step)\nx = x * table.read(1)[0] / 99\nFORWARD\nBACKWARD",

@@ -270,6 +270,16 @@ def test_steps_that_were_lost_or_have_diverged_no_longer_count(stub, train, tmp_
     assert len(list((tmp_path / "out/_abandoned").glob("step-*-lost-*/*"))) == 3
 
 
+def test_lost_steps_no_longer_count_if_the_run_ends_before_them(stub, monkeypatch, train, tmp_path):
+    with trainer_faults.stopping_after(monkeypatch, stub, 4):
+        train(10, aim=8, keep=9)
+    left = copy(stub)
+    assert train(10, aim=8, keep=9) == (10, 0, 8, [2, 4, 6, 8, 10])
+    vars(stub).update(vars(left))
+    found = train(5, aim=8, keep=9)
+    assert found.steps == 5 and max(found.best_weight, *found.weights) <= 5
+
+
 def test_steps_that_are_replayed_with_the_same_weights_still_count(stub, train, tmp_path):
     train(4, aim=8, keep=9)
     left = copy(stub)
@@ -318,3 +328,36 @@ def test_a_new_host_ends_inside_an_epoch(stub, monkeypatch, tmp_path, loses_reco
 def test_an_asynchronous_checkpoint_is_whole_when_the_records_name_it(stub, tmp_path):
     climb = Climb(tmp_path / "out", 8, aim=6)
     assert climb.lightning(plugins=[AsyncCheckpointIO()]) == (8, 0, 6, [6])
+
+
+@pytest.mark.parametrize("library", ["huggingface", "lightning"])
+def test_a_trainers_epoch_from_the_store_has_every_sample(stub, monkeypatch, tmp_path, library):
+    class Model(pl.LightningModule):
+        def forward(self, labels):
+            return {"loss": -self.weight[labels].sum()}
+
+        def training_step(self, batch, _):
+            return self(batch["labels"])
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters(), 1.0)
+
+    def train(name: str, max_steps: int) -> torch.Tensor:
+        (model := Model()).weight = torch.nn.Parameter(torch.zeros(48))
+        data = [{"labels": it} for it in range(48)]
+        if library == "lightning":
+            options = {"logger": False, "accelerator": "cpu", "max_epochs": 1}
+            options |= {"default_root_dir": tmp_path / name, "max_steps": max_steps}
+            trainer = pl.Trainer(strategy=SparelineStrategy(), **options)
+            trainer.fit(model, DataLoader(data, 8, shuffle=True))
+        else:
+            options = {"use_cpu": True, "num_train_epochs": 1, "max_steps": max_steps}
+            options |= {"optim": "sgd", "learning_rate": 1.0, "lr_scheduler_type": "constant"}
+            options |= {"max_grad_norm": 0, "dataloader_pin_memory": False}
+            arguments = huggingface.TrainingArguments(str(tmp_path / name), **options)
+            huggingface.Trainer(model, arguments, train_dataset=data).train()
+        return model.weight.detach()
+
+    before = train("first", 3)
+    trainer_faults.start_from_store(monkeypatch, stub)
+    assert (train("second", -1) - before).tolist() == [1] * 48

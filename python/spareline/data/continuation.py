@@ -83,7 +83,21 @@ def _go_on_in_function(
     seeds = own.run_seed, earlier.seed
     if seeds[0] != seeds[1] and len({source.first_checksum(first, it) for it in seeds}) > 1:
         return _warn(_KEEP_THE_SEED)
-    points.continuation = _after(earlier.next_in_shards(), own, (1, 1), None)
+    theirs = earlier.next_in_shards()
+    groups = len(earlier.next_batches)
+    last = max(range(len(theirs)), key=lambda shard: (theirs[shard], -shard))
+    group, rank = divmod(last, first.ranks)
+    reached = BatchId(group, theirs[last], rank, groups, first.ranks, own.run_seed)
+    if source.is_used_up_at(reached):
+        return _warn("that run has used up the function's batches")
+    points.continuation = _after(theirs, own, (1, 1), None)
+    if source.ignores_its_argument():
+        _warn("choose the samples by the BatchId, and not by run.current_step, which begins anew")
+    elif (groups, first.ranks) != (own.groups, own.ranks) and not source.deals_in_turn():
+        # A shard may have data of its own, or stride through its group's.
+        begin = max(theirs) * math.ceil(first.ranks / own.ranks)
+        begin = max(begin, *points.continuation.first_batches)
+        points.continuation = points.continuation._replace(first_batches=[begin] * own.groups)
 
 
 def _after(

@@ -11,7 +11,7 @@ from torch.utils import data
 
 from spareline._native import take_sigterm_only_from_parent
 from spareline.data.batch import BatchId, seed_everything
-from spareline.data.fingerprint import checksum, describe_size, fingerprint
+from spareline.data.fingerprint import Leaf, checksum, describe_size, fingerprint
 from spareline.data.resume_points import Reading, ResumePoints
 from spareline.data.source import Source
 from spareline.data.stream import Stream, is_streaming_loader
@@ -32,6 +32,9 @@ _USE_A_FUNCTION = (
     "a function from a spareline.BatchId to its batch, or spareline.Stream(build), where "
     "build(shard) returns a new loader of any kind over part `shard.index` of `shard.count`"
 )
+
+#: Marks the loader of a trainer that has turned its epochs into a number of steps.
+COUNTS_EPOCHS = "_spareline_counts_epochs"
 
 _T = TypeVar("_T")
 
@@ -118,6 +121,43 @@ class BatchFunction(_RandomAccess):
         except Exception:
             return None
 
+    def is_used_up_at(self, batch_id: BatchId) -> bool:
+        """Whether the function indexes or slices a list that ends before this batch."""
+        try:
+            there = fingerprint(self(batch_id))
+        except Exception as error:
+            return isinstance(error, IndexError)
+        return _is_empty(there) and not _is_empty(self._sample(batch=self._probed.batch) or {})
+
+    def ignores_its_argument(self) -> bool:
+        first, second = (self._sample(batch=self._probed.batch + it) for it in (0, 1))
+        return first is not None and first == second
+
+    def deals_in_turn(self) -> bool:
+        """Whether a batch depends only on its place among all shards' batches, as `indices` does."""
+        asked = []
+
+        class Watched(BatchId):
+            def indices(self, size: int, samples: int, *, shuffle: bool = True) -> list[int]:
+                asked.append(size)
+                return super().indices(size, samples, shuffle=shuffle)
+
+        alone = self._sample(Watched, batch=1)
+        shared = self._sample(group=1, groups=2), self._sample(rank=1, ranks=2)
+        return bool(asked) or (alone is not None and shared == (alone, alone))
+
+    def _sample(self, kind: type[BatchId] = BatchId, **fields: int) -> dict[str, Leaf] | None:
+        """The same on all hosts. `None` for a bad batch."""
+        first: dict[str, Any] = dict(group=0, batch=0, rank=0, groups=1, ranks=1, run_seed=0)
+        try:
+            return fingerprint(self(kind(**first | fields)))
+        except Exception:
+            return None
+
+
+def _is_empty(leaves: dict[str, Leaf]) -> bool:
+    return all(0 in (it.shape or ()) for it in leaves.values())
+
 
 class BatchLoader(_RandomAccess):
     """A loader like the user's, whose workers prefetch the batches that a group will need next."""
@@ -129,7 +169,7 @@ class BatchLoader(_RandomAccess):
         epochs: int | None = None,
     ) -> None:
         super().__init__(points)
-        self.has_epochs = epochs is not None
+        self.has_epochs = epochs is not None or hasattr(loader, COUNTS_EPOCHS)
         self._batches = _Batches(loader)
         self._upcoming = _Upcoming()
         self._expected: BatchId | None = None

@@ -13,6 +13,7 @@ from torch.utils.data import (
     SequentialSampler,
 )
 
+from spareline.data.loader import COUNTS_EPOCHS
 from spareline.data.stream import Stream
 from spareline.errors import refusal
 from spareline.world import data_parallel_size
@@ -65,7 +66,7 @@ class TrainingData:
         """The trainer's own loop gets nothing, because the run decides which batch comes next."""
         return iter(())
 
-    def source(self) -> DataLoader[Any] | Stream:
+    def source(self, *, counts_epochs: bool) -> DataLoader[Any] | Stream:
         """A source for `Run.train`, each of whose batches is a step's list of micro-batches."""
         if isinstance(self.dataset, IterableDataset):
             return Stream(self.loader, microbatches=self.accumulation)
@@ -76,6 +77,8 @@ class TrainingData:
             drop_last=loader.drop_last and self.accumulation == 1,
             collate_fn=_Split(self.loader.collate_fn, self.batch_size, self.accumulation),
         )
+        if counts_epochs:
+            setattr(loader, COUNTS_EPOCHS, True)
         return loader
 
 

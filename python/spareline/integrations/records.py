@@ -13,7 +13,7 @@ The trainer's files change only by a replacement of that file, and only its owne
 - The records of each step that has evaluated or saved are kept. After a rewind, the latest that led
   to the present weights apply, and the files of the other steps are set aside.
 - They have the digest of their step's state. If `accept-loss` or `accept_divergence` gives that
-  step another, it and all later ones count as abandoned too.
+  step another, it and all later ones count as abandoned too. So do the steps after the run's end.
 """
 
 import json
@@ -115,6 +115,12 @@ class Records:
         self._digest: int | None = None
         #: The steps up to this one have been logged, evaluated and saved by some process.
         self._recorded = 0
+        #: For the records of each run, a step that had committed before this process could hear of
+        #: the run's end. One that it reads later may be of a run that was extended meanwhile.
+        self._committed: dict[Path, int] = {}
+        for path in self._folder.glob("spareline-*.records"):
+            with suppress(OSError, ValueError, KeyError, MemoryError, OverflowError):
+                self._committed[path] = int(self._header(path)["step"])
         self._files: list[_File] = []
         #: Only rank 0 has it, but all ranks of its group know that.
         self._claim: Path | None = None
@@ -150,6 +156,13 @@ class Records:
         wakes in that step may take them away, and not live to save. So we take them back.
         """
         step = self._run.current_log_step
+
+        def find_lost_steps() -> bytes:
+            return b"lost" * (step < min(self._committed.pop(self._path, 0), self._step_in_file()))
+
+        if self._from_rank_0(find_lost_steps):
+            self._note_step(step)
+            self._read(warn=False, is_lost=True)
         for _ in range(_TAKE_OVERS_MAX):
             is_stale = step != self._latest or self._is_superseded or not self._has_claimed
             self._note_step(step)
@@ -213,6 +226,7 @@ class Records:
 
     def _note_step(self, log_step: int) -> None:
         self._latest, self._updates = log_step, self._counters["step"]
+        self._committed[self._path] = max(self._committed.get(self._path, 0), log_step)
         self._branch, self._digest = Branch.of(self._counters, log_step), self._run._trainer.digest
 
     def _drop(self, path: str) -> None:

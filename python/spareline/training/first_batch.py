@@ -11,6 +11,7 @@ from inspect import CO_VARARGS
 from itertools import repeat
 
 from spareline.heuristics import unless_unreadable
+from spareline.training.flows import results_of
 from spareline.training.scopes import Scope, Scopes, contents, is_self
 from spareline.training.variables import MISSING, Search, Variable, is_same
 
@@ -50,12 +51,18 @@ class FirstPass:
                 self._before.setdefault(_place(each), []).append(each.read())
         self._cached = {code: results() for code, results in search.caches.items()}
 
-    def cached_from_its_batch(self, scopes: Scopes, reached: Sequence[Scope]) -> list[str]:
-        """The functions whose `functools.cache` the pass has filled with a batch's values."""
+    def cached_from_its_batch(
+        self, scopes: Scopes, reached: Sequence[Scope], used: set[str]
+    ) -> list[str]:
+        """The functions whose `functools.cache` the pass has filled with a batch's values.
+
+        Those whose results are not among the `used` symbols only feed logs.
+        """
         caches = self._search.caches
         filled = {code for code, before in self._cached.items() if caches[code]() > before}
         returning = _Values(scopes, reached).returning if filled else ()
-        return sorted(it.code.co_name for it in returning if it.code in filled)
+        read = (it for it in returning if not used.isdisjoint(results_of(it)))
+        return sorted(it.code.co_name for it in read if it.code in filled)
 
     def kept_from_its_batch(
         self, scopes: Scopes, reached: Sequence[Scope], watched: Iterable[Variable]

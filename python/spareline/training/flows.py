@@ -159,8 +159,7 @@ class _Reader:
                 effect = frozenset([_call_of(scope)])
                 if scope in (*scopes.indirect, *scopes.schedules) and not self._is_for_stops:
                     return effect if value is None else _TRAINING
-                families = ("", OF_MODULE, OF_OBJECT, OF_DICT)
-                effect |= {family + name for name in scope.names for family in families}
+                effect |= results_of(scope)
                 is_hook = scope in scopes.updates and value is not None
                 return effect | self._of_calls(node) if is_hook else effect
             case ast.Expr():
@@ -253,6 +252,12 @@ def _together(effects: Iterable[_Effect]) -> _Effect:
 
 def _are(values: Sequence[object], *kinds: type) -> bool:
     return bool(values) and all(issubclass(type(it), kinds) for it in values)
+
+
+def results_of(scope: Scope) -> set[str]:
+    """The symbols that stand for what the function returns."""
+    families = ("", OF_MODULE, OF_OBJECT, OF_DICT)
+    return {family + name for name in scope.names for family in families}
 
 
 def _call_of(scope: Scope) -> str:

@@ -130,7 +130,8 @@ class Loop:
 
     def train(self) -> None:
         self.is_running = True
-        self.run.train(self._step, self._data.source(), steps=self._state.max_steps)
+        source = self._data.source(counts_epochs=self._args.max_steps <= 0)
+        self.run.train(self._step, source, steps=self._state.max_steps)
         self.is_running = False
         if not self.run.is_main_group:
             raise RunExit(ExitReason.NOT_MAIN_GROUP)

@@ -179,7 +179,8 @@ class Loop:
             replaced(loop._results, "log", self._logs.log),
         ):
             try:
-                self.run.train(self._step, self._data.source(), steps=self._last_step)
+                source = self._data.source(counts_epochs=self._trainer.max_steps == -1)
+                self.run.train(self._step, source, steps=self._last_step)
             finally:
                 self.is_running = False
             step = self._progress["step"]
