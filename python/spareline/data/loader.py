@@ -134,7 +134,7 @@ class BatchFunction(_RandomAccess):
         return first is not None and first == second
 
     def deals_in_turn(self) -> bool:
-        """Whether a batch depends only on its place among all shards' batches, as `indices` does."""
+        """Whether a batch depends only on its place among those of all shards, as in `indices`."""
         asked = []
 
         class Watched(BatchId):
@@ -146,7 +146,7 @@ class BatchFunction(_RandomAccess):
         shared = self._sample(group=1, groups=2), self._sample(rank=1, ranks=2)
         return bool(asked) or (alone is not None and shared == (alone, alone))
 
-    def _sample(self, kind: type[BatchId] = BatchId, **fields: int) -> dict[str, Leaf] | None:
+    def _sample(self, kind: type[BatchId] = BatchId, **fields: Any) -> dict[str, Leaf] | None:
         """The same on all hosts. `None` for a bad batch."""
         first: dict[str, Any] = dict(group=0, batch=0, rank=0, groups=1, ranks=1, run_seed=0)
         try:
