@@ -28,7 +28,7 @@ Every run finished, and had a final log.
 | 2001, 2021, 2027 | B7 | A host lost the network of its gradients, and kept the other. No step committed for 51 s. | gradients-8, open at that commit |
 | 2034 | B7 | A host hung in `run.evaluating()`, and the run waited all 45 s for it. | known-16, open at that commit |
 | 2009 | B7 | With passes of 33 s, a spare replaced a paused host. The check of its first gradient made that step take 66 s. | checks-a1, open. It is the cost of the fix to known-27. |
-| 2020 | D29 | Hosts got SIGTERM half a second apart, and the last was left alone. The store lacked the last five steps, which were replayed. | [promises-c3](bugs/the-last-host-to-leave-cannot-save.md), new and open |
+| 2020 | D29 | Hosts got SIGTERM half a second apart, and the last was left alone. The store lacked the last five steps, which were replayed. | [promises-c3](bugs/the-last-host-to-leave-cannot-save.md), new and since fixed |
 | 2028 | D42, B18 | `hold --wait` said that the run was held after step 586, and it stayed there through a blackout. The checker expected 585 at most, from a poll that was two steps old. | The checker's mistake |
 
 The checker now takes that step from the command's reply, and allows no step after it. No second reader has checked that change yet.
