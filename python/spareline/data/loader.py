@@ -34,7 +34,7 @@ _USE_A_FUNCTION = (
 )
 
 #: Marks the loader of a trainer that has turned its epochs into a number of steps.
-COUNTS_EPOCHS = "_spareline_counts_epochs"
+COUNTS_EPOCHS = "spareline_counts_epochs"
 
 _T = TypeVar("_T")
 
