@@ -229,3 +229,18 @@ fn ranks_that_update_together_return_over_slow_links() {
         assert_eq!(world.run_until(secs(3000), has(2)), Ok(true), "seed {seed}");
     }
 }
+
+/// Checkpoints, the sums' copies and two standbys share the link, so one block takes seconds.
+#[test]
+fn a_lone_group_waits_for_standbys_whose_frames_are_slow_to_arrive() {
+    let mut shape = Shape { ballast_bytes: 3_200_000, ..Shape::plain(3, 2) };
+    (shape.link_bytes_per_s, shape.compute_time) = (Some(625_000), secs(16));
+    (shape.spec.min_groups, shape.spec.checkpoint_every_steps) = (1, 1);
+    (shape.spec.hosts_per_domain, shape.parameters, shape.own_exchange) = (1, 100_000, true);
+    let mut world = at_step(shape, 0, 2);
+    for node in ["g0r0", "g1r0"].map(|slot| holder(&world, slot)) {
+        crash(&mut world, node, secs(1));
+    }
+    assert_eq!(world.run_for(secs(5)), Ok(()));
+    assert_eq!(world.run_until(secs(900), is_whole), Ok(true));
+}

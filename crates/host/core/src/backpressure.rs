@@ -16,7 +16,7 @@ use super::{io::Effect, view::ClusterView};
 
 #[derive(Debug, Default)]
 pub struct Backpressure {
-    /// While this host lags: when it last received a sum or a chunk, or else when it began to lag.
+    /// While this host lags: when it last received a part of a frame, or else when it began to lag.
     progressed_at: Option<Now>,
     /// The step for which this host neither asks for a wait nor grants one any more.
     given_up_in: Option<Step>,
