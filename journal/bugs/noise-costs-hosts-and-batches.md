@@ -12,4 +12,4 @@ unless the known noise explains the difference.
 
 **Tests.** `noise_convicts_nobody_although_two_results_agree_by_chance` and `noise_gets_no_real_outlier_skipped`. Both failed before. The real runs now lose nothing, and the second takes 8 s where it took 199 s.
 
-**Cost.** With noisy kernels, a subtle fault may take one more retry to convict. If every group makes a gross error of about the same size that changes from pass to pass, it commits, as one that all make alike did before.
+**Cost.** With noisy kernels, a subtle fault may take one more retry to convict. If every group makes a gross error of about the same size that changes from pass to pass, [it commits](varying-gross-errors-pass-for-noise.md), as one that all make alike did before.

@@ -995,6 +995,24 @@ fn noise_gets_no_real_outlier_skipped() {
     }
 }
 
+/// Both machines make gross errors that change from pass to pass. One gets a single pass right.
+#[test]
+fn noise_does_not_explain_outliers_of_a_batch_that_has_had_an_ordinary_gradient() {
+    let mut world = start(Shape { spares_per_domain: 0, ..all_needed(2) });
+    let (first, second) = (holder(&world, "g0r0"), holder(&world, "g1r0"));
+    let err_for = |world: &mut World, node, passes: u64| {
+        for nth in 1..=passes {
+            world.inflict(Fault::Miscompute(node), Duration::from_millis(1500 * nth));
+        }
+    };
+    err_for(&mut world, first, 7);
+    err_for(&mut world, second, 1);
+    assert_eq!(world.run_for(Duration::from_millis(2500)), Ok(()));
+    err_for(&mut world, second, 5);
+    commit(&mut world, 3);
+    assert_eq!(world.run_state().unwrap().reviews().noise, 0.0);
+}
+
 #[test]
 fn one_machine_whose_loss_is_wrong_gets_no_batch_skipped() {
     for groups in [2, 4] {

@@ -44,7 +44,22 @@ fn without_spares(groups: u32, ranks: u32) -> Shape {
     Shape { spares_per_domain: 0, ..Shape::plain(groups, ranks) }
 }
 
-/// Links on which a host's state takes about half a minute.
+/// The same reports come from noisy kernels when the weights make every gradient an outlier.
+#[test]
+#[should_panic(expected = "seeds-c1")]
+fn gross_errors_that_every_group_makes_and_that_vary_do_not_commit() {
+    let mut shape = without_spares(2, 1);
+    shape.spec.min_groups = 2;
+    let mut world = at_step(shape, 0, 3);
+    for nth in 1..=7 {
+        for slot in ["g0r0", "g1r0"] {
+            world.inflict(Fault::Miscompute(holder(&world, slot)), ms(1500 * nth));
+        }
+    }
+    let verdict = world.run_for(secs(30));
+    assert!(!verdict.as_ref().is_err_and(|it| it.what.contains("not the replay's")), "seeds-c1");
+    assert_eq!(verdict, Ok(()));
+}
 
 /// The leader sees the same whichever of the two NICs is dead.
 #[test]

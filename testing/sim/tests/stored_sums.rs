@@ -29,6 +29,12 @@ fn train(world: &mut World, steps: u64) {
     assert_eq!(world.run_until(LIMIT, |world| world.committed() >= until), Ok(true));
 }
 
+fn time_a_step(world: &mut World) -> Duration {
+    let (before, tick) = (world.committed(), SECOND / 10);
+    let ticks = (1..2000).find(|_| world.run_until(tick, |it| it.committed() > before).unwrap());
+    tick * ticks.unwrap()
+}
+
 /// Cuts the power of every host. `fate` gives the disk with which a host returns, and when.
 fn black_out(world: &mut World, fate: impl Fn(Node) -> (Disk, Duration)) {
     for node in world.host_nodes() {
@@ -73,6 +79,24 @@ fn a_step_commits_only_once_a_slow_disk_has_its_sum() {
         black_out(&mut world, |_| (Disk::Kept, SECOND));
         train(&mut world, 2);
         assert_eq!(world.counts().loaded_steps, 5);
+    }
+}
+
+/// The round before a check commits nothing, so nobody needs its sum.
+#[test]
+fn the_check_of_a_group_that_returns_goes_on_beside_a_slow_sync() {
+    for (pass_s, sync_s) in [(20, 14), (15, 16)] {
+        let (compute_time, sum_sync_time) = (SECOND * pass_s, SECOND * sync_s);
+        let mut world = trained(Shape { compute_time, sum_sync_time, ..Shape::plain(3, 1) }, 3);
+        let usual = time_a_step(&mut world);
+        let node = world.holder("g1r0".parse().unwrap()).unwrap();
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, LIMIT);
+        for _ in 0..5 {
+            let took = time_a_step(&mut world);
+            assert!(took < usual + SECOND * 30, "{took:?} against {usual:?}");
+        }
+        let run_state = world.run_state().unwrap();
+        assert_eq!((run_state.participants().len(), run_state.steps_without_stored_sum()), (3, 0));
     }
 }
 

@@ -22,7 +22,8 @@ use super::{
     votes::DigestCheck,
 };
 use crate::run_state::{
-    Baseline, Cause, DeferredSkip, Entry, Evidence, Fault, Membership, Phase, RunState, VoteResult,
+    Baseline, Cause, DeferredSkip, Entry, Evidence, Fault, Membership, Phase, Review, RunState,
+    VoteResult,
 };
 
 /// A fault during a sampled step must not put off the next sample without end.
@@ -65,9 +66,13 @@ impl Leader {
         } else if let Some(results) = StepResults::gather(view) {
             match review::review(view, &results) {
                 Need::Entry(entry) => return Some(*entry),
+                Need::Nothing if self.votes.is_complete() && self.sums.delays_commit(view) => {
+                    if let Some(entry) = self.sample_beside_sync(view, &results) {
+                        return Some(entry);
+                    }
+                }
                 Need::Nothing
                     if self.votes.is_complete()
-                        && !self.sums.delays_commit(view)
                         && !self.transfers.delays_commit(view, &self.votes) =>
                 {
                     return Some(self.tally_votes(now, run_state, &results));
@@ -150,6 +155,23 @@ impl Leader {
                 self.sums.on_divergence(self.sessions.view(now, run_state), rank)
             }
         }
+    }
+
+    /// A round that owes the first check of a new process commits nothing, so its sum need not be on a
+    /// disk. But the next sum would queue behind it, so the check begins only once its pass covers the
+    /// rest of the wait.
+    fn sample_beside_sync(&self, view: View, results: &StepResults) -> Option<Entry> {
+        let run_state = view.run_state;
+        let is_only_for_disk = !run_state.is_finish_due()
+            && self.votes.stop_asked_in().is_none()
+            && run_state.transfer().is_none_or(|it| !it.is_due);
+        let pass_end = view.now + review::longest_pass(view);
+        if !is_only_for_disk || self.sums.awaited_disk(view, pass_end).is_some() {
+            return None;
+        }
+        let DigestCheck::Agreed(_) = self.votes.check_digests(run_state) else { return None };
+        review::sample(view, results, self.sample_cost, false)
+            .filter(|it| matches!(it, Entry::Review { review: Review::Sample { .. }, .. }))
     }
 
     /// The entry that commits the step, and that lets groups rejoin or leave between two steps.

@@ -154,16 +154,17 @@ impl SumTracker {
     /// Whether the round in flight must not commit yet, because a slow disk is still writing a stripe
     /// that no other disk has.
     pub fn delays_commit(&self, view: View) -> bool {
-        self.awaited_disk(view).is_some()
+        self.awaited_disk(view, view.now).is_some()
     }
 
-    fn awaited_disk(&self, view: View) -> Option<HostId> {
+    /// A disk that the commit would still wait for at that time.
+    pub fn awaited_disk(&self, view: View, at: Now) -> Option<HostId> {
         let round = (view.run_state.position().next(), view.run_state.generation());
         let is_written =
             |file| self.written.get(&round).is_some_and(|it| it.checksums.contains_key(&file));
         self.writing.iter().find_map(|(&host, &LateFile { file, awaited_until, .. })| {
             let is_due = (file.step, file.generation) == round && !is_written(file);
-            (is_due && view.now < awaited_until).then_some(host)
+            (is_due && at < awaited_until).then_some(host)
         })
     }
 
@@ -358,7 +359,7 @@ impl SumTracker {
             let step = run_state.position().next();
             format!("the replay waits for the stored sum of step {step}: {why}")
         });
-        let slow = self.awaited_disk(view).map(|host| {
+        let slow = self.awaited_disk(view, view.now).map(|host| {
             let name = &run_state.assignments().host(host).name;
             format!("the commit waits for the slow disk of {name} to sync the step's sum")
         });

@@ -77,6 +77,8 @@ pub fn noise(view: View, step: &StepResults) -> f64 {
     for batch in step.batches.iter().filter(|it| earlier(view, it).next().is_some()) {
         for own in opinions(view, batch).iter().chain(earlier(view, batch)) {
             let repeats = earlier(view, batch).filter(|it| it.hosts == own.hosts);
+            let repeats =
+                repeats.filter(|it| !step.limits.differ_grossly(&own.result(), &it.result()));
             spreads.extend(repeats.map(|it| (own.error(it).min(it.error(own)), own.by)));
         }
     }
@@ -93,9 +95,13 @@ pub fn rule(view: View, step: &StepResults, batch: &Batch, noise: f64) -> Ruling
     let all = Vec::from_iter(now.iter().chain(earlier(view, batch)));
     let agree = |a: &Opinion, b: &Opinion| step.limits.agree(&a.result(), &b.result());
     let others = || all.iter().copied().filter(|it| it.hosts != own.hosts && !agree(own, it));
+    // Machines whose gross errors vary look like noise, unless the batch has had an ordinary gradient.
+    let is_gross = |it: &&Opinion| step.limits.differ_grossly(&own.result(), &it.result());
+    let may_be_noise = step.limits.is_plausible(&own.result()) || !all.iter().any(is_gross);
     if others().next().is_none() {
         return Ruling::Uncontested;
-    } else if others().all(|it| own.error(it).min(it.error(own)) <= noise * MARGIN) {
+    } else if may_be_noise && others().all(|it| own.error(it).min(it.error(own)) <= noise * MARGIN)
+    {
         return Ruling::Noise;
     }
     let has_repeated =

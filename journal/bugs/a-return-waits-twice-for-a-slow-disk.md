@@ -1,0 +1,18 @@
+# The step of a return waits twice for a slow disk
+
+Ids: seeds-c3.
+
+**How it showed.** With passes of 20 s and disks that take 14 s to sync a sum, the step in which a group returned was over 30 s late: seeds 187366, 7100465 and 7115735.
+
+**Cause.** The leader waited until the round's sum was on a disk, and only then ordered the first check of the new process. The check ends that round, so the sum was thrown away, and the next one was waited for again.
+
+**Fix.** That check begins as soon as its pass covers the rest of the leader's wait. An earlier start would queue the second sum behind the first, and the commit might then give up on it.
+Other samples still wait, because a step that a hung disk has made late must not get one.
+
+**Tests.** `the_check_of_a_group_that_returns_goes_on_beside_a_slow_sync`, which failed before.
+
+**Cost.** None is known.
+
+**Attack.** Only by its author, who first let every sample begin early, and took that back for the reason above.
+
+**Still open.** Every round that is redone gets a wait of its own, of up to 21 s. So disks that need over 20 s for a sum can make the step of a return or an eviction over 30 s late. That is listed with checks-a1.
