@@ -15,4 +15,5 @@ Other samples still wait, because a step that a hung disk has made late must not
 
 **Attack.** Only by its author, who first let every sample begin early, and took that back for the reason above.
 
-**Still open.** Every round that is redone gets a wait of its own, of up to 21 s. So disks that need over 20 s for a sum can make the step of a return or an eviction over 30 s late. That is listed with checks-a1.
+**Still open.** Every round that is redone gets a wait of its own, of up to 21 s. So a late step that goes on without its new process still waits twice, as in seed 8002522.
+That is listed with checks-a1, and shown by `a_hang_in_the_step_of_a_return_costs_under_30_s_on_slow_disks`. A fix would order the check, or leave the process out, before the exchange.

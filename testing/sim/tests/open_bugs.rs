@@ -116,3 +116,16 @@ fn the_return_of_a_group_with_passes_of_35_s_costs_under_30_s() {
     assert!(is_in_time(&mut world, secs(36)));
     assert!((0..5).all(|_| is_in_time(&mut world, secs(36))), "checks-a1");
 }
+
+/// The late step drops its first sum with the new process, and waits for the disk again.
+#[test]
+#[should_panic(expected = "checks-a1")]
+fn a_hang_in_the_step_of_a_return_costs_under_30_s_on_slow_disks() {
+    let mut shape = Shape { compute_time: secs(8), sum_sync_time: secs(13), ..Shape::plain(3, 1) };
+    shape.spec.min_groups = 1;
+    let mut world = at_step(shape, 0, 3);
+    world.inflict(crash(holder(&world, "g2r0"), Disk::Kept), FOR_GOOD);
+    assert!(is_in_time(&mut world, secs(23)));
+    world.inflict(Fault::HangInCollective(holder(&world, "g1r0")), FOR_GOOD);
+    assert!(is_in_time(&mut world, secs(23)), "checks-a1");
+}
