@@ -221,6 +221,17 @@ fn late_holders_are_waited_for_at_once_for_the_last_step_or_if_sums_are_synced()
 }
 
 #[test]
+fn the_pass_that_shows_a_last_step_to_differ_does_not_use_up_the_wait_for_its_holders() {
+    let mut shape = Shape { compute_time: SECOND * 20, ..shape() };
+    shape.spec.timeouts.sum_holder = SECOND * 25;
+    let mut world = trained(shape, 1);
+    let late = holders(&world);
+    black_out(&mut world, |node| (Disk::Kept, SECOND * if late.contains(&node) { 80 } else { 1 }));
+    train(&mut world, 1);
+    assert_eq!(world.counts().loaded_steps, 1);
+}
+
+#[test]
 fn a_last_step_that_comes_out_otherwise_waits_for_its_holders_and_then_halts_the_run() {
     use Determinism::{Always, Never, Until};
     // The kernels, the steps, when the holders return and with what; whether the run halts.

@@ -141,6 +141,8 @@ impl Leader {
             DigestCheck::Agreed(digests) => {
                 let view = self.sessions.view(now, run_state);
                 if let Some(entry) = self.sums.on_changed_last_step(view, results.fingerprint()) {
+                    // The time of the passes must not count as time spent waiting for the sum.
+                    self.sums.reset_wait();
                     return entry;
                 }
                 let figures = Baseline::of_step(results.norm_range(), self.votes.loss());

@@ -1,0 +1,15 @@
+# A pass uses up the wait for the last step's sum
+
+Ids: seeds-c4.
+
+**How it showed.** In seed 11010885, a replay halted because the last step came out otherwise, although a live host had its sum. The run had waited for that sum for under a second.
+
+**Cause.** When the last step is computed again and differs, the run goes back to waiting for its sum, for `sum_holder_s`. That wait was counted from the first, short one, so it included the pass in between.
+
+**Fix.** The second wait begins when the difference is found.
+
+**Tests.** `the_pass_that_shows_a_last_step_to_differ_does_not_use_up_the_wait_for_its_holders`, which halted before.
+
+**Cost.** A run whose holders never return halts later, by the first wait and a pass.
+
+**Attack.** Only by the campaigns of its author.
