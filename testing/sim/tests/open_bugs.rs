@@ -107,3 +107,33 @@ fn a_stop_saves_the_last_step_although_its_update_hangs_everywhere() {
     let (run_state, last) = (world.run_state().unwrap(), world.committed());
     assert!(run_state.catalog().iter().any(|it| it.step == last), "hangs-a2");
 }
+
+/// The same reports come from noisy kernels when the weights make every gradient an outlier.
+#[test]
+#[should_panic(expected = "seeds-c1")]
+fn gross_errors_that_every_group_makes_and_that_vary_do_not_commit() {
+    let mut shape = without_spares(2, 1);
+    shape.spec.min_groups = 2;
+    let mut world = at_step(shape, 0, 3);
+    for nth in 1..=7 {
+        for slot in ["g0r0", "g1r0"] {
+            world.inflict(Fault::Miscompute(holder(&world, slot)), ms(1500 * nth));
+        }
+    }
+    let verdict = world.run_for(secs(30));
+    assert!(!verdict.as_ref().is_err_and(|it| it.what.contains("not the replay's")), "seeds-c1");
+    assert_eq!(verdict, Ok(()));
+}
+
+/// The late step drops its first sum with the new process, and waits for the disk again.
+#[test]
+#[should_panic(expected = "checks-a1")]
+fn a_hang_in_the_step_of_a_return_costs_under_30_s_on_slow_disks() {
+    let mut shape = Shape { compute_time: secs(8), sum_sync_time: secs(13), ..Shape::plain(3, 1) };
+    shape.spec.min_groups = 1;
+    let mut world = at_step(shape, 0, 3);
+    world.inflict(crash(holder(&world, "g2r0"), Disk::Kept), FOR_GOOD);
+    assert!(is_in_time(&mut world, secs(23)));
+    world.inflict(Fault::HangInCollective(holder(&world, "g1r0")), FOR_GOOD);
+    assert!(is_in_time(&mut world, secs(23)), "checks-a1");
+}

@@ -313,11 +313,19 @@ impl Scheduler<'_> {
             let &HostRecord { domain, machine, .. } = assignments.host(host);
             Some(Occupant { host, domain, machine, health })
         };
+        // A process that was built for one rank starts over for another, which ends its drain. So
+        // the hosts that start over with its successor get their time first.
+        let is_too_soon = |host| {
+            run_state.phase() == Phase::BelowQuorum
+                && spec.hosts_per_group > 1
+                && view.session(host).report.built.is_some()
+                && view.now < view.timing().round_began_at + Timeouts::RESTART_WAIT_MAX
+        };
         let idle = assignments.hosts().filter(|&(host, record)| {
             record.role == Role::Spare
                 && view.is_alive(host)
                 && !view.is_quarantined(host)
-                && (!view.is_leaving(host) || self.is_kept_at_work(host))
+                && (!view.is_leaving(host) || self.is_kept_at_work(host) && !is_too_soon(host))
                 && !view.session(host).report.deaf
                 && !is_busy(view, host)
         });

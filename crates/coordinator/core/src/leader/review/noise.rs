@@ -95,7 +95,14 @@ fn repeats(view: View, step: &StepResults) -> Vec<Repeats> {
         for opinion in earlier(view, batch).chain(&now) {
             by_hosts.entry(&opinion.hosts).or_default().push(opinion.result());
         }
-        all.extend(by_hosts.into_values().filter(|it| it.len() > 1));
+        // An outlier and an ordinary gradient of one batch say nothing about the noise.
+        let repeats = by_hosts.into_values().flat_map(|it| {
+            let is_apart = |a: &GroupResult| {
+                !step.limits.is_plausible(a) && it.iter().any(|b| step.limits.differ_grossly(a, b))
+            };
+            <[Repeats; 2]>::from(it.iter().cloned().partition(is_apart))
+        });
+        all.extend(repeats.filter(|it| it.len() > 1));
     }
     all
 }

@@ -23,7 +23,7 @@ const DEBT_INTERVALS_MAX: u64 = 4;
 /// Checks may make a step this late. The rest of the 30 s is for the exchange.
 pub(super) const LATENESS_MAX: Duration = Duration::from_secs(25);
 
-pub(super) fn longest_pass(view: View) -> Duration {
+pub fn longest_pass(view: View) -> Duration {
     let passes =
         view.workers().filter_map(|(_, it)| view.activity(it).times.get(HostPhase::Compute));
     passes.max().unwrap_or_default()
