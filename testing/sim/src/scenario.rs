@@ -237,7 +237,8 @@ impl World {
     /// failure has held it up, and the step that takes its place has the same limit again.
     fn demand_step(&mut self) -> Result<(), Breach> {
         let ended = |world: &Self| (world.checker.committed(), world.checker.spike_skipped_by);
-        let (before, limit) = (ended(self), STALL_MAX + self.shape.step_time());
+        let before = ended(self);
+        let limit = STALL_MAX + self.shape.step_time() + self.shape.slow_sync_time();
         if !self.run_until(limit, |world| ended(world) != before)? {
             self.breach(Rule::OneGroup, "no step was committed for 30 s".into());
         }

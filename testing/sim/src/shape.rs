@@ -296,6 +296,14 @@ impl Shape {
             + self.sync_time * 3
     }
 
+    /// How long a commit waits for a slow disk to sync its sum, even without faults. The leader gives up
+    /// 20 s after the votes. The disks that take milliseconds are within [`Self::step_time`].
+    pub(crate) fn slow_sync_time(&self) -> Duration {
+        let is_slow = self.spec.stored_sums != StoredSumsMode::Off && self.sum_sync_time > ms(15);
+        let wait = (self.sum_sync_time * 9 / 8).min(self.spec.timeouts.sum_write + secs(20));
+        wait * u32::from(is_slow)
+    }
+
     pub(crate) fn floats_of(&self, rank: Rank) -> usize {
         let edge = |rank: usize| self.floats * rank / self.spec.hosts_per_group as usize;
         edge(rank.index() + 1) - edge(rank.index())
