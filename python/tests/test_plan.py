@@ -145,8 +145,10 @@ steps, gamma, *flags = sys.argv[1:]
 model = torch.nn.Linear(1, 1, bias=False)
 torch.nn.init.zeros_(model.weight)
 optimizer = torch.optim.Adam(model.parameters(), 1.0, amsgrad="amsgrad" in flags)
-scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 1, eval(gamma))
-run = spareline.Run(model, optimizer, state={"scheduler": scheduler})
+scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 1, float(eval(gamma)))
+recipe = {"gamma": eval(gamma)}
+state = {"scheduler": scheduler, "recipe": recipe}
+run = spareline.Run(model, optimizer, state=state, on_step=lambda _: recipe["gamma"] * 1.0)
 for _ in run.batches(lambda batch: torch.tensor(batch.seed % 999), steps=int(steps)):
     model.weight.sum().backward()
     run.step(stats={"tokens": 1} if "stats" in flags else None)

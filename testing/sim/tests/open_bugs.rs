@@ -117,7 +117,7 @@ fn gross_errors_that_every_group_makes_and_that_vary_do_not_commit() {
     let mut world = at_step(shape, 0, 3);
     for nth in 1..=7 {
         for slot in ["g0r0", "g1r0"] {
-            world.inflict(Fault::Miscompute(holder(&world, slot)), ms(1500 * nth));
+            world.inflict(Fault::Miscompute(holder(&world, slot)), Duration::from_millis(1500 * nth));
         }
     }
     let verdict = world.run_for(secs(30));
