@@ -1,0 +1,39 @@
+# The campaigns after the second fixes
+
+2027-01-02
+
+About fifty more fixes had been merged. These runs of the simulator had four cores, and are small: 28,000 ordinary seeds and 9,513 with long steps.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| e7127fb6 | `--seeds 8000000..8010000` | 4: 8002336, 8002499, 8002522, 8007566 |
+| e7127fb6 | `--long-steps --seeds 9000000..9250000`, which are 5,073 | 13: 9003488, 9006059, 9012497, 9028411, 9037130, 9065057, 9070781, 9111726, 9118753, 9134958, 9167249, 9174026, 9198068 |
+| 2f013f6a | `--seeds 10000000..10002000` | None |
+| 2f013f6a | `--long-steps --seeds 11000000..11050000`, 1,010 | 3: 11010885, 11033568, 11048012 |
+| 66254b2e with [a longer limit](#the-limit-leaves-out-the-sync) | `--seeds 12000000..12006000` | None |
+| The same | `--long-steps --seeds 13000000..13075000`, 1,492 | None |
+| 3992dd78 | `--seeds 14000000..14010000` | 1: 14009287 |
+| 3992dd78 | `--long-steps --seeds 15000000..15100000`, 1,938 | 5: 15001605, 15006774, 15025813, 15084707, 15084754 |
+
+Eight seeds had failed before the merge. In 3707, 7101731, 7128602 and 7152233 the run had halted again after an operator's help. They pass at e7127fb6, and we did not check whether the merge has dealt them anew.
+The other four still failed there, and are in the table below.
+
+## The causes
+
+| Cause | Seeds | Now |
+|---|---|---|
+| [Gross errors that vary pass for noise](bugs/varying-gross-errors-pass-for-noise.md), and commit | 8002499 | Fixed for this seed, and open in part |
+| [A lone group outruns its standbys](bugs/a-lone-group-outruns-slow-frames.md) | 9012497, 9006059, 9070781, 9198068 | Fixed. The three drains pass with the fix, and were not traced further. |
+| [A pass uses up the wait for a sum](bugs/a-pass-uses-up-the-wait-for-a-sum.md), and the run halts | 11010885 | Fixed |
+| [A return waits twice for a slow disk](bugs/a-return-waits-twice-for-a-slow-disk.md) | 187366, 9028411, 9065057, 9118753, 9134958 | Fixed |
+| The same, and the limit leaves out the sync | 7100465, 7115735, 8002336, 9003488, 9037130, 9111726, 9167249, 9174026 | They pass with the fix and the longer limit. |
+| The limit leaves out the sync | 7102584, 11033568, 11048012, and the six of 3992dd78 | They pass with the longer limit. The second and third were not traced. |
+| A hang in the step of a return, on slow disks | 8002522 | Open, as checks-a1 |
+| A check of 22 s, and a second exchange on a narrow link | 8007566 | Open, as checks-a1 |
+
+## The limit leaves out the sync
+
+After one failure, the checker demands a commit within 30 s and the time of a step. One seed in ten has disks that take up to two passes to sync a sum.
+Every commit waits for that sync, for up to 21 s, but the checker's time of a step does not include it. In 9037130, steps took 21 s without any fault, and the limit was 40 s.
+
+The longer limit adds the time of one sync, up to 21 s, for those disks only. It changes no seed's course. It is a change to a checker, so it was written as a commit of its own for a second reader.
