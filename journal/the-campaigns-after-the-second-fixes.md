@@ -2,7 +2,7 @@
 
 2027-01-02
 
-About fifty more fixes had been merged. These runs of the simulator had four cores, and are small: 28,000 ordinary seeds and 9,513 with long steps.
+About fifty more fixes had been merged. These runs of the simulator had four cores, and are small: 28,000 ordinary seeds and 9,985 with long steps.
 
 | Commit | Seeds | Failures |
 |---|---|---|
@@ -13,7 +13,7 @@ About fifty more fixes had been merged. These runs of the simulator had four cor
 | 66254b2e with [a longer limit](#the-limit-leaves-out-the-sync) | `--seeds 12000000..12006000` | None |
 | The same | `--long-steps --seeds 13000000..13075000`, 1,492 | None |
 | 3992dd78 | `--seeds 14000000..14010000` | 1: 14009287 |
-| 3992dd78 | `--long-steps --seeds 15000000..15100000`, 1,938 | 5: 15001605, 15006774, 15025813, 15084707, 15084754 |
+| 3992dd78 | `--long-steps --seeds 15000000..15125000`, 2,410 | 5: 15001605, 15006774, 15025813, 15084707, 15084754 |
 
 Eight seeds had failed before the merge. In 3707, 7101731, 7128602 and 7152233 the run had halted again after an operator's help. They pass at e7127fb6, and we did not check whether the merge has dealt them anew.
 The other four still failed there, and are in the table below.

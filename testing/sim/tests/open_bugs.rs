@@ -51,10 +51,9 @@ fn gross_errors_that_every_group_makes_and_that_vary_do_not_commit() {
     let mut shape = without_spares(2, 1);
     shape.spec.min_groups = 2;
     let mut world = at_step(shape, 0, 3);
-    for nth in 1..=7 {
-        for slot in ["g0r0", "g1r0"] {
-            world.inflict(Fault::Miscompute(holder(&world, slot)), ms(1500 * nth));
-        }
+    for node in ["g0r0", "g1r0"].map(|slot| holder(&world, slot)) {
+        world.inflict(Fault::Miscompute(node), secs(20));
+        world.inflict(Fault::Noisy(node), secs(20));
     }
     let verdict = world.run_for(secs(30));
     assert!(!verdict.as_ref().is_err_and(|it| it.what.contains("not the replay's")), "seeds-c1");
@@ -128,4 +127,33 @@ fn a_hang_in_the_step_of_a_return_costs_under_30_s_on_slow_disks() {
     assert!(is_in_time(&mut world, secs(23)));
     world.inflict(Fault::HangInCollective(holder(&world, "g1r0")), FOR_GOOD);
     assert!(is_in_time(&mut world, secs(23)), "checks-a1");
+}
+
+/// With `link_mbit = 2` the group returns within a few steps.
+#[test]
+#[should_panic(expected = "gradients-a4")]
+fn a_group_returns_to_a_lone_one_over_a_narrow_link_without_link_mbit() {
+    let mut shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..Shape::plain(2, 1) };
+    (shape.link_bytes_per_s, shape.compute_time) = (Some(250_000), secs(2));
+    shape.spec.min_groups = 1;
+    let mut world = at_step(shape, 0, 8);
+    world.inflict(crash(holder(&world, "g1r0"), Disk::Kept), secs(5));
+    let has = |groups| {
+        move |it: &World| it.run_state().is_some_and(|it| it.participants().len() == groups)
+    };
+    assert_eq!(world.run_until(secs(30), has(1)), Ok(true));
+    assert!(world.run_until(secs(600), has(2)).unwrap(), "gradients-a4");
+}
+
+#[test]
+#[should_panic(expected = "hangs-a2")]
+fn a_stop_saves_the_last_step_although_its_update_hangs_everywhere() {
+    let mut world = at_step(Shape { spares_per_domain: 2, ..Shape::plain(1, 1) }, 0, 5);
+    let node = holder(&world, "g0r0");
+    world.inflict(Fault::Hang { node, is_deaf: true }, FOR_GOOD);
+    world.command(spareline_protocol::Command::Stop);
+    let has_ended = |it: &World| it.run_state().is_some_and(|it| it.ending().is_some());
+    assert_eq!(world.run_until(secs(600), has_ended), Ok(true));
+    let (run_state, last) = (world.run_state().unwrap(), world.committed());
+    assert!(run_state.catalog().iter().any(|it| it.step == last), "hangs-a2");
 }
