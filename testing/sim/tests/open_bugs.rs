@@ -115,10 +115,9 @@ fn gross_errors_that_every_group_makes_and_that_vary_do_not_commit() {
     let mut shape = without_spares(2, 1);
     shape.spec.min_groups = 2;
     let mut world = at_step(shape, 0, 3);
-    for nth in 1..=7 {
-        for slot in ["g0r0", "g1r0"] {
-            world.inflict(Fault::Miscompute(holder(&world, slot)), Duration::from_millis(1500 * nth));
-        }
+    for node in ["g0r0", "g1r0"].map(|slot| holder(&world, slot)) {
+        world.inflict(Fault::Miscompute(node), secs(20));
+        world.inflict(Fault::Noisy(node), secs(20));
     }
     let verdict = world.run_for(secs(30));
     assert!(!verdict.as_ref().is_err_and(|it| it.what.contains("not the replay's")), "seeds-c1");
