@@ -129,22 +129,6 @@ fn a_hang_in_the_step_of_a_return_costs_under_30_s_on_slow_disks() {
     assert!(is_in_time(&mut world, secs(23)), "checks-a1");
 }
 
-/// With `link_mbit = 2` the group returns within a few steps.
-#[test]
-#[should_panic(expected = "gradients-a4")]
-fn a_group_returns_to_a_lone_one_over_a_narrow_link_without_link_mbit() {
-    let mut shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..Shape::plain(2, 1) };
-    (shape.link_bytes_per_s, shape.compute_time) = (Some(250_000), secs(2));
-    shape.spec.min_groups = 1;
-    let mut world = at_step(shape, 0, 8);
-    world.inflict(crash(holder(&world, "g1r0"), Disk::Kept), secs(5));
-    let has = |groups| {
-        move |it: &World| it.run_state().is_some_and(|it| it.participants().len() == groups)
-    };
-    assert_eq!(world.run_until(secs(30), has(1)), Ok(true));
-    assert!(world.run_until(secs(600), has(2)).unwrap(), "gradients-a4");
-}
-
 #[test]
 #[should_panic(expected = "hangs-a2")]
 fn a_stop_saves_the_last_step_although_its_update_hangs_everywhere() {

@@ -244,3 +244,18 @@ fn a_lone_group_waits_for_standbys_whose_frames_are_slow_to_arrive() {
     assert_eq!(world.run_for(secs(5)), Ok(()));
     assert_eq!(world.run_until(secs(900), is_whole), Ok(true));
 }
+
+#[test]
+fn a_group_returns_to_a_lone_one_over_a_narrow_link_without_link_mbit() {
+    let mut shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..Shape::plain(2, 1) };
+    (shape.link_bytes_per_s, shape.compute_time) = (Some(250_000), secs(2));
+    shape.spec.min_groups = 1;
+    let mut world = at_step(shape, 0, 8);
+    let node = holder(&world, "g1r0");
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, secs(5));
+    let has = |groups| {
+        move |it: &World| it.run_state().is_some_and(|it| it.participants().len() == groups)
+    };
+    assert_eq!(world.run_until(secs(30), has(1)), Ok(true));
+    assert!(world.run_until(secs(600), has(2)).unwrap());
+}
