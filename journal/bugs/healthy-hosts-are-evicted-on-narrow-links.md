@@ -13,5 +13,5 @@ progress of an exchange or a resync. The simulator draws narrow links without `l
 
 **Cost.** One reading of the clock for each read of a socket that leaves a frame incomplete.
 
-**Attack.** A second reader ran two and four groups at 2,000, 400 and 80 kbit/s in the simulator, paused each coordinator, and killed a host. Before the kill nobody was blamed. After it, [one of two groups never returned](a-group-never-returns-over-a-narrow-link.md),
+**Attack.** A second reader ran two and four groups at 2,000, 400 and 80 kbit/s in the simulator, paused each coordinator, and killed a host. Before the kill nobody was blamed. After it, [one of two groups never returned](a-lone-group-outruns-slow-frames.md),
 and among four groups at 80 kbit/s, with steps of 330 s, a healthy host was blamed as far behind its peers. We have not traced that. Both tests fail without the fix.
