@@ -17,7 +17,4 @@ unsharded model, and again on the same batch, it gets one other batch. A mistake
 
 **Attack.** The test fails without the fix. A first batch of NaNs did no harm. A step that raised on the first batch, as it does for a label
 that is out of range, still kept the run from starting. That is fixed, and `test_a_step_that_raises_on_the_warmups_batch_does_not_prevent_the_start`
-shows it. One case is open (data-a3). The run records the shapes of a batch function's first batch. If its batches differ in shape, a host
-that takes another one than the first hosts did is refused. It has an expected failure in `test_open_bugs.py`.
-Those shapes are part of the state's digest and of the facts that the leader compares. To leave them out for such a host would admit one whose batch size has changed,
-and would give it another digest at step 0. A safe fix needs the run to record the shapes of several batches outside the digest, which has not been built.
+shows it. A first batch that changes during the run is [data-a3](a-changed-first-batch-keeps-hosts-out.md).

@@ -11,8 +11,6 @@ import pytest
 import torch
 
 from cluster import PATIENCE_S, Cluster
-from spareline import BatchId
-from spareline.data.loader import BatchFunction
 from spareline.integrations import records
 from test_launchers import Machines, machines  # noqa: F401
 
@@ -34,20 +32,6 @@ def ends_with_or_refuses(cluster: Cluster, weight: float) -> None:
             raise BugShows(f"status 0, with the weights {weights.unique().tolist()}")
     else:
         assert "hint:" in cluster.output()
-
-
-@open_bug("data-a3")
-def test_a_host_may_join_although_the_first_batch_of_a_function_has_become_unreadable():
-    def facts(*bad: int) -> list[tuple[str, str]]:
-        def load(batch_id: BatchId) -> torch.Tensor:
-            if batch_id.batch in bad:
-                raise OSError("the file is damaged")
-            return torch.zeros(8, 100 + batch_id.batch)
-
-        return BatchFunction(load).probe(BatchId(0, 0, 0, 1, 1, 0))[1]
-
-    if facts() != facts(0):
-        raise BugShows("the run would refuse this host for another batch size")
 
 
 @open_bug("newhosts-b1")

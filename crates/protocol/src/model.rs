@@ -6,6 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Step;
 
+/// The facts that show a batch function's batch size. One of them has to agree, because a batch may be
+/// damaged or repaired during a run, and a new batch size changes both.
+const BATCH_SIZES: [&str; 2] = ["the size of the first batch", "the size of the second batch"];
+
 /// What a host trains, described so that a difference between hosts can be named.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Model {
@@ -50,7 +54,13 @@ impl Model {
     pub fn difference(&self, run: &Self) -> Option<String> {
         let facts = |model: &Self| -> BTreeMap<_, _> { model.facts.iter().cloned().collect() };
         let (ours, theirs) = (facts(self), facts(run));
-        let differs = |name: &&String| ours.get(*name) != theirs.get(*name);
+        let is_same_size =
+            |it: &&str| ours.get(*it).is_some_and(|own| theirs.get(*it) == Some(own));
+        let has_same_size = BATCH_SIZES.iter().any(is_same_size);
+        let differs = |name: &&String| {
+            ours.get(*name) != theirs.get(*name)
+                && !(has_same_size && BATCH_SIZES.contains(&name.as_str()))
+        };
         if let Some(name) = self.facts.iter().chain(&run.facts).map(|(name, _)| name).find(differs)
         {
             let show = |fact: Option<&String>| fact.cloned().unwrap_or_else(|| "missing".into());
@@ -63,5 +73,29 @@ impl Model {
                 self.parameters, run.parameters
             )
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_batch_of_the_same_size_is_enough() {
+        let model = |sizes: &[&str]| {
+            let facts = BATCH_SIZES.iter().zip(sizes).map(|(&name, &it)| (name.into(), it.into()));
+            Model { parameters: 1, facts: facts.collect() }
+        };
+        let run = model(&["8", "16"]);
+        for sizes in [&["8", "16"][..], &["9", "16"], &["8", "9"], &["8"]] {
+            assert_eq!(
+                (model(sizes).difference(&run), run.difference(&model(sizes))),
+                (None, None)
+            );
+        }
+        for sizes in [&["16", "32"][..], &["16"], &[]] {
+            assert!(model(sizes).difference(&run).is_some());
+        }
+        assert!(model(&["16"]).difference(&model(&["8"])).is_some());
     }
 }

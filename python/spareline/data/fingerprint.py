@@ -15,6 +15,10 @@ from spareline.tensors import local, memory
 # Ends the search in a batch whose objects refer to one another.
 _DEPTH_MAX = 6
 
+#: The facts that show a batch function's batch size. One of them has to agree, because a batch may
+#: be damaged or repaired during a run. The leader has the same rule, in `Model::difference`.
+BATCH_SIZES = ("the size of the first batch", "the size of the second batch")
+
 
 class Leaf(NamedTuple):
     #: `None` for a Python scalar or a string.

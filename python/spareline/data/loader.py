@@ -3,6 +3,7 @@
 import copy
 import math
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from typing import Any, TypeVar, cast
@@ -11,7 +12,7 @@ from torch.utils import data
 
 from spareline._native import take_sigterm_only_from_parent
 from spareline.data.batch import BatchId, seed_everything
-from spareline.data.fingerprint import Leaf, checksum, describe_size, fingerprint
+from spareline.data.fingerprint import BATCH_SIZES, Leaf, checksum, describe_size, fingerprint
 from spareline.data.resume_points import Reading, ResumePoints
 from spareline.data.source import Source
 from spareline.data.stream import Stream, is_streaming_loader
@@ -95,8 +96,10 @@ class BatchFunction(_RandomAccess):
         return self._function(batch_id)
 
     def probe(self, batch_id: BatchId) -> tuple[Any, list[tuple[str, str]]]:
+        following = batch_id.following()
         batch_id, batch = self._first_readable(batch_id)
-        first, batch = fingerprint(batch), self(batch_id)
+        first = fingerprint(batch)
+        sizes, batch = [describe_size(first), *self._size_of(following)], self(batch_id)
         if fingerprint(batch) != first:
             raise refusal(
                 "the batch function gave two different batches for the same BatchId, as one that "
@@ -106,8 +109,16 @@ class BatchFunction(_RandomAccess):
             )
         self._probed, noted = batch_id, (batch_id.batch, checksum(batch))
         self._points.reading = Reading(batch_id.rank, batch_id.ranks, None, first_batch=noted)
-        # The function's batch size is not known, but a change of it shows in the batch.
-        return batch, [("the size of the first batch", describe_size(first))]
+        # The function's batch size is not known, but a change of it shows in the batches.
+        return batch, list(zip(BATCH_SIZES, sizes, strict=False))
+
+    def _size_of(self, batch_id: BatchId) -> list[str]:
+        """That of this batch, or of one in its place. Nothing if the data ends before it."""
+        for other in self._tries(batch_id):
+            with suppress(Exception):
+                leaves = fingerprint(self(other))
+                return [] if _is_empty(leaves) else [describe_size(leaves)]
+        return []
 
     def first_checksum(self, reading: Reading, seed: int = 0) -> str | None:
         """That of the batch which a host that read so has probed, if this function has it."""

@@ -54,12 +54,15 @@ class Source(ABC):
         self.has_replaced_warmup_batch = True
         self._first_try += _WARMUP_TRIES_MAX
 
+    def _tries(self, batch_id: BatchId) -> list[BatchId]:
+        """This batch, and those that can stand in for it. Its `following` one has others."""
+        tries = range(self._first_try, self._first_try + _WARMUP_TRIES_MAX)
+        return [replace(batch_id, batch=batch_id.batch + 2 * nth) for nth in tries]
+
     def _first_readable(self, batch_id: BatchId) -> tuple[BatchId, Any]:
         """The run would skip a bad batch, so one must not keep a host from warming up either."""
         errors: list[Exception] = []
-        for nth in range(self._first_try, self._first_try + _WARMUP_TRIES_MAX):
-            # A batch and its `following` one must stay different.
-            other = replace(batch_id, batch=batch_id.batch + 2 * nth)
+        for other in self._tries(batch_id):
             try:
                 batch = self(other)
             except SparelineError:

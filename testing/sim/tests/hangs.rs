@@ -5,7 +5,7 @@ mod staging;
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Tier;
-use spareline_protocol::{Command, Ending, NeedsGroup, Step};
+use spareline_protocol::{Command, Ending, NeedsGroup, Step, StoredSumsMode};
 use spareline_sim::{Disk, Fault, Node, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 
@@ -112,6 +112,76 @@ fn a_stop_saves_the_last_step_although_the_only_group_hangs_in_the_next() {
     world.command(Command::Stop);
     assert_eq!(world.run_until(secs(120), has_ended), Ok(true));
     assert_eq!(world.run_state().unwrap().catalog().newest_in(Tier::Disks), Some(Step(5)));
+}
+
+/// Stops the run by a command, or by a signal to every host.
+fn stop(world: &mut World, by_signals: bool) {
+    if by_signals {
+        world.host_nodes().for_each(|node| world.inflict(Fault::Terminate(node), FOR_GOOD));
+    } else {
+        world.command(Command::Stop);
+    }
+}
+
+#[test]
+fn a_stop_saves_the_last_step_although_its_update_hangs_everywhere() {
+    let cases: [(u32, u32, &[&str]); 3] =
+        [(1, 1, &["g0r0"]), (1, 2, &["g0r1"]), (2, 2, &["g0r1", "g1r1"])];
+    for (groups, ranks, slots) in cases {
+        for (by_signals, spares_per_domain) in [(false, 2), (true, 2), (false, 0)] {
+            if spares_per_domain == 0 && groups * ranks == 1 {
+                continue; // One disk holds no checkpoint.
+            }
+            let mut world =
+                at_step(Shape { spares_per_domain, ..Shape::plain(groups, ranks) }, 0, 5);
+            // Without a spare, the machine must work again after its process has been ended.
+            hang(&mut world, slots, true, if spares_per_domain == 0 { secs(40) } else { FOR_GOOD });
+            stop(&mut world, by_signals);
+            assert_eq!(world.run_until(secs(200), has_ended), Ok(true));
+            let saved = world.run_state().unwrap().catalog().newest_in(Tier::Disks);
+            assert_eq!(
+                saved,
+                Some(world.committed()),
+                "{slots:?} {by_signals} {spares_per_domain}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_stop_saves_the_last_step_although_the_only_copy_of_its_state_dies() {
+    let mut world = at_step(with_spares(1, 2), 0, 5);
+    let node = holder(&world, "g0r1");
+    world.command(Command::StopNow);
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, FOR_GOOD);
+    assert_eq!(world.run_until(secs(200), has_ended), Ok(true));
+    assert_eq!(world.run_state().unwrap().catalog().newest_in(Tier::Disks), Some(Step(5)));
+}
+
+#[test]
+fn a_stop_ends_although_its_replay_hangs_too() {
+    for by_signals in [false, true] {
+        let mut world = at_step(with_spares(1, 1), 0, 5);
+        let hangs = |node| Fault::Hang { node, is_deaf: true };
+        world.host_nodes().for_each(|node| world.inflict(hangs(node), FOR_GOOD));
+        stop(&mut world, by_signals);
+        let limit = secs(if by_signals { 200 } else { 400 });
+        assert_eq!(world.run_until(limit, has_ended), Ok(true), "{by_signals}");
+    }
+}
+
+#[test]
+fn only_an_operators_stop_waits_for_a_long_replay() {
+    for by_signals in [false, true] {
+        let mut shape = Shape { compute_time: secs(10), ..with_spares(1, 1) };
+        (shape.spec.checkpoint_every_steps, shape.spec.stored_sums) = (0, StoredSumsMode::Off);
+        let mut world = at_step(shape, 0, 30);
+        hang(&mut world, &["g0r0"], true, FOR_GOOD);
+        stop(&mut world, by_signals);
+        assert_eq!(world.run_until(secs(if by_signals { 240 } else { 500 }), has_ended), Ok(true));
+        let saved = world.run_state().unwrap().catalog().newest_in(Tier::Disks);
+        assert_eq!(saved == Some(Step(30)), !by_signals);
+    }
 }
 
 #[test]

@@ -80,10 +80,22 @@ fn a_tie_is_settled_by_a_replay() {
     }
 }
 
-/// An operator's stop waits for no restore, because the job's time may be up.
+#[test]
+fn a_tie_in_a_stop_is_settled_by_a_replay() {
+    let mut world = in_last_step(2, None);
+    damage(&mut world, "g0r0");
+    world.command(Command::Stop);
+    assert_eq!(end(&mut world), Some(LAST));
+    assert_eq!(main_hosts(&world).len(), 2);
+}
+
+/// This stop has no time for a restore.
 #[test]
 fn after_a_tie_in_a_stop_nothing_gets_the_state_and_the_next_start_replays_it() {
-    let mut world = in_last_step(2, None);
+    let mut shape = Shape::plain(2, 2);
+    (shape.spec.min_groups, shape.spec.timeouts.final_save) = (1, Duration::from_millis(1));
+    let mut world = World::new(shape, 0, Detail::Nothing);
+    assert_eq!(world.run_until(secs(60), |world| world.committed() == LAST.previous()), Ok(true));
     damage(&mut world, "g0r0");
     world.command(Command::Stop);
     assert!(end(&mut world) < Some(LAST));

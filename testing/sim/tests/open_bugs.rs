@@ -79,19 +79,6 @@ fn the_return_of_a_group_with_passes_of_35_s_costs_under_30_s() {
     assert!((0..5).all(|_| is_in_time(&mut world, secs(36))), "checks-a1");
 }
 
-#[test]
-#[should_panic(expected = "hangs-a2")]
-fn a_stop_saves_the_last_step_although_its_update_hangs_everywhere() {
-    let mut world = at_step(Shape { spares_per_domain: 2, ..Shape::plain(1, 1) }, 0, 5);
-    let node = holder(&world, "g0r0");
-    world.inflict(Fault::Hang { node, is_deaf: true }, FOR_GOOD);
-    world.command(spareline_protocol::Command::Stop);
-    let has_ended = |it: &World| it.run_state().is_some_and(|it| it.ending().is_some());
-    assert_eq!(world.run_until(secs(600), has_ended), Ok(true));
-    let (run_state, last) = (world.run_state().unwrap(), world.committed());
-    assert!(run_state.catalog().iter().any(|it| it.step == last), "hangs-a2");
-}
-
 /// The same reports come from noisy kernels when the weights make every gradient an outlier.
 #[test]
 #[should_panic(expected = "seeds-c1")]

@@ -14,6 +14,7 @@ use super::{
     Leader, View,
     copies::Copies,
     detector::{Suspicion, detect, is_reduction_stalled, standstill},
+    last_replay::LastReplay,
     last_vote,
     response::{evict, evict_stragglers, ready_replacements, respond},
     review::{self, Need, StepResults},
@@ -301,16 +302,19 @@ impl Leader {
         let step = run_state.position();
         let stop = Entry::StopAfter(run_state.committed());
         let is_asked_to_stop = run_state.hold().is_some_and(|hold| hold.then_stop);
+        self.last_replay.take_if(|_| !is_asked_to_stop);
         if !run_state.is_held() {
+            self.stopping_since = None;
+            if !is_asked_to_stop {
+                return self.is_job_ending(now, run_state).then_some(stop);
+            }
+            if step < run_state.committed() {
+                let end = Entry::End(Ending::Stopped(run_state.committed()));
+                return (!LastReplay::is_awaited(&mut self.last_replay, view)).then_some(end);
+            }
             // A paused run will not reach the step that a stop is waiting for, so it stops where it
             // is.
-            if is_asked_to_stop && view.is_paused() {
-                let is_replay = step < run_state.committed();
-                let end = Entry::End(Ending::Stopped(run_state.committed()));
-                return Some(if is_replay { end } else { stop });
-            }
-            self.stopping_since = None;
-            return (!is_asked_to_stop && self.is_job_ending(now, run_state)).then_some(stop);
+            return view.is_paused().then_some(stop);
         }
         let vote = self.last_vote(now, run_state);
         let is_settled = vote.is_some();
@@ -329,7 +333,7 @@ impl Leader {
             return self.is_job_ending(now, run_state).then_some(stop);
         }
         // A script that has reached its last step expects the final state in its model, even if
-        // that needs a restore. An operator's stop waits only for the save.
+        // that needs a restore. A stop waits only for a time.
         let is_arriving = run_state.is_starting_up() && self.recovery.participants(view).is_none();
         if !is_asked_to_stop && (is_arriving || !is_settled) {
             return None;
@@ -352,10 +356,15 @@ impl Leader {
         let view = self.sessions.view(now, run_state);
         let began =
             self.checkpoint_manager.progressed_at().max(*self.stopping_since.get_or_insert(now));
-        // A vote that can still be had is waited for like the save, because nothing is saved without it.
-        let may_save = is_settled || last_vote::has_voters(view);
-        let timeout =
-            if may_save { view.timeouts().final_save } else { view.heartbeat_timeout * 2 };
+        // Nothing is saved without the vote. So it is waited for like the save if it can still be had,
+        // and until a host that hangs or is silent has been given up if a restore could follow.
+        let timeout = if !is_settled && view.has_hosts_for_quorum() {
+            view.timeouts().final_save + view.after_hangs(view.timeouts().outage)
+        } else if is_settled || last_vote::has_voters(view) {
+            view.timeouts().final_save
+        } else {
+            view.heartbeat_timeout * 2
+        };
         let is_over = is_saved && is_settled && is_retired && is_store_settled
             || now > began + timeout + view.timing().step.get() * 2;
         is_over.then(|| last_vote::stop(view))

@@ -67,7 +67,7 @@ impl Scheduler<'_> {
             }
             // No host is dismissed while the run is stopping, because the last save needs their
             // disks.
-            if membership.moves.is_empty() && run_state.phase() != Phase::Stopping {
+            if membership.moves.is_empty() && !self.is_stopping() {
                 occupancy.spares.retain(|spare| !view.is_leaving(spare.host));
                 self.replace_or_dismiss(&occupancy, &leavers, &mut copies, membership);
             }
@@ -286,15 +286,23 @@ impl Scheduler<'_> {
             || view.is_alive(host) && (!view.has_copy(host) || is_hung && view.is_current(host))
     }
 
+    /// Whether a stop has only its save left to do, or the restore that must come before it.
+    fn is_stopping(&self) -> bool {
+        let run_state = self.view.run_state;
+        run_state.phase() == Phase::Stopping
+            || run_state.hold().is_some_and(|it| it.then_stop)
+                && run_state.position() < run_state.committed()
+    }
+
     /// Whether a leaving host may still get a slot. A stop may need every host for a last restore.
     /// And a run below its quorum cannot complete the save that the host itself waits for.
     fn is_kept_at_work(&self, host: HostId) -> bool {
         match self.view.run_state.phase() {
-            Phase::Stopping => true,
+            _ if self.is_stopping() => true,
             Phase::Starting | Phase::BelowQuorum | Phase::Loading(_) => {
                 self.leavers.is_waiting(self.view, host)
             }
-            Phase::Training | Phase::Replaying | Phase::Held | Phase::Ended(_) => false,
+            _ => false,
         }
     }
 
