@@ -15,7 +15,7 @@ from torch.distributed.fsdp import fully_shard
 
 import spareline
 
-device, how = sys.argv[1:]
+device, how, *more_batches = sys.argv[1:]
 torch.manual_seed(0)
 if how == "sharded":
     spareline.init_process_group()
@@ -26,7 +26,10 @@ run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.01))
 
 
 def load(batch_id: spareline.BatchId) -> torch.Tensor:
-    is_bad = (batch_id.group, batch_id.batch, batch_id.rank) == (1, 5, 0)
+    is_bad = (batch_id.group, batch_id.rank) == (1, 0) and str(batch_id.batch) in [
+        "5",
+        *more_batches,
+    ]
     return torch.arange(8) + 16 * is_bad
 
 

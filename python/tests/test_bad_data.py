@@ -152,6 +152,26 @@ def test_a_batch_that_ends_its_process_is_skipped(cluster: Cluster, monkeypatch,
     cluster.command("audit", cluster.dir)
 
 
+@pytest.mark.parametrize(
+    ("how", "options"),
+    [
+        ("crash", "--min-groups 3"),
+        ("for", "--min-groups 2"),
+        ("hang", "--min-groups 1 --set timeouts.load_batch_s=3"),
+        ("sharded", "--min-groups 2 --hosts-per-group 2"),
+    ],
+)
+def test_two_such_batches_in_a_row_are_skipped_without_a_spare(cluster: Cluster, how, options):
+    script = SCRIPT.with_name("fatal_batch_script.py")
+    cluster.launch(f"--groups 3 --spares 0 {options}", script, "cpu", how, "6")
+    cluster.until("one batch was skipped", cluster.skipped)
+    cluster.until("both were skipped", lambda: len(cluster.skipped()) > 1)
+    cluster.train(groups=3, steps=3)
+    cluster.stop()
+    assert cluster.skipped().keys() == {(1, 5), (1, 6)}
+    cluster.command("audit", cluster.dir)
+
+
 def test_a_batch_whose_hosts_are_killed_is_not_skipped(cluster: Cluster):
     script = SCRIPT.with_name("fatal_batch_script.py")
     cluster.launch("--groups 2 --min-groups 1 --spares 2", script, "cpu", "kill")

@@ -107,6 +107,10 @@ impl Leader {
             .or_else(|| self.finish_hold(now, run_state))
             .or_else(|| self.restore(now, run_state))
             .or_else(|| {
+                let membership = self.fatal_batches.trade(self.sessions.view(now, run_state))?;
+                Some(reconfigure(run_state, membership))
+            })
+            .or_else(|| {
                 suspicions.extend(review::wants_spares(self.sessions.view(now, run_state)));
                 suspicions.extend(self.fatal_batches.wants_spares(run_state));
                 self.schedule(now, run_state, &suspicions)

@@ -5,6 +5,9 @@
 //! has taken part in all of its failures. One rank can hand garbage to another, so the ranks that
 //! survive count too, and spares take their slots after the second failure.
 //!
+//! If no spare can settle it, the group trades slots with one that has been training. That puts the
+//! batch on other machines, and before processes that lack nothing.
+//!
 //! A crash or a hang names no batch. It counts for the one that the host had yet to finish when its
 //! group was fenced.
 //!
@@ -16,14 +19,17 @@ use std::{
 };
 
 use spareline_protocol::{
-    Blocker, GroupId, GroupSet, HostId, HostPhase, ScriptActivity, ScriptError, Step,
+    Blocker, GroupId, GroupSet, HostId, HostPhase, Incarnation, ScriptActivity, ScriptError, Step,
 };
 
 use super::{
     View,
     detector::{Severity, Suspicion},
 };
-use crate::run_state::{Cause, Change, Fault, RunState};
+use crate::{
+    placement::Move,
+    run_state::{Cause, Change, Fault, Membership, Phase, Role, RunState},
+};
 
 /// So many teams must hang on a batch, or crash on it while nothing commits.
 const TEAMS_TO_RULE_OUT_CHANCE: usize = 3;
@@ -38,6 +44,8 @@ pub(super) struct FatalBatches {
     fenced: BTreeMap<HostId, (GroupId, u64)>,
     /// The hosts that have crashed since they last trained. That may be known before they are fenced.
     crashed: BTreeSet<HostId>,
+    /// The processes that each group has last got in a trade.
+    traded: BTreeMap<GroupId, Vec<Incarnation>>,
 }
 
 /// How a batch has failed.
@@ -57,6 +65,8 @@ struct Team {
     /// Where they were then. A host may have come back on another machine by the time of a report.
     machines: BTreeSet<u32>,
     first_batch: u64,
+    /// Whether these processes had trained as another group.
+    has_trained: bool,
     /// The last committed step when it began.
     since: Step,
 }
@@ -76,6 +86,16 @@ struct Fatal {
     recurs: bool,
     /// Whether it is not merely that new processes lack something.
     is_the_batchs: bool,
+}
+
+impl Fatal {
+    /// Whether this host, or its machine, has taken part in every failure.
+    fn suspects(&self, run_state: &RunState, host: HostId) -> bool {
+        match is_one_machine(run_state) {
+            true => self.hosts.contains(&host),
+            false => self.machines.contains(&run_state.assignments().host(host).machine.0),
+        }
+    }
 }
 
 impl FatalBatches {
@@ -107,7 +127,8 @@ impl FatalBatches {
             let hosts = Vec::from_iter(assignments.members(group).iter().flatten().copied());
             let machines = hosts.iter().map(|&it| assignments.host(it).machine.0).collect();
             let (first_batch, since) = (run_state.next_batch(group), run_state.committed());
-            let team = Arc::new(Team { hosts, machines, first_batch, since });
+            let has_trained = self.traded.get(&group) == Some(&processes(run_state, group));
+            let team = Arc::new(Team { hosts, machines, first_batch, has_trained, since });
             for &host in &team.hosts {
                 self.teams.insert(host, team.clone());
                 self.fenced.remove(&host);
@@ -187,7 +208,7 @@ impl FatalBatches {
         let is_assert = failure == Failure::Assert;
         let stands = |it: &Fatal| it.batch == batch && (it.failure == failure || !is_assert);
         let earlier = self.fatal.remove(&group);
-        let is_the_batchs = is_assert || team.first_batch < batch;
+        let is_the_batchs = is_assert || team.has_trained || team.first_batch < batch;
         let new = Fatal {
             batch,
             failure: failure.clone(),
@@ -240,15 +261,67 @@ impl FatalBatches {
                 .flat_map(|it| &it.hosts)
                 .zip(run_state.assignments().members(group));
             let stayed = members.filter(|&(&then, &now)| now == Some(then)).map(|it| it.0);
-            stayed.filter(move |&&host| match is_one_machine(run_state) {
-                true => fatal.hosts.contains(&host),
-                false => fatal.machines.contains(&run_state.assignments().host(host).machine.0),
-            })
+            stayed.filter(move |&&host| fatal.suspects(run_state, host))
         });
         hosts.map(|&host| Suspicion {
             fault: Fault::new(host, Cause::Hung),
             severity: Severity::Failed,
         })
+    }
+
+    /// Has a group whose batch no spare can settle trade slots with one that has been training.
+    ///
+    /// The batch may end those processes too. So a third group must stay as it is, with the state and
+    /// with older processes to compare the new ones with.
+    pub fn trade(&mut self, view: View) -> Option<Membership> {
+        let (run_state, assignments) = (view.run_state, view.run_state.assignments());
+        let is_quiet = matches!(run_state.phase(), Phase::Training | Phase::BelowQuorum)
+            && run_state.position() == run_state.committed()
+            && run_state.reviews().checks.is_empty()
+            && run_state.reviews().deferred.is_empty()
+            && assignments.replacements().is_empty();
+        let is_staying = |host| view.is_alive(host) && !view.is_leaving(host);
+        let is_older = |host| {
+            is_staying(host)
+                && view.has_copy(host)
+                && assignments.host(host).blamed.is_none()
+                && !assignments.host(host).trust.is_untried
+        };
+        let (group, other) = self.fatal.iter().find_map(|(&group, fatal)| {
+            let is_open = is_quiet
+                && fatal.recurs
+                && is_next(run_state, group, fatal.batch)
+                && !run_state.participants().contains(group)
+                && view.is_every_rank(group, is_staying)
+                && self.traded.get(&group) != Some(&processes(run_state, group));
+            // A run at its quorum pauses for the trade, and must not wait for a resync too.
+            let is_short = || {
+                run_state.participants().len() > view.quorum()
+                    || view.is_every_rank(group, |it| view.is_able(it))
+            };
+            let is_other = |host| !fatal.suspects(run_state, host);
+            let is_spare = |host| assignments.host(host).role == Role::Spare && is_staying(host);
+            let may_settle = || {
+                view.members(group).all(is_other)
+                    || assignments.hosts().any(|(host, _)| is_spare(host) && is_other(host))
+            };
+            if !is_open || !is_short() || fatal.is_the_batchs && may_settle() {
+                return None;
+            }
+            let groups = run_state.spec().group_ids().filter(|&it| it != group);
+            let older = Vec::from_iter(groups.filter(|&it| view.is_every_rank(it, is_older)));
+            // The last of them is the least likely to be the main group.
+            let other = older.iter().rfind(|&&it| view.members(it).all(is_other))?;
+            (older.len() > 1).then_some((group, *other))
+        })?;
+        self.traded.insert(group, processes(run_state, other));
+        let mut membership = Membership::of(run_state);
+        membership.participants.remove(other);
+        for (from, to) in [(other, group), (group, other)] {
+            let moves = view.members(from).zip(run_state.spec().members(to));
+            membership.moves.extend(moves.map(|(host, slot)| Move { host, slot }));
+        }
+        Some(membership)
     }
 
     fn recurring(&self, run_state: &RunState) -> impl Iterator<Item = (GroupId, &Fatal)> {
@@ -257,6 +330,12 @@ impl FatalBatches {
             it.recurs && it.is_the_batchs && is_next(run_state, group, it.batch)
         })
     }
+}
+
+fn processes(run_state: &RunState, group: GroupId) -> Vec<Incarnation> {
+    let assignments = run_state.assignments();
+    let hosts = assignments.members(group).iter().flatten();
+    hosts.map(|&it| assignments.host(it).peer.incarnation).collect()
 }
 
 fn is_next(run_state: &RunState, group: GroupId, batch: u64) -> bool {

@@ -72,15 +72,22 @@ impl View<'_> {
 }
 
 impl Leader {
-    /// Ends the processes that hang in a run which cannot go on without them, and the spares that still
-    /// hang in a pass. A batch that hangs every host would otherwise use those up.
+    /// Ends the processes that hang in a run which cannot go on without them, and those left behind that
+    /// still hang in a pass. A batch that hangs every host would otherwise use those up.
     pub(super) fn restart_hung_hosts(&mut self, now: Now, run_state: &RunState) {
         let view = self.sessions.view(now, run_state);
         let waits = view.is_paused() && !matches!(run_state.phase(), Phase::Held | Phase::Ended(_));
         let hosts = run_state.assignments().hosts().map(|(host, _)| host);
         let is_spare = |host| run_state.assignments().host(host).role == Role::Spare;
+        // A load may be a stream's long way to its position, which a new process would begin again.
+        let is_left_out = |host| {
+            !view.is_paused()
+                && !view.participates(host)
+                && view.session(host).report.activity.phase == HostPhase::Compute
+        };
         let hung = hosts.filter(|&it| {
-            waits && view.must_restart(it) || is_spare(it) && view.hangs_in_a_pass(it)
+            waits && view.must_restart(it)
+                || view.hangs_in_a_pass(it) && (is_spare(it) || is_left_out(it))
         });
         self.fatal_batches.note_hangs(view);
         for host in Vec::from_iter(hung) {

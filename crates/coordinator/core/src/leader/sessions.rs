@@ -353,7 +353,7 @@ impl<'a> View<'a> {
 
     /// Whether the host could compute the next step. It needs the current state, so that no stale
     /// gradient ever enters a sum.
-    fn is_able(&self, host: HostId) -> bool {
+    pub fn is_able(&self, host: HostId) -> bool {
         let report = &self.session(host).report;
         self.is_alive(host)
             && self.is_current(host)
