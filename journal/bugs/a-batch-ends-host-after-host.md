@@ -1,6 +1,6 @@
 # A batch ends host after host
 
-Ids: gpu-1, gpu-a1. checks-a2 is open.
+Ids: gpu-1, gpu-a1. checks-a2 is open for runs of one or two groups.
 
 **How it showed.** On the fake GPU, one batch had a token beyond the vocabulary. Its device-side assert ended each host that took the slot, and the group
 was out for the rest of the run. An `IndexError` in a `for` loop did the same on CPUs.
@@ -21,7 +21,13 @@ for the batch that the host had yet to finish when it was fenced (protocol 44). 
 Each hang used up a spare for good, so a spare that is still in its pass after `load_batch_s` is now killed (`a_host_that_has_lost_its_slot_and_still_hangs_becomes_a_spare_again`).
 The other tests are the cases `crash`, `hang` and `address` of the test above, `test_a_batch_whose_hosts_are_killed_is_not_skipped` and `a_crash_or_a_hang_counts_only_in_the_hosts_own_pass`. A second reader had one host crash, and hang, in three teams with other mates each time. Nothing was skipped, and reading showed no way for one machine to be absent from a team that it fails.
 
-**Open.** checks-a2: without a spare, no second machine tries the batch. And a batch that only new processes have met cannot be told from something that they lack, unless it trips an assert.
+**Without a spare** (checks-a2), no second machine tried the batch. And a batch that only new processes had met could not be told from something that they lack, unless it tripped an assert.
+In both cases the group now trades slots with one that has been training on other machines. A faulty machine takes its failures along, and is in every team that fails, so it still gets nothing skipped.
+A host that keeps its slot and hangs in a pass beside a run that goes on is now killed after `load_batch_s`, like a spare. The tests are `test_such_batches_are_skipped_without_a_spare` and `a_trade_of_slots_shows_whether_it_is_the_batch_or_the_machine`.
+A trade costs a redone round, a pause if the run is at its quorum, and a healthy group's processes if the batch is bad. A machine that always fails is traded after every two failures. Only its author has attacked this part.
+
+**Open.** A trade needs a third group. With two, it would end the last older processes, and new ones would then commit without having been compared with any, which could be a wrong result.
+A pass that is late on every host but does end is not skipped either.
 
 **Attack.** The unit test has a faulty mate, a second host of the same machine, a late report, an outage, and an error that only new processes raise.
 On the fake GPU, one host made its mate trip an assert on every batch. Three processes ended, that host was replaced, and nothing was skipped. A group of two ranks with one spare skipped its bad batch after three failures.

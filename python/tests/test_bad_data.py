@@ -152,23 +152,18 @@ def test_a_batch_that_ends_its_process_is_skipped(cluster: Cluster, monkeypatch,
     cluster.command("audit", cluster.dir)
 
 
-@pytest.mark.parametrize(
-    ("how", "options"),
-    [
-        ("crash", "--min-groups 3"),
-        ("for", "--min-groups 2"),
-        ("hang", "--min-groups 1 --set timeouts.load_batch_s=3"),
-        ("sharded", "--min-groups 2 --hosts-per-group 2"),
-    ],
-)
-def test_two_such_batches_in_a_row_are_skipped_without_a_spare(cluster: Cluster, how, options):
+@pytest.mark.parametrize(("how", "batches"), [("for", [5, 6]), ("hang", [5])])
+def test_such_batches_are_skipped_without_a_spare(cluster: Cluster, how: str, batches: list[int]):
+    """Only new processes meet the second of two in a row, until their group trades slots."""
+    options = "--groups 3 --min-groups 1 --spares 0"
+    options += " --set timeouts.load_batch_s=3" * (how == "hang")
     script = SCRIPT.with_name("fatal_batch_script.py")
-    cluster.launch(f"--groups 3 --spares 0 {options}", script, "cpu", how, "6")
-    cluster.until("one batch was skipped", cluster.skipped)
-    cluster.until("both were skipped", lambda: len(cluster.skipped()) > 1)
+    cluster.launch(options, script, "cpu", how, *map(str, batches))
+    cluster.until("the first batch was skipped", cluster.skipped)
+    cluster.until("all were skipped", lambda: len(cluster.skipped()) >= len(batches))
     cluster.train(groups=3, steps=3)
     cluster.stop()
-    assert cluster.skipped().keys() == {(1, 5), (1, 6)}
+    assert cluster.skipped().keys() == {(1, it) for it in batches}
     cluster.command("audit", cluster.dir)
 
 

@@ -59,6 +59,7 @@ def test_hidden_state_that_wobbles_with_each_pass_is_not_taken_for_noise(cluster
 
 @open_bug("checks-a2")
 def test_a_batch_that_crashes_its_host_is_skipped_without_a_spare(cluster: Cluster):
+    """`test_bad_data.py` shows that it is if there is a third group."""
     script = SCRIPT.with_name("fatal_batch_script.py")
     cluster.launch("--groups 2 --min-groups 1 --spares 0", script, "cpu", "crash")
     crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731

@@ -449,6 +449,43 @@ mod tests {
         }
     }
 
+    /// Only new processes on h21, h22 and h23 fail at first.
+    #[test]
+    fn a_trade_of_slots_shows_whether_it_is_the_batch_or_the_machine() {
+        for is_the_batch in [true, false] {
+            let mut cluster = Cluster::new();
+            let mut batches = FatalBatches::new(&cluster.run_state);
+            let fail = |cluster: &mut Cluster, batches: &mut FatalBatches, group: GroupId, host| {
+                cluster.evict(&[group.0], None);
+                let batch = cluster.run_state.next_batch(group);
+                let during = ScriptActivity::Pass { group, batch, is_caught: false };
+                batches.note(&cluster.run_state, &error(host, "KeyError", during));
+                cluster.commit();
+            };
+            let trade = |cluster: &mut Cluster, batches: &mut FatalBatches| {
+                for session in &mut cluster.leader.sessions.all {
+                    session.report.holding.as_mut().unwrap().reach = cluster.run_state.position();
+                }
+                batches.trade(cluster.leader.view(NOW, &cluster.run_state))
+            };
+            fail(&mut cluster, &mut batches, GROUP, 21);
+            assert!(trade(&mut cluster, &mut batches).is_none());
+            train_with(&mut cluster.run_state, &mut batches, [21, 22, 23]);
+            fail(&mut cluster, &mut batches, GROUP, 21);
+            let membership = trade(&mut cluster, &mut batches).unwrap();
+            cluster.append(Entry::Reconfigure {
+                generation: cluster.run_state.generation(),
+                membership,
+            });
+            assert_eq!(["g6r0", "g7r0"].map(|it| cluster.host(it).0), [21, 18]);
+            assert!(trade(&mut cluster, &mut batches).is_none());
+            train_with(&mut cluster.run_state, &mut batches, [18, 19, 20]);
+            let (group, host) = if is_the_batch { (GROUP, 18) } else { (GroupId(6), 21) };
+            fail(&mut cluster, &mut batches, group, host);
+            assert_eq!(batches.proven(&cluster.run_state).count(), usize::from(is_the_batch));
+        }
+    }
+
     fn error(host: u32, message: &str, during: ScriptActivity) -> ScriptError {
         ScriptError {
             origin: "train_step:7".into(),
