@@ -37,3 +37,4 @@ After one failure, the checker demands a commit within 30 s and the time of a st
 Every commit waits for that sync, for up to 21 s, but the checker's time of a step does not include it. In 9037130, steps took 21 s without any fault, and the limit was 40 s.
 
 The longer limit adds the time of one sync, up to 21 s, for those disks only. It changes no seed's course. It is a change to a checker, so it was written as a commit of its own for a second reader.
+That reader accepted it: a step without any fault includes the same sync, and the 30 s of one failure are measured beyond such a step.

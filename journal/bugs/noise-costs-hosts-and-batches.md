@@ -1,6 +1,6 @@
 # A noisy script loses healthy hosts and sound batches
 
-Ids: checks-a1, checks-a2.
+Ids: noise-a1, noise-a2.
 
 **How it showed.** A script drew unseeded noise, with the `hidden-state` check skipped. With three groups and a check in every step, three healthy hosts were convicted in 60 steps.
 With two groups, a real outlier stalled the run for up to a minute, twice in a row, and was then skipped. Outliers no longer widen the range, so each later one did the same.
