@@ -1,0 +1,25 @@
+# What the fixes cost
+
+*2027-01-02*
+
+Each [bug's page](bugs/README.md) says what its fix costs in the case that it mends. These runs measure what all fixes together cost an ordinary run.
+Two commits ran in turns on a VM with 32 AMD EPYC cores that ran nothing else, three times each.
+
+    spareline bench scenarios/main.toml --seed 9401
+
+| Commit | Goodput, in percent | Longest stall, in seconds |
+|---|---|---|
+| 51cc3b88, before the fixes | 96.87, 96.77, 96.98 | 0.255, 0.299, 0.255 |
+| 8617cdef | 96.75, 96.71, 96.52 | 0.261, 0.236, 0.283 |
+
+    python benchmarks/capped_links/steps.py --steps 20 --turns 1 --shapes ddp4
+
+| Commit | A step, in ms | Against plain DDP |
+|---|---|---|
+| 51cc3b88 | 1710.6, 1687.5, 1713.5 | 1.051, 1.050, 1.058 |
+| b104454b | 1719.9, 1709.5, 1722.1 | 1.048, 1.056, 1.054 |
+
+Under faults the fixes cost about 0.2 points of goodput, and the ranges do not overlap. A step without faults is 9 ms longer in the median, which is within the spread of the runs.
+
+The benchmark's own script needed one more line, `spareline.host_local("record")`, for a list of timings that it keeps outside the state.
+The fixes after those two commits have not been measured.
