@@ -20,4 +20,5 @@ After a step of over a second, a real hang may be given up 15 s later, and kille
 Work that shows neither sign, such as a wait for a remote service, is still taken for a hang unless `run.evaluating(seconds=...)` declares it.
 Each rank is judged alone after the end, so one that only waits for a saving rank is killed.
 
-**Attack.** None by anybody but its author. It has not run on a GPU.
+**Attack.** A second reader ran the watcher alone beside four kinds of save. It missed a shell pipeline such as `tar | gzip`, because it looked only at the script's own children. It now follows their descendants, and `test_slow_work` has that case.
+It also misses an upload through a plain socket and writes through `mmap`, which the kernel does not count as reads or writes. Those need `run.evaluating(seconds=...)`. The leader's limits were only read. It has not run on a GPU.

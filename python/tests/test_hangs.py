@@ -152,8 +152,9 @@ COPY = "for i in $(seq 20); do head -c 2000000 /dev/zero > /dev/null; sleep 0.1;
         (lambda path: (path.write_text("saved"), time.sleep(0.1)), True),
         (lambda _: (Calls()(lambda: time.sleep(0.3)), time.sleep(0.4)), True),
         (lambda _: subprocess.run(COPY, shell=True, check=True), True),
+        (lambda _: subprocess.run(f"({COPY}) | cat", shell=True, check=True), True),
     ],
-    ids=["polls", "writes", "calls a module", "waits for a process that copies"],
+    ids=["polls", "writes", "calls a module", "waits for a process that copies", "for a pipeline"],
 )
 def test_slow_work(tmp_path: Path, work: Callable[[Path], object], is_at_work: bool):
     signs: list[int] = []

@@ -65,11 +65,14 @@ class SlowWork:
 
 
 def _bytes_moved() -> dict[Path, int]:
-    """What each of Python's threads, and each process that it has started, has read and written."""
+    """What each of Python's threads, and each process below it, has read and written."""
     tasks = [Path(f"/proc/self/task/{thread.native_id}") for thread in threading.enumerate()]
-    for thread in list(tasks):
+    threads = list(tasks)
+    while threads:
         with suppress(OSError):
-            tasks += [Path("/proc", pid) for pid in (thread / "children").read_text().split()]
+            for pid in (threads.pop() / "children").read_text().split():
+                tasks.append(Path("/proc", pid))
+                threads.append(Path("/proc", pid, "task", pid))
     return {task: sum(_read_and_written(task)) for task in tasks}
 
 
