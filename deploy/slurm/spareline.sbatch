@@ -31,7 +31,8 @@ if (($# < 1)) || [[ ! -f $1/run.toml ]]; then
         "sbatch --nodes N spareline.sbatch RUN_DIR train.py" >&2
     exit 2
 fi
-run_dir=$(realpath "$1")
+# This script and Slurm use these files before any node has checked them.
+run_dir=$(spareline check-path -- "$1" run.toml initialized{,.new} env logs history coordinators)
 shift
 resume=(--if-stopped --before-this-job)
 if [[ ${1:-} == --resume ]]; then
@@ -82,6 +83,8 @@ end_of() {
     [[ ! $1 =~ \"end\":\{\"id\":([0-9]+) ]] || echo "${BASH_REMATCH[1]}"
 }
 
+# Operators run the file `env`, and Slurm would follow a link in the place of a log.
+umask o-w
 mkdir -p "$run_dir"/{history,logs}
 export SPARELINE_CONFIG=$run_dir/run.toml SPARELINE_CREDENTIALS=$run_dir/credentials
 [[ -d $SPARELINE_CREDENTIALS ]] || spareline credentials "$SPARELINE_CREDENTIALS" >/dev/null
@@ -90,7 +93,12 @@ mapfile -t nodes < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 # A run keeps the number of coordinators that it began with.
 count=$((${#nodes[@]} >= 5 ? 5 : ${#nodes[@]} >= 3 ? 3 : 1))
 [[ ! -e $run_dir/initialized ]] || count=$(<"$run_dir/initialized")
-if ((${#nodes[@]} < count)); then
+# Bash would run a command that it finds in a number.
+if [[ $count != [135] ]]; then
+    printf 'error: %s\n\nhint: %s\n' "$run_dir/initialized is damaged" \
+        "write the run's number of coordinators into it: 1, 3 or 5" >&2
+    exit 2
+elif ((${#nodes[@]} < count)); then
     printf 'error: %s\n\nhint: %s\n' "this run has $count coordinators" \
         "submit it with --nodes $count or more" >&2
     exit 2

@@ -112,3 +112,35 @@ def test_a_job_does_not_undo_a_stop_that_was_given_while_it_started(job, spareli
     assert steps_logged(tmp_path) == 5
     assert job(f"{HOST} --steps 9", "--resume") == 0
     assert steps_logged(tmp_path) == 5
+
+
+@pytest.mark.parametrize("trap", ["folder", "link", "public", "logs", "number"])
+def test_a_job_uses_nothing_that_another_user_has_prepared(spareline, tmp_path, trap):
+    (public := tmp_path / "public").mkdir()
+    public.chmod(0o1777)
+    (run := tmp_path / "run" if trap == "link" else public / "run").mkdir()
+    (run / "run.toml").touch()
+    (run / "credentials").mkdir()
+    (run / "initialized").write_text("nodes[$(touch ran)0]")
+    if trap == "link":
+        (public / "run").symlink_to(run)
+    if trap == "public":
+        run.chmod(0o1777)
+    elif trap == "logs":
+        (run / "logs").mkdir()
+        (run / "logs").chmod(0o1777)
+    elif trap != "number":
+        if os.geteuid() != 0:
+            pytest.skip("only root can give a folder to another user")
+        os.lchown(public / "run", 4242, -1)
+    for name in ("scontrol", "sinfo"):
+        (tmp_path / name).write_text("#!/bin/sh\necho n0\n")
+        (tmp_path / name).chmod(0o755)
+    path = f"{tmp_path}:{spareline.parent}:{os.environ['PATH']}"
+    env = os.environ | {"PATH": path, "USER": "user", "SLURM_JOB_NODELIST": "n0"}
+    line = ["bash", SCRIPT, public / "run"]
+    done = subprocess.run(line, env=env, cwd=tmp_path, capture_output=True, text=True, timeout=180)
+    assert not (tmp_path / "ran").exists()
+    assert done.returncode == 2
+    causes = {"public": "can add files", "logs": "can add files", "number": "is damaged"}
+    assert causes.get(trap, "uid 4242") in done.stderr

@@ -76,7 +76,9 @@ def _recipe(family, parallelism: ParallelismConfig, layers: int, **options) -> T
 def assets() -> Path:
     """A tokenizer, and documents in which each word mostly follows from the one before it."""
     folder = Path(tempfile.gettempdir()) / f"titan-example-{os.getuid()}"
-    folder.mkdir(exist_ok=True)
+    folder.mkdir(mode=0o700, exist_ok=True)
+    if folder.lstat().st_uid != os.getuid():
+        raise PermissionError(f"{folder} belongs to another user; set TMPDIR to another folder")
     words = ["<s>", "</s>", *(f"w{number}" for number in range(WORDS))]
     tokenizer = Tokenizer(models.WordLevel({word: i for i, word in enumerate(words)}, "</s>"))
     tokenizer.pre_tokenizer = pre_tokenizers.WhitespaceSplit()

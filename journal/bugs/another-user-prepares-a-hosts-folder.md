@@ -18,3 +18,5 @@ Ids: security-3.
 [A folder that was cleaned away and made again](another-user-remakes-a-cleaned-folder.md) ran a module, which is fixed.
 
 **Third attack.** In [a rootless container](a-rootless-container-takes-a-stranger-for-root.md) another user's module ran, which is fixed.
+
+**Fourth attack.** [Some paths were used unchecked](paths-are-used-before-they-are-checked.md), which is fixed. That page lists every path.

@@ -38,6 +38,14 @@ def host_folder() -> Path:
     return Path(required("DIR")) / host_name()
 
 
+def host_file(name: str) -> Path:
+    """Another user may have made the host's folder again, after a cleaner has removed it."""
+    try:
+        return _native.own_folder(host_folder()) / name
+    except _native.BadInputError as error:
+        raise PermissionError(str(error)) from error
+
+
 class Connection:
     def __init__(
         self,

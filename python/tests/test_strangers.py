@@ -20,7 +20,7 @@ import spareline
 from cluster import PATIENCE_S, SPARELINE, Cluster, SecuredCluster
 from spareline import master_store
 from spareline._native import Peer, Seal
-from spareline.connection import Connection
+from spareline.connection import Connection, host_file
 from spareline.parallel.backends import Backends
 from spareline.parallel.connections import Connections
 from spareline.parallel.process_group import Subgroup
@@ -133,6 +133,42 @@ def test_a_launcher_refuses_a_folder_of_another_user(secured: SecuredCluster, th
     )
     assert done.returncode == 2
     assert "belongs to another user" in done.stderr
+
+
+def test_a_launcher_refuses_logs_to_which_everyone_can_add(secured: SecuredCluster):
+    secured.launcher = secured._spawn("c0", SPARELINE, "coordinator")
+    secured.command("init")
+    (logs := secured.out / "local/logs").mkdir(parents=True)
+    logs.chmod(0o1777)
+    line = [SPARELINE, "launch", "--dir", logs.parent, "--no-python", "false"]
+    env = os.environ | secured.access
+    done = subprocess.run(line, env=env, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert "every user can add files" in done.stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder to another user")
+@pytest.mark.parametrize("command", ["coordinator --name c0", "host --name h", "launch", "drill"])
+def test_no_node_obeys_a_folder_of_another_user(tmp_path, command):
+    (theirs := tmp_path / "public/theirs").mkdir(parents=True)
+    (theirs / "run.toml").write_text('[coordinators]\nc0 = "nowhere"')
+    theirs.parent.chmod(0o1777)
+    os.chown(theirs, 4242, -1)
+    flags = ["--config", theirs / "run.toml", "--dir", tmp_path / "ours"]
+    if command == "launch":
+        flags += ["--no-python", "false"]
+    elif command == "drill":
+        command, flags = "demo", ["--dir", theirs / "record"]
+    line = [SPARELINE, *command.split(), *flags]
+    done = subprocess.run(line, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert "belongs to another user" in done.stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder to another user")
+def test_a_host_keeps_no_note_in_a_folder_of_another_user(tmp_path, monkeypatch):
+    monkeypatch.setenv("SPARELINE_DIR", str(tmp_path))
+    os.chown(host_file("note").parent, 4242, -1)
+    with pytest.raises(PermissionError, match="uid 4242"):
+        host_file("note")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder to another user")

@@ -1,7 +1,7 @@
 //! Reads the file that describes a run: `run.toml`.
 
 use std::{
-    env, fs,
+    env, fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
@@ -13,13 +13,24 @@ use spareline_store::absolute_store;
 /// The list of nodes in a folder of `spareline run`.
 pub const NODES: &str = "nodes.json";
 
-/// A relative `store` is relative to the file, so it means one place wherever a command is run.
+/// For an operator, who may be given a colleague's file.
 pub fn read(path: &Path) -> Result<ConfigFile, Refusal> {
-    let text = fs::read_to_string(path).map_err(|error| {
+    parse(path, fs::read(path))
+}
+
+/// For a node or a launcher. Whoever has written the file decides where the weights go.
+pub fn read_checked(path: &Path) -> Result<ConfigFile, Refusal> {
+    spareline_node::check_path(path)?;
+    parse(path, spareline_node::read_checked(path))
+}
+
+/// A relative `store` is relative to the file, so it means one place wherever a command is run.
+fn parse(path: &Path, bytes: io::Result<Vec<u8>>) -> Result<ConfigFile, Refusal> {
+    let bytes = bytes.map_err(|error| {
         let cause = format!("cannot read {}: {error}", path.display());
         Refusal::new(cause, "check the path given to --config")
     })?;
-    let mut file: ConfigFile = toml::from_str(&text).map_err(|error| {
+    let mut file: ConfigFile = toml::from_slice(&bytes).map_err(|error| {
         let cause = format!("in {}: {}", path.display(), error.to_string().trim_end());
         Refusal::new(cause, "docs/CONFIGURATION.md lists every key")
     })?;

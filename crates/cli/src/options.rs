@@ -46,7 +46,16 @@ pub struct Node {
 impl Cluster {
     /// The file's contents, overridden by the flags. The result names at least one coordinator.
     pub fn resolve(&self) -> Result<ConfigFile, Refusal> {
-        let mut file = self.config.as_deref().map(config::read).transpose()?.unwrap_or_default();
+        self.with_flags(self.config.as_deref().map(config::read).transpose()?)
+    }
+
+    /// Like [`Self::resolve`], but it refuses a file that another user may have prepared.
+    pub fn resolve_for_node(&self) -> Result<ConfigFile, Refusal> {
+        self.with_flags(self.config.as_deref().map(config::read_checked).transpose()?)
+    }
+
+    fn with_flags(&self, file: Option<ConfigFile>) -> Result<ConfigFile, Refusal> {
+        let mut file = file.unwrap_or_default();
         if !self.coordinators.is_empty() {
             file.coordinators = named(&self.coordinators)?;
         }

@@ -68,9 +68,11 @@ impl Credentials {
         };
         let (ca_path, path) = (dir.join(AUTHORITY_FILE), dir.join(role.file_name()));
         spareline_node::check_path(&ca_path).and_then(|()| spareline_node::check_path(&path))?;
-        let ca = CertificateDer::from_pem_file(&ca_path).map_err(|e| unusable(&ca_path, &e))?;
-        let certificate = CertificateDer::from_pem_file(&path).map_err(|e| unusable(&path, &e))?;
-        let key = PrivateKeyDer::from_pem_file(&path).map_err(|e| unusable(&path, &e))?;
+        let read = |path| spareline_node::read_checked(path).map_err(|e| unusable(path, &e));
+        let (ca, own) = (read(&ca_path)?, read(&path)?);
+        let ca = CertificateDer::from_pem_slice(&ca).map_err(|e| unusable(&ca_path, &e))?;
+        let certificate = CertificateDer::from_pem_slice(&own).map_err(|e| unusable(&path, &e))?;
+        let key = PrivateKeyDer::from_pem_slice(&own).map_err(|e| unusable(&path, &e))?;
         if tls::role_of(&certificate) != Some(role) {
             return Err(unusable(&path, &format!("it is not for the role of {role}")));
         }

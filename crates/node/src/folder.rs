@@ -168,7 +168,9 @@ fn is_foreign(folder: &Path) -> io::Result<bool> {
 /// Two writers must not write the same path at once.
 pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let partial = path.with_added_extension("partial");
-    let written = File::create(&partial).and_then(|mut file| {
+    // Another user may have swapped the folder, and left a link under this name.
+    let _ = fs::remove_file(&partial);
+    let written = File::create_new(&partial).and_then(|mut file| {
         file.write_all(bytes)?;
         file.sync_all()?;
         fs::rename(&partial, path)
@@ -206,6 +208,14 @@ mod tests {
         fs::set_permissions(temp.path(), fs::Permissions::from_mode(0o755)).unwrap();
         Folder::open(temp.path(), Owner::Host).unwrap();
         assert_eq!(temp.path().metadata().unwrap().permissions().mode() & 0o777, 0o700);
+    }
+
+    #[test]
+    fn a_file_is_not_written_through_a_link() {
+        let temp = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink("profile", temp.path().join("file.partial")).unwrap();
+        write_atomically(&temp.path().join("file"), b"new").unwrap();
+        assert_eq!(file_names(temp.path()).unwrap(), ["file"]);
     }
 
     #[test]

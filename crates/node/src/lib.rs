@@ -22,7 +22,10 @@ pub use folder::{Folder, Owner, write_atomically};
 pub use history::{Event, History, ShardCopies, unix_seconds};
 pub use hooks::{Hooks, Moment, Switches};
 pub use launch_time::{launch_time, launcher_age};
-pub use ownership::{check_path, make_folder, own_folder, pinned_folder, private_folder};
+pub use ownership::{
+    check_not_public, check_path, existing_path, make_folder, own_folder, pinned_folder,
+    private_folder, read_checked, remake_folder,
+};
 pub use signals::StopSignals;
 
 /// How many files and sockets this process may have open, if there is a limit.

@@ -7,7 +7,7 @@
 
 use std::{
     fs::{self, DirBuilder, File, Metadata, Permissions},
-    io,
+    io::{self, Read},
     os::{
         fd::{AsRawFd, IntoRawFd},
         unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
@@ -38,6 +38,15 @@ impl From<io::Error> for Failure {
     }
 }
 
+impl From<Failure> for io::Error {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Io(error) => error,
+            Failure::Unsafe(refusal) => Self::new(io::ErrorKind::PermissionDenied, refusal.cause),
+        }
+    }
+}
+
 impl Failure {
     fn at(self, path: &Path) -> Refusal {
         match self {
@@ -50,13 +59,50 @@ impl Failure {
     }
 }
 
-/// Refuses a path that another user may have prepared. One that cannot be followed passes, and
-/// fails where it is used.
+/// Refuses early a path that another user may have prepared. One that cannot be followed passes,
+/// though that user can make it a moment later. So reach it only through the functions below.
 pub fn check_path(path: &Path) -> Result<(), Refusal> {
     match resolve(path, false, 0) {
         Err(Failure::Unsafe(refusal)) => Err(refusal),
         Ok(_) | Err(Failure::Io(_)) => Ok(()),
     }
+}
+
+/// Like [`check_path`], but the path must exist. Returns it without links.
+pub fn existing_path(path: &Path) -> io::Result<PathBuf> {
+    Ok(resolve(path, false, 0)?)
+}
+
+/// Reads a file or a pipe, unless another user may have prepared it.
+pub fn read_checked(path: &Path) -> io::Result<Vec<u8>> {
+    let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+    // What was opened counts, because another user can take it away again before the check.
+    let opened = file.metadata()?;
+    match resolve(path, false, 0) {
+        Ok(reached) if reached.metadata()?.uid() == opened.uid() => {}
+        Ok(_) | Err(Failure::Io(_)) => check_owner(path, &opened)?,
+        Err(unsafe_path) => return Err(unsafe_path.into()),
+    }
+    file.read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// Like [`make_folder`], for a running node, which must be able to tell a full disk.
+pub fn remake_folder(path: &Path) -> io::Result<PathBuf> {
+    Ok(resolve(path, true, 0)?)
+}
+
+/// Refuses a folder in which any user could take a file's name first, or put a link there. Call it
+/// for one whose files are opened without a check of their own.
+pub fn check_not_public(folder: &Path) -> Result<(), Refusal> {
+    check_parent(folder).map_err(|failure| failure.at(folder))?;
+    if folder.metadata().is_ok_and(|it| !it.mode() & (ALL_WRITE | STICKY) == 0) {
+        return Err(Refusal::new(
+            format!("every user can add files to {}", folder.display()),
+            "run `chmod o-w` on that folder, or make one of your own inside it",
+        ));
+    }
+    Ok(())
 }
 
 /// Like [`check_path`], but it makes the folders that are missing, for this user alone. Returns the
@@ -108,6 +154,8 @@ fn pin(folder: &Path) -> Result<PathBuf, Failure> {
         return Err(io::Error::other("it has just been moved").into());
     }
     check_owner(&pinned, &open.metadata()?)?;
+    // A folder of root's or ours that others may write to can be swapped in as well.
+    close(&pinned)?;
     let _ = open.into_raw_fd();
     Ok(pinned)
 }
@@ -294,6 +342,19 @@ mod tests {
         }
     }
 
+    /// `pin` is given what another user has swapped in after the checks of the path.
+    #[test]
+    fn an_open_folder_is_not_pinned_as_it_is() {
+        let temp = tempfile::tempdir().unwrap();
+        let volume = folder(temp.path().canonicalize().unwrap().join("volume"), 0o777);
+        let open = folder(volume.join("open"), 0o777);
+        assert!(pin(&open).is_ok());
+        assert_eq!(mode(&open), PRIVATE);
+        if give_away(&folder(open.join("sitecustomize"), 0o755)) {
+            assert!(pin(&folder(open, 0o777)).is_err());
+        }
+    }
+
     /// The sticky bit keeps a name only until its folder is cleaned away.
     #[test]
     fn a_pinned_folder_cannot_be_made_again() {
@@ -303,6 +364,17 @@ mod tests {
         fs::remove_dir_all(public.join("run")).unwrap();
         fs::write(folder(public.join("run/code"), 0o755).join("module"), "theirs").unwrap();
         assert!(!pinned.join("module").exists());
+    }
+
+    /// A link in `/proc` still leads to a file that its owner has taken away before the check.
+    #[test]
+    fn a_file_is_judged_as_it_was_opened() {
+        let file = tempfile::NamedTempFile::new().unwrap().into_file();
+        let path = PathBuf::from(format!("/proc/self/fd/{}", file.as_raw_fd()));
+        assert!(read_checked(&path).is_ok());
+        if std::os::unix::fs::fchown(&file, Some(4242), None).is_ok() {
+            assert!(read_checked(&path).unwrap_err().to_string().contains("uid 4242"));
+        }
     }
 
     #[test]

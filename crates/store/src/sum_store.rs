@@ -220,7 +220,7 @@ impl Disk {
     fn make_folder(&self) -> io::Result<()> {
         let folder = &self.config.folder;
         if !folder.exists() {
-            fs::create_dir_all(folder)?;
+            spareline_node::remake_folder(folder)?;
             folder.ancestors().skip(1).take(2).try_for_each(|it| File::open(it)?.sync_all())?;
         }
         Ok(())

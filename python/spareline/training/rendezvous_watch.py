@@ -20,7 +20,7 @@ import torch.distributed as dist
 from spareline import timeouts
 from spareline._native import Done, Peer
 from spareline.background import exiting, in_background
-from spareline.connection import host_folder
+from spareline.connection import host_file
 from spareline.errors import RestartRequired
 from spareline.gradients.probe import Findings, PathProbe
 from spareline.gradients.stream import SideStream
@@ -196,7 +196,7 @@ def _stream_of(gpu: torch.device) -> SideStream:
 
 
 def _patience_file() -> Path:
-    return host_folder() / "setup-patience"
+    return host_file("setup-patience")
 
 
 def _complaint(findings: Findings) -> Done:

@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 from spareline import script, timeouts
-from spareline.connection import host_folder
+from spareline.connection import host_file
 from spareline.errors import RestartRequired
 from spareline.heuristics import Check
 from spareline.state.digest import is_one_bit
@@ -78,7 +78,7 @@ def restart_if_flipped(state: State, witness: Witness) -> None:
         may_write |= not all(re.search(rf"\.({names}){_UNTRACKED}", it) for it in _find_writes())
     if may_write or witness.confirms(finding, timeouts.WITNESS_S):
         return
-    with suppress(OSError), open(host_folder() / "flipped-bits", "a+") as earlier:
+    with suppress(OSError), open(host_file("flipped-bits"), "a+") as earlier:
         earlier.seek(0)
         if finding not in earlier.read().splitlines():
             print(finding, file=earlier, flush=True)

@@ -70,7 +70,7 @@ impl Cluster {
     ) -> Result<Self> {
         let mut builder = tempfile::Builder::new();
         let dir = builder.prefix("spareline-bench-").disable_cleanup(site.keep);
-        let dir = dir.tempdir_in(&site.dir)?;
+        let dir = dir.tempdir_in(spareline_node::existing_path(&site.dir)?)?;
         spec.store = spec.store.map(|store| dir.path().join(store).display().to_string());
         let addresses = free_addresses(ip.unwrap_or(Ipv4Addr::LOCALHOST.into()))?;
         let mut config = toml::Table::new();

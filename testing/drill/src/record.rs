@@ -64,11 +64,11 @@ impl Record {
             ));
         }
         let create = || -> io::Result<Self> {
-            fs::create_dir_all(dir)?;
+            let dir = spareline_node::remake_folder(dir)?;
             // These fail if they exist, so of two drills that race for one folder only one wins.
             FOLDERS.iter().try_for_each(|name| fs::create_dir(dir.join(name)))?;
             File::create_new(dir.join("faults.jsonl"))?;
-            Ok(Self { dir: dir.canonicalize()? })
+            Ok(Self { dir })
         };
         create().map_err(|error| {
             Refusal::new(

@@ -64,7 +64,7 @@ struct SpecFlags {
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
     let Args { cluster, node, listen, http, spec, from_store } = args;
-    let file = cluster.resolve()?;
+    let file = cluster.resolve_for_node()?;
     let credentials = cluster.credentials.as_deref();
     let mut config = Config {
         name: node.name,

@@ -68,7 +68,7 @@ Examples:
       --name h9 --domain rack1 --dir data/h9 --parameters 1000000 --spare";
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
-    let file = args.cluster.resolve()?;
+    let file = args.cluster.resolve_for_node()?;
     let parameters = args.parameters.or(file.run.as_ref().and_then(|run| run.parameters));
     let workload = Workload {
         parameters: parameters.ok_or_else(|| {

@@ -88,7 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         let cause = format!("there is no script at {}", script.display());
         return Err(Refusal::new(cause, "put the script after spareline's own options").into());
     }
-    let file = args.cluster.resolve()?;
+    let file = args.cluster.resolve_for_node()?;
     let coordinators: Vec<_> = file.coordinators.values().cloned().collect();
     let Cluster { credentials, insecure_network, .. } = &args.cluster;
     let security = Security::from_flags(credentials.as_deref(), Role::Host, *insecure_network)?;
@@ -254,8 +254,9 @@ impl Args {
         let dir = path::absolute(&self.dir)?;
         let record = path::absolute(self.record.as_ref().unwrap_or(&dir))?;
         let (logs, histories) = (record.join("logs"), record.join("history"));
-        for folder in [&dir, &logs, &histories] {
-            spareline_node::own_folder(folder)?;
+        spareline_node::own_folder(&dir)?;
+        for folder in [&logs, &histories] {
+            spareline_node::check_not_public(&spareline_node::own_folder(folder)?)?;
         }
         // Unlike those of `spareline run`, these hosts belong to the run that the shell names.
         let mut more: Vec<_> = env::vars_os().collect();

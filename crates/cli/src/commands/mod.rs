@@ -2,6 +2,7 @@
 
 mod audit;
 mod bench;
+mod check_path;
 mod checkpoint;
 mod completions;
 mod coordinator;
@@ -43,6 +44,7 @@ pub enum Command {
     Plan(plan::Args),
     Audit(audit::Args),
     Completions(completions::Args),
+    CheckPath(check_path::Args),
 }
 
 impl Command {
@@ -69,6 +71,7 @@ impl Command {
             Self::Host(args) => host::run(args),
             Self::Checkpoint(args) => checkpoint::run(args),
             Self::Credentials(args) => credentials::run(args),
+            Self::CheckPath(args) => check_path::run(args),
             Self::Run(args) => run::run(args),
             Self::Launch(args) => launch::run(args),
             Self::Plan(args) => plan::run(args),

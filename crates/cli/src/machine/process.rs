@@ -154,6 +154,7 @@ impl Node {
         // Another user may have swapped a folder since, and left links in the place of its files.
         spareline_node::check_path(&self.stderr.path)?;
         if self.is_host() {
+            spareline_node::check_path(&self.stdout.path)?;
             self.command.stdout(self.stdout.open_for_process()?);
         }
         let child = self.command.stderr(self.stderr.open_for_process()?).spawn();

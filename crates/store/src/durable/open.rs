@@ -53,6 +53,17 @@ impl Store {
         Self::open(location)
     }
 
+    /// Like [`Self::open`], but it refuses a folder that another user may have prepared. Readers do
+    /// without that, because they may be given a colleague's store.
+    pub fn open_for_uploads(location: &str) -> Result<Self, Refusal> {
+        let store = Self::open(location)?;
+        let checked = folder_of(location).map(spareline_node::existing_path).transpose();
+        if checked.map_err(|error| refuse(location, &error))? != store.folder {
+            return Err(refuse(location, &"it has just been moved"));
+        }
+        Ok(store)
+    }
+
     /// Like [`Self::open`], with settings that override the environment variables of the same
     /// names.
     pub fn open_with(location: &str, settings: &[(&str, &str)]) -> Result<Self, Refusal> {

@@ -205,6 +205,10 @@ impl Store {
         mut read: impl FnMut(Range<u64>) -> F,
         rate_limit: &RateLimit,
     ) -> Result<(), E> {
+        // Another user may have made the folder again, after a cleaner has removed it.
+        if let Some(folder) = self.folder.clone() {
+            blocking(move || spareline_node::existing_path(&folder)).await.map_err(unavailable)?;
+        }
         let (path, size_bytes) = (object(run, shard), shard.size_bytes);
         if size_bytes <= self.part_bytes() {
             rate_limit.admit(&(0..size_bytes)).await;

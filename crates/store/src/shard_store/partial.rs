@@ -40,7 +40,7 @@ impl ShardStore {
         // No other thread may find the folder there before it is durable.
         let _alone = self.remove_partials_once();
         if !self.0.folder.exists() {
-            fs::create_dir_all(&self.0.folder)?;
+            spareline_node::remake_folder(&self.0.folder)?;
             // A power cut can lose a new folder, and with it every synced file inside.
             for parent in self.0.folder.ancestors().skip(1).take(2) {
                 File::open(parent)?.sync_all()?;

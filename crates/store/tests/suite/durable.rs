@@ -209,6 +209,26 @@ fn ranges_of(bytes: Bytes) -> impl Fn(Range<u64>) -> Ready<Result<Bytes, StoreEr
 }
 
 #[tokio::test]
+async fn no_shard_goes_to_a_folder_that_another_user_has_made_again() {
+    use std::os::unix::fs::{PermissionsExt, chown};
+    let public = tempdir().unwrap();
+    fs::set_permissions(public.path(), fs::Permissions::from_mode(0o1777)).unwrap();
+    let folder = public.path().join("store");
+    fs::create_dir(&folder).unwrap();
+    let location = folder.to_str().unwrap();
+    let store = Store::open_for_uploads(location).unwrap();
+    if chown(&folder, Some(4242), None).is_err() {
+        return;
+    }
+    let (shard, snapshot) = shard(1, 1000);
+    let sent = store.upload(RUN, &shard, ranges_of(snapshot.bytes), &RateLimit::unlimited()).await;
+    assert!(matches!(sent, Err(StoreError::Unavailable(why)) if why.contains("uid 4242")));
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+    assert!(Store::open_for_uploads(location).is_err());
+    assert!(Store::open(location).is_ok(), "a colleague's store can be read");
+}
+
+#[tokio::test]
 async fn a_later_manifest_does_not_hide_the_log_id_of_a_lost_one() {
     let dir = tempdir().unwrap();
     let store = Store::open(dir.path().to_str().unwrap()).unwrap();

@@ -1,6 +1,6 @@
 //! Starting a new run from a checkpoint of another.
 
-use std::{fs, io, path::Path};
+use std::{io, path::Path};
 
 use anyhow::Context;
 use spareline_protocol::{Origin, Refusal, RunSpec};
@@ -32,7 +32,7 @@ impl FromStore {
     /// the flags select.
     pub async fn apply(&self, spec: &mut RunSpec, dir: &Path) -> anyhow::Result<()> {
         let Some(location) = &self.from_store else { return Ok(()) };
-        let remembered = fs::read(dir.join(REMEMBERED)).ok();
+        let remembered = spareline_node::read_checked(&dir.join(REMEMBERED)).ok();
         spec.origin = Some(match remembered.and_then(|json| serde_json::from_slice(&json).ok()) {
             Some(origin) => {
                 self.check(Some(&origin)).await?;

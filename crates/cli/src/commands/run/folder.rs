@@ -49,7 +49,9 @@ impl RunFolder {
     pub async fn open(args: &Args) -> anyhow::Result<Self> {
         let given = path::absolute(&args.dir)?;
         spareline_node::check_path(&given)?;
-        let path = given.canonicalize().unwrap_or(given.clone());
+        // What turns up in the place of a missing folder may be another user's.
+        let found = spareline_node::existing_path(&given).ok();
+        let path = found.clone().unwrap_or(given.clone());
         let mut before = saved_config(&path)?;
         let former = config::former_path(&path).filter(|former| *former != path);
         // The first release wrote an absolute path even for a store inside the folder.
@@ -75,7 +77,7 @@ impl RunFolder {
                 check_new_store(earlier, &spec, before.run_id.as_deref()).await?;
             }
             // An attempt may have been killed just after it had begun the run. `init` tells c0 first.
-            None => match first_origin(&path.join("nodes/c0")) {
+            None => match found.and_then(|it| first_origin(&it.join("nodes/c0"))) {
                 Some(origin) => {
                     args.from_store.check(origin.as_ref()).await?;
                     spec.origin = origin;
@@ -88,7 +90,7 @@ impl RunFolder {
             spec.accept_divergence && before.run.as_ref().is_some_and(|it| !it.accept_divergence);
 
         // Every way to spell the folder must give the default store the same location.
-        let path = path.canonicalize()?;
+        let path = spareline_node::existing_path(&path)?;
         if let Some(inside) = spec.store.as_ref().and_then(|it| inside(it, &given)) {
             spec.store = Some(path.join(inside).display().to_string());
         }
@@ -247,7 +249,7 @@ fn saved_config(path: &Path) -> Result<ConfigFile, Refusal> {
             format!("{} has a {name} that `spareline run` did not write", path.display()),
             "pass a new folder as --dir",
         )),
-        Some(CONFIG) => config::read(&path.join(CONFIG)),
+        Some(CONFIG) => config::read_checked(&path.join(CONFIG)),
         _ => Ok(ConfigFile::default()),
     }
 }

@@ -1,0 +1,36 @@
+use std::{
+    io::{self, Write},
+    os::unix::ffi::OsStrExt,
+    path::PathBuf,
+};
+
+use spareline_node::{check_not_public, check_path, existing_path};
+use spareline_protocol::Refusal;
+
+use crate::exit::Exit;
+
+/// Print a folder's path without links, unless another user may have prepared it, for the Slurm script
+#[derive(clap::Args)]
+#[command(hide = true, after_help = "Example:\n  spareline check-path runs/gpt run.toml logs")]
+pub struct Args {
+    /// The folder
+    dir: PathBuf,
+    /// Files and folders in it that are checked too, if they exist
+    names: Vec<PathBuf>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<Exit> {
+    let dir = existing_path(&args.dir).map_err(|error| {
+        let cause = format!("cannot use {}: {error}", args.dir.display());
+        Refusal::new(cause, "choose a folder of your own")
+    })?;
+    check_not_public(&dir)?;
+    for path in args.names.iter().map(|name| dir.join(name)) {
+        check_path(&path)?;
+        if path.is_dir() {
+            check_not_public(&path.canonicalize()?)?;
+        }
+    }
+    io::stdout().write_all(&[dir.as_os_str().as_bytes(), b"\n"].concat())?;
+    Ok(Exit::Success)
+}

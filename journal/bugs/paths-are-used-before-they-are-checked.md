@@ -1,0 +1,37 @@
+# Paths are used before they are checked
+
+Ids: security-a12, folders-d1, folders-d2.
+
+**How it showed.** Another user had prepared the Slurm script's `RUN_DIR` below a public folder. Bash took the file `initialized` for arithmetic, and ran the command in it as the job's owner (security-a12).
+A node obeyed another user's `--config`, which names the store, and a host uploaded its shards to a store that another user had made again after it was removed (folders-d1).
+A check passed a path that was missing, so another user could put it there between the check and the read (folders-d2, found by reading).
+
+**Cause.** Each earlier fix checked the paths of its own case, and nobody had listed them all.
+
+**Fix.** Every path is now in this table. The functions are in `node/src/ownership.rs`, and all follow a path by one rule.
+
+| Path | Check |
+|---|---|
+| A node's data folder, and that of `spareline run`, with all files in them | `private_folder`; `read_checked` for what is read before that |
+| Folders of shards and sums that are made again; a host's notes in Python | `remake_folder`; `host_file` |
+| A launcher's `--dir`, with Lightning's lock and the nameless copy of the initial state | `own_folder` |
+| The folder on `PYTHONPATH` | `pinned_folder`, which now also closes the very folder that it has opened |
+| A launcher's `logs` and `history`, with reports and the script's record | `own_folder`, `check_not_public`; stdout and stderr again before each start |
+| A node's `--history` | `check_path`, `make_folder` |
+| Credentials; `--config` of a coordinator, a host or a launcher | `read_checked`, which judges the file that it has opened |
+| The store | `check_path` when a run begins; `existing_path` when a host opens it, and before each upload |
+| `RUN_DIR`, with `run.toml`, `initialized`, `env`, `logs`, `history` and `coordinators` | `spareline check-path`, a hidden command; the script then makes nothing that everyone may write to |
+| `--dir` of `drill` and `demo`; that of `bench` | `remake_folder`; `existing_path` |
+| Temporary folders of drills and benchmarks | Random names, made exclusively |
+| The torchtitan example's tokenizer in `/tmp` | Mode 0700, and its owner |
+| The script, the interpreter, a trainer's output folder, `--from-store`, and the files of `status`, `checkpoint`, `audit`, `plan` and `spareline.convert` | None. The user names them, and they may be a colleague's. SECURITY.md says so |
+
+`write_atomically` no longer writes through a link, and `initialized` must be 1, 3 or 5. The Kubernetes manifests name only a pod's own volumes.
+
+**Tests.** `test_a_job_uses_nothing_that_another_user_has_prepared`, `test_no_node_obeys_a_folder_of_another_user`, `test_a_launcher_refuses_logs_to_which_everyone_can_add`, `test_a_host_keeps_no_note_in_a_folder_of_another_user`,
+`no_shard_goes_to_a_folder_that_another_user_has_made_again`, `a_file_is_judged_as_it_was_opened`, `a_file_is_not_written_through_a_link`, `an_open_folder_is_not_pinned_as_it_is`.
+
+**Cost.** Below a public folder such as `/scratch`, a node refuses a colleague's `run.toml`, as it did their credentials. Each upload to a folder takes a few more `stat` calls.
+
+**Attack.** A second reader found that the first form of the Slurm script's check passed a folder that was away for a moment, and a public `logs`. Both are mended. Nobody else has attacked the rest.
+Two windows remain, by reading. A cleaner would have to remove the store in the middle of an upload, between its check and its first write. And a `--history` that lies directly in a public folder can be taken between the check and the open; it holds no weights, and `fs.protected_symlinks` stops a link there.
