@@ -34,4 +34,5 @@ A check passed a path that was missing, so another user could put it there betwe
 **Cost.** Below a public folder such as `/scratch`, a node refuses a colleague's `run.toml`, as it did their credentials. Each upload to a folder takes a few more `stat` calls.
 
 **Attack.** A second reader found that the first form of the Slurm script's check passed a folder that was away for a moment, and a public `logs`. Both are mended. Nobody else has attacked the rest.
+With two users who are not root, the planted command ran and the shards reached the stranger's store before the fix, and neither did after it. The Slurm script trained in a colleague's project folder of mode 2775, at the first start and again, in a home folder under umask 000, below a sticky public folder, and in a volume of mode 0777. No NFS mount was tried.
 Two windows remain, by reading. A cleaner would have to remove the store in the middle of an upload, between its check and its first write. And a `--history` that lies directly in a public folder can be taken between the check and the open; it holds no weights, and `fs.protected_symlinks` stops a link there.

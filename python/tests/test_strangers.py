@@ -136,7 +136,7 @@ def test_a_launcher_refuses_a_folder_of_another_user(secured: SecuredCluster, th
 
 
 def test_a_launcher_refuses_logs_to_which_everyone_can_add(secured: SecuredCluster):
-    secured.launcher = secured._spawn("c0", SPARELINE, "coordinator")
+    secured.launcher = secured._spawn("c0", SPARELINE, "coordinator", "--set=groups=1")
     secured.command("init")
     (logs := secured.out / "local/logs").mkdir(parents=True)
     logs.chmod(0o1777)
