@@ -161,6 +161,7 @@ def test_no_node_obeys_a_folder_of_another_user(tmp_path, command):
     line = [SPARELINE, *command.split(), *flags]
     done = subprocess.run(line, capture_output=True, text=True, timeout=PATIENCE_S)
     assert "belongs to another user" in done.stderr
+    assert os.listdir(theirs) == ["run.toml"]
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder to another user")
