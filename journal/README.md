@@ -93,6 +93,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [The campaigns after the first fixes](the-campaigns-after-the-first-fixes.md) | The long checks on a hundred merged fixes, and what failed now and then. |
 | [The campaigns after the second fixes](the-campaigns-after-the-second-fixes.md) | Four bugs, mostly with long steps, and a limit that leaves out the sync of a sum. |
 | [What the fixes cost](what-the-fixes-cost.md) | Goodput under faults and the time of a step, before and after. |
+| [Checking the security page](checking-the-security-page.md) | Roles, clocks, checksums and admitted weaknesses, tried on running nodes. |
 | [The fixes on a real GPU](the-fixes-on-a-real-gpu.md) | Which cases, audits and tests have run there, and at which commit. |
 | **Speed** | |
 | [The baseline, and where the time went](baseline.md) | From the first whole version to this one. |
