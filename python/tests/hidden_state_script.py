@@ -1,9 +1,11 @@
 """A loop whose mistakes begin only after many steps."""
 
+import atexit
 import ctypes
 import os
 import signal
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
@@ -61,6 +63,8 @@ for batch in run.batches(lambda _: torch.randn(8, 4), steps=None if is_endless e
         is_here = run.group == 1 or mistake == "flip-everywhere"
         if (is_here and not marker.exists()) or mistake == "flip-always":
             marker.touch()
+            if "--linger" in sys.argv:
+                atexit.register(time.sleep, 60)
             damaged = model.gain if mistake == "flip-small" else model.table
             ctypes.c_uint8.from_address(damaged.data_ptr()).value ^= 1
     commit = run.step(loss)

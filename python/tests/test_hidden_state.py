@@ -640,6 +640,12 @@ def test_a_lone_group_starts_over_after_a_flip_unless_it_recurs(cluster: Cluster
     assert max(cluster.commits()) == (29 if status else 100)
 
 
+def test_a_flip_is_named_although_the_run_ends_before_its_process(cluster: Cluster):
+    cluster.launch("--groups 1 --spares 1", SCRIPT, "flip-everywhere", cluster.out, "--linger")
+    cluster.finish(0)
+    assert "starts over: one bit of `table` has flipped" in cluster.output()
+
+
 def test_a_lone_groups_write_through_an_array_is_not_taken_for_a_flip(cluster: Cluster):
     """1 and 0.5 differ in one bit, and a replay of stored sums would not repeat the write."""
     cluster.launch("--groups 1 --spares 1", SCRIPT, "halve-array")

@@ -107,6 +107,10 @@ impl Machine {
                     Report::Evaluated(block) => {
                         self.leader.send(Command::ScriptEvaluated { block })
                     }
+                    // The run may end before this process does.
+                    Report::Restart(reason) if !node.is_leaving => {
+                        eprintln!("{} starts over: {reason}", node.name());
+                    }
                     Report::Warning(text) => {
                         self.terminal.show_error(node, &text, &format!("warning: {text}"));
                     }
@@ -146,12 +150,11 @@ impl Machine {
             }
             return Ok(());
         }
-        if is_planned {
-            let reason = node.life.restart_reason.as_deref();
-            eprintln!("{name} starts over: {}", reason.unwrap_or("its group has lost a rank"));
-        } else {
+        if !is_planned {
             node.has_been_restarted = true;
             eprintln!("{name} has ended ({exit}), and is restarted");
+        } else if !node.life.asks_for_restart {
+            eprintln!("{name} starts over: its group has lost a rank");
         }
         node.restart_after(Duration::ZERO);
         Ok(())

@@ -57,7 +57,7 @@ pub struct Node {
 #[derive(Default)]
 pub(super) struct Life {
     pub is_warm: bool,
-    pub restart_reason: Option<String>,
+    pub asks_for_restart: bool,
     /// The exception that has ended it.
     pub last_error: Option<Exception>,
     /// The group in which it has left its loop with the final weights.
@@ -206,7 +206,7 @@ impl Node {
         let exit = match () {
             () if life.script.is_none() || !exit.success() => exit,
             () if life.last_error.is_some() => ExitStatus::from_raw(1 << 8),
-            () if life.restart_reason.is_some() => ExitStatus::from_raw(RESTART_REQUIRED << 8),
+            () if life.asks_for_restart => ExitStatus::from_raw(RESTART_REQUIRED << 8),
             () if life.has_exited_itself => exit,
             () => ExitStatus::from_raw(Signal::KILL.as_raw()),
         };
@@ -239,7 +239,10 @@ impl Node {
                 Report::Signalled => (self.life.is_signalled, self.life.is_released) = (true, true),
                 Report::Exiting => self.life.has_exited_itself = true,
                 Report::Released => self.life.is_released = true,
-                Report::Restart(reason) => self.life.restart_reason = Some(reason),
+                report @ Report::Restart(_) => {
+                    self.life.asks_for_restart = true;
+                    others.push(report);
+                }
                 Report::Error(error) if !error.is_caught => self.life.last_error = Some(error),
                 other => others.push(other),
             }
