@@ -91,7 +91,9 @@ def checkpoints_are_whole(record: Record) -> Iterator[str]:
                 if stored_t.get((node, step, shard["start"], shard["stop"]), math.inf) <= event["t"]
             }
             uploads = ((e["step"], e["index"]) for e in record.events("durable"))
-            if holders and "(store)" in shard["nodes"] and (step, event["index"]) in uploads:
+            is_in_store = "(store)" in shard["nodes"] and (step, event["index"]) in uploads
+            # Without a fault, some host could have taken the copy.
+            if holders and is_in_store and any(f.overlaps(0, event["t"]) for f in record.faults):
                 continue
             if len(holders) < 2:
                 yield f"only {holders} had stored {shard} of step {step}"

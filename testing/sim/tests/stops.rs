@@ -295,3 +295,68 @@ fn a_run_that_ends_before_its_spare_has_started_saves_with_that_spare() {
     let catalog = world.run_state().unwrap().catalog();
     assert!(catalog.iter().any(|it| it.step == Step(3) && it.is_durable()));
 }
+
+/// The store is down, steps 2 and 4 are complete, and the last host has saved step 5 by itself.
+fn with_a_lone_checkpoint(host_down_s: u64, store_down_s: u64) -> (World, Node) {
+    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(2, 1) };
+    (shape.spec.min_groups, shape.spec.store) = (1, Some("store".into()));
+    (shape.spec.checkpoint_every_steps, shape.spec.timeouts.final_save) = (2, secs(20));
+    let mut world = staging::at_step(shape, 0, 1);
+    world.inflict(Fault::StoreDown, secs(store_down_s));
+    world.command(Command::Hold { after: Some(Step(5)) });
+    assert_eq!(world.run_for(secs(10)), Ok(()));
+    let [node, last] = ["g0r0", "g1r0"].map(|slot| staging::holder(&world, slot));
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, secs(host_down_s));
+    assert_eq!(world.run_for(secs(5)), Ok(()));
+    world.command(Command::Stop);
+    assert_eq!(world.run_until(secs(40), has_ended), Ok(true));
+    assert!(world.run_state().unwrap().catalog().get(Step(5)).is_some_and(|it| !it.is_complete()));
+    (world, last)
+}
+
+#[test]
+fn the_last_hosts_only_copy_replaces_no_checkpoint_and_no_sum() {
+    let (world, _) = with_a_lone_checkpoint(3600, 3600);
+    let run_state = world.run_state().unwrap();
+    assert_eq!(run_state.catalog().steps_in(Tier::Disks), [2, 4, 5].map(Step));
+    assert_eq!(run_state.fallback_replay_start(), Step(2));
+}
+
+/// The checker allows no restore of a checkpoint that was never complete.
+#[test]
+fn the_last_hosts_only_copy_gets_its_second_before_it_is_restored() {
+    for (host_down_s, store_down_s, restored) in [(85, 3600, 5), (3600, 60, 5), (3600, 3600, 4)] {
+        let (mut world, last) = with_a_lone_checkpoint(host_down_s, store_down_s);
+        world.inflict(Fault::Crash { node: last, disk: Disk::Kept, loses_power: true }, secs(60));
+        assert_eq!(world.run_for(secs(59)), Ok(()));
+        world.command(Command::Resume);
+        assert_eq!(world.run_until(secs(60), |world| world.committed() > Step(5)), Ok(true));
+        assert_eq!(world.run_state().unwrap().restored_from(), Step(restored), "{host_down_s}");
+    }
+}
+
+/// The other domain has only just died, so the checker still demands that two holders are apart.
+#[test]
+fn a_leaving_hosts_only_copy_is_not_completed_inside_its_domain() {
+    let mut shape = Shape { spares_per_domain: 1, ..Shape::plain(2, 1) };
+    (shape.spec.min_groups, shape.spec.store) = (1, Some("store".into()));
+    let mut world = at_step_3(shape);
+    world.inflict(Fault::StoreDown, secs(3600));
+    world.command(Command::Hold { after: None });
+    assert_eq!(world.run_for(secs(5)), Ok(()));
+    let last = staging::holder(&world, "g1r0");
+    let hosts = world.run_state().unwrap().assignments().hosts();
+    let domains = Vec::from_iter(hosts.map(|(_, it)| (it.name.clone(), it.domain)));
+    let domain =
+        |world: &World, node| domains.iter().find(|it| it.0 == world.name(node)).unwrap().1;
+    for node in world.host_nodes() {
+        if domain(&world, node) != domain(&world, last) {
+            world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, secs(3600));
+        }
+    }
+    world.command(Command::Stop);
+    let is_listed = |it: &World| it.run_state().unwrap().catalog().get(it.committed()).is_some();
+    assert_eq!(world.run_until(secs(20), is_listed), Ok(true));
+    world.inflict(Fault::Terminate(last), secs(3600));
+    assert_eq!(world.run_until(secs(300), has_ended), Ok(true));
+}

@@ -46,13 +46,13 @@ pub fn stored_twice(&Evidence { run, record, log, .. }: &Evidence) -> Check {
     for (step, at, shard) in shards(record) {
         let holders = copies.of(step, at.index, shard);
         let is_uploaded = log.durable.get(&step).is_some_and(|it| !at.index.is_before(it.index));
-        check.require(
-            holders.len() + usize::from(names_the_store(shard) && is_uploaded) >= 2,
-            || {
-                let (count, nodes) = (holders.len(), &shard.nodes);
-                format!("{} names {nodes:?}, of which {count} had stored it", describe(step, shard))
-            },
-        );
+        // Without a fault, some host could have taken the copy.
+        let is_excused = record.faults.as_ref().is_none_or(|all| all.iter().any(|it| it.t <= at.t));
+        let is_in_store = names_the_store(shard) && is_uploaded && is_excused;
+        check.require(holders.len() + usize::from(is_in_store) >= 2, || {
+            let (count, nodes) = (holders.len(), &shard.nodes);
+            format!("{} names {nodes:?}, of which {count} had stored it", describe(step, shard))
+        });
     }
     check
 }

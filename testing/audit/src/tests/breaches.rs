@@ -91,6 +91,20 @@ fn a_shard_without_two_copies() {
 }
 
 #[test]
+fn the_store_as_a_second_copy_without_an_upload_or_without_need() {
+    for is_uploaded in [false, true] {
+        breaks("checkpoints", "of which 1 had stored it", |fixture| {
+            fixture.forge("checkpoint", 4, |it| it["shards"][0]["nodes"][1] = json!("(store)"));
+            if is_uploaded {
+                fixture.coordinators((1004.2, 45), json!({"event": "durable", "step": 4}));
+            } else {
+                fixture.faults[0]["t"] = json!(1004.0);
+            }
+        });
+    }
+}
+
+#[test]
 fn copies_that_one_fault_could_take() {
     breaks("checkpoints", "in one domain", |fixture| fixture.nodes[3]["domain"] = json!("d0"));
     breaks("checkpoints", "in one rank", |fixture| {

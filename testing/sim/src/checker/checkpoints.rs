@@ -76,6 +76,7 @@ impl World {
             is_rewind_target: false,
             is_abandoned: !self.checker.replay.ancestors().contains(&step),
             is_diverged,
+            is_lone: placed.iter().any(PlacedShard::is_lone),
         };
         let may_be_pinned = !self.checker.orders.is_unpinning(step);
         self.write_ledger(|ledger, spec| ledger.confirm(spec, confirmed, may_be_pinned));
@@ -128,7 +129,19 @@ impl World {
                 && self.was_known_at(Self::node_of(it.peer), decided_at)
         });
         let present = present.map(|it| format!("{} counts as gone, but has long run", it.name));
-        if let Some(what) = together.or(present) {
+        // The store stands in only for a host that is missing.
+        let is_taker = |holder: HostId| {
+            run_state.assignments().hosts().any(|(host, it)| {
+                it.slot().is_some()
+                    && are_apart(run_state, [holder, host])
+                    && self.is_running(it.peer)
+                    && self.was_known_at(Self::node_of(it.peer), decided_at)
+            })
+        };
+        let needless = shards.iter().find(|it| it.is_lone() && is_taker(it.holders[0]));
+        let needless =
+            needless.map(|it| format!("a host could take the second copy of {:?}", it.shard.id));
+        if let Some(what) = together.or(present).or(needless) {
             self.breach(Rule::Checkpoint, what);
         }
     }

@@ -12,7 +12,7 @@ mod steps;
 mod store;
 mod sums;
 
-use spareline_coordinator_core::run_state::{CatalogChange, Change};
+use spareline_coordinator_core::run_state::{CatalogChange, Change, Phase};
 use spareline_protocol::{Ending, LogId, RefusalKind, Step};
 
 pub use self::checkpoints::are_apart;
@@ -158,9 +158,9 @@ impl World {
             Change::Plan(event) => self.check_plan_event(log_id, event),
             Change::Catalog(CatalogChange::Complete { step, ref shards }) => {
                 self.check_holders(by, log_id, shards);
-                let is_stopping = self.run_state_of(by).is_none_or(|it| {
-                    it.hold().is_some() || it.is_finished() || it.ending().is_some()
-                });
+                let is_stopping = self
+                    .run_state_of(by)
+                    .is_none_or(|it| matches!(it.phase(), Phase::Stopping | Phase::Ended(_)));
                 self.check_checkpoint(log_id, step, shards, is_stopping);
             }
             Change::Catalog(CatalogChange::Durable { step }) => self.check_durable(step),

@@ -33,7 +33,9 @@ impl World {
         if self.checker.expect > Expect::Anything {
             self.breach(Rule::OneGroup, format!("the run is rolled back to step {step}"));
         }
-        if step > Step(0) && self.checker.ledger.get(step).is_none_or(|it| it.is_diverged) {
+        if step > Step(0)
+            && self.checker.ledger.get(step).is_none_or(|it| it.is_diverged || it.is_lone)
+        {
             let what = format!("step {step} is restored, but has no checkpoint of these weights");
             self.breach(Rule::Checkpoint, what);
         }

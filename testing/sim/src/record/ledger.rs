@@ -47,6 +47,9 @@ pub struct Confirmed {
     pub is_abandoned: bool,
     /// A replay has come to another state at its step or before, and the run has accepted that.
     pub is_diverged: bool,
+    /// A stop has listed it with one copy of some shard, and neither a host nor the store has a
+    /// second yet. It is owed, but it is not complete: it replaces nothing and is not restored.
+    pub is_lone: bool,
 }
 
 impl Confirmed {
@@ -96,9 +99,9 @@ impl Ledger {
         self.confirmed.values()
     }
 
-    /// The checkpoints that the run's present weights descend from, newest first.
+    /// The complete checkpoints that the run's present weights descend from, newest first.
     pub fn ancestors(&self) -> impl Iterator<Item = &Confirmed> {
-        self.iter().rev().filter(|it| it.is_ancestor())
+        self.iter().rev().filter(|it| it.is_ancestor() && !it.is_lone)
     }
 
     pub fn get(&self, step: Step) -> Option<&Confirmed> {
@@ -128,14 +131,14 @@ impl Ledger {
         new.is_pinned = may_be_pinned
             && new.is_ancestor()
             && interval(new.step) > interval(reached.unwrap_or_default());
-        if new.is_ancestor() {
+        if new.is_ancestor() && !new.is_lone {
             self.confirmed.range_mut(..new.step).for_each(|(_, it)| it.is_rewind_target = false);
         }
         if let Some(former) = self.get(new.step) {
             new.is_pinned |= former.is_pinned;
             new.is_rewind_target = former.is_rewind_target;
             if former.shards == new.shards && former.in_store.may_have_files() {
-                new.in_store = Promise::Replaced;
+                (new.in_store, new.is_lone) = (Promise::Replaced, false);
             }
         }
         self.confirmed.insert(new.step, new);
@@ -143,9 +146,11 @@ impl Ledger {
     }
 
     pub fn confirm_durable(&mut self, spec: &RunSpec, step: Step, now: Time) {
-        self.confirmed
-            .entry(step)
-            .and_modify(|it| (it.in_store, it.reported_at) = (Promise::Kept, now));
+        let Some(it) = self.confirmed.get_mut(&step) else { return };
+        (it.in_store, it.reported_at) = (Promise::Kept, now);
+        if std::mem::take(&mut it.is_lone) && it.is_ancestor() {
+            self.confirmed.range_mut(..step).for_each(|(_, it)| it.is_rewind_target = false);
+        }
         self.release(spec);
     }
 
@@ -217,9 +222,8 @@ impl Ledger {
                 if checkpoint.promise(tier) == Promise::Kept && newer >= kept && !is_pinned_here {
                     *checkpoint.promise_mut(tier) = Promise::Replaced;
                 }
-                newer += usize::from(
-                    checkpoint.is_ancestor() && checkpoint.promise(tier) != Promise::None,
-                );
+                let replaces = checkpoint.is_ancestor() && !checkpoint.is_lone;
+                newer += usize::from(replaces && checkpoint.promise(tier) != Promise::None);
             }
         }
     }
@@ -252,6 +256,7 @@ mod tests {
                 is_rewind_target: false,
                 is_abandoned: false,
                 is_diverged: false,
+                is_lone: false,
             };
             ledger.confirm(&spec(), new, true);
         }

@@ -43,7 +43,7 @@ impl CheckpointManager {
         let is_anyone_staying = cluster.living().any(|(_, view)| !view.leaving);
         let mut allowed = COPIES_MAX.saturating_sub(copying.len());
         for checkpoint in cluster.catalog.in_tier(Tier::Disks).rev() {
-            let mut moved = Vec::new();
+            let (mut moved, is_complete) = (Vec::new(), checkpoint.is_complete());
             for placed @ &PlacedShard { shard, .. } in checkpoint.shards.iter() {
                 let holders = self.inventories.holders(cluster, &shard);
                 let (leaving, staying): (Vec<_>, Vec<_>) =
@@ -79,7 +79,10 @@ impl CheckpointManager {
                 } else {
                     self.departures.without_taker.insert(shard);
                     let best: Vec<_> = staying.iter().chain(&leaving).take(2).copied().collect();
-                    if !best.iter().all(|host| placed.holders.contains(host)) && best.len() == 2 {
+                    // Only two copies that are apart may make a lone checkpoint complete.
+                    let may_list = is_complete || separation.pair(cluster, &best).is_some();
+                    let is_new = !best.iter().all(|host| placed.holders.contains(host));
+                    if may_list && is_new && best.len() == 2 {
                         moved.push((shard.id, best));
                     }
                 }

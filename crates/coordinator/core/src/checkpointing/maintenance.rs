@@ -106,8 +106,8 @@ impl CheckpointManager {
             {
                 self.unavailable.insert(step);
             }
-            // An abandoned or diverged checkpoint is kept like any other, but replaces none.
-            let is_readable = is_readable && checkpoint.is_restorable();
+            // An abandoned, diverged or lone checkpoint is kept like any other, but replaces none.
+            let is_readable = is_readable && checkpoint.is_restorable() && checkpoint.is_complete();
             if is_readable && step <= cluster.position {
                 self.last_loaded = self.last_loaded.filter(|&loaded| loaded >= step);
             }
@@ -154,7 +154,7 @@ impl CheckpointManager {
         is_due
     }
 
-    fn repair(&mut self, now: Now, cluster: &ClusterView, checkpoint: &Checkpoint) {
+    pub(super) fn repair(&mut self, now: Now, cluster: &ClusterView, checkpoint: &Checkpoint) {
         let separation = Separation::of(cluster);
         let copying = self.copying();
         let mut allowed = REPAIRS_MAX.saturating_sub(copying.len());

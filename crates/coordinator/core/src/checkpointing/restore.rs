@@ -149,12 +149,11 @@ impl CheckpointManager {
         }
         let is_loading = cluster.loading == Some(step) && self.purpose() != Some(Purpose::Rewind);
         let missing = self.missing(cluster, checkpoint, is_loading);
-        if missing.is_empty() {
-            return if is_loading {
-                Choice::Usable(step)
-            } else {
-                self.verify(now, cluster, checkpoint)
-            };
+        if missing.is_empty() && is_loading {
+            return Choice::Usable(step);
+        }
+        if missing.is_empty() && !checkpoint.is_lone() {
+            return self.verify(now, cluster, checkpoint);
         }
         // Only a run that has nothing else to do waits, and it waits once for each checkpoint.
         let was_passed_over =
@@ -162,11 +161,44 @@ impl CheckpointManager {
         let fallback = self.fallback(cluster, step);
         let patience = (self.is_choosing() && !was_passed_over)
             .then(|| replay_time(cluster, fallback, step).max(cluster.timeouts().holder_wait));
+        if missing.is_empty() {
+            return self.await_second_copy(now, cluster, checkpoint, patience);
+        }
         let may_come = checkpoint.in_store
             && self.try_store(now, cluster, &missing, fallback, patience)
             || self.may_be_on_unheard_host(now, cluster, patience)
             || missing.iter().all(|placed| self.may_reappear(now, cluster, placed, patience));
         if may_come { Choice::Undecided } else { Choice::Nothing }
+    }
+
+    /// Only a complete checkpoint is restored, so a stop's lone one is first copied or uploaded.
+    fn await_second_copy(
+        &mut self,
+        now: Now,
+        cluster: &ClusterView,
+        checkpoint: &Checkpoint,
+        patience: Option<Duration>,
+    ) -> Choice {
+        let began = self.search.as_ref().map_or(now, |search| search.began);
+        let is_in_time = patience.is_some_and(|limit| now < began + limit);
+        // A divergence cannot be undone.
+        if !(is_in_time || cluster.would_diverge && self.is_choosing()) {
+            return Choice::Nothing;
+        }
+        self.under_replicated = 0;
+        self.repair(now, cluster, checkpoint);
+        let step = checkpoint.step;
+        self.report(
+            now,
+            format!("checkpoint {step} needs a second host or the store for a restore"),
+        );
+        Choice::Undecided
+    }
+
+    /// Whether a restore waits for an upload that would make its checkpoint complete.
+    pub(super) fn awaits_upload(&self, cluster: &ClusterView) -> bool {
+        let candidate = self.candidate().and_then(|step| cluster.catalog.get(step));
+        self.is_choosing() && candidate.is_some_and(Checkpoint::is_lone)
     }
 
     /// The shards that no live host has. For a checkpoint that `is_loading`, the lanes that have

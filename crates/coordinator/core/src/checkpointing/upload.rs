@@ -16,7 +16,10 @@ use crate::run_state::{CatalogEntry, Checkpoint, RecordState, Tier};
 
 impl CheckpointManager {
     pub(super) fn advance_upload(&mut self, now: Now, cluster: &ClusterView) {
-        if cluster.spec.store.is_none() || self.is_reading_back(cluster) || !self.store.may_try(now)
+        let is_reading_back = self.is_reading_back(cluster);
+        if cluster.spec.store.is_none()
+            || is_reading_back && !self.awaits_upload(cluster)
+            || !self.store.may_try(now)
         {
             return;
         }
@@ -25,7 +28,9 @@ impl CheckpointManager {
             RecordState::Outdated => self.write_record(now, cluster, false),
             RecordState::Written => {}
         }
-        self.retire_from_store(now, cluster);
+        if !is_reading_back {
+            self.retire_from_store(now, cluster);
+        }
         // Downloads for a search would cancel the uploads again.
         if self.candidate().is_some()
             && self.jobs.iter().any(|(_, job)| matches!(job, Job::Download { .. }))
