@@ -76,6 +76,9 @@ pub enum PeerMessage {
         /// The chunk that was asked for.
         chunk: Chunk,
     },
+    /// Answers `WantState` for now: the sender has a state, but hears no leader that would bring it
+    /// to the step that was asked for. The request stays in its queue.
+    StateLater,
     /// To the other ranks of a group whose update needs all of them: the sender could not apply a
     /// step with them, and is fetching the state again.
     OutOfStep,

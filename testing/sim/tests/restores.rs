@@ -364,24 +364,32 @@ fn a_resync_that_ends_just_before_a_restore_prevents_it() {
 
 #[test]
 fn a_new_leader_waits_for_a_live_host_that_is_slow_to_reconnect() {
-    assert_eq!(first_delay_with_a_restore(1000..4000), None);
+    assert_eq!(first_delay_with_a_restore(1000..4000, World::nodes), None);
+}
+
+#[test]
+fn a_new_leader_waits_for_a_live_host_that_is_cut_off_from_it() {
+    assert_eq!(first_delay_with_a_restore(1000..12_000, World::coordinator_nodes), None);
 }
 
 /// This bug is still open.
 #[test]
 #[should_panic(expected = "known-46")]
-fn a_new_leader_waits_for_a_live_host_that_is_cut_off_from_it() {
-    assert_eq!(first_delay_with_a_restore(4000..12_000), None, "known-46");
+fn a_new_leader_waits_for_a_live_host_that_is_cut_off_from_every_node() {
+    assert_eq!(first_delay_with_a_restore(4000..12_000, World::nodes), None, "known-46");
 }
 
 /// One host and the leader lose power, and the other host reaches the new leader only later.
-fn first_delay_with_a_restore(delays_ms: std::ops::Range<u64>) -> Option<u64> {
+fn first_delay_with_a_restore<Nodes: Iterator<Item = Node>>(
+    delays_ms: std::ops::Range<u64>,
+    cut_from: fn(&World) -> Nodes,
+) -> Option<u64> {
     let ms = Duration::from_millis;
     delays_ms.step_by(500).find(|&late_ms| {
         let mut world = at_step(Shape { coordinators: 1, ..Shape::plain(2, 1) }, 0, 5);
         let [dead, late] = assigned(&world);
-        let from: Vec<_> = world.coordinator_nodes().collect();
-        for node in [dead, from[0]] {
+        let from: Vec<_> = cut_from(&world).filter(|&it| it != late).collect();
+        for node in [dead].into_iter().chain(world.coordinator_nodes()) {
             world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, ms(500));
         }
         let cut = Fault::Cut { from, to: vec![late], is_one_way: false, severs: true };

@@ -28,6 +28,8 @@ enum Purpose {
 pub struct Snapshots {
     /// Requests from peers, each for a chunk of this state or a later one.
     requests: VecDeque<(Peer, StateId, Chunk)>,
+    /// The peers in that queue that have been told to wait.
+    put_off: BTreeSet<Incarnation>,
     /// Shards that the leader wants saved once the state reaches their step.
     saves: Vec<ShardId>,
     in_progress: BTreeMap<SnapshotId, Purpose>,
@@ -62,6 +64,7 @@ impl Snapshots {
     pub fn on_request(&mut self, peer: Peer, at: StateId, chunk: Chunk, out: &mut Vec<Effect>) {
         if self.requests.len() < QUEUED_MAX && chunk.index < chunk.of {
             self.requests.push_back((peer, at, chunk));
+            self.put_off.remove(&peer.incarnation);
         } else {
             refuse(peer, chunk, out);
         }
@@ -103,6 +106,17 @@ impl Snapshots {
                 out.push(Effect::Snapshot(id, chunk));
             } else {
                 self.requests.push_back((peer, wanted, chunk));
+            }
+        }
+    }
+
+    /// Tells the waiting peers that this host has a state, so that they can tell the leader.
+    pub fn put_off_peers(&mut self, out: &mut Vec<Effect>) {
+        let waiting = self.requests.iter().map(|&(peer, ..)| peer);
+        let told = std::mem::take(&mut self.put_off);
+        for peer in waiting {
+            if self.put_off.insert(peer.incarnation) && !told.contains(&peer.incarnation) {
+                out.push(Effect::message(peer, PeerMessage::StateLater));
             }
         }
     }

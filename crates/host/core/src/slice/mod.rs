@@ -478,6 +478,10 @@ impl Slice {
         self.resync_mut().into_iter().for_each(|resync| resync.on_source_failed(source));
     }
 
+    pub fn on_chunk_promised(&mut self, source: Incarnation) {
+        self.resync_mut().into_iter().for_each(|resync| resync.promised_by = Some(source));
+    }
+
     pub fn on_connection_lost(&mut self, peer: Incarnation) {
         self.sums.on_connection_lost(peer);
         self.on_chunk_refused(peer);

@@ -123,6 +123,8 @@ pub struct Resync {
     received_bytes: u64,
     /// Who sent the latest piece, and when it came.
     last_piece: Option<(Incarnation, Now)>,
+    /// A source that has a state, and cannot send it until it hears a leader.
+    pub promised_by: Option<Incarnation>,
 }
 
 impl Resync {
@@ -145,6 +147,7 @@ impl Resync {
             restart_below: chunking.chunks_per_sum * if spec.link_mbit == 0 { 2 } else { 1 },
             received_bytes: 0,
             last_piece: None,
+            promised_by: None,
             chunking,
         }
     }
@@ -175,7 +178,7 @@ impl Resync {
     }
 
     pub fn last_source(&self) -> Option<Incarnation> {
-        self.last_piece.map(|(source, _)| source)
+        self.last_piece.map(|(source, _)| source).or(self.promised_by)
     }
 
     /// Whether a part of the state has come lately, and more is awaited.
