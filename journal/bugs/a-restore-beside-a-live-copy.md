@@ -9,14 +9,17 @@ A new leader that heard only from restarted hosts assumed a blackout, and gave t
 
 **Fix.** A restore waits, for at most `outage_s`, while a host of each lost lane is receiving, installing or verifying the state. If such a host was resyncing when the run paused, it waits at least one more
 heartbeat timeout, because what a dead source has sent may still be in the network. A leader assumes a blackout only after a heartbeat timeout and 3 s. By then a healthy host has reconnected. The checker's `is_settled` is gone.
+A host that was cut off from the leader had missed the last commit, so it could not serve the restarted hosts, and they had no state to report. It now answers `StateLater`, which they report in the same way.
 
 **Tests.** `a_resync_that_ends_just_before_a_restore_prevents_it` and `a_new_leader_waits_for_a_live_host_that_is_slow_to_reconnect`, which were expected failures.
 The first had been changed to try 5,000 seeds, since its race is narrow. A second reader found that this only made it stricter. It now fails for any breach, and tries the first 1,000 of them unless `FULL_FAULTS` is set.
+Those include all 500 cases of the test as it first was. The second had been split at 4 s. A second reader found that its passing half was weaker than the original and that the two halves together lost no delay.
+The original, with every delay from 1 to 11.5 s, now passes as `a_new_leader_waits_for_a_live_host_that_is_cut_off_from_it`. The half below 4 s now cuts the host off from every node.
 Seed 598 still failed with the first half of the fix, and showed the bytes in the network.
 
 **Cost.** After a blackout of the hosts and the leader, a host with a slot that stays dead delays the restore by about 3 s more. We first dropped [the guess](../independent-audit.md) altogether, and the audit's `blackout-less-a-domain` then stalled for 17.5 s, where it allows 10.
-So known-46 stays open for a host that is cut off from the leader for longer, and `a_new_leader_waits_for_a_live_host_that_is_cut_off_from_it` is expected to fail with the old test's delays from 4 s on, which is the wait. The first to fail was 5.5 or 6 s.
-State from that host would prevent the guess. Why the restarted hosts get none in that test has not been traced.
+So known-46 stays open for a host that no restarted host reaches either. Nothing tells that from a host without power. `a_new_leader_waits_for_a_live_host_that_is_cut_off_from_every_node` is expected to fail.
+The protocol has one more message.
 A piece of the state that comes over a second after its source's death can still be too late, since nothing tells the leader of it.
 
-**Attack.** None yet.
+**Attack.** A second reader traced the rest of known-46 in the simulator, and added `StateLater`. Nobody else has attacked that message. The wait for a copy that is arriving was only read.

@@ -10,6 +10,8 @@ step had another gradient than plain PyTorch's with the new value.
 **Fix.** The passes of that step borrow the new values and the new schedule, and give them back before the state is read (`Extras.lending`).
 
 **Tests.** `test_the_first_pass_with_new_settings_has_them` and the two tests after it, and the rates in `test_trainer_changes.py`.
+A scheduler's error now shows in the pass, so the script of `test_settings_that_cannot_work_are_refused_or_can_be_corrected` raises in `on_step` instead. A second reader found every assertion kept, but no test left for the scheduler's own error.
+The old script halts after `step_retry_s`, with nothing committed. `test_a_setting_that_the_scheduler_cannot_use_halts_before_its_step_commits` now covers that.
 
 **Cost.** In an earlier version's log, such a step gives another gradient if it must be computed again because its stored sum is lost. A schedule that Spareline steps is caught up
 once more for each pass of that step. If its function changes something beside the rate, the pass still reads the old rate: such an effect could not be taken back when the pass is thrown away.

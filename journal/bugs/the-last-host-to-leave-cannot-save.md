@@ -1,6 +1,6 @@
 # The last host to leave cannot save
 
-Ids: promises-c3.
+Ids: promises-c3, saves-d1, saves-d2, saves-d3.
 
 **How it showed.** In seed 2020 of the promise check, five hosts got SIGTERM half a second apart, with steps of 50 ms and `min_groups = 1`. Four handed over and left, each before the next signal.
 The fifth trained on alone until its own signal, tried to save for 120 s, and exited 0. The store had step 310 and the log 315. The status said so, and the next start replayed the five steps.
@@ -11,8 +11,16 @@ The fifth trained on alone until its own signal, tried to save for 120 s, and ex
 Until then the status and the history do not show it, and it replaces no other. The history then names `(store)` as the shard's second node.
 
 **Tests.** `hosts_that_are_told_to_end_in_turn_leave_the_last_step_in_the_store`, which was the expected failure and now has more shapes, and `the_last_hosts_only_copy_is_not_called_complete`.
-The simulator's checker allows one holder only in a run with a store that is held or has ended. The two audits count the store only if the history has its `durable` event. Nobody else has read those changes.
+The simulator's checker and the two audits were changed to let the store count. A second reader found them less strict than before, and tightened them.
+The checker had allowed one holder in any held run, had not asked whether a host could have taken the copy, and had counted such a checkpoint as complete. Now the run must be stopping, no calm host with a slot may be able to take the copy,
+and the checkpoint may neither replace another nor be restored. The audits had accepted `(store)` with any `durable` event. They now also demand an earlier fault, if the record lists faults. They cannot tell that the run was stopping, because the history does not say.
 
 **Cost.** That checkpoint has one copy on the disks until the run resumes. Without a store a lone host still saves nothing, since there is no second node.
+If the upload has not finished, the next restore first waits for a second copy. With one host and no store in reach, it replays from the checkpoint before, or waits if that replay would diverge.
 
-**Attack.** Only by its author. Three real hosts got SIGTERM 3 s apart: the run ended 5 s after the last signal, resumed from its last step, and passed the audit.
+**Attack.** Its author sent three real hosts SIGTERM 3 s apart: the run ended 5 s after the last signal, resumed from its last step, and passed the audit.
+A second reader kept the store down in the simulator, and broke three things. Each test failed before its fix.
+
+- saves-d1: the lone checkpoint counted for retention. An older checkpoint and its stored sums were removed, which left one complete checkpoint where two are promised (`the_last_hosts_only_copy_replaces_no_checkpoint_and_no_sum`).
+- saves-d2: the next start restored it although it had never been complete, which the audit forbids (`the_last_hosts_only_copy_gets_its_second_before_it_is_restored`). By reading, `rewind --unverified` can still name it.
+- saves-d3: if its holder was leaving, a copy in the same domain made it complete (`a_leaving_hosts_only_copy_is_not_completed_inside_its_domain`).

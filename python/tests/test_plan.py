@@ -191,6 +191,20 @@ def test_settings_that_cannot_work_are_refused_or_can_be_corrected(cluster: Clus
     assert cluster.export()["weight"].item() == pytest.approx(-(4 + 0.5**4 + 0.5**5 + 0.25**6))
 
 
+def test_a_setting_that_the_scheduler_cannot_use_halts_before_its_step_commits(cluster: Cluster):
+    script = cluster.out / "stepped.py"
+    script.write_text(STEPPED.replace("float(eval(gamma))", "eval(gamma)"))
+    cluster.launch("--groups 2 --coordinators 1 --set timeouts.step_retry_s=1", script, "2", "1")
+    cluster.finish()
+    cluster.launch("--new-settings", script, "4", "'5e-1'")
+    cluster.finish(3)
+    assert "TypeError" in cluster.output()
+    assert lines(cluster.dir / "steps.jsonl")[-1]["step"] == 2
+    cluster.launch("--new-settings", script, "4", "0.5")
+    cluster.finish()
+    assert cluster.export()["weight"].item() == pytest.approx(-(2 + 0.5**2 + 0.5**3))
+
+
 def test_a_run_that_reads_a_stream_is_not_resized(cluster: Cluster):
     script = cluster.out / "stream.py"
     script.write_text(
