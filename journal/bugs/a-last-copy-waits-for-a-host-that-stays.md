@@ -11,3 +11,5 @@ Ids: steady-a4.
 **Tests.** `a_last_copy_moves_to_a_draining_host_that_the_quorum_keeps` was an expected failure.
 
 **Cost.** A shard may be copied again when its new holder leaves.
+
+**Attack.** A second reader read it beside a stop's lone checkpoint, and found that the same function could [complete one inside a domain](the-last-host-to-leave-cannot-save.md).

@@ -11,3 +11,5 @@ Ids: commands-a3.
 **Tests.** `a_late_copy_of_accept_loss_does_not_accept_a_later_loss` was an expected failure. It slept for a minute, and now reads the coordinator's answer instead. `a_ticket_serves_once_for_one_wait_and_not_for_long` is new.
 
 **Cost.** A second round trip, and a change of the protocol.
+
+**Attack.** A second reader only read it, and found nothing. A ticket does not outlive its process, and a client answers a new ticket only within the timeout of its own request.

@@ -11,3 +11,5 @@ Ids: tests-b2.
 **Tests.** `an_end_that_comes_before_the_first_poll_is_not_taken_for_the_last_jobs`, and that test.
 
 **Cost.** None.
+
+**Attack.** A second reader only read it, and found nothing. A status that is not the leader's sets no end, and the first poll then does as before.

@@ -13,3 +13,5 @@ Nothing is dropped, because a checkpoint that seems to be gone may be on a host 
 The simulator now demands that a checkpoint from before an accepted loss has its files or the label. It still lets the `Complete` entry of an old log commit, since no leader can know that it was never confirmed.
 
 **Cost.** A field in the catalog and a log entry. Until hosts run, a checkpoint that is only on their disks is named on stderr and not in the list.
+
+**Attack.** A second reader only read it, and found nothing. The labels are in the log, so a new leader goes on looking. A stop and `save --durable` have hosts look at the store whatever the label says.

@@ -12,4 +12,4 @@ Ids: the rest of checkpoints-a5.
 
 **Cost.** One small file in each coordinator's folder, and the flag `resume --coordinators-in`. A job script of one's own that passes only `--before-this-job` still relies on the leader's process.
 
-**Attack.** None yet.
+**Attack.** A second reader only read it. A file that an earlier job has left, or writes late, gives an earlier term, so the job then undoes less and not more. If no coordinator can write the file, only the leader's process knows the term, as before.

@@ -12,4 +12,4 @@ Ids: restores-a1.
 
 **Cost.** None.
 
-**Attack.** None yet.
+**Attack.** A second reader only read it. The mark is cleared by the log, so a change of leader does not bring it back, and a new leader begins its own wait.

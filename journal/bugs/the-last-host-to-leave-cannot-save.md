@@ -24,3 +24,5 @@ A second reader kept the store down in the simulator, and broke three things. Ea
 - saves-d1: the lone checkpoint counted for retention. An older checkpoint and its stored sums were removed, which left one complete checkpoint where two are promised (`the_last_hosts_only_copy_replaces_no_checkpoint_and_no_sum`).
 - saves-d2: the next start restored it although it had never been complete, which the audit forbids (`the_last_hosts_only_copy_gets_its_second_before_it_is_restored`). By reading, `rewind --unverified` can still name it.
 - saves-d3: if its holder was leaving, a copy in the same domain made it complete (`a_leaving_hosts_only_copy_is_not_completed_inside_its_domain`).
+
+After those fixes, 80 seeds with signals in turn, kills, an absent store, pins and changes of leader in the stop and in the restore broke nothing. Eight of them resumed with a lone checkpoint.
