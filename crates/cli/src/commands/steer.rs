@@ -12,7 +12,7 @@ use spareline_coordinator::{
 };
 use spareline_protocol::{LogId, PlanChange, Refusal, RefusalKind, Step};
 
-use super::checkpoint::{confirm_store, has_no_live_host, verify_without_hosts};
+use super::checkpoint::{confirm_store, has_no_live_host, may_be_unchecked, verify_without_hosts};
 use crate::{exit::Exit, options::Cluster, runtime};
 
 const POLL_GAP: Duration = Duration::from_millis(200);
@@ -261,16 +261,13 @@ pub async fn announce_job(client: &Client, began_at: LogId, resumes: bool) -> Re
 
 async fn stop(options: &Options) -> anyhow::Result<()> {
     let client = options.cluster.client()?;
-    let must_look = options.wait && has_no_live_host(&client.status(Detail::Hosts).await?);
+    let before = if options.wait { Some(client.status(Detail::Hosts).await?) } else { None };
     client.command(spareline_protocol::Command::Stop).await?;
     eprintln!("the run will save and stop");
-    if options.wait {
+    if let Some(before) = before {
         let status = options.watch(|status| status.state == State::Stopped).await?;
         check_saved(&status)?;
-        if must_look
-            || status.checkpoints.is_store_unchecked
-            || status.checkpoints.is_confirming_store
-        {
+        if may_be_unchecked(&before, &status) || status.checkpoints.is_confirming_store {
             confirm_store(&options.cluster, &status).await?;
         }
         eprintln!("{}: {}", status.state, status.summary);

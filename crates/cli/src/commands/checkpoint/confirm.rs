@@ -17,6 +17,12 @@ pub fn has_no_live_host(status: &Status) -> bool {
     status.hosts.iter().all(|it| matches!(it.condition, Condition::Down | Condition::Left))
 }
 
+/// Whether it may be that no host has looked at the store between these two statuses, of which the
+/// first must list the hosts. Only a leader's process knows that, so a later one cannot say.
+pub fn may_be_unchecked(before: &Status, after: &Status) -> bool {
+    has_no_live_host(before) || after.checkpoints.is_store_unchecked || after.term != before.term
+}
+
 /// Fails unless this process finds the status's newest checkpoint in the store.
 pub async fn confirm_store(cluster: &Cluster, status: &Status) -> anyhow::Result<()> {
     let in_file = cluster.resolve()?.run.and_then(|spec| spec.store);
@@ -46,4 +52,21 @@ pub async fn confirm_store(cluster: &Cluster, status: &Status) -> anyhow::Result
         ),
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    #[test]
+    fn a_later_leader_cannot_say_that_hosts_have_looked_at_the_store() {
+        let host =
+            json!({"name": "h0", "domain": "d0", "condition": "training", "is_draining": false});
+        let before =
+            Status { term: 7, hosts: vec![from_value(host).unwrap()], ..Status::default() };
+        assert!(!may_be_unchecked(&before, &before));
+        assert!(may_be_unchecked(&before, &Status { term: 8, ..Status::default() }));
+    }
 }

@@ -12,7 +12,7 @@ use spareline_coordinator::{
 use spareline_protocol::{Command, Refusal, Step};
 use tokio::time::{Instant, sleep};
 
-use super::{confirm_store, has_no_live_host};
+use super::{confirm_store, may_be_unchecked};
 use crate::{exit::Exit, options};
 
 const POLL_GAP: Duration = Duration::from_millis(100);
@@ -50,7 +50,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let saved = saved?;
     if args.durable {
         let after = client.status(Detail::Summary).await?;
-        if has_no_live_host(&status) || after.checkpoints.is_store_unchecked {
+        if may_be_unchecked(&status, &after) {
             confirm_store(&args.cluster, &after).await?;
         }
     }
