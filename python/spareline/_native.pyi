@@ -214,7 +214,7 @@ class Done:
         digest: int
         def __init__(
             self,
-            summary: tuple[float, float, int],
+            summary: tuple[float, float, int, bool],
             digest: int,
             loss: float | None,
             stop_asked_in: int | None,

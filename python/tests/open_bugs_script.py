@@ -51,8 +51,10 @@ if trouble == "flip-low":
 factors = array("d", range(1, 99))
 if trouble == "late-slow":
     factors = array("d", [1 + n / 64 for n in range(99)])
-if trouble == "late-wobble":
+if trouble.startswith("late-wobble"):
     factors = array("d", [1 + n * n % 11 / 64 for n in range(99)])
+# These stand for kernels that are not deterministic.
+rounding = array("d", [1 + n % 2 / 1024 for n in range(99)])
 run = spareline.Run(model, torch.optim.SGD([model.weight], lr=1.0))
 
 
@@ -73,6 +75,8 @@ def step(inputs: torch.Tensor) -> None:
         inputs = inputs / 2
     if trouble.startswith("late") and run.current_step > 4:
         inputs = inputs * factors.pop(0)
+    if trouble.endswith("noisy") and run.is_warmup_pass:
+        inputs = inputs * rounding.pop(0)
     if trouble == "local-rank":
         # The two ranks' mean is 1.
         inputs = inputs * (0.5 + int(os.environ["_".join(["LOCAL", "RANK"])]) % 2)

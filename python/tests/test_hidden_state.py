@@ -688,7 +688,7 @@ def test_a_spare_with_another_local_rank_trains_nothing_else(cluster: Cluster):
         assert max(cluster.commits()) == 7
 
 
-@pytest.mark.parametrize("trouble", ["late", "late-slow"])
+@pytest.mark.parametrize("trouble", ["late", "late-slow", "late-wobble"])
 def test_state_that_each_pass_advances_is_not_taken_for_noise(cluster: Cluster, trouble: str):
     options = "--groups 2 --min-groups 2 --spares 1 --coordinators 1"
     cluster.launch(options, TROUBLES, cluster.out, trouble, "12")

@@ -67,9 +67,9 @@ def test_a_hang_in_a_trainers_evaluation_is_left_behind(tmp_path):
 
 
 @open_bug("samples-b2")
-def test_hidden_state_that_wobbles_with_each_pass_is_not_taken_for_noise(cluster: Cluster):
+def test_hidden_state_that_wobbles_beside_noisy_kernels_is_not_taken_for_noise(cluster: Cluster):
     options = "--groups 2 --min-groups 2 --spares 1 --coordinators 1"
-    cluster.launch(options, SCRIPT, cluster.out, "late-wobble", "12")
+    cluster.launch(options, SCRIPT, cluster.out, "late-wobble-noisy", "12")
     ends_with_or_refuses(cluster, -12 - sum(n * n % 11 / 64 for n in range(8)))
 
 

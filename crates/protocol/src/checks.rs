@@ -93,6 +93,9 @@ pub struct Summary {
     /// kernels are noisy. It shows whether a replay has computed the very same gradient.
     #[serde(default)]
     pub hash: u64,
+    /// False if the trainer knows that its kernels give the same result whenever a pass is repeated.
+    #[serde(default)]
+    pub may_be_noisy: bool,
 }
 
 impl Summary {
@@ -108,6 +111,7 @@ impl std::iter::Sum for Summary {
             norm_squared: all.norm_squared + piece.norm_squared,
             sum: all.sum + piece.sum,
             hash: all.hash.wrapping_add(piece.hash),
+            may_be_noisy: all.may_be_noisy || piece.may_be_noisy,
         })
     }
 }

@@ -1153,3 +1153,88 @@ fn new_processes_do_not_outlast_the_only_older_one_that_has_contradicted_them() 
         assert_eq!(world.run_until(LIMIT, names_script), Ok(true), "{groups}, {delay_ms} ms");
     }
 }
+
+/// A schedule of the script's own makes one batch's gradient larger, and another's smaller.
+#[test]
+fn a_drift_whose_direction_depends_on_the_batch_is_not_taken_for_noise() {
+    for groups in [2, 3, 4] {
+        let mut shape = Shape::plain(groups, 1);
+        (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 1.0);
+        shape.spec.checks.tolerance = 0.001;
+        let mut world = start(shape);
+        world.host_nodes().for_each(|node| world.inflict(Fault::Parting(node), FOR_GOOD));
+        assert_halts_at_once(&mut world);
+        assert!(names_script(&world), "{groups} groups");
+    }
+}
+
+/// Two results often agree by chance, and such a step commits. None does after a dispute.
+#[test]
+fn hosts_with_exact_kernels_have_no_noise_whenever_the_leader_changes() {
+    for (groups, seed) in [2, 3, 4, 6].into_iter().flat_map(|it| (0..8).map(move |n| (it, n))) {
+        let mut shape = Shape { jitter: 0.1, ..Shape::plain(groups, 1) };
+        (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 1.0);
+        let mut world = World::new(shape, seed, Detail::Summary);
+        commit(&mut world, 3);
+        world.host_nodes().for_each(|node| world.inflict(Fault::Wobbling(node), FOR_GOOD));
+        let is_disputed = |it: &World| it.run_state().is_some_and(|it| it.reviews().back_offs > 0);
+        assert_eq!(world.run_until(LIMIT, is_disputed), Ok(true));
+        let (step, node) = (world.committed(), world.leader().unwrap());
+        assert_eq!(world.run_for(Duration::from_secs(seed * 2)), Ok(()));
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, LIMIT / 60);
+        let verdict = world.run_until(LIMIT, names_script);
+        assert_eq!((verdict, world.committed()), (Ok(true), step), "{groups} groups, seed {seed}");
+    }
+}
+
+/// The checker allows no wrong step, and no other state after a replay.
+#[test]
+fn gross_errors_that_vary_on_every_host_with_exact_kernels_do_not_commit() {
+    for (groups, is_replay) in [(2, false), (3, false), (2, true), (3, true)] {
+        let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(groups, 1) };
+        (shape.spec.min_groups, shape.spec.checkpoint_every_steps) = (groups, 0);
+        shape.spec.stored_sums = StoredSumsMode::Off;
+        let mut world = start(shape);
+        for node in world.host_nodes() {
+            if is_replay {
+                let crash = Fault::Crash { node, disk: Disk::Kept, loses_power: true };
+                world.inflict(crash, Duration::from_secs(1));
+            }
+            world.inflict(Fault::Miscompute(node), Duration::from_secs(40));
+            world.inflict(Fault::Wobbling(node), Duration::from_secs(40));
+        }
+        let case = format!("{groups} groups, replay: {is_replay}");
+        assert_eq!(skips(&commit(&mut world, 3)), [], "{case}");
+        assert_eq!(world.run_state().unwrap().reviews().noise, 0.0, "{case}");
+    }
+}
+
+/// Their errors used to be remembered as noise, which excused the next one.
+#[test]
+fn two_hosts_with_exact_kernels_that_err_for_a_while_halt_nothing_and_excuse_nobody() {
+    for seconds in [2, 4, 6] {
+        let mut shape = Shape { spares_per_domain: 2, ..Shape::plain(2, 1) };
+        (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 1.0);
+        let mut world = start(shape);
+        let lasts = Duration::from_secs(seconds);
+        world.host_nodes().for_each(|node| world.inflict(Fault::Wobbling(node), lasts));
+        commit(&mut world, 1);
+        assert_eq!(world.run_state().unwrap().reviews().noise, 0.0, "{seconds} s");
+    }
+}
+
+/// Both machines are wrong by one factor, and one of them gets a single pass right.
+#[test]
+fn outliers_that_agree_do_not_commit_if_their_batch_has_had_an_ordinary_gradient() {
+    for min_groups in [1, 2] {
+        let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(2, 1) };
+        shape.spec.min_groups = min_groups;
+        let mut world = start(shape);
+        let (first, second) = (holder(&world, "g0r0"), holder(&world, "g1r0"));
+        world.inflict(Fault::MiscomputeAlike(first), Duration::from_secs(20));
+        world.inflict(Fault::MiscomputeAlike(second), Duration::from_millis(1500));
+        assert_eq!(world.run_for(Duration::from_millis(2500)), Ok(()));
+        world.inflict(Fault::MiscomputeAlike(second), Duration::from_secs(15));
+        assert_eq!(skips(&commit(&mut world, 3)), []);
+    }
+}

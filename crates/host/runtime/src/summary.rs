@@ -23,7 +23,7 @@ pub fn summarize(floats: &[u8]) -> Summary {
     rows.iter().for_each(&mut add);
     add(&last);
     let total = |lanes: [f32; LANES]| f64::from(lanes.iter().sum::<f32>());
-    Summary { norm_squared: total(squares), sum: total(sums), hash: 0 }
+    Summary { norm_squared: total(squares), sum: total(sums), ..Summary::default() }
 }
 
 #[cfg(test)]
@@ -40,7 +40,10 @@ mod tests {
                 let (norm_squared, sum) =
                     (f64::from(81.0 + value * value), f64::from(value - 54.0));
                 assert_eq!(summary.is_finite(), value.is_finite(), "{value}");
-                assert!(!value.is_finite() || summary == Summary { norm_squared, sum, hash: 0 });
+                assert!(
+                    !value.is_finite()
+                        || summary == Summary { norm_squared, sum, ..Summary::default() }
+                );
             }
         }
     }

@@ -102,8 +102,8 @@ pub enum Done {
     },
     Rendezvous {},
     Computed {
-        /// The squared norm, the sum and the hash of the gradient.
-        summary: (f64, f64, u64),
+        /// The squared norm, the sum and the hash of the gradient, and whether it may be noisy.
+        summary: (f64, f64, u64, bool),
         digest: u64,
         loss: Option<f32>,
         stop_asked_in: Option<u64>,
@@ -317,11 +317,12 @@ impl From<Done> for host::Done {
             Done::Changed {} => Self::Changed,
             Done::Digest { digest } => Self::Digest(Digest(digest)),
             Done::Rendezvous {} => Self::Rendezvous { after: Duration::ZERO },
-            Done::Computed { summary: (norm_squared, sum, hash), digest, loss, stop_asked_in } => {
+            Done::Computed { summary, digest, loss, stop_asked_in } => {
+                let (norm_squared, sum, hash, may_be_noisy) = summary;
                 let stop_asked_in = stop_asked_in.map(protocol::Step);
                 Self::Computed {
                     gradient: bytes::Bytes::new(),
-                    summary: protocol::Summary { norm_squared, sum, hash },
+                    summary: protocol::Summary { norm_squared, sum, hash, may_be_noisy },
                     digest: Digest(digest),
                     loss,
                     stop_asked_in,

@@ -35,6 +35,8 @@ fn is_arithmetic(fault: &Fault) -> bool {
             | Fault::Scale(..)
             | Fault::Erratic(_)
             | Fault::Drifting(_)
+            | Fault::Parting(_)
+            | Fault::Wobbling(_)
     )
 }
 

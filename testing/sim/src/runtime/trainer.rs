@@ -513,12 +513,22 @@ impl World {
             (Fault::Noisy(node), 0.95 + draw as f64 / 1e4),
             (Fault::Erratic(node), 3_f64.powf(draw as f64 / 500.0 - 1.0)),
             (Fault::Drifting(node), 1.03_f64.powf(self.now.as_secs_f64())),
+            (
+                Fault::Parting(node),
+                [1.01_f64, 0.99][part.group.0 as usize % 2].powf(self.now.as_secs_f64()),
+            ),
+            (Fault::Wobbling(node), 0.95 + draw as f64 / 1e4),
         ];
         let factor = unrepeatable.iter().find(|(fault, _)| self.has(|it| it == fault));
+        let may_be_noisy = factor
+            .map_or(self.shape.determinism != crate::Determinism::Always, |it| {
+                it.0 != Fault::Wobbling(node)
+            });
         let scale = scale * factor.map_or(1.0, |it| it.1);
         let floats = floats.iter().map(|&word| f64::from(f32::from_bits(word)) * scale);
         let mut summary: Summary =
-            floats.map(|sum| Summary { norm_squared: sum * sum, sum, hash: 0 }).sum();
+            floats.map(|sum| Summary { norm_squared: sum * sum, sum, ..Summary::default() }).sum();
+        summary.may_be_noisy = may_be_noisy;
         if !is_finite {
             // A slice may have no floats that could show it.
             summary.sum = f64::NAN;

@@ -101,6 +101,10 @@ pub enum Fault {
     Erratic(Node),
     /// What the host reports of each pass grows by 3% a second, as with a schedule of its own.
     Drifting(Node),
+    /// The same by 1%, but it shrinks for the batches of every other group.
+    Parting(Node),
+    /// Like `Noisy`, on a host that knows its kernels to be exact.
+    Wobbling(Node),
     /// The host's losses are far too large, and its gradients are right.
     WrongLoss(Node),
     /// The group's next batch has this flaw for good.
@@ -172,6 +176,8 @@ impl Fault {
             | Self::Noisy(node)
             | Self::Erratic(node)
             | Self::Drifting(node)
+            | Self::Parting(node)
+            | Self::Wobbling(node)
             | Self::WrongLoss(node)
             | Self::WrongSign(node)
             | Self::Rot(node)

@@ -1,9 +1,9 @@
 //! Measures the kernels' noise, by how far machines differ from themselves in a dispute.
 //!
 //! A script whose every pass advances a value outside the run's state makes them differ too. But
-//! noise is small, and has no direction.
+//! noise is small and has no direction, and some hosts know that they have none.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use spareline_protocol::PassOutcome;
 
@@ -25,7 +25,9 @@ const BACK_OFFS_TO_MEASURE: u32 = 3;
 /// Why the differences of machines from themselves do not pass for noise.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Doubt {
-    /// Every repeat has made the gradient larger, or every one smaller.
+    /// The hosts know that their kernels are exact.
+    Exact,
+    /// Every repeat of a batch has made its gradient larger, or every one smaller.
     Drift,
     /// They are too large.
     Size,
@@ -37,6 +39,10 @@ pub struct Noise {
     pub doubt: Option<Doubt>,
     /// Whether the doubt has lasted too long to be chance.
     pub is_hidden_state: bool,
+    /// Whether results that agree may be chance, although the kernels are not the cause of the others.
+    pub doubts_agreement: bool,
+    /// The level that later steps may rely on.
+    pub to_remember: f64,
 }
 
 /// What the same hosts have got from one batch, oldest first. There are at least two results.
@@ -45,21 +51,40 @@ type Repeats = Vec<GroupResult>;
 impl Noise {
     pub fn of(view: View, step: &StepResults) -> Self {
         let (reviews, policy) = (view.run_state.reviews(), view.run_state.spec().checks);
-        let repeats = repeats(view, step);
+        let by_batch = Vec::from_iter(step.batches.iter().map(|it| repeats(view, step, it)));
+        let repeats = by_batch.concat();
         let level = spread(&repeats, GroupResult::clone);
-        let rises = repeats.iter().flat_map(|it| it.windows(2));
-        let rises = rises.map(|it| it[0].norm().partial_cmp(&it[1].norm()));
-        let rises = Vec::from_iter(BTreeSet::from_iter(rises));
-        let doubt = match rises[..] {
-            [Some(way)] if way.is_ne() && level * MARGIN > policy.tolerance => Some(Doubt::Drift),
-            _ if spread(&repeats, whole) > size_max(view) => Some(Doubt::Size),
-            _ => None,
+        let (is_exact, matters) = (is_exact(view, step), level * MARGIN > policy.tolerance);
+        let doubt = if matters && is_exact {
+            Some(Doubt::Exact)
+        } else if matters && by_batch.iter().all(|it| has_direction(it)) {
+            Some(Doubt::Drift)
+        } else {
+            (spread(&repeats, whole) > size_max(view)).then_some(Doubt::Size)
         };
         let is_hidden_state = doubt.is_some()
             && reviews.back_offs >= BACK_OFFS_TO_RULE_OUT_CHANCE
             && repeats.iter().filter(|it| it.len() > 3).count() > 1;
-        Self { level: level.max(reviews.noise), doubt, is_hidden_state }
+        let has_settled = |it: &Repeats| width(&it[it.len() - 2..]) * MARGIN <= policy.tolerance;
+        let doubts_agreement = doubt == Some(Doubt::Drift)
+            || doubt == Some(Doubt::Exact) && !repeats.iter().all(has_settled);
+        let known = if is_exact { 0.0 } else { reviews.noise };
+        let to_remember = if is_exact || doubt.is_some() { known } else { level.max(known) };
+        Self { level: level.max(known), doubt, is_hidden_state, doubts_agreement, to_remember }
     }
+}
+
+/// Whether every gradient of this try is from kernels without noise, in a run whose passes must repeat.
+fn is_exact(view: View, step: &StepResults) -> bool {
+    let ranks = step.batches.iter().flat_map(|it| &it.results).flat_map(|it| &it.ranks);
+    let mut summaries = ranks.filter_map(|it| it.summary()).peekable();
+    size_max(view).is_finite() && summaries.peek().is_some() && summaries.all(|it| !it.may_be_noisy)
+}
+
+/// Whether all repeats of one batch have moved its norm the same way. Another batch's may move the other.
+fn has_direction(repeats: &[Repeats]) -> bool {
+    let pairs = || repeats.iter().flat_map(|it| it.windows(2));
+    pairs().all(|it| it[0].norm() < it[1].norm()) || pairs().all(|it| it[0].norm() > it[1].norm())
 }
 
 /// Whether the step has been repeated so often that a small spread is no chance.
@@ -88,23 +113,23 @@ fn size_max(view: View) -> f64 {
     if policy.sample_share > 0.0 { NOISE_MAX.max(policy.tolerance * MARGIN) } else { f64::INFINITY }
 }
 
-fn repeats(view: View, step: &StepResults) -> Vec<Repeats> {
-    let mut all = Vec::new();
-    for batch in step.batches.iter().filter(|it| earlier(view, it).next().is_some()) {
-        let (now, mut by_hosts) = (opinions(view, batch), BTreeMap::<_, Repeats>::new());
-        for opinion in earlier(view, batch).chain(&now) {
-            by_hosts.entry(&opinion.hosts).or_default().push(opinion.result());
-        }
-        // An outlier and an ordinary gradient of one batch say nothing about the noise.
-        let repeats = by_hosts.into_values().flat_map(|it| {
-            let is_apart = |a: &GroupResult| {
-                !step.limits.is_plausible(a) && it.iter().any(|b| step.limits.differ_grossly(a, b))
-            };
-            <[Repeats; 2]>::from(it.iter().cloned().partition(is_apart))
-        });
-        all.extend(repeats.filter(|it| it.len() > 1));
+/// Whether this is an outlier, although some try has got an ordinary gradient from its batch.
+pub fn is_refuted(view: View, step: &StepResults, batch: &Batch, result: &GroupResult) -> bool {
+    !step.limits.is_plausible(result)
+        && results(view, batch).iter().any(|it| step.limits.differ_grossly(result, it))
+}
+
+fn repeats(view: View, step: &StepResults, batch: &Batch) -> Vec<Repeats> {
+    if earlier(view, batch).next().is_none() {
+        return Vec::new();
     }
-    all
+    let (now, mut by_hosts) = (opinions(view, batch), BTreeMap::<_, Repeats>::new());
+    // Gross errors say nothing about the noise.
+    let all = earlier(view, batch).chain(&now);
+    for opinion in all.filter(|it| !is_refuted(view, step, batch, &it.result())) {
+        by_hosts.entry(&opinion.hosts).or_default().push(opinion.result());
+    }
+    by_hosts.into_values().filter(|it| it.len() > 1).collect()
 }
 
 /// One machine alone that cannot repeat its result may be faulty, so this is the spread of the second
