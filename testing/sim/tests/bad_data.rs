@@ -1238,3 +1238,29 @@ fn outliers_that_agree_do_not_commit_if_their_batch_has_had_an_ordinary_gradient
         assert_eq!(skips(&commit(&mut world, 3)), []);
     }
 }
+
+/// The other groups return as new processes, and are wrong alike. The checker allows no wrong step.
+#[test]
+fn new_processes_do_not_outvote_an_older_one_on_a_real_outlier() {
+    for groups in [3, 4, 5] {
+        let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(groups, 1) };
+        (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 0.0);
+        let leave = |shape| {
+            let mut world = with_long_passes(shape, 5, 3);
+            for group in 1..groups {
+                let node = holder(&world, &format!("g{group}r0"));
+                world.inflict(Fault::Pause(node), Duration::from_secs(32));
+                world.inflict(Fault::Scale(node, 1), FOR_GOOD);
+            }
+            commit(&mut world, 1);
+            world
+        };
+        // A twin shows with which step the groups return.
+        let (mut world, mut twin) = (leave(shape.clone()), leave(shape));
+        until_takes_part(&mut twin, 1, true);
+        let before = twin.committed().previous();
+        assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() >= before), Ok(true));
+        world.inflict(Fault::BadBatch(GroupId(0), Flaw::Outlier), Duration::ZERO);
+        assert_eq!(world.run_until(LIMIT, names_script), Ok(true), "{groups} groups");
+    }
+}

@@ -135,7 +135,7 @@ pub fn rule(view: View, step: &StepResults, batch: &Batch, noise: f64) -> Ruling
     // process that has left, and new ones alone cannot show that it erred.
     let is_outvoted = |it: &Opinion| {
         is_older(it, agreeing())
-            && step.limits.is_plausible(&it.result())
+            && !step.limits.is_plainly_wrong(&it.result(), &own.result())
             && own.error(it).min(it.error(own)) > noise * MARGIN
     };
     if others().any(is_outvoted) { Ruling::NewAgainstOld } else { Ruling::Uncontested }
