@@ -13,4 +13,5 @@ The step went on without those three, and the gradient of the new process in the
 
 **Cost.** Such a step makes its checks at once, which takes several passes, however late it is.
 
-**Attack.** Nobody but its author has attacked it.
+**Attack.** A second reader ran about 300 random returns of new processes, with passes of 1 to 30 s, two to five groups, bad batches, pauses, NaNs and changes of leader. No step went on without its checker.
+Five [evicted it wrongly](new-processes-outvote-one-that-has-left.md), which is fixed.

@@ -1,6 +1,6 @@
 # Hidden state is taken for noise
 
-Ids: samples-b1. samples-b2 is open.
+Ids: samples-b1, noise-d1, and samples-b2, which is open in part.
 
 **How it showed.** From step 5 on, each pass multiplied its inputs by the next number of an `array.array`. After a kill the job ended with status 0 and other weights.
 
@@ -15,8 +15,24 @@ A difference of over 25% is never excused by the noise of earlier steps, but onl
 
 **Cost.** Real noise moves one way by chance, so measuring it takes a second retry in up to half of the cases. Kernels that change a whole gradient by over 25% halt the run, unless `tolerance` is raised or `sample_share` is 0.
 
-**Attack.** Only by its author, with 2 to 6 groups and 20 seeds for each of five shapes. All 100 runs with a drift of 3% a second halted before a commit. So did 99 of 100 with random factors of up to three, and the last halted one step later.
+**Attack.** Its author tried 2 to 6 groups and 20 seeds for each of five shapes. All 100 runs with a drift of 3% a second halted before a commit. So did 99 of 100 with random factors of up to three, and the last halted one step later.
 None of 100 runs with noise of 5% halted. But with six groups, 8 of 60 such runs evicted a sound host, also without this fix: two repeats had been close by chance. A conviction that is within a hundred times the measured noise now waits for three retries,
 and 1 of those 60 runs still evicts one (`noise_that_is_first_measured_too_low_seldom_costs_a_host`). With twelve groups, 6 of 60 do.
 
-**Still open: samples-b2.** A value that makes the passes differ a little, and in no direction, gives the same results as noisy kernels could. No rule on the results can halt the one run and spare the other.
+A second reader let a drift raise the norm of one batch and lower that of another, as a schedule of the script's own may. That passed for noise (noise-d1), because all batches had to move one way.
+Each batch now has a direction of its own (`a_drift_whose_direction_depends_on_the_batch_is_not_taken_for_noise`), so real noise needs a further retry somewhat more often.
+
+**Exact kernels (samples-b2).** A value that makes the passes differ a little, and in no direction, gives the same results as noisy kernels. But a host may know that it has none: its warm-up passes gave the very same gradient,
+and it runs on a CPU or in deterministic mode. It now says so with each gradient (`Summary::may_be_noisy`). If all hosts of a step do, no difference from themselves passes for noise or is remembered as such, and the run halts after six retries.
+Two results that agree end the dispute only if every host has also repeated its last one, so neither chance nor a fault that has passed decides it.
+The tests are `hosts_with_exact_kernels_have_no_noise_whenever_the_leader_changes`, `two_hosts_with_exact_kernels_that_err_for_a_while_halt_nothing_and_excuse_nobody`, and the case `late-wobble` of the Python test above, which was the expected failure.
+The messages and the log gain a flag. A run on CPUs whose passes begin to vary by more than `tolerance` after an exact warm-up now halts, and so do two faulty machines that both keep varying. It has not run on a real GPU, and only its author has attacked it.
+
+**Still open: samples-b2 with kernels that may be noisy.** Let a correct script's kernels add, in each pass, the error that the hidden value adds in the other script. Every gradient is then the same in both runs, and so is all that a host can measure of one.
+A rule that halts the one halts the other, which the documents promise to train. Further information does not separate them:
+
+- An exact warm-up, or exact earlier checks, do not bind a GPU. PyTorch and its libraries choose kernels by the batch's shape, and a router's near ties can begin at any step.
+- Switching deterministic mode on for a retry makes some operators raise, and custom kernels ignore it. So passes that still differ show nothing.
+- New processes differ from older ones only as much as those do from themselves, so their age shows nothing either.
+
+The operator can separate them, by running in deterministic mode from the start. The expected failure is `test_hidden_state_that_wobbles_beside_noisy_kernels_is_not_taken_for_noise`.

@@ -1,6 +1,6 @@
 # Gross errors that vary pass for noise
 
-Ids: seeds-c1, which is open in part.
+Ids: noise-d2, noise-d3, and seeds-c1, which is open in part.
 
 **How it showed.** In seed 8002499, both of two groups made gradients ten million times too large, by a factor that changed from pass to pass. The step committed, although one of its batches had given an ordinary gradient in an earlier try.
 
@@ -14,8 +14,16 @@ The step is retried, and its batches are skipped if the errors last.
 
 **Cost.** None is known. The log's format is the same.
 
-**Attack.** Only by its author. Logging such a batch in a try without a dispute moved a spare in before the skip, so a faulty machine left unnamed, which an existing test showed. So an ordinary result in such a try is still forgotten.
+**Attack.** A second reader found two gaps. An ordinary result in a try without a dispute was forgotten, so two machines that were wrong alike in the next try committed (noise-d2).
+It is now logged, and no outlier of that batch commits afterwards, even if others confirm it. It is logged without the outlier, or a spare would move in before the skip and a faulty machine leave unnamed.
+The test is `outliers_that_agree_do_not_commit_if_their_batch_has_had_an_ordinary_gradient`. A real spike in which a faulty machine once gives an ordinary norm now costs the step's batches.
+And the spread of the gross errors could be remembered as the kernels' noise, once the machines had recovered (noise-d3). Refuted outliers no longer count. The first test above showed that.
 
-**Still open.** If every group errs like this in every pass, now more and now less, the step commits. The leader gets the same reports from noisy kernels whose weights make every gradient an outlier, as in `noise_gets_no_real_outlier_skipped`,
-so no rule over the reports can pass both. Refusing both would halt a correct noisy script at a real spike. `max_grad_norm` keeps such a step from committing.
+**Exact kernels.** Hosts now [say whether they can have noise](hidden-state-is-taken-for-noise.md). If none can, outliers that vary are retried and then skipped, and a replay does not use them.
+`gross_errors_that_vary_on_every_host_with_exact_kernels_do_not_commit` has two and three groups, in training and in a replay. It failed before.
+
+**Still open.** If the kernels may be noisy and every group errs like this in every pass, now more and now less, the step commits. The leader gets the same reports from noisy kernels whose weights make every gradient an outlier, as in `noise_gets_no_real_outlier_skipped`,
+so no rule over the reports can pass both. Refusing both would halt a correct noisy script at a real spike, or skip batches until it halts.
+The noise of earlier steps is no bound, since a spike is where rounding is amplified most. Nor would a pass with a known answer help: a fault may depend on the values, and earlier weights are gone.
+No sound machine is left to compare with, as with the error that all groups make alike. `max_grad_norm` keeps such a step from committing.
 The expected failure is `gross_errors_that_every_group_makes_and_that_vary_do_not_commit`.
