@@ -92,7 +92,7 @@ fn a_stop_saves_the_last_step_although_its_update_hangs_everywhere() {
     assert!(run_state.catalog().iter().any(|it| it.step == last), "hangs-a2");
 }
 
-/// These hosts' kernels may be noisy, and give the same reports without a fault when the weights make every gradient an outlier.
+/// The same reports come from noisy kernels when the weights make every gradient an outlier.
 #[test]
 #[should_panic(expected = "seeds-c1")]
 fn gross_errors_that_every_group_makes_and_that_vary_do_not_commit() {
