@@ -527,7 +527,7 @@ class Cluster:
 
     def steps_in_store(self):
         steps = []
-        for manifest in self.dir.glob("store*/*/step-*/manifest.json"):
+        for manifest in self.store.parent.glob("store*/*/step-*/manifest.json"):
             try:
                 shards = json.loads(manifest.read_text())["shards"]
                 if all(

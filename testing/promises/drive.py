@@ -142,7 +142,7 @@ def plan_of_losses(seed, seconds):
     plan = plan_of(seed, seconds / 3, ["operators", "pytorch", "machines", "sharded"][seed % 5])
     plan["run"].pop("stored_sums", None)
     if plan["trainer"] == "simulated":
-        plan |= {"rounds": ["departures"] * 3, "ending": "accept-loss"}
+        plan |= {"rounds": ["departures"] * 3 + ["forced_departure"], "ending": "accept-loss"}
     else:
         plan |= {"rounds": ["sums_are_lost"] * 2, "ending": "hidden-value", "noisy": True}
         plan |= {"seconds": 0, "bad": [], "fault": "kill"}
@@ -603,7 +603,7 @@ class Driver:
             restored=c.latest["restores"] != restores,
         )
 
-    def departures(self):
+    def departures(self, is_forced=False):
         """Several hosts are drained at once, maybe into a rewind. Each disk goes as soon as its drain has returned."""
         c, rng = self.c, self.rng
         if not self.settle() or not c.until(self.have_all_joined, 60):
@@ -618,7 +618,8 @@ class Driver:
         c.kept_down |= set(victims)
 
         def drain(name):
-            codes[name] = c.ask("drain", name, "--wait", limit=90)["code"]
+            force = ["--force"] if is_forced and name == victims[0] else []
+            codes[name] = c.ask("drain", name, *force, "--wait", limit=90)["code"]
             if codes[name] == 0:
                 c.kill(name)
                 shutil.rmtree(c.disk(name))
@@ -637,6 +638,10 @@ class Driver:
         export = c.ask("checkpoint", "export", "--step", step, limit=60)
         c.note("departed", codes=codes, step=step, export=export["code"], status=c.latest)
         c.ask("checkpoint", "unpin", step)
+
+    def forced_departure(self):
+        """One of the drains does not wait for its disk. The other copies must then not leave."""
+        self.departures(is_forced=True)
 
     def sums_are_lost(self):
         """A blackout, after which a whole lane has no stored sums, or one host if all are in one lane."""
@@ -879,8 +884,12 @@ class Driver:
         spares = [name for name in c.hosts if name not in c.workers()]
         c.kill(*(victims := [*spares, self.rng.choice(c.workers())]))
         c.start(*victims)
+        began = now()
         c.until(lambda: c.latest["state"] == "halted", 75)
-        c.note("differed", status=c.latest)
+        # A dispute may wait ten minutes for a spare.
+        step = c.step
+        c.until(lambda: c.latest["state"] == "halted" or c.step > step, 720)
+        c.note("differed", t0=began, moved=c.step > step, status=c.latest)
 
     def new_settings(self):
         c = self.c

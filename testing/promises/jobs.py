@@ -1,6 +1,7 @@
 """One seed of jobs under `spareline run` or `spareline launch`, as a scheduler sees them: a command, and its exit status."""
 
 import contextlib
+import functools
 import hashlib
 import json
 import os
@@ -50,6 +51,7 @@ def plan_of(seed, launcher):
         "interruption": rng.choice(["terminate", "stop", "kill"]),
         "strikes": strikes,
         "is_store_inside": rng.random() < 0.6,
+        "early_stops": rng.sample([0.3, 1, 3, 6], 2),
     }
 
 
@@ -123,7 +125,8 @@ class Scheduler:
         for name in unused:
             (c.dir / "orders" / name).unlink()
         model = {path.suffix[1:]: path.read_text() for path in c.dir.glob("model.*")}
-        c.note("job", t0=began, what=what, codes=codes, unused=unused, model=model)
+        saved = c.steps_in_store()
+        c.note("job", t0=began, what=what, codes=codes, unused=unused, model=model, saved=saved)
         if any(code is None or code < 0 for code in codes):
             c.kill(*c.hosts)
             time.sleep(3)  # The launchers' children follow them.
@@ -138,6 +141,15 @@ class Scheduler:
         c, how = self.c, self.plan["interruption"]
         if self.while_it_runs(lambda: c.step >= 10 and c.is_whole()):
             c.ask("stop") if how == "stop" else getattr(c, how)(*c.hosts)
+
+    def stop_early(self, delay):
+        """Stops the run while the job starts: at once, or while its scripts import PyTorch or load the state."""
+        c, end = self.c, now() + PATIENCE
+        time.sleep(delay)
+        while any(map(c.alive, c.hosts)) and now() < end:
+            if c.ask("stop", limit=10)["code"] == 0:
+                return c.note("early-stop")
+            time.sleep(0.05)
 
     def kill_scripts(self):
         """Kills one training process or all of them. The launchers must start them again."""
@@ -204,6 +216,8 @@ class Scheduler:
             c.start(*c.coordinators)
             c.ask("init", limit=60)
         self.job(self.plan["interruption"], self.interrupt)
+        for delay in self.plan["early_stops"]:
+            self.job("an early stop", functools.partial(self.stop_early, delay))
         for number, strike in enumerate([*self.plan["strikes"], "nothing"]):
             if self.struck_job(strike, is_training=number == 0):
                 break

@@ -990,7 +990,7 @@ class Judge:
             final = {
                 rank: it for (step, rank), it in self.slices.items() if step == self.plan["steps"]
             }
-            if 0 in codes and (is_trained or what not in ("terminate", "stop")):
+            if 0 in codes and (is_trained or what not in ("terminate", "stop", "an early stop")):
                 self.check(
                     "D68 B18",
                     final and model == final,
@@ -999,6 +999,9 @@ class Judge:
                 )
             # An order may stay unused, as when the other group lacks the final weights.
             has_failed = what in ("three kills", "an exception", "an exit") and not e["unused"]
+            # A stop waits for no restore, so after a kill it cannot save. The status must say so.
+            if what == "an early stop":
+                has_failed = self.committed.before(e["t"]) not in e["saved"]
             is_interrupted = what == "terminate" and self.plan["launcher"] == "run"
             wanted = 130 if is_interrupted else int(has_failed)
             if what not in ("kill", "a kill of the launchers"):
@@ -1008,6 +1011,11 @@ class Judge:
                     e,
                     f"after {what} the statuses are {codes}",
                 )
+        for e in self.kinds["early-stop"]:
+            ended = next(job["t"] for job in self.kinds["job"] if job["t"] > e["t"])
+            # One commit may be on its way to a script, and the step in flight is finished.
+            steps = self.committed.before(ended) - self.committed.before(e["t"])
+            self.check("D28 B18", steps <= 2, e, f"the job that was starting trained {steps} steps")
         for before, e in itertools.pairwise(self.kinds["job"]):
             if set(before["codes"]) == {0} and before["model"]:
                 again = [x["node"] for x in self.kinds["finished"] if e["t0"] < x["t"] < e["t"]]
@@ -1085,6 +1093,12 @@ class Judge:
                         not taken,
                         e,
                         lambda: f"step {taken[0]['step']} has a new process's other gradient",
+                    )
+                    self.check(
+                        "D62 B14",
+                        e["status"]["state"] == "halted" or e.get("moved", True),
+                        e,
+                        f"the run neither halts nor trains: {e['status']['summary']}",
                     )
             elif e["kind"] == "reopened":
                 self.check(
