@@ -897,6 +897,20 @@ fn two_groups_that_disagree_halt_without_a_spare_unless_it_is_noise() {
     }
 }
 
+/// The hosts that gave up their slots are spares now, but nothing is left for them to try.
+#[test]
+fn a_dispute_that_spares_have_not_settled_halts_without_waiting_for_more() {
+    let mut shape = all_needed(2);
+    (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 1.0);
+    shape.spec.timeouts.step_retry = LIMIT / 6;
+    let mut world = start(shape);
+    let faulty = [holder(&world, "g1r0")].into_iter().chain(spares(&world));
+    for (node, power) in faulty.zip([1, -1, 2, -2, 3, -3, 4, -4, 5]) {
+        world.inflict(Fault::Scale(node, power), FOR_GOOD);
+    }
+    assert_halts_at_once(&mut world);
+}
+
 #[test]
 fn a_contradicted_gradient_does_not_commit_when_the_group_that_contradicts_it_has_gone() {
     let mut shape = Shape { spares_per_domain: 0, ..all_needed(2) };

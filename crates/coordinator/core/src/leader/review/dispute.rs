@@ -178,6 +178,18 @@ pub fn has_precedent(view: View, hosts: &[HostId]) -> bool {
     })
 }
 
+/// The result of a spare that has just taken over may settle the dispute.
+fn awaits_an_opinion(view: View) -> bool {
+    let opinions = &view.run_state.reviews().opinions;
+    let has_spoken = |group| opinions.iter().any(|it| view.members(group).eq(it.hosts.clone()));
+    opinions.iter().any(|it| !has_spoken(it.by))
+}
+
+/// Whether a slot may still have to change hands before the dispute is settled.
+pub fn may_need_a_spare(view: View) -> bool {
+    awaits_an_opinion(view) || !hosts_to_replace(view).is_empty()
+}
+
 /// The hosts whose slots spares are to take for the next try: those on one side of the dispute,
 /// preferably the newer. A host that has taken over since the retries began keeps its slot.
 pub fn hosts_to_replace(view: View) -> Vec<HostId> {
@@ -187,10 +199,7 @@ pub fn hosts_to_replace(view: View) -> Vec<HostId> {
         _ => None,
     };
     let is_original = |&host: &_| since(host).is_some_and(|it| it <= reviews.failing_since);
-    let has_spoken =
-        |group| reviews.opinions.iter().any(|it| view.members(group).eq(it.hosts.clone()));
-    // The result of a spare that has just taken over may settle it.
-    if reviews.opinions.iter().any(|it| !has_spoken(it.by)) {
+    if awaits_an_opinion(view) {
         return Vec::new();
     }
     let sides = reviews.opinions.iter().filter_map(|own| {
