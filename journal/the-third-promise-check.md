@@ -9,21 +9,22 @@ No seed lost data or gave a wrong answer. Two open bugs still break B7 and B12. 
 
 | Family | Seeds | Broke nothing |
 |---|---|---|
-| By the last digit | 3000 to 3028, 3033, 3034, 3044 | All but 3019 and 3028 |
+| By the last digit | 3000 to 3028, 3030, 3031, 3033, 3034, 3038, 3041, 3044 | All but 3019, 3028 and 3038 |
 | With a forced fault, as below | 3100, 3101, 3106, 3111, 3116, 3121, 3126, 3129, 3131, 3139 | All 10 |
 | `machines` | 3000 to 3004 | All 5 |
 | `launch` | 3000 to 3004, 3010 | All 6 |
 | `run` | 3005 to 3009, 3011 | All but 3011 |
-| `losses` | 3000 to 3002, 3004, 3007, 3008, 3013, 3015, 3017 | All, but see promises-d1 |
+| `losses` | 3000 to 3004, 3007, 3008, 3013, 3015, 3017 | All, but see promises-d1 |
 
-That is 68 runs, with 16,000 steps, 42,000 commands and 800 faults. Every run finished, and had a final log.
+Eight more ran with the coordinators of 3e27b772, which adds only the fix to promises-d1. All held: 3045, 3054, 3074, 3141 with two evaluations and an absent store, `losses` 3003, 3013 and 3018, and `run` 3011.
+That is 81 runs, with 18,700 steps, 54,000 commands and 1,000 faults. Every run finished, and had a final log. To reach its end sooner, `losses` 3008 and 3013 had no rounds, nor had the second run of 3003.
 
 | Seed | Promise | What the record shows | Verdict |
 |---|---|---|---|
 | 3019 | B7 | With passes of 33 s, a spare replaced a paused host. The check of its first gradient made step 7 take 66 s. | checks-a1, open |
-| 3028 | B12 | Two of three coordinators were killed, and one came back. It could not show that its disk was not old, and nothing committed for 40 s. | promises-10, open |
+| 3028, 3038 | B12 | Two of three coordinators were killed, or three of five, and one came back. It could not show that its disk was not old, and nothing committed for 40 s. | promises-10, open |
 | `run` 3011 | D68 | A job was killed before its first checkpoint. The next two were stopped while they started, and exited 1 because step 11 was not saved. The job after them replayed the 11 steps. | A mistake in the new round, see below |
-| `losses` 3013 | None on the list | The disputed step was retried for over ten minutes before the run halted. The documents say one. | [promises-d1](bugs/a-dispute-waits-for-a-spare-that-has-nothing-to-try.md), new and fixed |
+| `losses` 3003, 3013 | None on the list | The disputed step was retried for over ten minutes before the run halted. The documents say one. | [promises-d1](bugs/a-dispute-waits-for-a-spare-that-has-nothing-to-try.md), new and fixed |
 
 No breach had to be put down to the load.
 
@@ -46,17 +47,17 @@ The time is the longest between two commits. B7 allows 30 s beyond a usual step.
 
 | Promise | Runs that exercised it | Verdict |
 |---|---|---|
-| B7 | 55 | Broken once, by checks-a1 |
-| B13 | 55 | Held |
-| B15 | 4 | Held |
-| B18 | 68 | Held |
-| D22 | 48 | Held |
-| D28 | 43 | Held |
-| D40 | 44 | Held |
-| D42, D43 | 54 | Held |
-| D54 | 4 | Held |
-| D55 | 18 | Held |
-| D75 | 4 | Held |
+| B7 | 67 | Broken once, by checks-a1 |
+| B13 | 67 | Held |
+| B15 | 5 | Held |
+| B18 | 81 | Held |
+| D22 | 58 | Held |
+| D28 | 50 | Held |
+| D40 | 52 | Held |
+| D42, D43 | 66 | Held |
+| D54 | 6 | Held |
+| D55 | 21 | Held |
+| D75 | 6 | Held |
 
 ## What the checker has gained
 
@@ -67,10 +68,21 @@ The time is the longest between two commits. B7 allows 30 s beyond a usual step.
 The second of these first expected status 0 of every such job. But a stop waits for no restore, so after a kill it cannot save, and D68 allows 0 only for a job that has handed over.
 The status must now be 0 if the last step is in the store, and 1 if it is not. `launch` 3003 met that case too. No second reader has checked these additions. They ease no older check, but they lengthen the seeds of three families, none of which CI runs.
 
-Nothing has committed in any dispute with FSDP2. Seed 3008 halted after 98 s, and 3013 after 675 s. Both halts were the general one, which blames no script, and not the one that promises-c1 added: there was one spare for groups of two.
-So only the simulator's tests show that halt. When the host that had lost its slot was tried in the other group, it exited at once to restart, so the second side never got its third opinion.
+## The halts with FSDP2
+
+No gradient of a new process committed, and every run halted. The times begin with the restart of the hosts.
+
+| Seed of `losses` | At 1cffb9a1 | With the fix to promises-d1 |
+|---|---|---|
+| 3003 | 744 s | 99 s |
+| 3008 | 98 s | |
+| 3013 | 675 s | 27 s, with the halt that promises-c1 added, which names the script |
+| 3018 | | 84 s |
+
+A seed does not fix the timing, so the dispute of 3013 took another course the second time. That of 3003 took the same course, and shows the fix. Only that one run of 3013 is known to have named the script.
+In the first runs, the host that had lost its slot was tried in the other group and exited at once to restart, so that side never got its third opinion. The run then halts, which is safe.
 
 ## What this does not show
 
-No seed exercised D23, D61, D63, D64, D67, D73 or D74. The trainers, the refusals of scripts, S3, GPUs and a loss of power are still outside the checker, and so is a slow store.
+No seed exercised D61, D63, D67, D73 or D74. The trainers, the refusals of scripts, S3, GPUs and a loss of power are still outside the checker, and so is a slow store.
 Of the open bugs, it draws only the two above. Fixes that were merged after 1cffb9a1 have not been checked.
