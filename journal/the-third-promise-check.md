@@ -79,7 +79,7 @@ No gradient of a new process committed, and every run halted. The times begin wi
 | 3013 | 675 s | 27 s, with the halt that promises-c1 added, which names the script |
 | 3018 | | 84 s |
 
-A seed does not fix the timing, so the dispute of 3013 took another course the second time. That of 3003 took the same course, and shows the fix. Only that one run of 3013 is known to have named the script.
+A seed does not fix the timing, so the dispute of 3013 took another course the second time. That of 3003 took the same course, and shows the fix. The other five halts were the general one, which blames no script.
 In the first runs, the host that had lost its slot was tried in the other group and exited at once to restart, so that side never got its third opinion. The run then halts, which is safe.
 
 ## What this does not show
