@@ -86,3 +86,5 @@ In the first runs, the host that had lost its slot was tried in the other group 
 
 No seed exercised D61, D63, D67, D73 or D74. The trainers, the refusals of scripts, S3, GPUs and a loss of power are still outside the checker, and so is a slow store.
 Of the open bugs, it draws only the two above. Fixes that were merged after 1cffb9a1 have not been checked.
+
+A second reader checked the additions to the checker. They remove no check. A job that is stopped early must exit 0 exactly if its last step is in the store, which is what D68 says.

@@ -14,4 +14,5 @@ That stayed so after both sides had been tried.
 
 **Cost.** None, but a fault that would have passed by itself between the first minute and the tenth now halts the run, as documented.
 
-**Attack.** Only by its author, and by reading: a spare that needs over a minute to get ready, and then the other side's turn, still get the longer wait.
+**Attack.** Its author and a second reader went through it by reading only. A spare that needs over a minute to get ready, and then the other side's turn, still get the longer wait.
+The change can only bring a halt forward, so it lets nothing commit that did not before.
