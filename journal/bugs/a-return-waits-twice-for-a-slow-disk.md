@@ -13,7 +13,8 @@ Other samples still wait, because a step that a hung disk has made late must not
 
 **Cost.** None is known.
 
-**Attack.** Only by its author, who first let every sample begin early, and took that back for the reason above.
+**Attack.** Its author first let every sample begin early, and took that back for the reason above. A second reader killed the returning host, another one or the leader at every other second of that step,
+and made the new process's first pass the longest. The check then began too early, and [the step committed without its sum](a-sum-queues-behind-a-redone-rounds.md), which is fixed.
 
 **Still open.** Every round that is redone gets a wait of its own, of up to 21 s. So a late step that goes on without its new process still waits twice, as in seed 8002522.
 That is listed with checks-a1, and shown by `a_hang_in_the_step_of_a_return_costs_under_30_s_on_slow_disks`. A fix would order the check, or leave the process out, before the exchange.

@@ -100,6 +100,32 @@ fn the_check_of_a_group_that_returns_goes_on_beside_a_slow_sync() {
     }
 }
 
+/// The disks are still busy with the sum of the round before, which nobody needs any more.
+#[test]
+fn the_sum_of_a_redone_round_is_waited_for_although_it_queues_on_a_slow_disk() {
+    let (compute_time, sum_sync_time) = (SECOND * 8, SECOND * 14);
+    let mut world = trained(Shape { compute_time, sum_sync_time, ..Shape::plain(4, 1) }, 8);
+    assert_eq!(world.run_for(SECOND * 10), Ok(()));
+    let node = world.holder("g3r0".parse().unwrap()).unwrap();
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, LIMIT);
+    train(&mut world, 1);
+    assert!(world.run_state().unwrap().stored_sums().get(world.committed()).is_some());
+}
+
+/// The new process's first pass is the longest, so the leader expects too much of the check's.
+#[test]
+fn the_sum_after_a_short_check_is_waited_for_although_it_queues_on_a_slow_disk() {
+    let (compute_time, sum_sync_time) = (SECOND * 8, SECOND * 18);
+    let mut world = trained(Shape { compute_time, sum_sync_time, ..Shape::plain(3, 1) }, 3);
+    let holder = |world: &World| world.holder("g0r0".parse().unwrap()).unwrap();
+    let crash = Fault::Crash { node: holder(&world), disk: Disk::Kept, loses_power: false };
+    world.inflict(crash, LIMIT);
+    train(&mut world, 1);
+    world.inflict(Fault::Slow(holder(&world), 2), SECOND * 159 / 10);
+    train(&mut world, 1);
+    assert!(world.run_state().unwrap().stored_sums().get(world.committed()).is_some());
+}
+
 #[test]
 fn disks_that_hang_hold_up_the_run_once_and_are_warned_of() {
     for (groups, ranks, sum_write_s) in [(4, 2, 1), (1, 1, 1), (1, 2, 1), (2, 1, 3)] {

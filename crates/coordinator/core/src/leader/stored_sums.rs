@@ -34,7 +34,8 @@ const STEPS_BETWEEN_SAVES: u64 = 20;
 /// How long a host's failure to write stays among the warnings.
 const FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
 /// How much longer than the votes a commit waits for a stripe that no disk has yet. It does not grow
-/// with `sum_write_s`, so that a disk that hangs costs under 30 s.
+/// with `sum_write_s`, so that a disk that hangs costs under 30 s. It begins anew when the disk has
+/// synced a file that was ahead of that stripe.
 const FIRST_COPY_WAIT: Duration = Duration::from_secs(20);
 const FAILURES_SHOWN_MAX: usize = 8;
 const ACCEPT: &str = "set accept_divergence to go on from the replayed state";
@@ -125,10 +126,16 @@ impl SumTracker {
             }
             SumReport::Writing(file) => {
                 // A disk that hangs gets one wait, and not another for the next step.
-                let is_stuck =
-                    |it: &&LateFile| !it.has_progressed && it.file.step.next() == file.step;
-                let stuck = self.writing.get(&host).filter(is_stuck);
-                let awaited_until = stuck.map_or(view.now + FIRST_COPY_WAIT, |it| it.awaited_until);
+                let awaited_until = match self.writing.get(&host) {
+                    Some(it) if !it.has_progressed && it.file.step.next() == file.step => {
+                        it.awaited_until
+                    }
+                    // The disk has only now got to this file, which gets as long as any other.
+                    Some(it) if it.file == file => {
+                        view.now + view.timeouts().sum_write + FIRST_COPY_WAIT
+                    }
+                    _ => view.now + FIRST_COPY_WAIT,
+                };
                 self.writing.insert(host, LateFile { file, awaited_until, has_progressed: false });
             }
             SumReport::NotWritten(why) => {

@@ -105,6 +105,8 @@ impl StoredSums {
                     // A slow disk may finish a file only after the restore that needs it.
                     self.reported_for.take_if(|_| file.generation != view.round.generation);
                 }
+                // The round's own file has queued behind that one, so the leader's wait begins anew.
+                self.reports.extend(self.writer.still_late().map(SumReport::Writing));
             }
             SumDiskEvent::Failed { file, why } => {
                 self.writer.forget(file);
