@@ -12,4 +12,4 @@ Ids: gradients-a3, in the [fix of known-20](a-dead-path-stalls-the-run-for-over-
 
 **Cost.** None.
 
-**Attack.** Only by its author.
+**Attack.** A second reader tried the opposite in the simulator: [waits that are no exchange counted as one](a-slow-disk-lengthens-the-stall-of-a-dead-path.md), which is fixed.

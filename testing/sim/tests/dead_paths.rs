@@ -95,3 +95,16 @@ fn a_check_does_not_make_the_leader_forget_how_long_exchanges_stand_still() {
     commit_within(&mut world, FOR_GOOD);
     assert!(!world.take_changes().iter().any(|it| matches!(it, Change::Participants { .. })));
 }
+
+#[test]
+fn waits_for_a_disk_or_a_check_in_every_step_do_not_lengthen_the_next_stall() {
+    for (pass_s, sync_s, sample_share) in [(8, 15, 0.0), (20, 0, 1.0)] {
+        let (compute_time, sum_sync_time) = (secs(pass_s), secs(sync_s));
+        let mut shape = Shape { compute_time, sum_sync_time, probe_time: secs(15), ..on_gpus(4) };
+        shape.spec.checks.sample_share = sample_share;
+        let mut world = at_step(shape, 0, 12);
+        let usual = world.run_state().unwrap().step_time();
+        kill_nic(&mut world, FOR_GOOD);
+        commit_within(&mut world, usual + secs(30));
+    }
+}

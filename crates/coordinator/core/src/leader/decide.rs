@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Digest, Ending, GroupId, HostId, Now, Refusal};
+use spareline_protocol::{Digest, Ending, GroupId, HostId, HostPhase, Now, Refusal};
 
 use super::{
     Leader, View,
@@ -85,8 +85,14 @@ impl Leader {
         if view.is_paused() && !Copies::of(view).has_every_rank() {
             self.sessions.timing.lacked_copy_at = now;
         }
-        let still_for = standstill(self.sessions.view(now, run_state));
-        self.sessions.timing.note_standstill(still_for);
+        // A wait for a disk or for a checker says nothing about exchanges.
+        let view = self.sessions.view(now, run_state);
+        let is_checking = !run_state.reviews().checks.is_empty()
+            && view.workers().any(|(_, it)| view.activity(it).phase == HostPhase::Compute);
+        if !self.votes.is_complete() && !is_checking {
+            let still_for = standstill(view);
+            self.sessions.timing.note_standstill(still_for);
+        }
         let mut suspicions = detect(self.sessions.view(now, run_state), &self.stragglers);
         let fence = self.fence(now, run_state, &mut suspicions);
         if let Some(Entry::Reconfigure { membership, .. }) = &fence {
