@@ -5,7 +5,7 @@ mod staging;
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Change, HostRecord, Role, Tier};
-use spareline_protocol::{Command, PlanChange, Step, StoredSumsMode};
+use spareline_protocol::{Command, NeedsGroup, PlanChange, Step, StoredSumsMode};
 use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
 
 const LIMIT: Duration = Duration::from_secs(200);
@@ -336,4 +336,25 @@ fn a_last_copy_moves_to_a_draining_host_that_the_quorum_keeps() {
         };
         assert!(world.run_until(Duration::from_secs(300), has_left).unwrap());
     }
+}
+
+/// Nobody starts over after a plain crash, so there is no reason to hold the drained host back.
+#[test]
+fn a_drained_host_of_a_sharded_model_fills_in_at_once_for_one_that_has_crashed() {
+    let mut shape = Shape { needs_group: Some(NeedsGroup::ToCompute), ..Shape::plain(2, 2) };
+    (shape.spec.min_groups, shape.spec.checkpoint_every_steps) = (2, 1000);
+    let mut world = staging::at_step(shape, 0, 3);
+    world.host_nodes().for_each(|node| world.inflict(Fault::DiskFull(node), FOR_GOOD));
+    let drained = staging::holder(&world, "g1r0");
+    world.command(Command::Drain { host: world.name(drained).into() });
+    train(&mut world, 10);
+    let workers = ["g0r0", "g0r1", "g1r0", "g1r1"].map(|slot| staging::holder(&world, slot));
+    assert!(!workers.contains(&drained));
+    let spares = world.host_nodes().filter(|it| *it != drained && !workers.contains(it));
+    for node in Vec::from_iter(spares.chain([workers[2]])) {
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+    }
+    let next = Step(world.committed().0 + 2);
+    assert_eq!(world.run_until(SECOND * 30, |world| world.committed() >= next), Ok(true));
+    assert_eq!(staging::holder(&world, "g1r0"), drained);
 }

@@ -314,12 +314,18 @@ impl Scheduler<'_> {
             Some(Occupant { host, domain, machine, health })
         };
         // A process that was built for one rank starts over for another, which ends its drain. So
-        // the hosts that start over with its successor get their time first.
+        // the hosts that start over with its successor get their time first. A plain crash has none.
+        let is_setting_up = |host| {
+            view.session(host).report.restarting
+                || view.is_alive(host) && view.holding(host).is_none()
+        };
+        let has_new_holder = LazyCell::new(|| assigned().any(|(host, _)| is_setting_up(host)));
         let is_too_soon = |host| {
             run_state.phase() == Phase::BelowQuorum
                 && spec.hosts_per_group > 1
                 && view.session(host).report.built.is_some()
                 && view.now < view.timing().round_began_at + Timeouts::RESTART_WAIT_MAX
+                && *has_new_holder
         };
         let idle = assignments.hosts().filter(|&(host, record)| {
             record.role == Role::Spare
@@ -408,11 +414,14 @@ impl Scheduler<'_> {
 
 #[cfg(test)]
 mod tests {
+    use spareline_protocol::BuiltModel;
+
     use super::*;
     use crate::{
         leader::{
+            LinkId, Session,
             leavers::DiskUse,
-            testing::{Cluster, NOW, ms},
+            testing::{Cluster, NOW, identity, ms},
         },
         run_state::{Cause, Entry},
     };
@@ -456,6 +465,37 @@ mod tests {
             assert_eq!(warnings.iter().any(|it| it.starts_with(name)), !goes);
             cluster.append(Entry::ForceOut(host));
             assert_eq!(dismissed(&cluster), [host]);
+        }
+    }
+
+    /// It would have to start over for that slot, which cancels its drain.
+    #[test]
+    fn a_drained_host_leaves_the_slot_of_a_mate_that_starts_over_with_its_successor() {
+        // Whether the successor is still setting up; the pause so far; whether the slot is taken.
+        for (is_new, paused_s, takes) in [(true, 2, false), (true, 61, true), (false, 2, true)] {
+            let mut cluster = Cluster::new();
+            let (drained, mate) = (cluster.host("g7r0"), cluster.host("g7r1"));
+            let (slot, successor) = (cluster.slot(drained), HostId(24));
+            cluster.append(Entry::Drain(drained));
+            cluster.evict(&[5, 6, 7], None);
+            cluster.append(Entry::Join { hosts: vec![identity(24)], model: None });
+            let moves = vec![Move { host: successor, slot }];
+            let membership = Membership { moves, ..Membership::default() };
+            let generation = cluster.run_state.generation();
+            cluster.append(Entry::Reconfigure { generation, membership });
+            let mut session = Session::awaited(NOW);
+            session.link = Some(LinkId(0));
+            session.report.holding = cluster.session("g0r0").report.holding.filter(|_| !is_new);
+            cluster.leader.sessions.all.push(session);
+            cluster.leader.sessions[drained].report.built = Some(BuiltModel::default());
+            cluster.leader.leavers.wait(NOW, drained, DiskUse::Unknown);
+            cluster.leader.sessions[mate].closed = true;
+            cluster.timing().round_began_at = NOW - ms(1000 * paused_s);
+
+            let mut membership = Membership::of(&cluster.run_state);
+            let view = cluster.leader.view(NOW, &cluster.run_state);
+            cluster.leader.scheduler(view, &[]).schedule(&mut membership);
+            assert_eq!(membership.moves.iter().any(|to| to.host == drained), takes);
         }
     }
 
