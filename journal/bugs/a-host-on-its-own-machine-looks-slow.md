@@ -17,4 +17,4 @@ A step in which a culprit was found does not set the usual time, unless the next
 **Cost.** Over Gloo a slow port is evicted up to 4.5 s later, and a port that only looks slow costs one exchange. A port above 12 Mbit/s is not blamed if the only other paths are inside a machine.
 Machines are told apart by their hosts' addresses, so containers with addresses of their own count as machines.
 
-**Attack.** Only by its author.
+**Attack.** A second reader gave its rules the rates of other layouts, without a network. [Several hosts behind one bad port](hosts-behind-one-port-get-others-blamed.md) were judged wrongly, which is fixed.

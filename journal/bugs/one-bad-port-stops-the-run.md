@@ -19,5 +19,5 @@ and so does a healthy exchange of over 12 s before the hosts know its usual time
 
 **Attack.** By its author: two, three and four groups, a lone bad path, and a slowdown of all hosts. On the fake GPU the last evicted two healthy groups: all gave up
 the exchange alike, and the leader blamed the first to say so. It now waits a heartbeat timeout for the others.
-A second reader had [a healthy host evicted, and a slow one kept](a-host-on-its-own-machine-looks-slow.md), which is fixed.
+A second reader had [a healthy host evicted, and a slow one kept](a-host-on-its-own-machine-looks-slow.md), which is fixed. So is [the blame for a port that several hosts share](hosts-behind-one-port-get-others-blamed.md).
 By the code, the test opens only communicators like the lane's own, and reads only numbers from the stores.

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from cluster import SPARELINE, Cluster
-from spareline.gradients.ports import dead_paths, slow_paths
+from spareline.gradients.ports import _turns, dead_paths, slow_paths
 from spareline.gradients.probe import all_pairs
 
 PROMISED_S = 30
@@ -46,6 +46,27 @@ def test_a_host_is_not_slow_because_its_peers_share_a_machine():
 
     assert blamed(FAST) == blamed(1e7) == []
     assert blamed(SLOW) == [0]
+
+
+def test_the_hosts_behind_one_slow_port_are_blamed_although_they_reach_each_other_fast():
+    def blamed(size: int, shared: int, port: float, network: float = FAST) -> list[int]:
+        measured = rates(size, lambda a, b: FAST if b < shared else port if a < shared else network)
+        return list(slow_paths(measured, size, AMPLE, inner=set(all_pairs(shared))))
+
+    assert blamed(5, 2, SLOW) == [0, 1]
+    assert blamed(8, 3, SLOW) == [0, 1, 2]
+    assert blamed(8, 3, SLOW, network=SLOW) == [], "all ports are slow"
+    assert blamed(8, 3, AMPLE / 2) == [], "three hosts share a sound port"
+
+
+def test_a_host_whose_few_paths_all_lead_to_a_machine_with_a_bad_port_is_not_blamed():
+    inner = {(a, b) for a, b in all_pairs(48) if a // 8 == b // 8}
+    for generation in range(47):
+        pairs = [pair for turn in _turns(48, generation) for pair in turn]
+        slow, dead = ({(a, b): it if a < 8 <= b else FAST for a, b in pairs} for it in (SLOW, 0))
+        for blamed in slow_paths(slow, 48, AMPLE, inner), dead_paths(dead, 48, inner):
+            assert blamed and max(blamed) < 8
+            assert all(len(ends) > 8 for ends in blamed.values()), "the leader counts each host's"
 
 
 def test_the_ends_of_the_most_dead_paths_are_blamed_unless_all_are_dead():

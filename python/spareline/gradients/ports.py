@@ -231,7 +231,7 @@ class PortWatch:
         """The other ends of this host's bad paths, if it is at fault."""
         lane, is_given_up = round.lane, _is_nccl(round.lane)
         rates, inner, peers = self._measure(round, name, board, meter)
-        bad = dead_paths(rates, lane.size) if is_idle else {}
+        bad = dead_paths(rates, lane.size, inner) if is_idle else {}
         if not bad and self._given_up != _attempt(round):
             bad = slow_paths(rates, lane.size, self._ample_rate, inner)
             if bad and not (is_given_up or is_idle):
@@ -279,7 +279,7 @@ class PortWatch:
             for a, b in turn:
                 ends_saw = measured[a], measured[b]
                 rates[a, b] = _UNKNOWN if _UNKNOWN in ends_saw else max(ends_saw)
-        inner = {(a, b) for a, b in rates if peers[a].ip == peers[b].ip}
+        inner = {(a, b) for a, b in all_pairs(lane.size) if peers[a].ip == peers[b].ip}
         if lane.size == 2 and rates[0, 1] < self._ample_rate:
             witness = self._host.witness()
             peers += [witness] if witness else []
@@ -290,7 +290,9 @@ class PortWatch:
         return {pair: rate for pair, rate in rates.items() if rate != _UNKNOWN}, inner, peers
 
 
-def dead_paths(rates: Mapping[Pair, float], size: int) -> dict[int, list[int]]:
+def dead_paths(
+    rates: Mapping[Pair, float], size: int, inner: Collection[Pair] = ()
+) -> dict[int, list[int]]:
     """The ranks with the most paths that carry nothing, each with the other ends of those.
 
     Only for a network that is idle. On a congested one, any path may fail by bad luck.
@@ -299,6 +301,8 @@ def dead_paths(rates: Mapping[Pair, float], size: int) -> dict[int, list[int]]:
     # One of two groups can go on alone. Among more, leaving one out would not help the rest.
     if (0, 1) not in dead if size == 2 else len(dead) == len(rates):
         return {}
+    if shared := _behind_one_port(rates, dead, size, math.inf, inner):
+        return shared
     counts = Counter(end for pair in dead for end in pair if end < size)
     return _by_rank([end for end, count in counts.items() if count == max(counts.values())], dead)
 
@@ -309,12 +313,14 @@ def slow_paths(
     """The few ranks whose own ports explain all slow paths, each with the other ends of those.
 
     Args:
-        inner: The paths that stay inside a machine.
+        inner: The paths that stay inside a machine, measured or not.
     """
     capped = inner if any(pair not in inner for pair in rates) else ()
     expected = (min(rates[it], _RATE_OF_ANY_NETWORK if it in capped else math.inf) for it in rates)
     limit = min(ample, max(expected, default=0.0) / _SLOW_FACTOR)
     slow = [pair for pair, rate in rates.items() if max(rate, _RATE_MIN) < limit]
+    if shared := _behind_one_port(rates, slow, size, limit, inner):
+        return shared
     paths, slow_ones = (Counter(end for pair in it for end in pair) for it in (rates, slow))
     culprits = [rank for rank in range(size) if slow_ones[rank] == paths[rank] > 1]
     if 2 * len(culprits) < max(size, 3) and all(a in culprits or b in culprits for a, b in slow):
@@ -324,6 +330,28 @@ def slow_paths(
     if size > 2 and min(others, default=0) >= min(ample, _RATE_UNCONGESTED):
         return _by_rank([rank for rank, count in slow_ones.items() if count == len(slow)], slow)
     return {}
+
+
+def _behind_one_port(
+    rates: Mapping[Pair, float], slow: list[Pair], size: int, limit: float, inner: Collection[Pair]
+) -> dict[int, list[int]]:
+    """The ranks of the one machine whose paths to the others are the slow ones, if it has several.
+
+    Each names all ranks outside it, because a healthy host's few paths may all lead there too.
+    """
+    outer = [pair for pair in rates if pair not in inner]
+    suspects = []
+    for end in slow[0] if 1 < len(slow) < len(outer) else ():
+        machine = {rank for pair in inner if end in pair for rank in pair} | {end}
+        if slow == [pair for pair in outer if not machine.isdisjoint(pair)]:
+            suspects.append(machine)
+    if len(suspects) != 1 or not 1 < len(machine := suspects[0]) < size / 2:
+        return {}
+    # They have shared the port during the test.
+    if any(rates[pair] * len(machine) >= limit for pair in slow):
+        return {}
+    others = [rank for rank in range(size) if rank not in machine]
+    return {rank: others for rank in sorted(machine) if any(rank in pair for pair in slow)}
 
 
 def serve(connection: Connection, device: torch.device) -> None:

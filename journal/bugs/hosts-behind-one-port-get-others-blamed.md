@@ -1,0 +1,18 @@
+# Hosts behind one port get others blamed
+
+Ids: stalls-d4, in the [test of ports](one-bad-port-stops-the-run.md).
+
+**How it showed.** We gave the test's rules the rates of a lane of 48 on six machines, one of which had a bad port. For a slow port, 32 of the 47 pairings named healthy hosts too, and the other 15 named nobody.
+For a dead port, all 47 named healthy hosts too.
+
+**Cause.** Each host was judged by its own three paths. Those of a healthy host may all lead to the bad machine, and a host on it has fast paths to its neighbours.
+
+**Fix.** The hosts with one address are judged together first. They are at fault if their paths to other machines are exactly the bad ones, some other path between machines is good, and they are under half of the lane.
+Each then names all hosts outside its machine, so that the leader sees which end has more broken links.
+
+**Tests.** `test_the_hosts_behind_one_slow_port_are_blamed_although_they_reach_each_other_fast` and `test_a_host_whose_few_paths_all_lead_to_a_machine_with_a_bad_port_is_not_blamed`.
+They give rates to the rules. No run on a network has had that layout.
+
+**Cost.** None is known. A machine with half of a lane or more is still judged host by host.
+
+**Attack.** Only by its author.
