@@ -13,4 +13,5 @@ As before, it gets another chance if no spare has come soon after its quarantine
 
 **Cost.** A spare may take the slot of a host whose NIC was repaired within its quarantine.
 
-**Attack.** None. A second reader saw both tests fail without the fix.
+**Attack.** A second reader saw both tests fail without the fix. Another tried to have the lasting blame keep a repaired host out. In the simulator the path healed, and then the host restarted, alone, with the leader, or in a blackout.
+With and without spares, for groups of one and of two, the run was whole again after 2 s. The simulator announces no restarts, so that half was only read: a new slot clears the blame, so hosts cannot displace each other without end.

@@ -13,4 +13,5 @@ So the only copy of its record had gone with the first rank 0. We do not have th
 
 **Cost.** Until its group has met, a rank polls the stores of its two holders.
 
-**Attack.** None. A second reader found by the code that the early copy is sealed like the later one.
+**Attack.** Two second readers have read it, and ran nothing new. The early copy is sealed like the later one. The two may be written at once, but they have the same bytes and their header comes last.
+A record leaves only once its set-up is complete. An early copy that fails is not tried again, which leaves the later one, as before.

@@ -14,4 +14,5 @@ So does `a_group_returns_to_a_lone_one_over_a_narrow_link_without_link_mbit`, th
 
 **Cost.** A standby on a very slow link can now slow a lone group too. The wait still ends after `late_max_s` in each step.
 
-**Attack.** Only by the campaigns of its author.
+**Attack.** The bytes of any frame now renew the signal, so a second reader tried to have a useless standby hold up the group. In the simulator, at 2 Mbit/s and with or without a checkpoint in every step,
+the standby hung, was paused, or was cut off from the participant in one direction, or the leader was killed. No step took over 23 s, where one takes 6.5 s, and both groups were back within 11 steps.

@@ -12,4 +12,5 @@ Ids: seeds-c4.
 
 **Cost.** A run whose holders never return halts later, by the first wait and a pass.
 
-**Attack.** Only by the campaigns of its author.
+**Attack.** In the simulator a second reader killed the leader, or a host of the replay, at each of 20 moments between the blackout and the holders' return. All 40 runs loaded the sum and went on.
+By the code, a second difference halts the run, so the wait cannot begin anew without end.

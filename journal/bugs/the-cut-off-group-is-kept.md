@@ -13,4 +13,5 @@ the one that is cut off has more broken links. The simulator's excuse `is_state_
 
 **Cost.** One more notice, in protocol 44.
 
-**Attack.** Only by its author, and by the simulator's seeds. A second reader saw the test fail without the fix.
+**Attack.** A second reader saw the test fail without the fix. Another ran its 32 seeds with a cut in either direction alone, with the leader killed, with a paused spare, and with eight spares. Both groups were back each time.
+With a slow host as a second fault, one seed of 32 failed: the sound group was evicted as late before any exchange had shown the cut. The group that is cut off then trains alone, and no other can join it until the cut heals.
