@@ -131,3 +131,21 @@ fn of_two_groups_the_one_that_reaches_the_spares_is_kept() {
         assert_eq!(holder(&world, &format!("g{}r0", 1 - seed % 2)), sound, "seed {seed}");
     }
 }
+
+/// Rank 0 has only carried bytes, so the lowest group has that sum without hearing the other. It votes
+/// when its disk has synced that, and then begins its pings anew.
+#[test]
+fn a_group_that_is_cut_off_is_not_kept_because_it_has_just_voted() {
+    for sync_ms in [500, 700, 1000] {
+        let sum_sync_time = Duration::from_millis(sync_ms);
+        let mut shape = Shape { floats: 1, carried_words: 1, sum_sync_time, ..Shape::plain(2, 2) };
+        (shape.spec.min_groups, shape.spares_per_domain) = (1, 2);
+        let mut world = at_step(shape, 0, 4);
+        let to = vec![holder(&world, "g0r0")];
+        let from = world.host_nodes().filter(|node| !to.contains(node)).collect();
+        assert_eq!(world.run_for(Duration::from_millis(300)), Ok(()));
+        world.inflict(Fault::Cut { from, to, is_one_way: false, severs: true }, FOR_GOOD);
+        assert_eq!(world.run_for(LIMIT), Ok(()));
+        assert_eq!(world.run_state().unwrap().participants().len(), 2, "{sync_ms} ms");
+    }
+}

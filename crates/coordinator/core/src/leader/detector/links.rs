@@ -122,10 +122,11 @@ fn broken_links(view: View) -> (HostPairs, HostPairs) {
             }
         }
         // A complaint counts once both ends have waited long enough for their pings to show more.
-        // An end that is still computing sends none, and is not waited for.
+        // An end that is still computing sends none, and is not waited for. A vote begins them anew.
         let is_about_to_ping = |peer| {
             let Activity { waits_for, elapsed, .. } = view.activity(peer);
-            waits_for == Some(Blocker::Peers) && elapsed < view.heartbeat_timeout
+            matches!(waits_for, Some(Blocker::Peers | Blocker::Leader))
+                && elapsed < view.heartbeat_timeout
         };
         if let Some(TroubleKind::Unreachable { peers }) = view.trouble(host)
             && view.participates(host)
