@@ -166,9 +166,11 @@ impl TimingStats {
     pub fn begin_round(&mut self, now: Now, before: &GroupSet, after: &GroupSet, is_review: bool) {
         self.round_began_at = now;
         // The round of a check may exchange nothing, and the step then commits the earlier sum.
-        if !is_review {
-            self.standstill = Duration::ZERO;
-        }
+        // The check may also have cut that exchange short, so the step counts as no less than usual.
+        self.standstill = match is_review {
+            true => self.standstill.max(self.standstills.smallest()),
+            false => Duration::ZERO,
+        };
         if !after.is_empty() {
             self.hangs.note_work(now);
         }
