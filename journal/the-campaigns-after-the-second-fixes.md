@@ -38,3 +38,17 @@ Every commit waits for that sync, for up to 21 s, but the checker's time of a st
 
 The longer limit adds the time of one sync, up to 21 s, for those disks only. It changes no seed's course. It is a change to a checker, so it was written as a commit of its own for a second reader.
 That reader accepted it: a step without any fault includes the same sync, and the 30 s of one failure are measured beyond such a step.
+
+## Fresh seeds after those fixes
+
+A second reader ran these on two cores, and traced each failure before changing anything.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 1cffb9a1 | `--seeds 30000000..30017000` | 1: 30014349 |
+| 1cffb9a1 | `--long-steps --seeds 31000000..31270000`, 5,379 | 1: 31186067 |
+
+| Cause | Seeds | Now |
+|---|---|---|
+| [The group that is cut off is kept](bugs/the-cut-off-group-is-kept.md), because it has just voted | 30014349 | Fixed |
+| A batch raises in the step of a return, so two checks precede the wait for disks that take over 21 s to sync | 31186067 | Open, as checks-a1 |

@@ -6,10 +6,10 @@ Ids: stalls-d2, in the [fix of known-20](a-dead-path-stalls-the-run-for-over-30-
 
 **Cause.** The leader took all time in which hosts had their gradients and made no progress for a standstill of the exchange. A wait that every step has thus raised the limit for a redo.
 
-**Fix.** That time is not counted once all hosts have voted, or while a checker computes.
+**Fix.** That time is not counted once all hosts have voted, or while a checker computes. A check may cut an exchange short, so its step counts as no less than the usual one.
 
 **Tests.** `waits_for_a_disk_or_a_check_in_every_step_do_not_lengthen_the_next_stall`, which failed before.
 
-**Cost.** None is known.
+**Cost.** While every step has a check, the usual standstill does not shrink.
 
 **Attack.** Only by its author, with syncs of up to 21 s, with and without checks. The dead path then cost at most what it does without them.
