@@ -47,6 +47,7 @@ A second reader ran these on two cores, and traced each failure before changing 
 |---|---|---|
 | 1cffb9a1 | `--seeds 30000000..30017000` | 1: 30014349 |
 | 1cffb9a1 | `--long-steps --seeds 31000000..31270000`, 5,379 | 1: 31186067 |
+| cdbe4f31 | `--seeds 0..3000`, and `--long-steps --seeds 32000000..32015000`, 275 | None |
 
 | Cause | Seeds | Now |
 |---|---|---|
