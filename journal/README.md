@@ -84,6 +84,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [The audit before the release](the-audit-before-the-release.md) | Two silent errors from a check of scripts, a starved group, and ten planted bugs. |
 | [The promise check after the first fixes](the-promise-check-after-the-first-fixes.md) | What is still broken, three new families, and a short run for CI. |
 | [The second promise check](the-second-promise-check.md) | New processes that outvote an older one, a last host that cannot save, and a family of losses. |
+| [The third promise check](the-third-promise-check.md) | The fixes to hangs and dead networks hold, two open bugs still show, and a halt came ten minutes late. |
 | [Separate machines](separate-machines.md) | What real networks and power cuts showed, and where a step goes on 211 machines. |
 | [Tests that fit a laptop](tests-that-fit.md) | Half the build, and what crowding them found. |
 | [A first reader](a-first-reader.md) | Where the overview and the code misled someone new. |
@@ -93,6 +94,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [The campaigns after the first fixes](the-campaigns-after-the-first-fixes.md) | The long checks on a hundred merged fixes, and what failed now and then. |
 | [The campaigns after the second fixes](the-campaigns-after-the-second-fixes.md) | Four bugs, mostly with long steps, and a limit that leaves out the sync of a sum. |
 | [What the fixes cost](what-the-fixes-cost.md) | Goodput under faults and the time of a step, before and after. |
+| [Checking the security page](checking-the-security-page.md) | Roles, clocks, checksums and admitted weaknesses, tried on running nodes. |
 | [The fixes on a real GPU](the-fixes-on-a-real-gpu.md) | Which cases, audits and tests have run there, and at which commit. |
 | **Speed** | |
 | [The baseline, and where the time went](baseline.md) | From the first whole version to this one. |
