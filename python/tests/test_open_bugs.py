@@ -11,8 +11,6 @@ import pytest
 import torch
 
 from cluster import PATIENCE_S, Cluster
-from spareline import BatchId
-from spareline.data.loader import BatchFunction
 from spareline.integrations import records
 from test_launchers import Machines, machines  # noqa: F401
 
@@ -34,20 +32,6 @@ def ends_with_or_refuses(cluster: Cluster, weight: float) -> None:
             raise BugShows(f"status 0, with the weights {weights.unique().tolist()}")
     else:
         assert "hint:" in cluster.output()
-
-
-@open_bug("data-a3")
-def test_a_host_may_join_although_the_first_batch_of_a_function_has_become_unreadable():
-    def facts(*bad: int) -> list[tuple[str, str]]:
-        def load(batch_id: BatchId) -> torch.Tensor:
-            if batch_id.batch in bad:
-                raise OSError("the file is damaged")
-            return torch.zeros(8, 100 + batch_id.batch)
-
-        return BatchFunction(load).probe(BatchId(0, 0, 0, 1, 1, 0))[1]
-
-    if facts() != facts(0):
-        raise BugShows("the run would refuse this host for another batch size")
 
 
 @open_bug("newhosts-b1")
@@ -75,6 +59,7 @@ def test_hidden_state_that_wobbles_beside_noisy_kernels_is_not_taken_for_noise(c
 
 @open_bug("checks-a2")
 def test_a_batch_that_crashes_its_host_is_skipped_without_a_spare(cluster: Cluster):
+    """`test_bad_data.py` shows that it is if there is a third group."""
     script = SCRIPT.with_name("fatal_batch_script.py")
     cluster.launch("--groups 2 --min-groups 1 --spares 0", script, "cpu", "crash")
     crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731
