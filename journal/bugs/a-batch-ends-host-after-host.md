@@ -24,7 +24,7 @@ The other tests are the cases `crash`, `hang` and `address` of the test above, `
 **Without a spare** (checks-a2), no second machine tried the batch. And a batch that only new processes had met could not be told from something that they lack, unless it tripped an assert.
 In both cases the group now trades slots with one that has been training on other machines. A faulty machine takes its failures along, and is in every team that fails, so it still gets nothing skipped.
 A host that keeps its slot and hangs in a pass beside a run that goes on is now killed after `load_batch_s`, like a spare. The tests are `test_such_batches_are_skipped_without_a_spare` and `a_trade_of_slots_shows_whether_it_is_the_batch_or_the_machine`.
-A trade costs a redone round, a pause if the run is at its quorum, and a healthy group's processes if the batch is bad. A machine that always fails is traded after every two failures. Only its author has attacked this part.
+A trade costs a redone round, a pause if the run is at its quorum, and a healthy group's processes if the batch is bad. A machine that always fails is traded after every two failures.
 
 **Open.** A trade needs a third group. With two, it would end the last older processes, and new ones would then commit without having been compared with any, which could be a wrong result.
 A pass that is late on every host but does end is not skipped either.
@@ -34,3 +34,9 @@ On the fake GPU, one host made its mate trip an assert on every batch. Three pro
 
 A second reader found two ways in which one faulty machine could get a sound batch skipped, and mended both. A team's machines were looked up when its report came, so a faulty machine was cleared if its host had come back elsewhere by then
 (`a_machine_stays_suspect_although_its_host_has_moved_before_the_report`). And the suspects were numbers of hosts in a run on one machine, and of machines otherwise, so they were mixed up when a second machine joined. That one was found by reading.
+
+A second reader attacked the trade, and found nothing to mend. RESULTS
+Two groups with fatal batches cannot use up the last two older groups, because traded processes count as untried (`two_trades_do_not_risk_the_last_two_copies`).
+The rest was only read. The trainers elect the main process anew in each step. A faulty machine stays in every team that fails, and is traded without end, as the cost above says.
+A host that is left out is killed only while the run goes on without it, and gets `user_code_s` if it shows signs of work.
+The two cases of `test_such_batches_are_skipped_without_a_spare` took 68 s and 54 s on three crowded cores. They wait for events, and restart several processes one after another. The case `hang` would fail if a sound load stalled for 3 s.

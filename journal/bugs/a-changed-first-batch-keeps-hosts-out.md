@@ -6,12 +6,18 @@ Ids: data-a3.
 
 **Cause.** The shapes of that one batch stood for the batch size, in the facts that the leader compares and in the state's digest.
 
-**Fix.** A host notes the shapes of the first two batches, and one of them has to agree with the run's. A new batch size changes both. The shapes are now a note of a checkpoint, outside the digest, and a host adopts
-those of the state that it installs. A sharded model keeps them in the digest, since nothing else compares its groups at the start. A run from before this change has only the first, and needs that one to agree.
+**Fix.** A host notes the shapes of the first two batches, and one of them has to agree with the run's. A new batch size changes both. The digest has the first one's shapes as before, but they are now the run's:
+a host takes them from the state that it installs, or from the leader's welcome if it builds step 0 (protocol 44). The second one's are a note of a checkpoint. A run from before this change has only the first, and needs that one to agree.
 
-**Tests.** `test_a_run_resumes_although_the_first_batch_of_its_function_has_changed`, which also has a new batch size refused, and `one_batch_of_the_same_size_is_enough` for the leader.
+**Tests.** `test_a_run_resumes_although_the_first_batch_of_its_function_has_changed`, which also has a new batch size refused, `test_a_run_is_rebuilt_from_step_0_although_its_first_batch_has_changed`, and `one_batch_of_the_same_size_is_enough` for the leader.
 
 **Cost.** The warm-up loads one more batch, so a second batch that crashes or hangs the function keeps hosts from starting, as a first one does. A host is still refused if both batches have changed their shapes,
-because that is how a new batch size looks. The digest of step 0 has changed for an unsharded run with a batch function. A sharded host that builds step 0 from the seed, with a changed batch, gets another digest than the log has.
+because that is how a new batch size looks. A new batch size passes if it leaves either batch's shapes as they were, as a slightly different budget of tokens can. Before, only the first batch could hide it.
+The leader does not have a sharded model's facts. So a sharded host that builds step 0 with a changed first batch gets another digest than the log has, and the run halts.
 
-**Attack.** Only by its author, with the tests above.
+**Attack.** A second reader found two regressions in the first form of the fix, and mended both.
+
+- It had changed the digest of step 0. A run that 51cc3b88 had stopped, and whose checkpoints were then deleted, halted in its replay with "another state than the log has". It now replays from step 0 and trains on,
+  and so does a run of c3e3b2f4, whether or not they began `--from-store`. Both also resume from their checkpoints, and new runs begin from their stores. That was run with builds of both commits, for an unsharded model.
+  `test_the_digest_has_the_facts_of_a_batch_function_that_it_had_in_earlier_releases` holds it.
+- The second batch was loaded between the two loads of the first, so a function that cycles through an iterator of two batches was no longer refused (`test_a_function_that_cycles_through_two_batches_is_refused`).

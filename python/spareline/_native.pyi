@@ -133,6 +133,7 @@ class Task:
         user_code_s: float
         is_ordered: bool
         has_distinct_seeds: bool
+        first_batch_size: str | None
         run: int
 
     class Seed(Task): ...

@@ -167,6 +167,18 @@ def test_such_batches_are_skipped_without_a_spare(cluster: Cluster, how: str, ba
     cluster.command("audit", cluster.dir)
 
 
+def test_a_run_is_rebuilt_from_step_0_although_its_first_batch_has_changed(cluster: Cluster):
+    script = SCRIPT.with_name("first_batch_script.py")
+    options = "--groups 2 --coordinators 1 --checkpoint-every 0"
+    cluster.launch(options, script, "1000000", "3")
+    cluster.train(groups=2, steps=1)
+    cluster.black_out()
+    cluster.launch(options, script, "1000000", "5")
+    cluster.train(groups=2, steps=1)
+    cluster.stop()
+    cluster.command("audit", cluster.dir)
+
+
 def test_a_batch_whose_hosts_are_killed_is_not_skipped(cluster: Cluster):
     script = SCRIPT.with_name("fatal_batch_script.py")
     cluster.launch("--groups 2 --min-groups 1 --spares 2", script, "cpu", "kill")

@@ -50,6 +50,11 @@ impl Model {
         *self == Self::default()
     }
 
+    /// The shapes of the first batch, if the data comes from a batch function.
+    pub fn first_batch_size(&self) -> Option<String> {
+        self.facts.iter().find(|(name, _)| name == BATCH_SIZES[0]).map(|(_, size)| size.clone())
+    }
+
     /// The first way in which this model differs from the run's.
     pub fn difference(&self, run: &Self) -> Option<String> {
         let facts = |model: &Self| -> BTreeMap<_, _> { model.facts.iter().cloned().collect() };

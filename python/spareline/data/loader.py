@@ -96,10 +96,10 @@ class BatchFunction(_RandomAccess):
         return self._function(batch_id)
 
     def probe(self, batch_id: BatchId) -> tuple[Any, list[tuple[str, str]]]:
-        following = batch_id.following()
+        # Between the two loads of the first, this one would hide an iterator that has two batches.
+        second_size = self._size_of(batch_id.following())
         batch_id, batch = self._first_readable(batch_id)
-        first = fingerprint(batch)
-        sizes, batch = [describe_size(first), *self._size_of(following)], self(batch_id)
+        first, batch = fingerprint(batch), self(batch_id)
         if fingerprint(batch) != first:
             raise refusal(
                 "the batch function gave two different batches for the same BatchId, as one that "
@@ -110,7 +110,7 @@ class BatchFunction(_RandomAccess):
         self._probed, noted = batch_id, (batch_id.batch, checksum(batch))
         self._points.reading = Reading(batch_id.rank, batch_id.ranks, None, first_batch=noted)
         # The function's batch size is not known, but a change of it shows in the batches.
-        return batch, list(zip(BATCH_SIZES, sizes, strict=False))
+        return batch, list(zip(BATCH_SIZES, [describe_size(first), *second_size], strict=False))
 
     def _size_of(self, batch_id: BatchId) -> list[str]:
         """That of this batch, or of one in its place. Nothing if the data ends before it."""

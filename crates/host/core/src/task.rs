@@ -26,6 +26,7 @@ pub enum Task {
         spec: Box<RunSpec>,
         earlier_settings: Vec<(Step, Settings)>,
         has_distinct_seeds: bool,
+        first_batch_size: Option<String>,
     },
     /// Set the state to step 0: the seed, or the run's origin. Gives `Changed`.
     Seed,

@@ -11,7 +11,7 @@ use super::{failure, memory::Bytes, peer::Peer, roster::Roster, tensors::Sum};
 #[pyclass(frozen, module = "spareline._native")]
 pub enum Task {
     /// `groups` is the number that the run began with, which decides the layout of the data.
-    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new(), load_batch_s = 300.0, is_ordered = true, has_distinct_seeds = true, user_code_s = 1800.0))]
+    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new(), load_batch_s = 300.0, is_ordered = true, has_distinct_seeds = true, user_code_s = 1800.0, first_batch_size = None))]
     Prepare {
         rank: u32,
         ranks: u32,
@@ -25,6 +25,7 @@ pub enum Task {
         is_ordered: bool,
         has_distinct_seeds: bool,
         user_code_s: f64,
+        first_batch_size: Option<String>,
     },
     Seed {},
     Install {
@@ -224,24 +225,30 @@ impl Task {
     /// `own` is this host's address.
     pub fn new(task: host::Task, own: protocol::Peer) -> Self {
         match task {
-            host::Task::Prepare { run, slot, spec, earlier_settings, has_distinct_seeds } => {
-                Self::Prepare {
-                    has_distinct_seeds,
-                    rank: slot.rank.0,
-                    ranks: spec.hosts_per_group,
-                    groups: spec.initial_groups(),
-                    seed: spec.seed,
-                    load_batch_s: spec.timeouts.load_batch.as_secs_f64(),
-                    user_code_s: spec.timeouts.user_code.as_secs_f64(),
-                    is_ordered: spec.reduction == protocol::Reduction::Ordered,
-                    origin: spec.origin.map(Origin),
-                    run: run.0,
-                    earlier_settings: earlier_settings
-                        .into_iter()
-                        .map(|(last, it)| (last.0, it.values))
-                        .collect(),
-                }
-            }
+            host::Task::Prepare {
+                run,
+                slot,
+                spec,
+                earlier_settings,
+                has_distinct_seeds,
+                first_batch_size,
+            } => Self::Prepare {
+                has_distinct_seeds,
+                first_batch_size,
+                rank: slot.rank.0,
+                ranks: spec.hosts_per_group,
+                groups: spec.initial_groups(),
+                seed: spec.seed,
+                load_batch_s: spec.timeouts.load_batch.as_secs_f64(),
+                user_code_s: spec.timeouts.user_code.as_secs_f64(),
+                is_ordered: spec.reduction == protocol::Reduction::Ordered,
+                origin: spec.origin.map(Origin),
+                run: run.0,
+                earlier_settings: earlier_settings
+                    .into_iter()
+                    .map(|(last, it)| (last.0, it.values))
+                    .collect(),
+            },
             host::Task::Seed => Self::Seed {},
             host::Task::Install(shards) => {
                 Self::Install { shards: shards.into_iter().map(Bytes).collect() }

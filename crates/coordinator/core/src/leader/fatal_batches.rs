@@ -486,6 +486,37 @@ mod tests {
         }
     }
 
+    /// Groups 6 and 7 each have a fatal batch, and only groups 4 and 5 have older processes with the
+    /// state. Those that have been traded count as untried, so they cannot be the third group.
+    #[test]
+    fn two_trades_do_not_risk_the_last_two_copies() {
+        let mut cluster = Cluster::new();
+        let mut batches = FatalBatches::new(&cluster.run_state);
+        for _ in 0..2 {
+            train_with(&mut cluster.run_state, &mut batches, [21, 22, 23]);
+            cluster.evict(&[6, 7], None);
+            for (group, host) in [(GroupId(6), 18), (GROUP, 21)] {
+                let batch = cluster.run_state.next_batch(group);
+                let during = ScriptActivity::Pass { group, batch, is_caught: false };
+                batches.note(&cluster.run_state, &error(host, "KeyError", during));
+            }
+            cluster.commit();
+        }
+        for slot in ["g6r0", "g7r0"] {
+            cluster.evict(&[], Some((slot, Cause::Late)));
+        }
+        for (host, session) in cluster.leader.sessions.all.iter_mut().enumerate() {
+            let holding = session.report.holding.as_mut().unwrap();
+            (holding.step, holding.reach) =
+                (cluster.run_state.position(), cluster.run_state.position());
+            session.report.holding.take_if(|_| host < 12);
+        }
+        let membership = batches.trade(cluster.leader.view(NOW, &cluster.run_state)).unwrap();
+        cluster
+            .append(Entry::Reconfigure { generation: cluster.run_state.generation(), membership });
+        assert!(batches.trade(cluster.leader.view(NOW, &cluster.run_state)).is_none());
+    }
+
     fn error(host: u32, message: &str, during: ScriptActivity) -> ScriptError {
         ScriptError {
             origin: "train_step:7".into(),

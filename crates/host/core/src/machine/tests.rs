@@ -55,6 +55,7 @@ impl Fixture {
             settings: Vec::new(),
             log_id: LogId::default(),
             has_distinct_seeds: true,
+            first_batch_size: None,
         });
         it.tell(Notice::Lane(lane(&[0, 1, 2])));
         it.tell(Notice::Assignment(Some(assignment())));

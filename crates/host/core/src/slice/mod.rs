@@ -521,6 +521,7 @@ impl Slice {
                 spec: Box::new(spec.clone()),
                 earlier_settings: view.earlier_settings(slot.rank),
                 has_distinct_seeds: view.has_distinct_seeds,
+                first_batch_size: view.first_batch_size.clone(),
             };
             return Ok(Some((Job::Prepare(slot.rank), task)));
         };
