@@ -2,10 +2,12 @@
 
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
 import sys
+import tempfile
 from contextlib import suppress
 from pathlib import Path
 
@@ -144,3 +146,18 @@ def test_a_job_uses_nothing_that_another_user_has_prepared(spareline, tmp_path, 
     assert done.returncode == 2
     causes = {"public": "can add files", "logs": "can add files", "number": "is damaged"}
     assert causes.get(trap, "uid 4242") in done.stderr
+
+
+def test_a_run_dir_of_mode_0777_is_refused_to_a_user_who_owns_the_program(spareline):
+    """Such a folder of root's passes as a container's volume, so root tries this as another user."""
+    user = os.geteuid() or 4242
+    # Nobody else can reach what is in `tmp_path`, so any mode is safe there.
+    with tempfile.TemporaryDirectory(dir="/tmp") as run:
+        program = shutil.copy(spareline, run)
+        for path in (run, program):
+            os.chown(path, user, -1)
+        os.chmod(run, 0o777)
+        line = [program, "check-path", run]
+        done = subprocess.run(line, user=user, capture_output=True, text=True, timeout=180)
+    assert done.returncode == 2
+    assert "every user can replace" in done.stderr

@@ -16,10 +16,10 @@ A check passed a path that was missing, so another user could put it there betwe
 | Folders of shards and sums that are made again; a host's notes in Python | `remake_folder`; `host_file` |
 | A launcher's `--dir`, with Lightning's lock and the nameless copy of the initial state | `own_folder` |
 | The folder on `PYTHONPATH` | `pinned_folder`, which now also closes the very folder that it has opened |
-| A launcher's `logs` and `history`, with reports and the script's record | `own_folder`, `check_not_public`; stdout and stderr again before each start |
-| A node's `--history` | `check_path`, `make_folder` |
+| A launcher's `logs` and `history`, with reports and the script's record | `own_folder`, `check_not_public`; `claim_file` for stdout and stderr before each start |
+| A node's `--history` | `check_path`, `make_folder`, `claim_file` |
 | Credentials; `--config` of a coordinator, a host or a launcher | `read_checked`, which judges the file that it has opened |
-| The store | `check_path` when a run begins; `existing_path` when a host opens it, and before each upload |
+| The store | `check_path` when a run begins; `existing_path` when a host opens it, and before and after each upload makes its file |
 | `RUN_DIR`, with `run.toml`, `initialized`, `env`, `logs`, `history` and `coordinators` | `spareline check-path`, a hidden command; the script then makes nothing that everyone may write to |
 | `--dir` of `drill` and `demo`; that of `bench` | `remake_folder`; `existing_path` |
 | Temporary folders of drills and benchmarks | Random names, made exclusively |
@@ -33,6 +33,10 @@ A check passed a path that was missing, so another user could put it there betwe
 
 **Cost.** Below a public folder such as `/scratch`, a node refuses a colleague's `run.toml`, as it did their credentials. Each upload to a folder takes a few more `stat` calls.
 
-**Attack.** A second reader found that the first form of the Slurm script's check passed a folder that was away for a moment, and a public `logs`. Both are mended. Nobody else has attacked the rest.
+**Attack.** A second reader found that the first form of the Slurm script's check passed a folder that was away for a moment, and a public `logs`. Both are mended.
 With two users who are not root, the planted command ran and the shards reached the stranger's store before the fix, and neither did after it. The Slurm script trained in a colleague's project folder of mode 2775, at the first start and again, in a home folder under umask 000, below a sticky public folder, and in a volume of mode 0777. No NFS mount was tried.
-Two windows remain, by reading. A cleaner would have to remove the store in the middle of an upload, between its check and its first write. And a `--history` that lies directly in a public folder can be taken between the check and the open; it holds no weights, and `fs.protected_symlinks` stops a link there.
+
+Another second reader then attacked the whole fix, and **broke it**: see [a folder of mode 0777 passes for a volume](a-folder-of-mode-0777-passes-for-a-volume.md), which also closes the two windows that this fix had left.
+These setups worked with users who are not root, before that change and after it: the Slurm script in a closed home under umask 000, in a project folder under umask 002, and below a sticky public folder, where a stranger could then read no shard and write to nothing;
+`--config` from a pipe and from a process substitution; `--history /dev/stdout`; and a coordinator of uid 65532 with imitations of the kubelet's ConfigMap and Secret links, on volumes of mode 0777, 2775 and 3777.
+An S3 store and a store that is away for a while were only read: the first has no path to check, and the second fails one job and is checked anew for the next. No real Kubernetes was tried.

@@ -15,7 +15,7 @@ use std::{
 use serde::{Serialize, Serializer};
 use spareline_protocol::{Digest, GroupId, GroupSet, Rank, Refusal, RestoreId, Step};
 
-use crate::{check_path, make_folder};
+use crate::{check_path, claim_file, make_folder};
 
 /// A line of a history. `docs/DRILLS.md` says when each is written.
 #[derive(Clone, Debug, Serialize)]
@@ -166,7 +166,8 @@ impl History {
 
 impl Appender {
     fn open(path: &Path) -> io::Result<Self> {
-        let file = File::options().create(true).read(true).append(true).open(path)?;
+        claim_file(path)?;
+        let file = File::options().read(true).append(true).open(path)?;
         let mut last = *b"\n";
         if let Some(offset) = file.metadata()?.len().checked_sub(1) {
             file.read_exact_at(&mut last, offset)?;
@@ -195,6 +196,36 @@ mod tests {
     use serde_json::{Value, json};
 
     use super::*;
+
+    #[test]
+    fn a_history_follows_no_link_that_comes_and_goes() {
+        use std::os::unix::fs::{PermissionsExt, lchown, symlink};
+
+        use rustix::fs::{CWD, RenameFlags, renameat_with};
+
+        let public = tempfile::tempdir().unwrap();
+        fs::set_permissions(public.path(), fs::Permissions::from_mode(0o1777)).unwrap();
+        let [path, link, profile] = ["h0", "link", "profile"].map(|it| public.path().join(it));
+        symlink(&profile, &link).unwrap();
+        if lchown(&link, Some(4242), None).is_err() {
+            return;
+        }
+        std::thread::scope(|scope| {
+            let node = scope.spawn(|| {
+                for _ in 0..2000 {
+                    if History::open(Some(&path)).is_ok() && !profile.exists() {
+                        fs::remove_file(&path).unwrap();
+                    }
+                }
+            });
+            while !node.is_finished() {
+                if renameat_with(CWD, &link, CWD, &path, RenameFlags::NOREPLACE).is_ok() {
+                    fs::rename(&path, &link).unwrap();
+                }
+            }
+        });
+        assert!(!profile.exists());
+    }
 
     #[test]
     fn events_start_on_a_new_line_after_a_torn_one() {

@@ -10,7 +10,7 @@ use std::{
     io::{self, Read},
     os::{
         fd::{AsRawFd, IntoRawFd},
-        unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
+        unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt},
     },
     path::{self, Component, Path, PathBuf},
     process,
@@ -80,11 +80,30 @@ pub fn read_checked(path: &Path) -> io::Result<Vec<u8>> {
     let opened = file.metadata()?;
     match resolve(path, false, 0) {
         Ok(reached) if reached.metadata()?.uid() == opened.uid() => {}
+        // A pipe belongs to the shell that has made it, which under sudo is another user's.
+        Err(Failure::Io(_)) if is_descriptor(path) && opened.file_type().is_fifo() => {}
         Ok(_) | Err(Failure::Io(_)) => check_owner(path, &opened)?,
         Err(unsafe_path) => return Err(unsafe_path.into()),
     }
     file.read_to_end(&mut bytes)?;
     Ok(bytes)
+}
+
+/// Makes a file if it is missing, and refuses one that another user may have prepared. The name is
+/// taken before the check, so nobody can take it between the check and the caller's open.
+pub fn claim_file(path: &Path) -> io::Result<()> {
+    match File::create_new(path) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+        _ if is_descriptor(path) => Ok(()),
+        _ => existing_path(path).map(drop),
+    }
+}
+
+/// Whether the path names a file that is open already, which may have no other name.
+fn is_descriptor(path: &Path) -> bool {
+    let folders = ["/dev/fd", "/proc/self/fd", &format!("/proc/{}/fd", process::id())];
+    ["/dev/stdin", "/dev/stdout", "/dev/stderr"].iter().any(|it| path == Path::new(it))
+        || folders.iter().any(|it| path.parent() == Some(Path::new(it)))
 }
 
 /// Like [`make_folder`], for a running node, which must be able to tell a full disk.
@@ -243,7 +262,8 @@ fn check_parent(folder: &Path) -> Result<(), Failure> {
     let metadata = folder.metadata()?;
     let is_hidden = |folder: &Path| folder.metadata().is_ok_and(|it| it.mode() & 0o011 == 0);
     if metadata.mode() & (ALL_WRITE | STICKY) != ALL_WRITE
-        || may_be_roots(&metadata)
+        // This user often owns the program too, and that makes no volume of their folder.
+        || may_be_roots(&metadata) && (metadata.uid() == 0 || metadata.uid() != geteuid().as_raw())
         || folder.ancestors().any(is_hidden)
     {
         return Ok(());
@@ -375,6 +395,17 @@ mod tests {
         if std::os::unix::fs::fchown(&file, Some(4242), None).is_ok() {
             assert!(read_checked(&path).unwrap_err().to_string().contains("uid 4242"));
         }
+    }
+
+    #[test]
+    fn a_pipe_may_be_that_of_another_users_shell() {
+        let (reader, mut writer) = io::pipe().unwrap();
+        let _ = std::os::unix::fs::fchown(&reader, Some(4242), None);
+        io::Write::write_all(&mut writer, b"text").unwrap();
+        drop(writer);
+        let path = PathBuf::from(format!("/dev/fd/{}", reader.as_raw_fd()));
+        assert_eq!(read_checked(&path).unwrap(), b"text");
+        claim_file(&path).unwrap();
     }
 
     #[test]

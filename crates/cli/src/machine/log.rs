@@ -37,7 +37,8 @@ impl Log {
     }
 
     pub fn open_for_process(&mut self) -> io::Result<File> {
-        let file = File::options().create(true).append(true).open(&self.path)?;
+        spareline_node::claim_file(&self.path)?;
+        let file = File::options().append(true).open(&self.path)?;
         self.start = file.metadata()?.len();
         Ok(file)
     }

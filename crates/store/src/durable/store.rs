@@ -2,7 +2,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fs::File,
+    io,
     ops::Range,
+    os::unix::fs::MetadataExt,
     path::PathBuf,
     sync::Arc,
 };
@@ -206,11 +209,9 @@ impl Store {
         rate_limit: &RateLimit,
     ) -> Result<(), E> {
         // Another user may have made the folder again, after a cleaner has removed it.
-        if let Some(folder) = self.folder.clone() {
-            blocking(move || spareline_node::existing_path(&folder)).await.map_err(unavailable)?;
-        }
+        let before = self.checked_folder().await?;
         let (path, size_bytes) = (object(run, shard), shard.size_bytes);
-        if size_bytes <= self.part_bytes() {
+        if self.folder.is_none() && size_bytes <= self.part_bytes() {
             rate_limit.admit(&(0..size_bytes)).await;
             let bytes = read(0..size_bytes).await?;
             self.client()?.put(&path, bytes.into()).await.map_err(unavailable)?;
@@ -219,6 +220,13 @@ impl Store {
         }
         let upload = self.client()?.put_multipart(&path).await.map_err(unavailable)?;
         let mut unfinished = AbortOnDrop(Some(upload));
+        // In a folder, the file is open now and still empty. It gets bytes only if it lies in the
+        // folder that was checked.
+        let after = self.checked_folder().await?;
+        if before.map(|it| it.identity) != after.as_ref().map(|it| it.identity) {
+            return Err(unavailable("its folder has just been replaced").into());
+        }
+        drop(after);
         let upload = unfinished.0.as_mut().expect("it was just set");
         let reads = stream::iter(parts(size_bytes, self.part_bytes()))
             .then(|range| read(range.clone()).map_ok(|bytes| (range, bytes)));
@@ -235,6 +243,16 @@ impl Store {
         unfinished.0 = None;
         rate_limit.wait_for_bytes(size_bytes).await;
         Ok(())
+    }
+
+    async fn checked_folder(&self) -> Result<Option<OpenFolder>, StoreError> {
+        let Some(folder) = self.folder.clone() else { return Ok(None) };
+        let open = move || {
+            let open = File::open(spareline_node::existing_path(&folder)?)?;
+            let identity = open.metadata().map(|it| (it.dev(), it.ino()))?;
+            Ok::<_, io::Error>(Some(OpenFolder { identity, _open: open }))
+        };
+        blocking(open).await.map_err(unavailable)
     }
 
     /// Downloads a shard and verifies its checksum.
@@ -386,6 +404,12 @@ impl Store {
         let paths = stream::iter(paths).map(Ok).boxed();
         objects.delete_stream(paths).map_ok(drop).try_collect().await.map_err(unavailable)
     }
+}
+
+struct OpenFolder {
+    identity: (u64, u64),
+    /// Keeps a new folder from getting the same inode number.
+    _open: File,
 }
 
 /// Aborts an upload that failed or was cancelled, whose parts S3 would keep and charge for.

@@ -228,6 +228,34 @@ async fn no_shard_goes_to_a_folder_that_another_user_has_made_again() {
     assert!(Store::open(location).is_ok(), "a colleague's store can be read");
 }
 
+/// The folder is replaced at each of the points at which an upload waits.
+#[tokio::test]
+async fn no_shard_goes_to_a_folder_that_is_replaced_during_its_upload() {
+    use std::os::unix::fs::{PermissionsExt, chown};
+    for (size_bytes, waits) in (1..5).flat_map(|waits| [(1000, waits), (3 << 20, waits)]) {
+        let public = tempdir().unwrap();
+        fs::set_permissions(public.path(), fs::Permissions::from_mode(0o1777)).unwrap();
+        let [folder, theirs, old] = ["store", "theirs", "old"].map(|it| public.path().join(it));
+        [&folder, &theirs].into_iter().for_each(|it| fs::create_dir(it).unwrap());
+        if chown(&theirs, Some(4242), None).is_err() {
+            return;
+        }
+        let store = Store::open_for_uploads(folder.to_str().unwrap()).unwrap();
+        let ((shard, snapshot), unlimited) = (shard(1, size_bytes), RateLimit::unlimited());
+        let mut upload = Box::pin(store.upload(RUN, &shard, ranges_of(snapshot.bytes), &unlimited));
+        let mut polls = 0..;
+        let _ = std::future::poll_fn(|context| {
+            if polls.next() == Some(waits) {
+                fs::rename(&folder, &old).unwrap();
+                fs::rename(&theirs, &folder).unwrap();
+            }
+            upload.as_mut().poll(context)
+        })
+        .await;
+        assert!(theirs.exists() || !store.has(RUN, &shard).await.unwrap(), "{size_bytes} {waits}");
+    }
+}
+
 #[tokio::test]
 async fn a_later_manifest_does_not_hide_the_log_id_of_a_lost_one() {
     let dir = tempdir().unwrap();
