@@ -149,7 +149,7 @@ def test_a_job_uses_nothing_that_another_user_has_prepared(spareline, tmp_path, 
 
 
 def test_a_run_dir_of_mode_0777_is_refused_to_a_user_who_owns_the_program(spareline):
-    """Such a folder of root's passes as a container's volume, so root tries this as another user."""
+    """Such a folder of root's passes as a volume, so root tries this as another user."""
     user = os.geteuid() or 4242
     # Nobody else can reach what is in `tmp_path`, so any mode is safe there.
     with tempfile.TemporaryDirectory(dir="/tmp") as run:
