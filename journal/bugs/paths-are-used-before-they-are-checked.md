@@ -39,4 +39,4 @@ With two users who are not root, the planted command ran and the shards reached 
 Another second reader then attacked the whole fix, and **broke it**: see [a folder of mode 0777 passes for a volume](a-folder-of-mode-0777-passes-for-a-volume.md), which also closes the two windows that this fix had left.
 These setups worked with users who are not root, before that change and after it: the Slurm script in a closed home under umask 000, in a project folder under umask 002, and below a sticky public folder, where a stranger could then read no shard and write to nothing;
 `--config` from a pipe and from a process substitution; `--history /dev/stdout`; and a coordinator of uid 65532 with imitations of the kubelet's ConfigMap and Secret links, on volumes of mode 0777, 2775 and 3777.
-An S3 store and a store that is away for a while were only read: the first has no path to check, and the second fails one job and is checked anew for the next. No real Kubernetes was tried.
+The README's `demo` and `run` passed under umask 000, as root. An S3 store and a store that is away for a while were only read: the first has no path to check, and the second fails one job and is checked anew for the next. No real Kubernetes was tried.
