@@ -23,7 +23,7 @@ The manifest of a resized run says where that is (`undealt_batches`), because it
 changes. A run that 51cc3b88 began from the store reads as it did. One that a later commit began before this fix resumes, but needs `skip_checks("new-samples")` to go back to its step 0.
 A stream without an exact `state_dict` reads up to its place, as on any host that takes over. A stream's changed batch size hides that the data is the same, and gets only the warning.
 Another dataset of the same length, or a function that only returns its batch's number, begins in its middle. A function that indexes a finite list of which the earlier run has used only a part needs `skip_checks("new-samples")` for a whole pass.
-A loader's workers prefetch in vain if a run is resized whose origin had left its groups uneven. A script that chooses its samples by `run.current_step` still begins anew, because the new run counts its steps from 1.
+A loader's workers prefetch in vain if a run is resized whose origin had left its groups uneven. A loop that chooses its samples by `run.current_step` still begins anew, because the new run counts its steps from 1.
 A function is called up to seven more times when the origin is loaded, outside the protection against batches that crash or hang.
 
 **Attack.** These holes were found, and each has a test in `test_from_store.py` now.
@@ -45,12 +45,15 @@ a test of their own, and a shuffle with another seed now warns.
 A second reader found the three stricter than before, since their samples must now equal those of an unbroken run. But no case was left that forbade a needless warning, so their test now does.
 
 A second reader ran a loader and a function through three runs in a row, with a kill, resizes from two groups to three and to one, a blackout before the first save and a change of shape. No sample came twice.
-That reader found and mended four holes, each with a test in `test_from_store.py` or `test_trainer_records.py`. Nobody else has attacked these changes.
+That reader found and mended four holes, each with a test in `test_from_store.py` or `test_trainer_records.py`.
 
 - One epoch under Hugging Face or Lightning began in the middle of a pass, so it had some samples twice and others never. A trainer that counts epochs now begins a whole one.
 - A function whose shards or groups have files of their own repeated samples silently in another shape. Unless it deals its batches in turn, as `indices` does, every shard now begins after the furthest one.
 - A function over a list that the earlier run had used up raised or gave empty batches. It now begins anew, with a warning.
 - A function that ignores its `BatchId`, as one that reads `run.current_step` does, repeated silently. It now warns.
 
-Two limits stay. In another shape, the batches that absent groups had left wait for the next epoch: they are cut to the old shape's size and places, and passing over a sample is safer than repeating one.
+A third reader found that [another shape passed over samples](a-run-from-the-store-passes-over-samples.md), and that a function which samples by `run.current_step` only warned, and not even that if it added noise.
+Such a function is now refused. It is asked for its batch with fixed noise, under two numbers and in two steps (`test_a_function_that_samples_by_the_step_is_refused`, and the test after it for curricula).
+That costs up to six more calls, and refuses a function that draws at random and whose values, but not shapes, follow the step. It was run only in the stub.
+
 A loop that picks samples by `run.current_step` in its body, beside a source that does vary, cannot be told from one that reads a schedule by it.

@@ -18,7 +18,7 @@ from cluster import Cluster
 from spareline import BatchId, convert
 from spareline._native import Task
 from spareline.data.continuation import EarlierData, begin_after
-from spareline.data.loader import BatchFunction
+from spareline.data.loader import BatchFunction, open_source
 from spareline.data.resume_points import ResumePoints
 from trainer_faults import start_from_store, use_stub
 
@@ -247,7 +247,7 @@ def test_the_body_goes_on_with_its_batch_id_and_its_random_numbers(stub, monkeyp
 def test_a_dataset_goes_on_with_another_batch_size(stub, monkeypatch):
     read(loader(shuffle=False), 5)
     start_from_store(monkeypatch, stub)
-    assert read(loader(3, shuffle=False), 2) == [[12, 13, 14], [15, 16, 17]]
+    assert read(loader(3, shuffle=False), 2) == [[10, 11, 12], [13, 14, 15]]
 
 
 def test_an_epoch_from_the_store_is_whole_and_has_a_new_order(stub, monkeypatch):
@@ -320,6 +320,78 @@ def test_a_function_repeats_nothing_in_another_shape(shapes, function, is_withou
         earlier = EarlierData(0, [6] * groups, {}, points)
     assert len(set(seen)) == len(seen)
     assert not is_without_gap or sorted(it for it, _ in seen) == list(range(len(seen)))
+
+
+def read_in_shapes(runs) -> list[int]:
+    """Each run has its data, its ranks in a group, and the batches that each group gets through."""
+    seen, earlier = [], None
+    for data, ranks, counts in runs:
+        points, groups = [ResumePoints() for _ in range(ranks)], len(counts)
+        for rank, own in enumerate(points):
+            _, facts = (source := open_source(data, own)).probe(BatchId(0, 0, rank, 1, ranks, 0))
+            if earlier is not None:
+                begin_after(earlier, source, own, BatchId(0, 0, rank, groups, ranks, 0))
+            for group, count in enumerate(counts):
+                for batch in range(count):
+                    seen += source(source.place(BatchId(group, batch, rank, groups, ranks, 0)))
+        earlier = EarlierData(0, counts, dict(facts), points)
+    return seen
+
+
+#: Groups have been absent in all runs but the last. The third has the shape of the second.
+UNEVEN_RUNS = [(2, [6, 1, 4]), (1, [1, 3]), (1, [0, 2]), (2, [3, 5]), (1, [40])]
+
+
+@pytest.mark.parametrize("sizes", [None, [2] * 5, [2, 3, 3, 1, 4]], ids=str)
+def test_the_batches_that_absent_groups_had_left_come_first_in_another_shape(sizes):
+    data = [loader(size, samples=999, shuffle=False) for size in sizes or []]
+    data = data or [lambda it: it.indices(3, 999, shuffle=False)] * 5
+    seen = read_in_shapes((it, *run) for it, run in zip(data, UNEVEN_RUNS, strict=True))
+    assert sorted(seen) == list(range(len(seen)))
+
+
+@pytest.mark.parametrize("counts", [[3, 3], [3, 1]], ids=["even", "uneven"])
+def test_a_function_that_deals_by_hand_passes_over_nothing_silently(stub, caplog, counts):
+    def by_hand(it: BatchId) -> list[int]:
+        return [(it.batch * it.groups + it.group) * it.ranks + it.rank]
+
+    seen = read_in_shapes([(by_hand, 1, counts), (by_hand, 1, [9])])
+    assert ("passes over" in caplog.text) == (sorted(seen) != list(range(len(seen))))
+
+
+def read_by_step(choose, steps: int) -> list:
+    model, seen = build("a"), []
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    for batch in run.batches(lambda it: torch.tensor(choose(it, run.current_step)), steps=steps):
+        model.a(batch.float().mean().expand(2)).sum().backward()
+        seen += [int(batch[0])] if run.step() else []
+    return seen
+
+
+@pytest.mark.parametrize("noise", [0, 1])
+def test_a_function_that_samples_by_the_step_is_refused(stub, monkeypatch, noise: int):
+    def after(offset: int):
+        return lambda _, step: [offset + step + noise * random.random()]
+
+    assert read_by_step(after(0), 3) == [1, 2, 3]
+    start_from_store(monkeypatch, stub)
+    with pytest.raises(spareline.BadInputError, match=r"(?s)run\.current_step.*add that run's"):
+        read_by_step(after(0), 3)
+    assert read_by_step(after(3), 3) == [4, 5, 6]
+
+
+@pytest.mark.parametrize(
+    "choose",
+    [
+        lambda it, step: [it.batch] * step,
+        lambda it, step: [it.batch, step],
+        lambda _, step: [random.randrange(1 << 30) for _ in range(step)],
+    ],
+)
+def test_a_curriculum_by_the_step_goes_on(stub, monkeypatch, choose):
+    seen = read_by_step(choose, 3)
+    start_from_store(monkeypatch, stub)
+    assert len({*seen, *read_by_step(choose, 3)}) == 6
 
 
 # Each rank notes the samples of its committed steps. Its arguments are a folder and a step.

@@ -130,6 +130,21 @@ def test_the_first_pass_with_new_settings_has_them(stub, monkeypatch):
     assert train(10.0, 6).weight == -4 - 2 * 10**3
 
 
+def test_new_settings_keep_a_tensor_that_the_script_also_holds(stub, monkeypatch):
+    def train(scale: float, steps: int) -> SimpleNamespace:
+        torch.nn.init.zeros_((model := torch.nn.Linear(1, 1, bias=False)).weight)
+        table = {"scale": scale, "inner": {"total": (total := torch.zeros(()))}}
+        optimizer = torch.optim.SGD(model.parameters(), 1.0)
+        run = spareline.Run(model, optimizer, state={"it": table}, on_step=lambda _: total.add_(1))
+        for _ in run.batches(lambda _: torch.randn(1), steps=steps):
+            (model.weight.sum() * table["scale"] * table["inner"]["total"]).backward()
+            run.step()
+        return SimpleNamespace(run=run, weight=model.weight.item())
+
+    change_settings(monkeypatch, train(1.0, 2).run, after=4)
+    assert train(10.0, 6).weight == -(1 + 2 + 3) - 10 * (4 + 5)
+
+
 def rates_in_passes(make, steps: int, *, rate=1.0, by_hand: bool = False, **options):
     """Gives the run, and for each step the rates that its pass has read and its update has had."""
     torch.nn.init.zeros_((model := torch.nn.Linear(1, 1, bias=False)).weight)

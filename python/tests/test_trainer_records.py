@@ -12,11 +12,12 @@ import pytest
 import torch
 import transformers
 from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint
-from lightning.pytorch.plugins import AsyncCheckpointIO
+from lightning.pytorch.plugins import AsyncCheckpointIO, TorchCheckpointIO
 from lightning.pytorch.utilities import rank_zero_only
 from safetensors.torch import load_file
 from torch.utils.data import DataLoader
 
+import spareline
 import trainer_faults
 from spareline.integrations import huggingface
 from spareline.integrations.lightning import SparelineStrategy
@@ -53,6 +54,7 @@ class Climb(NamedTuple):
     patience: int | None = None
     while_saving: object = lambda step: None
     url: str | None = None
+    save_last: object = None
 
     def huggingface(self, library=huggingface) -> Result:
         class Model(torch.nn.Linear):
@@ -107,6 +109,7 @@ class Climb(NamedTuple):
 
         (model := Model()).weight = torch.nn.Parameter(torch.zeros(()))
         best = ModelCheckpoint(self.url or self.folder, name, "distance", save_top_k=self.keep)
+        best.save_last = self.save_last
         trainer = pl.Trainer(
             strategy=SparelineStrategy(),
             default_root_dir=self.folder,
@@ -220,6 +223,55 @@ def test_a_kill_at_any_moment_of_a_save(stub, monkeypatch, tmp_path, train, step
     assert found == ({(0, 4)} if steps == 4 else {(0, 4), (2, 2)})
 
 
+@pytest.mark.parametrize("save_last", [True, "link"])
+def test_a_kill_in_the_last_save_leaves_no_older_last_checkpoint(
+    stub, monkeypatch, tmp_path, save_last
+):
+    folder, copies = tmp_path / "out", []
+    climb = Climb(folder, 4, aim=4, keep=2, save_last=save_last)
+
+    def copying(change):
+        def wrapper(*arguments, **options):
+            change(*arguments, **options)
+            copies.append(shutil.copytree(folder, tmp_path / f"copy-{len(copies)}", symlinks=True))
+
+        return wrapper
+
+    with trainer_faults.stopping_after(monkeypatch, stub, 3):
+        climb.lightning()
+    with trainer_faults.stopping_after(monkeypatch, stub, 4), monkeypatch.context() as patch:
+        for name in "replace", "remove":
+            patch.setattr(os, name, copying(getattr(os, name)))
+        climb.lightning()
+    killed = copy(stub)
+    for left in copies:
+        shutil.rmtree(folder)
+        left.rename(folder)
+        vars(stub).update(vars(killed))
+        assert climb.lightning() == (4, 0, 4, [2, 4, 4])
+        assert torch.load(folder / "last.ckpt", weights_only=False)["global_step"] == 4
+
+
+def test_a_process_that_wakes_after_a_save_does_not_link_to_it(stub, monkeypatch, tmp_path):
+    def pause(callback, trainer, metrics) -> None:
+        plain(callback, trainer, metrics)
+        with monkeypatch.context() as patch:
+            patch.setattr(ModelCheckpoint, "_save_topk_checkpoint", plain)
+            patch.setattr("spareline.run.Connection", successor.connect)
+            climb.lightning()
+        rank_zero_only.rank = 0
+
+    climb = Climb(tmp_path / "out", 8, aim=8, keep=9, save_last="link")
+    plain = ModelCheckpoint._save_topk_checkpoint
+    with trainer_faults.stopping_after(monkeypatch, stub, 3):
+        climb.lightning()
+    successor = copy(stub)
+    monkeypatch.setattr(ModelCheckpoint, "_save_topk_checkpoint", pause)
+    with trainer_faults.stopping_after(monkeypatch, stub, 4):
+        climb.lightning()
+    assert torch.load(climb.folder / "last.ckpt", weights_only=False)["global_step"] == 8
+
+
 def test_a_process_that_wakes_in_a_save_changes_nothing(stub, monkeypatch, tmp_path, train):
     def files() -> dict:
         return {it: it.read_bytes() for it in (tmp_path / "out").rglob("*") if it.is_file()}
@@ -328,6 +380,37 @@ def test_a_new_host_ends_inside_an_epoch(stub, monkeypatch, tmp_path, loses_reco
 def test_an_asynchronous_checkpoint_is_whole_when_the_records_name_it(stub, tmp_path):
     climb = Climb(tmp_path / "out", 8, aim=6)
     assert climb.lightning(plugins=[AsyncCheckpointIO()]) == (8, 0, 6, [6])
+
+
+class OwnWriter(TorchCheckpointIO):
+    def save_checkpoint(self, checkpoint, path, storage_options=None):
+        torch.save(checkpoint, path)
+
+
+class OwnReader(TorchCheckpointIO):
+    def load_checkpoint(self, path, *_, **__):
+        return torch.load(path)
+
+
+@pytest.mark.parametrize("name", ["best", "{epoch}", "{distance:.1f}"])
+@pytest.mark.parametrize("wrap", [lambda it: it, AsyncCheckpointIO], ids=["plain", "async"])
+def test_a_writer_that_could_tear_the_best_checkpoint_is_refused(stub, tmp_path, name: str, wrap):
+    (tmp_path / "out").mkdir()
+    climb = Climb(tmp_path / "out", 8, aim=6)
+    with pytest.raises(spareline.BadInputError, match=r"(?s)OwnWriter.*\{step\}"):
+        climb.lightning(name, plugins=[wrap(OwnWriter())])
+    assert stub.step == 0
+    assert climb.lightning(name + "-{step}", plugins=[wrap(OwnWriter())]) == (8, 0, 6, [6])
+
+
+def test_a_reader_of_the_scripts_own_does_not_write_in_place(stub, monkeypatch, tmp_path):
+    def save(_, checkpoint, path, storage_options=None) -> None:
+        assert "scratch" in path
+        torch.save(checkpoint, path)
+
+    monkeypatch.setattr(TorchCheckpointIO, "save_checkpoint", save)
+    climb = Climb(tmp_path / "out", 8, aim=6)
+    assert climb.lightning("best", plugins=[OwnReader()]) == (8, 0, 6, [6])
 
 
 @pytest.mark.parametrize("library", ["huggingface", "lightning"])

@@ -6,13 +6,46 @@ any group's part.
 """
 
 import random
-from dataclasses import dataclass, replace
+from bisect import bisect_right
+from dataclasses import dataclass, field, replace
+from functools import cache, partial
 from hashlib import blake2b
+from typing import NamedTuple
 
 import numpy as np
 import torch
 
 _MASK = (1 << 64) - 1
+
+
+class Redealing(NamedTuple):
+    """Gives a run from the store the samples that the earlier run has not used, in their order."""
+
+    #: Counts the samples before our first one. Without a `size`, it counts batches.
+    first: int
+    #: That of the earlier run's batches, or 0 if they are as large as ours.
+    size: int
+    #: How many batches each of its shards had got through.
+    used: tuple[int, ...]
+
+    def positions(self, ours: list[int], our_size: int) -> list[int]:
+        """Where in the earlier run's order the samples at these positions of ours are."""
+        size, first = (self.size, self.first) if self.size else (our_size, self.first * our_size)
+        nth_unused = cache(partial(_nth_unused, np.array(self.used)))
+        places = (divmod(position - first, size) for position in ours)
+        return [nth_unused(batch) * size + offset for batch, offset in places]
+
+
+def _nth_unused(used: np.ndarray, nth: int) -> int:
+    """A turn has one batch for each shard. A shard that was absent has left its latest ones."""
+
+    def unused_before(turn: int) -> int:
+        return int(np.maximum(turn - used, 0).sum())
+
+    if nth >= unused_before(turns := int(used.max())):
+        return nth + int(used.sum())
+    turn = bisect_right(range(turns), nth, key=unused_before) - 1
+    return turn * len(used) + int(np.flatnonzero(used <= turn)[nth - unused_before(turn)])
 
 
 @dataclass(frozen=True)
@@ -36,6 +69,8 @@ class BatchId:
     resized_groups: int | None = None
     #: False in a run that began before seeds were kept apart. Its replays need the seeds it had.
     has_distinct_seeds: bool = True
+    #: One for each change of shape by `--from-store`, oldest first. Only `indices` follows them.
+    redealings: tuple[Redealing, ...] = field(default=(), repr=False)
 
     @property
     def seed(self) -> int:
@@ -59,8 +94,10 @@ class BatchId:
         The epochs, one after another, are cut into batches and dealt to the groups in turn. So
         every epoch has each sample exactly once, whatever pace the groups keep.
         """
-        first = self._position * size
-        places = [divmod(position, samples) for position in range(first, first + size)]
+        positions = list(range(self._position * size, (self._position + 1) * size))
+        for redealing in reversed(self.redealings):
+            positions = redealing.positions(positions, size)
+        places = [divmod(position, samples) for position in positions]
         if not shuffle:
             return [index for _, index in places]
         keys = {epoch: derive_seed(self.run_seed, epoch, "shuffle") for epoch in dict(places)}

@@ -4,7 +4,7 @@ import math
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from spareline.data.batch import BatchId
+from spareline.data.batch import BatchId, Redealing
 from spareline.data.loader import BatchFunction, BatchLoader
 from spareline.data.resume_points import Continuation, Reading, ResumePoints
 from spareline.data.source import Source
@@ -52,7 +52,8 @@ def begin_after(earlier: EarlierData, source: Source, points: ResumePoints, own:
     elif isinstance(source, BatchLoader):
         _go_on_in_dataset(earlier, source, points, own)
     elif isinstance(source, BatchFunction):
-        _go_on_in_function(earlier, readings, source, points, own)
+        with source.in_step(1):  # As in the warm-up, whatever this host has computed since.
+            _go_on_in_function(earlier, readings, source, points, own)
 
 
 def _go_on_in_dataset(
@@ -65,7 +66,7 @@ def _go_on_in_dataset(
         return _warn(_KEEP_THE_SEED)
     sizes = int(theirs["batch_size"]), int(ours["batch_size"])
     epoch = int(ours["len(dataset)"]) if source.has_epochs else None
-    points.continuation = _after(earlier.next_in_shards(), own, sizes, epoch)
+    points.continuation = _after(earlier, own, sizes, epoch)
 
 
 def _go_on_in_function(
@@ -83,6 +84,13 @@ def _go_on_in_function(
     seeds = own.run_seed, earlier.seed
     if seeds[0] != seeds[1] and len({source.first_checksum(first, it) for it in seeds}) > 1:
         return _warn(_KEEP_THE_SEED)
+    if source.samples_by_step():
+        Check.NEW_SAMPLES.refuse(
+            "the batch function chooses its samples by run.current_step, which counts from 1 "
+            "again, so it would repeat those of the run that --from-store names",
+            "choose them by the BatchId and leave out those that are used, or add that run's "
+            "steps to run.current_step, and begin in a new folder",
+        )
     theirs = earlier.next_in_shards()
     groups = len(earlier.next_batches)
     last = max(range(len(theirs)), key=lambda shard: (theirs[shard], -shard))
@@ -90,30 +98,46 @@ def _go_on_in_function(
     reached = BatchId(group, theirs[last], rank, groups, first.ranks, own.run_seed)
     if source.is_used_up_at(reached):
         return _warn("that run has used up the function's batches")
-    points.continuation = _after(theirs, own, (1, 1), None)
+    points.continuation = _after(earlier, own, None, None)
     if source.ignores_its_argument():
         _warn("choose the samples by the BatchId, and not by run.current_step, which begins anew")
-    elif (groups, first.ranks) != (own.groups, own.ranks) and not source.deals_in_turn():
+        return None
+    if (groups, first.ranks) == (own.groups, own.ranks) or source.calls_indices():
+        return None
+    if not source.deals_in_turn():
         # A shard may have data of its own, or stride through its group's.
         begin = max(theirs) * math.ceil(first.ranks / own.ranks)
         begin = max(begin, *points.continuation.first_batches)
         points.continuation = points.continuation._replace(first_batches=[begin] * own.groups)
+    elif len(theirs) == own.groups * own.ranks or sum(theirs) == (
+        points.continuation.first_batches[0] * own.groups * own.ranks
+    ):
+        return None
+    Check.NEW_SAMPLES.warn(
+        "this run has another shape than the one that --from-store names, and its batch function "
+        "deals the samples itself, so it begins after the furthest shard and passes over the rest",
+        "choose the samples by batch_id.indices, which deals out those that are left",
+    )
 
 
 def _after(
-    next_batches: Sequence[int], own: BatchId, sizes: tuple[int, int], epoch: int | None
+    earlier: EarlierData, own: BatchId, sizes: tuple[int, int] | None, epoch: int | None
 ) -> Continuation:
     """`sizes` are those of their batches and of ours. With an `epoch`, we begin where one does."""
+    next_batches, redealings = earlier.next_in_shards(), earlier.points[0].redealings
+    their_size, size = sizes or (1, 1)
     theirs, shards = len(next_batches), own.groups * own.ranks
-    if theirs == shards and sizes[0] == sizes[1] and epoch is None:
+    if theirs == shards and their_size == size and epoch is None:
         first_batches = list(next_batches[own.rank :: own.ranks])
     else:
-        # The gaps that absent groups have left cannot be dealt out, and wait for the next epoch.
+        # Our numbers, and so our seeds, follow theirs. Our samples begin with those that are left.
         last = max((batch - 1) * theirs + shard for shard, batch in enumerate(next_batches))
-        samples, step = (last + 1) * sizes[0], shards * sizes[1]
+        samples, step = (last + 1) * their_size, shards * size
         unit = math.lcm(step, epoch or 1)
         first_batches = [-(-samples // unit) * unit // step] * own.groups
-    return Continuation(first_batches, own.run_seed, own.has_distinct_seeds)
+        left = Redealing(first_batches[0] * step, their_size if sizes else 0, tuple(next_batches))
+        redealings = (*redealings, left) if epoch is None else ()
+    return Continuation(first_batches, own.run_seed, own.has_distinct_seeds, redealings)
 
 
 def _go_on_in_stream(

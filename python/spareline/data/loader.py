@@ -3,6 +3,7 @@
 import copy
 import math
 from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import replace
 from functools import partial
 from typing import Any, TypeVar, cast
@@ -78,7 +79,8 @@ class _RandomAccess(Source):
         self._points = points or ResumePoints()
 
     def place(self, batch_id: BatchId) -> BatchId:
-        return replace(batch_id, batch=self._points.first_batch(batch_id.group) + batch_id.batch)
+        batch = self._points.first_batch(batch_id.group) + batch_id.batch
+        return replace(batch_id, batch=batch, redealings=self._points.redealings)
 
 
 class BatchFunction(_RandomAccess):
@@ -89,6 +91,8 @@ class BatchFunction(_RandomAccess):
     ) -> None:
         super().__init__(points)
         self._function = function
+        #: Makes `run.current_step` that step, since the function may read it.
+        self.in_step: Callable[[int], AbstractContextManager[object]] = nullcontext
 
     def __call__(self, batch_id: BatchId) -> Any:
         seed_everything(batch_id.seed_for("data"))
@@ -133,8 +137,22 @@ class BatchFunction(_RandomAccess):
         first, second = (self._sample(batch=self._probed.batch + it) for it in (0, 1))
         return first is not None and first == second
 
-    def deals_in_turn(self) -> bool:
-        """Whether a batch depends only on its place among those of all shards, as in `indices`."""
+    def samples_by_step(self) -> bool:
+        """Whether the step chooses a batch's samples, and its number at most the noise on them."""
+
+        class SameNoise(BatchId):
+            def seed_for(self, purpose: str) -> int:
+                return 0
+
+        first, second = (self._sample(SameNoise, batch=self._probed.batch + it) for it in (0, 1))
+        with self.in_step(2):
+            later = self._sample(SameNoise, batch=self._probed.batch)
+        if first is None or later is None or first != second or first == later:
+            return False
+        # A curriculum may lengthen samples that are drawn at random.
+        return self.ignores_its_argument() or describe_size(first) == describe_size(later)
+
+    def calls_indices(self) -> bool:
         asked = []
 
         class Watched(BatchId):
@@ -142,9 +160,14 @@ class BatchFunction(_RandomAccess):
                 asked.append(size)
                 return super().indices(size, samples, shuffle=shuffle)
 
-        alone = self._sample(Watched, batch=1)
+        self._sample(Watched, batch=1)
+        return bool(asked)
+
+    def deals_in_turn(self) -> bool:
+        """Whether a batch depends only on its place among those of all shards."""
+        alone = self._sample(batch=1)
         shared = self._sample(group=1, groups=2), self._sample(rank=1, ranks=2)
-        return bool(asked) or (alone is not None and shared == (alone, alone))
+        return alone is not None and shared == (alone, alone)
 
     def _sample(self, kind: type[BatchId] = BatchId, **fields: Any) -> dict[str, Leaf] | None:
         """The same on all hosts. `None` for a bad batch."""

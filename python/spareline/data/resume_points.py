@@ -23,6 +23,7 @@ import torch
 from torch import Tensor
 
 from spareline import tree
+from spareline.data.batch import Redealing
 from spareline.tensors import Memory
 
 _FLOATS_MIN = 4096
@@ -112,6 +113,15 @@ class Continuation(NamedTuple):
     #: A stream is read with these, as it was, whatever the new run's own are.
     run_seed: int
     has_distinct_seeds: bool
+    redealings: tuple[Redealing, ...] = ()
+
+    def encode(self) -> list[Any]:
+        return [*self[:3], *([it.first, it.size, *it.used] for it in self.redealings)]
+
+    @classmethod
+    def decode(cls, values: list[Any]) -> "Continuation":
+        redealings = (Redealing(first, size, tuple(used)) for first, size, *used in values[3:])
+        return cls(values[0], values[1], values[2], tuple(redealings))
 
 
 class ResumePoints:
@@ -129,6 +139,10 @@ class ResumePoints:
 
     def first_batch(self, group: int) -> int:
         return self.continuation.first_batches[group] if self.continuation else 0
+
+    @property
+    def redealings(self) -> tuple[Redealing, ...]:
+        return self.continuation.redealings if self.continuation else ()
 
     def of(self, group: int) -> ResumePoint | None:
         return ResumePoint.decode(self._complete.get(group, b""))

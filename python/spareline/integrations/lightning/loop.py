@@ -6,10 +6,13 @@ on with Lightning's hooks and its validation, and the main process logs and save
 """
 
 import math
+import os
+import shutil
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from operator import attrgetter
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -177,7 +180,10 @@ class Loop:
             deferring(),
             replaced(loop, "update_lr_schedulers", lambda *_, **__: None),
             replaced(loop._results, "log", self._logs.log),
+            ExitStack() as linking,
         ):
+            for callback in self._checkpointers():
+                linking.enter_context(replaced(callback, "_link_checkpoint", self._link))
             try:
                 source = self._data.source(counts_epochs=self._trainer.max_steps == -1)
                 self.run.train(self._step, source, steps=self._last_step)
@@ -235,6 +241,29 @@ class Loop:
             callback._last_global_step_saved = trainer.global_step
         elif callback.monitor is None or callback.monitor in metrics:
             save(trainer, metrics)
+
+    def note_save(self, path: str) -> None:
+        """A callback notes its latest file only once that is saved, too late for the records."""
+        for it in self._checkpointers():
+            if path in (it.best_model_path, it.last_model_path, *it.best_k_models):
+                it._last_checkpoint_saved = path
+
+    def _link(self, trainer: Any, path: str, link: str) -> None:
+        """`save_last="link"` must go through the records, as any other change of the files."""
+
+        def write(staged: str) -> None:
+            if self.run.is_main:
+                Path(staged).unlink(missing_ok=True)
+                try:
+                    os.symlink(os.path.relpath(path, os.path.dirname(link)), staged)
+                except OSError:
+                    shutil.copy(path, staged)
+
+        if not self.is_running or "://" in link:
+            ModelCheckpoint._link_checkpoint(trainer, path, link)
+        elif self.run.is_main_group and os.path.abspath(path) != os.path.abspath(link):
+            with self.run.evaluating():
+                self.records.save(link, write)
 
     def _checkpointers(self) -> list[ModelCheckpoint]:
         return [it for it in self._observers if isinstance(it, ModelCheckpoint)]

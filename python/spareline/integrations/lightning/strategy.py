@@ -10,7 +10,6 @@ from typing import Any
 import torch
 import torch.distributed as dist
 from lightning.pytorch.accelerators import CPUAccelerator, CUDAAccelerator
-from lightning.pytorch.plugins import AsyncCheckpointIO, TorchCheckpointIO
 from lightning.pytorch.plugins.environments import TorchElasticEnvironment
 from lightning.pytorch.strategies import ModelParallelStrategy, SingleDeviceStrategy, Strategy
 from lightning.pytorch.trainer.states import TrainerFn
@@ -24,7 +23,7 @@ from spareline.errors import refusal
 from spareline.integrations.batches import TrainingData
 from spareline.integrations.hooks import replaced
 from spareline.integrations.lightning.loop import Loop
-from spareline.integrations.lightning.support import check_trainer
+from spareline.integrations.lightning.support import can_rename, check_trainer, in_foreground
 from spareline.parallel import replica_group
 from spareline.run import Run
 from spareline.training.joining import init_process_group
@@ -119,15 +118,16 @@ class _Strategy(Strategy):
 
     def save_checkpoint(self, checkpoint: Any, filepath: Any, storage_options: Any = None) -> None:
         write = partial(super().save_checkpoint, checkpoint, storage_options=storage_options)
-        with self._changing_files(partial(write, filepath)) as (loop, can_rename):
+        with self._changing_files(partial(write, filepath)) as (loop, renames):
             if loop is not None:
-                loop.records.save(str(filepath), write, in_place=not can_rename)
+                loop.note_save(str(filepath))
+                loop.records.save(str(filepath), write, in_place=not renames)
 
     def remove_checkpoint(self, filepath: Any) -> None:
         remove = partial(super().remove_checkpoint, filepath)
-        with self._changing_files(remove) as (loop, can_rename):
+        with self._changing_files(remove) as (loop, renames):
             if loop is not None:
-                loop.records.remove(str(filepath), None if can_rename else remove)
+                loop.records.remove(str(filepath), None if renames else remove)
 
     def _fit(self, trainer: Any) -> None:
         fit = trainer.fit_loop
@@ -156,10 +156,9 @@ class _Strategy(Strategy):
             yield None, False
             return
         # The records must not name a file that a thread is still writing.
-        io = self.checkpoint_io
-        io = io.checkpoint_io if isinstance(io, AsyncCheckpointIO) and io.checkpoint_io else io
+        io = in_foreground(self.checkpoint_io)
         with loop.run.evaluating(), replaced(self, "_checkpoint_io", io):
-            yield loop, type(io) is TorchCheckpointIO
+            yield loop, can_rename(io)
 
     def _running_loop(self) -> Loop | None:
         return self._loop if self._loop is not None and self._loop.is_running else None

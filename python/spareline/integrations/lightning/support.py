@@ -6,6 +6,7 @@ from typing import Any
 
 from lightning.pytorch import Callback, LightningModule, callbacks
 from lightning.pytorch.callbacks.spike import SpikeDetection
+from lightning.pytorch.plugins import AsyncCheckpointIO, TorchCheckpointIO
 from torch.utils.data import IterableDataset, SequentialSampler
 
 from spareline.errors import refusal
@@ -83,6 +84,37 @@ def check_trainer(trainer: Any, *, is_sharded: bool) -> None:
             raise refusal(f"{name} is not supported under Spareline", hint)
     if is_sharded:
         _check_sharded(trainer)
+    if not can_rename(io := in_foreground(trainer.strategy.checkpoint_io)):
+        for callback in trainer.checkpoint_callbacks:
+            if isinstance(callback, callbacks.ModelCheckpoint) and _overwrites(callback, trainer):
+                raise refusal(
+                    f"{type(io).__name__} writes in place, and a ModelCheckpoint uses a name more "
+                    "than once, so a process that dies or pauses in a save could leave a torn or "
+                    "an older model under it",
+                    "put {step} into its filename and leave out save_last, or use Lightning's "
+                    "own TorchCheckpointIO",
+                )
+
+
+def in_foreground(io: Any) -> Any:
+    return (io.checkpoint_io or TorchCheckpointIO()) if isinstance(io, AsyncCheckpointIO) else io
+
+
+def can_rename(io: Any) -> bool:
+    """Whether a checkpoint is just the file at its path. Another writer may put it anywhere."""
+    return all(
+        getattr(getattr(io, name), "__func__", None) is getattr(TorchCheckpointIO, name)
+        for name in ("save_checkpoint", "remove_checkpoint")
+    )
+
+
+def _overwrites(callback: callbacks.ModelCheckpoint, trainer: Any) -> bool:
+    name = callback.filename or "{step}"
+    by_epoch = callback.every_n_epochs and repr(trainer.val_check_interval) == "1.0"
+    is_unique = "{step" in name or (by_epoch and "{epoch" in name) or callback.save_top_k == 0
+    return not is_unique or bool(
+        callback.save_last and "{step" not in callback.CHECKPOINT_NAME_LAST
+    )
 
 
 def check_prepared(trainer: Any, loader: Any) -> None:

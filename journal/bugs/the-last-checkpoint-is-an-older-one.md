@@ -1,0 +1,18 @@
+# Lightning's last checkpoint is an older one
+
+Ids: trainers-d2, trainers-d3 and trainers-d4. They are neighbours of [DATA-10](a-kill-around-a-save-loses-the-best-model.md).
+
+**How it showed.** With `save_last="link"`, training ended without an error and with a `last.ckpt` that led to an earlier step: after a kill in the last save (d2), and after a process woke that had paused just after a save (d3).
+A script's own `CheckpointIO` wrote over `best.ckpt` in place, so a kill could tear it, and only the documents said so (d4).
+
+**Cause.** `ModelCheckpoint` notes its latest file after the save, and so after the records were replaced. It makes its link itself, and not through the strategy.
+
+**Fix.** The records name the file that is being saved as the latest, and the link is staged and renamed like a checkpoint. A writer of the script's own is refused before the first step if a `ModelCheckpoint` would use a name twice.
+A subclass that only reads in its own way now has its checkpoints staged.
+
+**Tests.** In `test_trainer_records.py`: `test_a_kill_in_the_last_save_leaves_no_older_last_checkpoint`, the test after it, `test_a_writer_that_could_tear_the_best_checkpoint_is_refused` and the test after that.
+
+**Cost.** A link syncs the records twice. After a rewind an abandoned step's link is gone until the next validation. A script with its own writer must put the step into its names, and do without `save_last`.
+The names that a hook passes to `trainer.save_checkpoint` are not checked.
+
+**Attack.** Only by its author, in the stub. The link has not run with a sharded model.
