@@ -12,6 +12,8 @@ A function that does not call `indices` cannot be dealt anew, and now warns.
 **Tests.** `test_the_batches_that_absent_groups_had_left_come_first_in_another_shape` and the test after it. `test_a_dataset_goes_on_with_another_batch_size` expected that samples 10 and 11 are passed over, and now demands them.
 
 **Cost.** The state and each `BatchId` have a number for each shard of each earlier shape.
-The manifest of a run that was resized has only the first batch after all used ones. So what that run had not yet made up for still waits for the next epoch, without a warning.
+
+**Still open (trainers-d5).** The manifest of a run that was resized has only the first batch after all used ones. So what that run had not yet made up for still waits for the next epoch, without a warning.
+A fix would put each resize's `used` into the manifest in place of `undealt_batches`, and make a `Redealing` of each. That has not been tried. `test_open_bugs.py` has its expected failure.
 
 **Attack.** Only by its author, with five runs in a row that differ in groups, ranks and batch size.
