@@ -57,7 +57,7 @@ pub struct Node {
 #[derive(Default)]
 pub(super) struct Life {
     pub is_warm: bool,
-    pub restart_reason: Option<String>,
+    pub asks_for_restart: bool,
     /// The exception that has ended it.
     pub last_error: Option<Exception>,
     /// The group in which it has left its loop with the final weights.
@@ -154,6 +154,7 @@ impl Node {
         // Another user may have swapped a folder since, and left links in the place of its files.
         spareline_node::check_path(&self.stderr.path)?;
         if self.is_host() {
+            spareline_node::check_path(&self.stdout.path)?;
             self.command.stdout(self.stdout.open_for_process()?);
         }
         let child = self.command.stderr(self.stderr.open_for_process()?).spawn();
@@ -205,7 +206,7 @@ impl Node {
         let exit = match () {
             () if life.script.is_none() || !exit.success() => exit,
             () if life.last_error.is_some() => ExitStatus::from_raw(1 << 8),
-            () if life.restart_reason.is_some() => ExitStatus::from_raw(RESTART_REQUIRED << 8),
+            () if life.asks_for_restart => ExitStatus::from_raw(RESTART_REQUIRED << 8),
             () if life.has_exited_itself => exit,
             () => ExitStatus::from_raw(Signal::KILL.as_raw()),
         };
@@ -238,7 +239,10 @@ impl Node {
                 Report::Signalled => (self.life.is_signalled, self.life.is_released) = (true, true),
                 Report::Exiting => self.life.has_exited_itself = true,
                 Report::Released => self.life.is_released = true,
-                Report::Restart(reason) => self.life.restart_reason = Some(reason),
+                report @ Report::Restart(_) => {
+                    self.life.asks_for_restart = true;
+                    others.push(report);
+                }
                 Report::Error(error) if !error.is_caught => self.life.last_error = Some(error),
                 other => others.push(other),
             }
