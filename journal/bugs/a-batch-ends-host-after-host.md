@@ -35,7 +35,7 @@ On the fake GPU, one host made its mate trip an assert on every batch. Three pro
 A second reader found two ways in which one faulty machine could get a sound batch skipped, and mended both. A team's machines were looked up when its report came, so a faulty machine was cleared if its host had come back elsewhere by then
 (`a_machine_stays_suspect_although_its_host_has_moved_before_the_report`). And the suspects were numbers of hosts in a run on one machine, and of machines otherwise, so they were mixed up when a second machine joined. That one was found by reading.
 
-A second reader attacked the trade, and found nothing to mend. RESULTS
+A second reader attacked the trade, and found nothing to mend. With real processes, a group traded slots under a `Stream`, a shuffled `DataLoader` with a worker, and FSDP2 with a `Stream`. Only the bad batch was skipped and the audit passed. Every process that computed a batch saw the same samples and random numbers, and a stream's were those of the right shard and position.
 Two groups with fatal batches cannot use up the last two older groups, because traded processes count as untried (`two_trades_do_not_risk_the_last_two_copies`).
 The rest was only read. The trainers elect the main process anew in each step. A faulty machine stays in every team that fails, and is traded without end, as the cost above says.
 A host that is left out is killed only while the run goes on without it, and gets `user_code_s` if it shows signs of work.
