@@ -184,6 +184,45 @@ fn only_an_operators_stop_waits_for_a_long_replay() {
     }
 }
 
+/// A run that has no checkpoint and no sums, and has just lost the only copy of a rank's state.
+fn with_a_replay_ahead(steps: u64) -> World {
+    let mut shape = Shape { compute_time: secs(10), ..with_spares(1, 3) };
+    (shape.spec.checkpoint_every_steps, shape.spec.stored_sums) = (0, StoredSumsMode::Off);
+    let mut world = at_step(shape, 0, steps);
+    let node = holder(&world, "g0r1");
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+    world
+}
+
+#[test]
+fn a_stop_saves_although_the_leader_dies_during_its_restore() {
+    for by_signals in [false, true] {
+        let mut world = with_a_replay_ahead(5);
+        stop(&mut world, by_signals);
+        assert_eq!(world.run_until(secs(60), |it| restores(it) == 1), Ok(true));
+        let node = world.leader().unwrap();
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+        assert_eq!(world.run_until(secs(120), has_ended), Ok(true));
+        let saved = world.run_state().unwrap().catalog().newest_in(Tier::Disks);
+        assert_eq!(saved, Some(Step(5)), "{by_signals}");
+    }
+}
+
+#[test]
+fn signals_bound_a_replay_that_is_under_way_even_after_an_operators_stop() {
+    for was_stopped in [false, true] {
+        let mut world = with_a_replay_ahead(25);
+        let is_replaying = |it: &World| it.run_state().unwrap().position() == Step(2);
+        assert_eq!(world.run_until(secs(60), is_replaying), Ok(true));
+        if was_stopped {
+            stop(&mut world, false);
+            assert_eq!(world.run_for(secs(20)), Ok(()));
+        }
+        stop(&mut world, true);
+        assert_eq!(world.run_until(secs(130), has_ended), Ok(true), "{was_stopped}");
+    }
+}
+
 #[test]
 fn without_a_spare_a_slow_host_keeps_its_state_and_a_hung_one_is_restarted() {
     for (lasting, expected) in [(200, 0), (400, 1)] {

@@ -317,6 +317,22 @@ fn a_sum_that_is_gone_for_good_halts_the_run_and_is_named() {
     assert_eq!(restores(&mut world), 1, "no host is missing, so a second try cannot help");
 }
 
+#[test]
+fn a_stop_does_not_halt_for_a_sum_that_the_next_job_brings() {
+    let mut shape = shape();
+    shape.spec.min_groups = 1;
+    let mut world = trained(shape, 10);
+    let late = holders(&world);
+    black_out(&mut world, |it| (Disk::Kept, if late.contains(&it) { LIMIT } else { SECOND }));
+    let is_restored = |it: &World| it.run_state().is_some_and(|it| it.restore().0 > 0);
+    assert_eq!(world.run_until(LIMIT, is_restored), Ok(true));
+    world.command(Command::Stop);
+    assert_eq!(world.run_for(SECOND * 150), Ok(()));
+    assert_eq!(world.run_state().unwrap().ending(), Some(&Ending::Stopped(Step(10))));
+    black_out(&mut world, |_| (Disk::Kept, SECOND));
+    train(&mut world, 2);
+}
+
 fn with_backend_reduction() -> Shape {
     let mut shape = Shape { own_exchange: true, ..shape() };
     (shape.spec.reduction, shape.spec.stored_sums) = (Reduction::Backend, StoredSumsMode::Sync);

@@ -5,7 +5,7 @@
 
 use spareline_protocol::{Now, Step};
 
-use super::View;
+use super::{Presence, View};
 
 pub(super) struct LastReplay {
     /// The furthest that any try has got: its step, and the thousandths of their states that the hosts
@@ -16,17 +16,26 @@ pub(super) struct LastReplay {
 
 impl LastReplay {
     /// Whether the stop of a run that is behind its last commit goes on waiting. The clock starts when
-    /// that run is first seen paused.
-    pub fn is_awaited(wait: &mut Option<Self>, view: View) -> bool {
-        let (run_state, is_job_ending) = (view.run_state, view.run_state.is_job_ending());
-        if !view.is_paused() && wait.is_none() {
+    /// that run is first seen at a standstill, or when its job is ending.
+    pub fn is_awaited(wait: &mut Option<Self>, view: View, lacks_sum: bool) -> bool {
+        let run_state = view.run_state;
+        let hosts = || run_state.assignments().hosts().map(|(host, _)| host);
+        // A scheduler's signals may also follow an operator's stop.
+        let mut live = hosts().filter(|&it| view.is_alive(it)).peekable();
+        let is_job_ending = run_state.is_job_ending()
+            || live.peek().is_some() && live.all(|it| view.session(it).report.leaving);
+        // The detector bounds a step that is being replayed. A wait for a missing sum would end in a
+        // halt, although the next job may bring that sum.
+        let is_timed = view.is_paused() || lacks_sum || is_job_ending;
+        if !is_timed && wait.is_none() {
             return true;
         }
         // A launcher restarts a host that was ended because it hung, unless its job is ending.
         if view.is_paused() && !view.has_hosts_for_quorum() && (wait.is_none() || is_job_ending) {
-            return false;
+            // A new leader has yet to hear from the hosts.
+            return hosts().any(|it| view.presence(it) == Presence::Awaited);
         }
-        let loaded = run_state.assignments().hosts().map(|(host, _)| match view.holding(host) {
+        let loaded = hosts().map(|host| match view.holding(host) {
             Some(_) => 1000,
             None => u64::from(view.session(host).report.received_permille),
         });
@@ -35,7 +44,6 @@ impl LastReplay {
         if reached > wait.furthest && !is_job_ending {
             *wait = Self { furthest: reached, since: view.now };
         }
-        // The detector bounds a step that is being replayed.
-        !view.is_paused() && !is_job_ending || view.now <= wait.since + view.timeouts().final_save
+        !is_timed || view.now <= wait.since + view.timeouts().final_save
     }
 }

@@ -254,6 +254,11 @@ impl SumTracker {
             .then_some(Entry::Recompute(step))
     }
 
+    /// Whether the replay cannot get the stored sum of its next step.
+    pub fn holds_up_replay(&self, view: View) -> bool {
+        self.obstacle(view).is_some()
+    }
+
     fn obstacle(&self, view: View) -> Option<Obstacle> {
         let (run_state, step) = (view.run_state, view.run_state.position().next());
         let SumHandling::Load(sum) = run_state.sum_handling() else { return None };
