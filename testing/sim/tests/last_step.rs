@@ -99,6 +99,7 @@ fn after_a_tie_in_a_stop_nothing_gets_the_state_and_the_next_start_replays_it() 
     damage(&mut world, "g0r0");
     world.command(Command::Stop);
     assert!(end(&mut world) < Some(LAST));
+    assert_eq!(world.run_state().unwrap().restore().0, 1, "the vote has found the tie");
     assert!(world.script_results().is_empty());
     for node in world.host_nodes() {
         world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, secs(1));
