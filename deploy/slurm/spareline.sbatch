@@ -176,3 +176,7 @@ if [[ $verdict != *'"is_success":true'* ]] ||
     echo "the run has not stopped cleanly; see $run_dir/logs" >&2
     exit 1
 fi
+# The state follows the log. A launcher that has failed may have found that the store does not.
+if ((status != 0)) && [[ $verdict =~ \"store\":\{\"step\":[0-9] ]]; then
+    spareline checkpoint save --durable --timeout-s 60 >/dev/null || exit 1
+fi

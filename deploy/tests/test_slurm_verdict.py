@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -82,6 +83,33 @@ def test_a_job_that_cannot_start_does_not_inherit_the_last_ones_success(job):
 
 def test_a_job_fails_if_its_last_step_has_not_reached_the_store(job):
     assert job(f"rm -rf store; touch store; {HOST} --steps 5") == 1
+
+
+def test_a_job_that_finds_the_run_finished_fails_if_the_store_has_lost_it(job, tmp_path):
+    assert job(f"{HOST} --steps 5") == 0
+    assert job(f"{HOST} --steps 5") == 0
+    shutil.rmtree(tmp_path / "run/store")
+    assert job(f"{HOST} --steps 5") == 1
+
+
+@pytest.mark.parametrize(("damage", "status"), [("true", 0), ("rm -r store", 1)])
+def test_a_job_looks_at_the_store_if_no_host_was_left_to_do_so(job, damage, status):
+    def until(pattern: str) -> str:
+        return f"until spareline status --hosts --json | grep -Eq '{pattern}'; do sleep 0.1; done"
+
+    host = f"""
+        spareline hold --after 3
+        {HOST} --steps 9 &
+        {until("operator holds")}
+        spareline checkpoint save --durable
+        touch saved-$LOCAL_RANK
+        until [ -e saved-0 ] && [ -e saved-1 ]; do sleep 0.1; done
+        kill -9 $!
+        {until('"condition":"down".*"condition":"down"')}
+        [ $LOCAL_RANK = 1 ] || {{ {damage}; spareline stop; }}
+        {until('"state":"stopped"')}
+    """
+    assert job(host) == status
 
 
 def steps_logged(folder: Path) -> int:

@@ -1,6 +1,6 @@
 # A deleted store passed for one that has the checkpoint
 
-Ids: storage-a6, saves-d4.
+Ids: storage-a6, saves-d4, saves2-d2.
 
 **How it showed.** With no live host and the store's whole folder gone, `save --durable` and `stop --wait` warned and exited 0. An operator could then have deleted the only copies, on the hosts' disks.
 
@@ -14,4 +14,8 @@ Ids: storage-a6, saves-d4.
 
 **Attack.** A second reader found by reading that only the leader's process knows that no host has looked. If that leader died just before the command's last poll, the command exited 0 (saves-d4).
 Both commands now look themselves after any change of leader. `a_later_leader_cannot_say_that_hosts_have_looked_at_the_store` tests that rule, and the race was not staged on real processes.
-A launcher's exit status still follows the log, without a look of its own.
+
+A third reader staged the same for a job (saves2-d2). With the store deleted, the launcher and the Slurm script exited 0 if the hosts had died before the stop, and also if the job found the run finished.
+A launcher now looks itself, unless the leader that it last saw running has ended the run and a host has looked. The Slurm script looks if any launcher has failed.
+`test_a_job_looks_at_the_store_if_no_host_was_left_to_do_so` and `test_a_job_that_finds_the_run_finished_fails_if_the_store_has_lost_it` failed before that. In those rare ends, each launcher reads one manifest and one listing,
+and fails if it cannot open the store where its hosts do. `is_success` in the status still follows the log. By reading, `stop --wait` fails a sound stop only at the cost named above.

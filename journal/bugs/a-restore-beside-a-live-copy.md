@@ -22,4 +22,6 @@ So known-46 stays open for a host that no restarted host reaches either. Nothing
 The protocol has one more message.
 A piece of the state that comes over a second after its source's death can still be too late, since nothing tells the leader of it.
 
-**Attack.** A second reader traced the rest of known-46 in the simulator, and added `StateLater`. Nobody else has attacked that message. The wait for a copy that is arriving was only read.
+**Attack.** A second reader traced the rest of known-46 in the simulator, and added `StateLater`. A third reader found that the passing test is the original again, and that the expected failure has lost no delay.
+That reader let the host that had promised its state lose power 1 to 13 s later. The restore came within 18 s of the first fault each time, as for any silent host, and not after the 4 s of a blackout
+(`a_promise_of_state_from_a_host_that_then_dies_delays_no_restore_for_long`). The wait for a copy that is arriving was only read.

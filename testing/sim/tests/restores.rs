@@ -379,6 +379,27 @@ fn a_new_leader_waits_for_a_live_host_that_is_cut_off_from_every_node() {
     assert_eq!(first_delay_with_a_restore(4000..12_000, World::nodes), None, "known-46");
 }
 
+/// The host that was cut off has promised its state to the restarted one, and then loses power too.
+#[test]
+fn a_promise_of_state_from_a_host_that_then_dies_delays_no_restore_for_long() {
+    let ms = Duration::from_millis;
+    for dies_after_ms in (1000..14_000).step_by(1500) {
+        let mut world = at_step(Shape { coordinators: 1, ..Shape::plain(2, 1) }, 0, 5);
+        let [dead, late] = assigned(&world);
+        let from: Vec<_> = world.coordinator_nodes().collect();
+        for node in [dead, from[0]] {
+            world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, ms(500));
+        }
+        let cut = Fault::Cut { from, to: vec![late], is_one_way: false, severs: true };
+        world.inflict(cut, FOR_GOOD);
+        assert_eq!(world.run_for(ms(dies_after_ms)), Ok(()));
+        world.inflict(Fault::Crash { node: late, disk: Disk::Kept, loses_power: true }, FOR_GOOD);
+        // A silent host is waited for for 15 s from the leader's start, whatever it has promised.
+        assert_eq!(world.run_for(ms(18_000 - dies_after_ms)), Ok(()));
+        assert!(has_restored(&mut world), "{dies_after_ms}");
+    }
+}
+
 /// One host and the leader lose power, and the other host reaches the new leader only later.
 fn first_delay_with_a_restore<Nodes: Iterator<Item = Node>>(
     delays_ms: std::ops::Range<u64>,

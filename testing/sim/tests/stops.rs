@@ -5,8 +5,8 @@ mod staging;
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Tier;
-use spareline_protocol::{Command, Ending, Step};
-use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
+use spareline_protocol::{Command, Ending, PlanChange, Step};
+use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
 
 const fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
@@ -298,10 +298,27 @@ fn a_run_that_ends_before_its_spare_has_started_saves_with_that_spare() {
 
 /// The store is down, steps 2 and 4 are complete, and the last host has saved step 5 by itself.
 fn with_a_lone_checkpoint(host_down_s: u64, store_down_s: u64) -> (World, Node) {
-    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(2, 1) };
+    with_a_lone_checkpoint_in(Shape::plain(2, 1), host_down_s, store_down_s)
+}
+
+fn with_a_lone_checkpoint_in(shape: Shape, host_down_s: u64, store_down_s: u64) -> (World, Node) {
+    let mut shape = Shape { spares_per_domain: 0, ..shape };
     (shape.spec.min_groups, shape.spec.store) = (1, Some("store".into()));
     (shape.spec.checkpoint_every_steps, shape.spec.timeouts.final_save) = (2, secs(20));
+    let diverges = shape.spec.accept_divergence;
     let mut world = staging::at_step(shape, 0, 1);
+    // A replay that differs before a checkpoint in the store shows that the next would differ too.
+    if diverges {
+        world.command(Command::Hold { after: Some(Step(3)) });
+        assert_eq!(world.run_for(secs(10)), Ok(()));
+        world.inflict(Fault::StoreDown, secs(200));
+        for node in world.host_nodes() {
+            world.inflict(Fault::Crash { node, disk: Disk::Empty, loses_power: false }, secs(1));
+        }
+        assert_eq!(world.run_for(secs(260)), Ok(()));
+        world.command(Command::Resume);
+        assert_eq!(world.run_until(secs(60), |world| world.committed() == Step(4)), Ok(true));
+    }
     world.inflict(Fault::StoreDown, secs(store_down_s));
     world.command(Command::Hold { after: Some(Step(5)) });
     assert_eq!(world.run_for(secs(10)), Ok(()));
@@ -332,6 +349,35 @@ fn the_last_hosts_only_copy_gets_its_second_before_it_is_restored() {
         world.command(Command::Resume);
         assert_eq!(world.run_until(secs(60), |world| world.committed() > Step(5)), Ok(true));
         assert_eq!(world.run_state().unwrap().restored_from(), Step(restored), "{host_down_s}");
+    }
+}
+
+/// A replay could diverge, so the restore waits without limit, but only until a copy can be made.
+#[test]
+fn a_restore_that_must_wait_for_the_second_copy_goes_on_with_a_host_or_the_store() {
+    for (host_down_s, store_down_s) in [(400, 3600), (3600, 400)] {
+        let mut shape = Shape::plain(2, 1);
+        (shape.spec.accept_divergence, shape.determinism) = (true, Determinism::Never);
+        let (mut world, last) = with_a_lone_checkpoint_in(shape, host_down_s, store_down_s);
+        world.inflict(Fault::Crash { node: last, disk: Disk::Kept, loses_power: true }, secs(60));
+        assert_eq!(world.run_for(secs(59)), Ok(()));
+        world.command(Command::Resume);
+        assert_eq!(world.run_until(secs(200), |world| world.committed() > Step(5)), Ok(false));
+        assert_eq!(world.run_until(secs(400), |world| world.committed() > Step(5)), Ok(true));
+        assert_eq!(world.run_state().unwrap().restored_from(), Step(5), "{host_down_s}");
+    }
+}
+
+/// With no host left the leader reads nothing first, as for `rewind --unverified`.
+#[test]
+fn the_last_hosts_only_copy_is_no_target_for_a_rewind() {
+    let (mut world, last) = with_a_lone_checkpoint(3600, 3600);
+    world.inflict(Fault::Crash { node: last, disk: Disk::Kept, loses_power: true }, secs(3600));
+    assert_eq!(world.run_for(secs(30)), Ok(()));
+    for (to, committed) in [(5, 5), (4, 6)] {
+        world.command(Command::Plan(PlanChange::Rewind { to: Step(to) }));
+        assert_eq!(world.run_for(secs(5)), Ok(()));
+        assert_eq!(world.committed(), Step(committed));
     }
 }
 

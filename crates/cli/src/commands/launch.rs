@@ -224,6 +224,9 @@ async fn supervise(
     }
     if machine.has_run_stopped() {
         machine.verdict(&status, super::steer::check_saved)?;
+        if machine.is_store_unseen() {
+            super::checkpoint::confirm_hosts_store(&status).await?;
+        }
     } else if is_draining && status.is_finished && status.end.is_redone {
         bail!("the code after the loop has not finished\n\nhint: the same command runs it again");
     } else if has_failed && !is_draining {

@@ -45,6 +45,10 @@ pub(super) struct Ending {
     trained_on: u64,
     /// The latest status of the stopped run. Other hosts may have resumed it since.
     stopped: Option<Status>,
+    /// The term in which the run was last seen going on.
+    running_term: Option<u64>,
+    /// It may be that no host has looked at the store for the run's end.
+    pub is_store_unseen: bool,
     /// What the leader has yet to hear, and when that was last sent.
     news: Vec<EpilogueNews>,
     sent_at: Option<Instant>,
@@ -101,7 +105,15 @@ impl Ending {
             self.met = Some((end.id, Instant::now()));
         }
         if is_stopped {
+            // Only the process of the leader that has ended the run knows whether a host has looked.
+            if self.stopped.as_ref().is_none_or(|it| it.end.id != end.id) {
+                self.is_store_unseen = self.running_term.take() != Some(status.term)
+                    || status.checkpoints.is_store_unchecked
+                    || status.checkpoints.is_confirming_store;
+            }
             self.stopped = Some(status.clone());
+        } else {
+            self.running_term = Some(status.term);
         }
     }
 

@@ -73,6 +73,11 @@ impl Machine {
         self.ending.is_met()
     }
 
+    /// Whether only the log may vouch for the store of the run that has stopped.
+    pub fn is_store_unseen(&self) -> bool {
+        self.ending.is_store_unseen
+    }
+
     /// Returns whether it has started a process.
     pub fn start_due(&mut self, may_start: fn(&Node) -> bool) -> anyhow::Result<bool> {
         let mut has_started = false;

@@ -26,7 +26,15 @@ pub fn may_be_unchecked(before: &Status, after: &Status) -> bool {
 /// Fails unless this process finds the status's newest checkpoint in the store.
 pub async fn confirm_store(cluster: &Cluster, status: &Status) -> anyhow::Result<()> {
     let in_file = cluster.resolve()?.run.and_then(|spec| spec.store);
-    let location = in_file.or(status.checkpoints.store_location.clone());
+    look(in_file.or(status.checkpoints.store_location.clone()), status).await
+}
+
+/// The same for a launcher, which finds the store where its hosts do.
+pub async fn confirm_hosts_store(status: &Status) -> anyhow::Result<()> {
+    look(status.checkpoints.store_location.clone(), status).await
+}
+
+async fn look(location: Option<String>, status: &Status) -> anyhow::Result<()> {
     let run = status.run_id.as_deref().and_then(|id| u64::from_str_radix(id, 16).ok());
     let step = status.checkpoints.store.and_then(|tier| tier.step);
     let (Some(location), Some(run), Some(step)) = (location, run.map(RunId), step) else {

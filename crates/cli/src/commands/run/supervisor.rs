@@ -23,7 +23,10 @@ use super::{
     progress::{Progress, is_stuck},
 };
 use crate::{
-    commands::{checkpoint::verify_without_hosts, init, steer},
+    commands::{
+        checkpoint::{confirm_hosts_store, verify_without_hosts},
+        init, steer,
+    },
     exit::Exit,
     machine::{HOSTS_MAX, Machine, Node, SILENCE_MAX, Script, TICK, give_up, no_verdict},
     options::Cluster,
@@ -196,10 +199,15 @@ impl<'a> Supervisor<'a> {
                 self.status.summary
             ));
         }
-        if stop != Stop::NotAsked {
-            return steer::check_saved(&self.status).map(|()| Exit::Interrupted);
+        let exit = if stop == Stop::NotAsked {
+            self.machine.verdict(&self.status, steer::check_saved).map(|()| Exit::Success)?
+        } else {
+            steer::check_saved(&self.status).map(|()| Exit::Interrupted)?
+        };
+        if self.machine.is_store_unseen() {
+            confirm_hosts_store(&self.status).await?;
         }
-        self.machine.verdict(&self.status, steer::check_saved).map(|()| Exit::Success)
+        Ok(exit)
     }
 
     /// Tells the leader, once there is one, that somebody has started this job.

@@ -55,6 +55,14 @@ impl RunState {
                     "export it, or start a new run from it with --from-store and --from-step",
                 ))
             }
+            PlanChange::Rewind { to } if self.catalog.get(to).is_some_and(|it| it.is_lone()) => {
+                Err(Refusal::new(
+                    format!(
+                        "checkpoint {to} is not complete, because only one host has some of it"
+                    ),
+                    "start that host with another or with the store, which then gets the second copy",
+                ))
+            }
             PlanChange::Rewind { to } => self.check_listed(to),
             PlanChange::Resize(groups) => self.check_resize(groups),
             PlanChange::NewSettings => self.check_new_settings(!self.participants.is_empty()),
