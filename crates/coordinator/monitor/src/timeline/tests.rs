@@ -1,7 +1,9 @@
 use spareline_coordinator_core::run_state::{
     CatalogEntry, Cause, Entry, PlacedShard, SkipReason, SkippedBatch,
 };
-use spareline_protocol::{Chunk, Digest, PlanChange, Rank, Refusal, RunSpec, Shard, ShardId};
+use spareline_protocol::{
+    Chunk, Digest, HostId, PlanChange, Rank, Refusal, RunSpec, Shard, ShardId,
+};
 
 use super::*;
 use crate::rig::Rig;
@@ -67,7 +69,7 @@ fn a_rewind_is_one_incident_that_names_the_operator() {
     let id = ShardId { step: Step(7), rank: Rank(0), chunk: Chunk { index: 0, of: 1 } };
     let shard =
         Shard { id, start: 0, stop: 1, size_bytes: 8, digest: Digest(0), checksum: [0; 32] };
-    let shards = vec![PlacedShard { shard, holders: Vec::new() }];
+    let shards = vec![PlacedShard { shard, holders: vec![HostId(0), HostId(1)] }];
     rig.apply(Entry::Catalog(CatalogEntry::Complete { step: Step(7), term: 1, shards }));
     rig.apply(Entry::Plan(PlanChange::Rewind { to: Step(7) }));
     rig.t += 5.0;
