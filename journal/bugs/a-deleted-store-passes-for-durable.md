@@ -19,3 +19,6 @@ A third reader staged the same for a job (saves2-d2). With the store deleted, th
 A launcher now looks itself, unless the leader that it last saw running has ended the run and a host has looked. The Slurm script looks if any launcher has failed.
 `test_a_job_looks_at_the_store_if_no_host_was_left_to_do_so` and `test_a_job_that_finds_the_run_finished_fails_if_the_store_has_lost_it` failed before that. In those rare ends, each launcher reads one manifest and one listing,
 and fails if it cannot open the store where its hosts do. `is_success` in the status still follows the log. By reading, `stop --wait` fails a sound stop only at the cost named above.
+
+That reader also saw that a stop which ends during a replay had no host look, and did not say so. It now does, and the launchers then look (`a_stop_that_gives_up_its_replay_says_that_no_host_has_looked_at_the_store`).
+The fixture of `a_rewind_is_one_incident_that_names_the_operator` had a checkpoint without holders, which is no longer a rewind's target, and now names two. A second reader found its assertions unchanged.

@@ -207,6 +207,12 @@ impl World {
         leaders.flat_map(|it| it.checkpoint_manager().warnings(|host| host.to_string())).collect()
     }
 
+    /// Whether the leader says that no host has looked at the store for a stop.
+    pub fn is_store_unchecked(&self) -> bool {
+        let mut leaders = self.running_coordinators().filter_map(|(_, machine)| machine.leader());
+        leaders.any(|it| it.checkpoint_manager().is_store_unchecked())
+    }
+
     pub(crate) fn run_state_of(&self, node: Node) -> Option<&RunState> {
         self.coordinators[node.0 - self.hosts.len()].machine.as_ref()?.run_state()
     }

@@ -170,6 +170,21 @@ fn a_stop_ends_although_its_replay_hangs_too() {
     }
 }
 
+/// Launchers and `stop --wait` then look at the store themselves.
+#[test]
+fn a_stop_that_gives_up_its_replay_says_that_no_host_has_looked_at_the_store() {
+    for hangs_again in [false, true] {
+        let mut world = at_step(with_spares(1, 1), 0, 5);
+        hang(&mut world, &["g0r0"], true, FOR_GOOD);
+        for node in world.host_nodes().filter(|_| hangs_again) {
+            world.inflict(Fault::Hang { node, is_deaf: true }, FOR_GOOD);
+        }
+        stop(&mut world, false);
+        assert_eq!(world.run_until(secs(400), has_ended), Ok(true));
+        assert_eq!(world.is_store_unchecked(), hangs_again);
+    }
+}
+
 #[test]
 fn only_an_operators_stop_waits_for_a_long_replay() {
     for by_signals in [false, true] {

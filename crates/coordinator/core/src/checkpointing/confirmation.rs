@@ -26,7 +26,12 @@ impl CheckpointManager {
         !self.unconfirmed.is_empty() || self.proposals.is_doubting()
     }
 
-    /// Whether the last host went away before it had looked at the store.
+    /// Call this when a stop ends before it has begun to save.
+    pub fn stop_without_a_look(&mut self) {
+        self.is_store_unchecked = true;
+    }
+
+    /// Whether the last host went away, or a stop ended, before any host had looked at the store.
     pub fn is_store_unchecked(&self) -> bool {
         self.is_store_unchecked
     }

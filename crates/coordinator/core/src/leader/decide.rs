@@ -321,8 +321,11 @@ impl Leader {
             if step < run_state.committed() {
                 let end = Entry::End(Ending::Stopped(run_state.committed()));
                 let lacks_sum = self.sums.holds_up_replay(view);
-                let is_awaited = LastReplay::is_awaited(&mut self.last_replay, view, lacks_sum);
-                return (!is_awaited).then_some(end);
+                if LastReplay::is_awaited(&mut self.last_replay, view, lacks_sum) {
+                    return None;
+                }
+                self.checkpoint_manager.stop_without_a_look();
+                return Some(end);
             }
             // A paused run will not reach the step that a stop is waiting for, so it stops where it
             // is.
