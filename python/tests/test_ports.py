@@ -69,6 +69,15 @@ def test_a_host_whose_few_paths_all_lead_to_a_machine_with_a_bad_port_is_not_bla
             assert all(len(ends) > 8 for ends in blamed.values()), "the leader counts each host's"
 
 
+def test_no_other_host_is_blamed_for_a_shared_port_that_is_only_ten_times_slower():
+    inner, found = {(a, b) for a, b in all_pairs(48) if a // 8 == b // 8}, set[int]()
+    for generation in range(47):
+        pairs = [pair for turn in _turns(48, generation) for pair in turn]
+        measured = {(a, b): FAST / 10 if a < 8 <= b else FAST for a, b in pairs}
+        found.update(slow_paths(measured, 48, FAST, inner))
+    assert found and max(found) < 8
+
+
 def test_the_ends_of_the_most_dead_paths_are_blamed_unless_all_are_dead():
     assert list(dead_paths(rates(4, lambda a, b: 0 if 2 in (a, b) else SLOW), 4)) == [2]
     assert dead_paths(rates(4, lambda a, b: 0 if (a, b) == (1, 3) else SLOW), 4) == {1: [3], 3: [1]}

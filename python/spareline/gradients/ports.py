@@ -301,7 +301,7 @@ def dead_paths(
     # One of two groups can go on alone. Among more, leaving one out would not help the rest.
     if (0, 1) not in dead if size == 2 else len(dead) == len(rates):
         return {}
-    if shared := _behind_one_port(rates, dead, size, math.inf, inner):
+    if shared := _behind_one_port(rates, dead, size, inner):
         return shared
     counts = Counter(end for pair in dead for end in pair if end < size)
     return _by_rank([end for end, count in counts.items() if count == max(counts.values())], dead)
@@ -319,8 +319,19 @@ def slow_paths(
     expected = (min(rates[it], _RATE_OF_ANY_NETWORK if it in capped else math.inf) for it in rates)
     limit = min(ample, max(expected, default=0.0) / _SLOW_FACTOR)
     slow = [pair for pair, rate in rates.items() if max(rate, _RATE_MIN) < limit]
-    if shared := _behind_one_port(rates, slow, size, limit, inner):
+    shared = _behind_one_port(rates, slow, size, inner)
+    # Those hosts have shared their port during the test.
+    if shared and all(rates[pair] * len(shared) < limit for pair in slow):
         return shared
+    found = _slow_hosts(rates, slow, size, ample)
+    # Host by host, a healthy one may look as slow as they do.
+    return found and (shared or found)
+
+
+def _slow_hosts(
+    rates: Mapping[Pair, float], slow: list[Pair], size: int, ample: float
+) -> dict[int, list[int]]:
+    """Judges each host by its own paths."""
     paths, slow_ones = (Counter(end for pair in it for end in pair) for it in (rates, slow))
     culprits = [rank for rank in range(size) if slow_ones[rank] == paths[rank] > 1]
     if 2 * len(culprits) < max(size, 3) and all(a in culprits or b in culprits for a, b in slow):
@@ -333,7 +344,7 @@ def slow_paths(
 
 
 def _behind_one_port(
-    rates: Mapping[Pair, float], slow: list[Pair], size: int, limit: float, inner: Collection[Pair]
+    rates: Mapping[Pair, float], slow: list[Pair], size: int, inner: Collection[Pair]
 ) -> dict[int, list[int]]:
     """The ranks of the one machine whose paths to the others are the slow ones, if it has several.
 
@@ -346,9 +357,6 @@ def _behind_one_port(
         if slow == [pair for pair in outer if not machine.isdisjoint(pair)]:
             suspects.append(machine)
     if len(suspects) != 1 or not 1 < len(machine := suspects[0]) < size / 2:
-        return {}
-    # They have shared the port during the test.
-    if any(rates[pair] * len(machine) >= limit for pair in slow):
         return {}
     others = [rank for rank in range(size) if rank not in machine]
     return {rank: others for rank in sorted(machine) if any(rank in pair for pair in slow)}

@@ -120,3 +120,34 @@ fn a_hang_in_the_step_of_a_return_costs_under_30_s_on_slow_disks() {
     world.inflict(Fault::HangInCollective(holder(&world, "g1r0")), FOR_GOOD);
     assert!(is_in_time(&mut world, secs(23)), "checks-a1");
 }
+
+/// The sound group is evicted before any exchange has shown the cut.
+#[test]
+#[should_panic(expected = "stalls2-d5")]
+fn a_group_that_is_cut_off_does_not_train_alone_because_the_other_was_late() {
+    let mut shape = Shape { spares_per_domain: 2, ..Shape::plain(2, 1) };
+    shape.spec.min_groups = 1;
+    let mut world = at_step(shape, 0, 5);
+    let (sound, to) = (holder(&world, "g1r0"), vec![holder(&world, "g0r0")]);
+    let from = world.host_nodes().filter(|node| !to.contains(node)).collect();
+    world.inflict(Fault::Hang { node: sound, is_deaf: false }, secs(20));
+    assert_eq!(world.run_for(Duration::from_millis(1500)), Ok(()));
+    world.inflict(Fault::Cut { from, to, is_one_way: false, severs: true }, FOR_GOOD);
+    assert_eq!(world.run_for(secs(120)), Ok(()));
+    assert_eq!(world.run_state().unwrap().participants().len(), 2, "stalls2-d5");
+}
+
+/// The sum that it must fetch last takes over 100 s.
+#[test]
+#[should_panic(expected = "stalls2-d6")]
+fn a_healthy_group_returns_over_a_link_of_80_kbit() {
+    let mut shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..Shape::plain(4, 1) };
+    (shape.link_bytes_per_s, shape.compute_time) = (Some(10_000), secs(2));
+    let mut world = at_step(shape, 0, 1);
+    world.inflict(crash(holder(&world, "g1r0"), Disk::Kept), secs(5));
+    train(&mut world, 1);
+    world.take_changes();
+    train(&mut world, 3);
+    let is_blamed = world.take_changes().iter().any(|it| matches!(it, Change::Fault { .. }));
+    assert!(!is_blamed && world.run_state().unwrap().participants().len() == 4, "stalls2-d6");
+}

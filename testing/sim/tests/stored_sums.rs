@@ -126,6 +126,13 @@ fn the_sum_after_a_short_check_is_waited_for_although_it_queues_on_a_slow_disk()
     assert!(world.run_state().unwrap().stored_sums().get(world.committed()).is_some());
 }
 
+/// A host that starts lists its sums first, which takes a slow disk as long as a sync.
+#[test]
+fn the_first_sum_is_waited_for_although_it_queues_behind_the_listing_of_a_slow_disk() {
+    let shape = Shape { compute_time: SECOND, sum_sync_time: SECOND * 14, ..Shape::plain(2, 1) };
+    assert_eq!(trained(shape, 3).run_state().unwrap().steps_without_stored_sum(), 0);
+}
+
 #[test]
 fn disks_that_hang_hold_up_the_run_once_and_are_warned_of() {
     for (groups, ranks, sum_write_s) in [(4, 2, 1), (1, 1, 1), (1, 2, 1), (2, 1, 3)] {

@@ -35,7 +35,7 @@ const STEPS_BETWEEN_SAVES: u64 = 20;
 const FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
 /// How much longer than the votes a commit waits for a stripe that no disk has yet. It does not grow
 /// with `sum_write_s`, so that a disk that hangs costs under 30 s. It begins anew when the disk has
-/// synced a file that was ahead of that stripe.
+/// finished a file or a listing that was ahead of that stripe.
 const FIRST_COPY_WAIT: Duration = Duration::from_secs(20);
 const FAILURES_SHOWN_MAX: usize = 8;
 const ACCEPT: &str = "set accept_divergence to go on from the replayed state";
@@ -125,11 +125,14 @@ impl SumTracker {
                 }
             }
             SumReport::Writing(file) => {
-                // A disk that hangs gets one wait, and not another for the next step.
+                // A disk that hangs gets one wait, and not another for the next step. The sync of an
+                // aborted round's file is not reported, so such a file shows no hang.
+                let has_committed = |it: SumFile| {
+                    it.step.next() == file.step
+                        && view.run_state.recent_record(it.step, it.generation).is_some()
+                };
                 let awaited_until = match self.writing.get(&host) {
-                    Some(it) if !it.has_progressed && it.file.step.next() == file.step => {
-                        it.awaited_until
-                    }
+                    Some(it) if !it.has_progressed && has_committed(it.file) => it.awaited_until,
                     // The disk has only now got to this file, which gets as long as any other.
                     Some(it) if it.file == file => {
                         view.now + view.timeouts().sum_write + FIRST_COPY_WAIT
@@ -484,6 +487,28 @@ mod tests {
         assert!(!is_stored(&[("g0r0", 0, 7), ("g1r0", 0, 8)]));
         assert!(!is_stored(&[("g0r1", 0, 7)]));
         assert!(!is_stored(&[("g0r0", 1, 7)]));
+    }
+
+    /// A host does not report the sync of an aborted round's file, so its silence shows no hang.
+    #[test]
+    fn a_disk_gets_a_new_wait_if_its_last_file_was_that_of_an_aborted_round() {
+        for is_aborted in [false, true] {
+            let (mut cluster, mut tracker) = (Cluster::new(), SumTracker::default());
+            let mut is_awaited = |cluster: &Cluster, now| {
+                let (run_state, stripe) = (&cluster.run_state, Chunk { index: 0, of: 1 });
+                let (step, generation) = (run_state.position().next(), run_state.generation());
+                let file = SumFile { step, generation, rank: Rank(0), stripe };
+                let view = cluster.leader.view(now, run_state);
+                tracker.on_report(view, cluster.host("g0r0"), SumReport::Writing(file));
+                tracker.delays_commit(view)
+            };
+            assert!(is_awaited(&cluster, NOW));
+            if is_aborted {
+                cluster.evict(&[7], None);
+            }
+            cluster.commit();
+            assert_eq!(is_awaited(&cluster, NOW + FIRST_COPY_WAIT), is_aborted);
+        }
     }
 
     /// Replays step 1 without group 7, and every host has its sum. The host in `slot` reports every

@@ -105,8 +105,6 @@ impl StoredSums {
                     // A slow disk may finish a file only after the restore that needs it.
                     self.reported_for.take_if(|_| file.generation != view.round.generation);
                 }
-                // The round's own file has queued behind that one, so the leader's wait begins anew.
-                self.reports.extend(self.writer.still_late().map(SumReport::Writing));
             }
             SumDiskEvent::Failed { file, why } => {
                 self.writer.forget(file);
@@ -119,9 +117,12 @@ impl StoredSums {
                 if blocks.is_none() && self.files.as_mut().is_some_and(|it| it.remove(&file)) {
                     self.reported_for = None;
                 }
-                self.answer(now, view, reader, file, blocks, out);
+                // Peers may ask for blocks without end, so a read renews no wait.
+                return self.answer(now, view, reader, file, blocks, out);
             }
         }
+        // The round's own file has queued behind that work, so the leader's wait begins anew.
+        self.reports.extend(self.writer.still_late().map(SumReport::Writing));
     }
 
     /// The bytes of the round's sum that this host stores, or `None` if it stores all.
@@ -283,6 +284,21 @@ mod tests {
         let has =
             |step| reports.contains(&SumReport::Written { file: sum_file(step), checksum: 0 });
         assert_eq!([1, 97, 98, 99, 100].map(has), [false, true, true, false, true]);
+    }
+
+    /// A failure ends the leader's wait for the host, whichever file it was.
+    #[test]
+    fn a_host_is_still_writing_its_stripe_when_another_file_has_failed() {
+        for (failed, is_writing) in [(1, true), (2, false)] {
+            let mut sums = StoredSums::default();
+            finish(&mut sums, 1);
+            let view = finish(&mut sums, 2);
+            let writing = SumReport::Writing(sum_file(2));
+            assert_eq!(sums.writer.review_wait(ms(1000), &view).as_ref(), Some(&writing));
+            let event = SumDiskEvent::Failed { file: sum_file(failed), why: String::new() };
+            sums.on_disk_event(ms(1000), &view, event, &mut Vec::new());
+            assert_eq!(sums.take_reports(&view).last() == Some(&writing), is_writing);
+        }
     }
 
     #[test]
