@@ -3,6 +3,7 @@
 import copy
 import math
 from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
 from typing import Any, TypeVar, cast
@@ -11,7 +12,7 @@ from torch.utils import data
 
 from spareline._native import take_sigterm_only_from_parent
 from spareline.data.batch import BatchId, seed_everything
-from spareline.data.fingerprint import Leaf, checksum, describe_size, fingerprint
+from spareline.data.fingerprint import BATCH_SIZES, Leaf, checksum, describe_size, fingerprint
 from spareline.data.resume_points import Reading, ResumePoints
 from spareline.data.source import Source
 from spareline.data.stream import Stream, is_streaming_loader
@@ -78,7 +79,8 @@ class _RandomAccess(Source):
         self._points = points or ResumePoints()
 
     def place(self, batch_id: BatchId) -> BatchId:
-        return replace(batch_id, batch=self._points.first_batch(batch_id.group) + batch_id.batch)
+        batch = self._points.first_batch(batch_id.group) + batch_id.batch
+        return replace(batch_id, batch=batch, redealings=self._points.redealings)
 
 
 class BatchFunction(_RandomAccess):
@@ -89,14 +91,18 @@ class BatchFunction(_RandomAccess):
     ) -> None:
         super().__init__(points)
         self._function = function
+        #: Makes `run.current_step` that step, since the function may read it.
+        self.in_step: Callable[[int], AbstractContextManager[object]] = nullcontext
 
     def __call__(self, batch_id: BatchId) -> Any:
         seed_everything(batch_id.seed_for("data"))
         return self._function(batch_id)
 
     def probe(self, batch_id: BatchId) -> tuple[Any, list[tuple[str, str]]]:
+        following = batch_id.following()
         batch_id, batch = self._first_readable(batch_id)
-        first, batch = fingerprint(batch), self(batch_id)
+        first = fingerprint(batch)
+        sizes, batch = [describe_size(first), *self._size_of(following)], self(batch_id)
         if fingerprint(batch) != first:
             raise refusal(
                 "the batch function gave two different batches for the same BatchId, as one that "
@@ -106,8 +112,16 @@ class BatchFunction(_RandomAccess):
             )
         self._probed, noted = batch_id, (batch_id.batch, checksum(batch))
         self._points.reading = Reading(batch_id.rank, batch_id.ranks, None, first_batch=noted)
-        # The function's batch size is not known, but a change of it shows in the batch.
-        return batch, [("the size of the first batch", describe_size(first))]
+        # The function's batch size is not known, but a change of it shows in the batches.
+        return batch, list(zip(BATCH_SIZES, sizes, strict=False))
+
+    def _size_of(self, batch_id: BatchId) -> list[str]:
+        """That of this batch, or of one in its place. Nothing if the data ends before it."""
+        for other in self._tries(batch_id):
+            with suppress(Exception):
+                leaves = fingerprint(self(other))
+                return [] if _is_empty(leaves) else [describe_size(leaves)]
+        return []
 
     def first_checksum(self, reading: Reading, seed: int = 0) -> str | None:
         """That of the batch which a host that read so has probed, if this function has it."""
@@ -133,8 +147,22 @@ class BatchFunction(_RandomAccess):
         first, second = (self._sample(batch=self._probed.batch + it) for it in (0, 1))
         return first is not None and first == second
 
-    def deals_in_turn(self) -> bool:
-        """Whether a batch depends only on its place among those of all shards, as in `indices`."""
+    def samples_by_step(self) -> bool:
+        """Whether the step chooses a batch's samples, and its number at most the noise on them."""
+
+        class SameNoise(BatchId):
+            def seed_for(self, purpose: str) -> int:
+                return 0
+
+        first, second = (self._sample(SameNoise, batch=self._probed.batch + it) for it in (0, 1))
+        with self.in_step(2):
+            later = self._sample(SameNoise, batch=self._probed.batch)
+        if first is None or later is None or first != second or first == later:
+            return False
+        # A curriculum may lengthen samples that are drawn at random.
+        return self.ignores_its_argument() or describe_size(first) == describe_size(later)
+
+    def calls_indices(self) -> bool:
         asked = []
 
         class Watched(BatchId):
@@ -142,9 +170,14 @@ class BatchFunction(_RandomAccess):
                 asked.append(size)
                 return super().indices(size, samples, shuffle=shuffle)
 
-        alone = self._sample(Watched, batch=1)
+        self._sample(Watched, batch=1)
+        return bool(asked)
+
+    def deals_in_turn(self) -> bool:
+        """Whether a batch depends only on its place among those of all shards."""
+        alone = self._sample(batch=1)
         shared = self._sample(group=1, groups=2), self._sample(rank=1, ranks=2)
-        return bool(asked) or (alone is not None and shared == (alone, alone))
+        return alone is not None and shared == (alone, alone)
 
     def _sample(self, kind: type[BatchId] = BatchId, **fields: Any) -> dict[str, Leaf] | None:
         """The same on all hosts. `None` for a bad batch."""

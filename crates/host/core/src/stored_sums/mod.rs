@@ -77,7 +77,8 @@ impl StoredSums {
         }
         let own = layout.and_then(|layout| Stripe::of(view, layout));
         (self.stripe, self.keeper_awaited_until) = (own.map(|(stripe, _)| stripe), None);
-        self.reports.extend(self.stripe.and_then(|stripe| self.writer.begin_round(stripe, out)));
+        let is_new = former.generation != view.round.generation;
+        self.reports.extend(self.stripe.and_then(|it| self.writer.begin_round(it, is_new, out)));
         let sent = own.and_then(|(stripe, is_sender)| is_sender.then_some(stripe));
         self.sender.begin_round(now, view, sent, out);
         self.loader.begin_round(view, layout);

@@ -7,7 +7,8 @@ use spareline_protocol::{SumFile, SumHandling};
 use super::placement::{stripe_of, stripes_wanted};
 use crate::{blocks::Blocks, task::Layout, view::ClusterView};
 
-/// A file keeps its blocks in memory until it is synced, so a disk with this many gets no more.
+/// A file keeps its blocks in memory until it is synced, so a disk with this many gets no more,
+/// except for one of its own in the first round of a generation.
 pub(super) const FILES_IN_FLIGHT_MAX: usize = 2;
 /// The room that sums leave on the disk for checkpoint shards, in multiples of this host's shard.
 const SHARDS_RESERVED: u64 = 8;
