@@ -18,5 +18,5 @@ A paused run may put a drained host to work again. For up to 60 s it does not, w
 **Attack.** In a run of one group, the drain of a rank that broadcasts a random value was accepted and never ended, and the status showed only a resync at 0%. The leader cannot know that kind before a spare has tried.
 The status now gives the cause and the remedy: see `test_the_status_says_why_such_a_rank_cannot_leave_the_only_group`. The drain itself still waits, as one does that has no spare.
 Both cases of the first test fail without the fix. In one run with it, the drained host was given the slot of its mate, which was starting over, and so had to start over itself. That cancels a drain, and is the reason for the 60 s.
-A second reader found that this wait at first applied to every pause (stalls-d3). In the simulator, a plain crash at the quorum then stalled the run for over 30 s beside a drained host that could have filled in.
+A second reader found that this wait at first applied to every pause (stalls-d3). In the simulator, a plain crash at the quorum then stalled the run for over 30 s beside a drained host that could have filled in. Another read that fix, ran nothing new, and found nothing.
 A mate that takes over 60 s to start can still lose its slot to the drained host, so use `--wait`, which repeats the drain.

@@ -12,4 +12,4 @@ Ids: stalls-d2, in the [fix of known-20](a-dead-path-stalls-the-run-for-over-30-
 
 **Cost.** While every step has a check, the usual standstill does not shrink.
 
-**Attack.** Only by its author, with syncs of up to 21 s, with and without checks. The dead path then cost at most what it does without them.
+**Attack.** Its author tried syncs of up to 21 s, with and without checks. The dead path then cost at most what it does without them. A second reader only read the fix, and found nothing.

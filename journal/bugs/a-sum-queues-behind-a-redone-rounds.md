@@ -13,4 +13,5 @@ A [check that began early](a-return-waits-twice-for-a-slow-disk.md) did the same
 
 **Cost.** Such a step commits later, by up to 21 s for each file that was ahead of its sum, and so can be over 30 s late. A disk that hangs syncs nothing, and still gets one wait.
 
-**Attack.** Only by its author, who killed a host or the leader at every other second of such steps.
+**Attack.** Its author killed a host or the leader at every other second of such steps. A second reader ran about 500 staged runs on disks that take 2 to 16 s, each with up to three crashes, pauses, resets or holds.
+None got stuck. Steps still committed without a sum, because [the wait ended too soon](a-wait-for-a-sum-ends-too-soon.md) or [the only disk left was behind](a-disk-that-is-behind-is-left-with-a-stripe.md). Both are fixed.

@@ -1,6 +1,6 @@
 # Hosts behind one port get others blamed
 
-Ids: stalls-d4, in the [test of ports](one-bad-port-stops-the-run.md).
+Ids: stalls-d4, stalls2-d4, in the [test of ports](one-bad-port-stops-the-run.md).
 
 **How it showed.** We gave the test's rules the rates of a lane of 48 on six machines, one of which had a bad port. For a slow port, 32 of the 47 pairings named healthy hosts too, and the other 15 named nobody.
 For a dead port, all 47 named healthy hosts too.
@@ -13,6 +13,7 @@ Each then names all hosts outside its machine, so that the leader sees which end
 **Tests.** `test_the_hosts_behind_one_slow_port_are_blamed_although_they_reach_each_other_fast` and `test_a_host_whose_few_paths_all_lead_to_a_machine_with_a_bad_port_is_not_blamed`.
 They give rates to the rules. No run on a network has had that layout.
 
-**Cost.** None is known. A machine with half of a lane or more is still judged host by host.
+**Cost.** None is known. A machine with half of a lane or more is [still judged host by host](a-bad-port-of-half-a-lane-gets-others-blamed.md).
 
-**Attack.** Only by its author.
+**Attack.** A second reader gave the rules a port that was only ten times slower. Sharing could explain that rate, so the hosts were judged one by one, and healthy ones were named again (stalls2-d4).
+If one machine explains all slow paths, now only its hosts can be named: see `test_no_other_host_is_blamed_for_a_shared_port_that_is_only_ten_times_slower`, which failed before. Some pairings still name nobody at that rate.
