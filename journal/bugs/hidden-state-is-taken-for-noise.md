@@ -26,7 +26,12 @@ Each batch now has a direction of its own (`a_drift_whose_direction_depends_on_t
 and it runs on a CPU or in deterministic mode. It now says so with each gradient (`Summary::may_be_noisy`). If all hosts of a step do, no difference from themselves passes for noise or is remembered as such, and the run halts after six retries.
 Two results that agree end the dispute only if every host has also repeated its last one, so neither chance nor a fault that has passed decides it.
 The tests are `hosts_with_exact_kernels_have_no_noise_whenever_the_leader_changes`, `two_hosts_with_exact_kernels_that_err_for_a_while_halt_nothing_and_excuse_nobody`, and the case `late-wobble` of the Python test above, which was the expected failure.
-The messages and the log gain a flag. A run on CPUs whose passes begin to vary by more than `tolerance` after an exact warm-up now halts, and so do two faulty machines that both keep varying. It has not run on a real GPU, and only its author has attacked it.
+The messages and the log gain a flag. A run on CPUs whose passes begin to vary by more than `tolerance` after an exact warm-up now halts, and so do two faulty machines that both keep varying. It has not run on a real GPU.
+
+A further reader ran 2,472 noisy runs with 2 to 12 groups, half of them with one host that claims to be exact. None halted or skipped a batch, and none needed over four retries. With six groups or more, 45 of 1,236 evicted a sound host, as above.
+The tests' noisy scripts either differ in the warm-up or stay below a tenth of the tolerance. By reading, only the simulated workloads take the flag's default, and they are exact.
+`test_a_gpu_claims_exact_kernels_only_in_deterministic_mode` now covers the claim on the fake GPU. The new expected failure demands the same weights as the old one, whose case must now halt.
+One host that may be noisy keeps the rule off for its step, because the others may have repeated their warm-up by chance.
 
 **Still open: samples-b2 with kernels that may be noisy.** Let a correct script's kernels add, in each pass, the error that the hidden value adds in the other script. Every gradient is then the same in both runs, and so is all that a host can measure of one.
 A rule that halts the one halts the other, which the documents promise to train. Further information does not separate them:

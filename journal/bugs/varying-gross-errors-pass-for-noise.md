@@ -1,6 +1,6 @@
 # Gross errors that vary pass for noise
 
-Ids: noise-d2, noise-d3, and seeds-c1, which is open in part.
+Ids: noise-d2, noise-d3, noise2-d1, and seeds-c1, which is open in part.
 
 **How it showed.** In seed 8002499, both of two groups made gradients ten million times too large, by a factor that changed from pass to pass. The step committed, although one of its batches had given an ordinary gradient in an earlier try.
 
@@ -18,6 +18,10 @@ The step is retried, and its batches are skipped if the errors last.
 It is now logged, and no outlier of that batch commits afterwards, even if others confirm it. It is logged without the outlier, or a spare would move in before the skip and a faulty machine leave unnamed.
 The test is `outliers_that_agree_do_not_commit_if_their_batch_has_had_an_ordinary_gradient`. A real spike in which a faulty machine once gives an ordinary norm now costs the step's batches.
 And the spread of the gross errors could be remembered as the kernels' noise, once the machines had recovered (noise-d3). Refuted outliers no longer count. The first test above showed that.
+
+A third reader ran that test with hosts that may be noisy, where it holds too, and then with real noise. There the step could not commit after the machines had recovered (noise2-d1): their gross results stayed in the dispute, no noise explained them,
+and so it stayed open until all later results agreed by chance, or the run halted. Such results no longer count once two groups give ordinary gradients that differ only by the measured noise.
+The test is `gross_errors_that_have_passed_do_not_halt_a_run_with_noisy_kernels`. Only its author has attacked that.
 
 **Exact kernels.** Hosts now [say whether they can have noise](hidden-state-is-taken-for-noise.md). If none can, outliers that vary are retried and then skipped, and a replay does not use them.
 `gross_errors_that_vary_on_every_host_with_exact_kernels_do_not_commit` has two and three groups, in training and in a replay. It failed before.

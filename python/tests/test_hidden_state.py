@@ -17,6 +17,7 @@ import spareline
 from cluster import PATIENCE_S, Cluster
 from conftest import NEEDS_GPU
 from spareline import SparelineError
+from spareline.training.trainer import Trainer
 from test_plain_pytorch import STEPS, Script, stub_run  # noqa: F401
 
 SUPPORTED: list[type["Stepped"]] = []
@@ -534,6 +535,36 @@ def test_the_verdict_is_the_same_on_a_gpu(script):
     check = test_it_is_refused_by_name if script in REFUSED else lambda it: it().train(STEPS)
     with torch.device("cuda"):
         check(script)
+
+
+@NEEDS_GPU
+@pytest.mark.parametrize(
+    "case", ["enforced", "off", "warn-only", "custom-kernel", "hidden-state", "repeatable-data"]
+)
+def test_a_gpu_claims_exact_kernels_only_in_deterministic_mode(case: str, monkeypatch):
+    """A custom kernel ignores that mode, and a script that skips these checks promises nothing."""
+    finish, may_be_noisy, rounding = Trainer.finish, [], itertools.cycle([1, 1 + 2**-10])
+    spareline.host_local("may_be_noisy", "rounding")
+
+    def note_claim(*args, **options):
+        done = finish(*args, **options)
+        may_be_noisy.append(done.summary[-1])
+        return done
+
+    class OnGpu(Stepped):
+        def loss(self, batch):
+            return super().loss(batch) * (next(rounding) if case == "custom-kernel" else 1)
+
+    monkeypatch.setattr(Trainer, "finish", note_claim)
+    if case in ("hidden-state", "repeatable-data"):
+        spareline.skip_checks(case)
+    torch.use_deterministic_algorithms(case != "off", warn_only=case == "warn-only")
+    try:
+        with torch.device("cuda"):
+            OnGpu().train(2)
+    finally:
+        torch.use_deterministic_algorithms(False)
+    assert may_be_noisy[-2:] == [case != "enforced"] * 2
 
 
 @pytest.mark.parametrize(("size", "share_of_passes"), [(1e-3, 1), (0.5, 1), (0.5, 0.3)])

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Cause, Change, Evidence, Review, SkipReason};
 use spareline_protocol::{Command, Ending, GroupId, PlanChange, RefusalKind, Step, StoredSumsMode};
-use spareline_sim::{Detail, Disk, Fault, Flaw, Node, Shape, World};
+use spareline_sim::{Detail, Determinism, Disk, Fault, Flaw, Node, Shape, World};
 
 const LIMIT: Duration = Duration::from_secs(120);
 const FOR_GOOD: Duration = Duration::from_secs(3600);
@@ -996,21 +996,44 @@ fn noise_gets_no_real_outlier_skipped() {
 }
 
 /// Both machines make gross errors that change from pass to pass. One gets a single pass right.
-#[test]
-fn noise_does_not_explain_outliers_of_a_batch_that_has_had_an_ordinary_gradient() {
-    let mut world = start(Shape { spares_per_domain: 0, ..all_needed(2) });
-    let (first, second) = (holder(&world, "g0r0"), holder(&world, "g1r0"));
+fn err_grossly_for_a_while(world: &mut World) {
+    let (first, second) = (holder(world, "g0r0"), holder(world, "g1r0"));
     let err_for = |world: &mut World, node, passes: u64| {
         for nth in 1..=passes {
             world.inflict(Fault::Miscompute(node), Duration::from_millis(1500 * nth));
         }
     };
-    err_for(&mut world, first, 7);
-    err_for(&mut world, second, 1);
+    err_for(world, first, 7);
+    err_for(world, second, 1);
     assert_eq!(world.run_for(Duration::from_millis(2500)), Ok(()));
-    err_for(&mut world, second, 5);
-    commit(&mut world, 3);
-    assert_eq!(world.run_state().unwrap().reviews().noise, 0.0);
+    err_for(world, second, 5);
+}
+
+#[test]
+fn noise_does_not_explain_outliers_of_a_batch_that_has_had_an_ordinary_gradient() {
+    for determinism in [Determinism::Always, Determinism::Never] {
+        let mut world = start(Shape { spares_per_domain: 0, determinism, ..all_needed(2) });
+        err_grossly_for_a_while(&mut world);
+        commit(&mut world, 3);
+        assert_eq!(world.run_state().unwrap().reviews().noise, 0.0, "{determinism:?}");
+    }
+}
+
+/// Their results stay in the dispute, and noise keeps the later ones from agreeing.
+#[test]
+fn gross_errors_that_have_passed_do_not_halt_a_run_with_noisy_kernels() {
+    for seed in 0..40 {
+        let mut shape = Shape { spares_per_domain: 0, ..all_needed(2) };
+        shape.spec.timeouts.step_retry = Duration::from_secs(60);
+        let mut world = World::new(shape, seed, Detail::Summary);
+        commit(&mut world, 3);
+        world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
+        err_grossly_for_a_while(&mut world);
+        let (goal, limit) = (world.committed().next(), Duration::from_secs(40));
+        assert_eq!(world.run_until(limit, |it| it.committed() >= goal), Ok(true), "seed {seed}");
+        assert_eq!(skips(&commit(&mut world, 2)), []);
+        assert!(world.run_state().unwrap().reviews().noise < 0.11, "seed {seed}");
+    }
 }
 
 #[test]

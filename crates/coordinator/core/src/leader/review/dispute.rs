@@ -80,10 +80,10 @@ pub fn rule(view: View, step: &StepResults, batch: &Batch, noise: f64) -> Ruling
     // Machines whose gross errors vary look like noise, unless the batch has had an ordinary gradient.
     let is_gross = |it: &&Opinion| step.limits.differ_grossly(&own.result(), &it.result());
     let may_be_noise = step.limits.is_plausible(&own.result()) || !all.iter().any(is_gross);
+    let is_noise = |it: &Opinion| own.error(it).min(it.error(own)) <= noise * MARGIN;
     if others().next().is_none() {
         return Ruling::Uncontested;
-    } else if may_be_noise && others().all(|it| own.error(it).min(it.error(own)) <= noise * MARGIN)
-    {
+    } else if may_be_noise && others().all(is_noise) {
         return Ruling::Noise;
     }
     let has_repeated =
@@ -125,19 +125,22 @@ pub fn rule(view: View, step: &StepResults, batch: &Batch, noise: f64) -> Ruling
             return Ruling::Wrong { wrong: wrong.clone(), right: right.clone() };
         }
     }
+    let is_refuted = |it: &Opinion| step.limits.is_plainly_wrong(&it.result(), &own.result());
+    if !now[1..].iter().any(|it| agree(own, it)) {
+        // Noisy results seldom agree, so gross errors that have passed must not keep this open.
+        let has_passed = |it: &Opinion| is_refuted(it) && !are_discredited(view, &now, it);
+        let has_recovered = now.len() > 1
+            && now.iter().all(|it| step.limits.is_plausible(&it.result()))
+            && others().all(|it| is_noise(it) || has_passed(it));
+        return if has_recovered { Ruling::Noise } else { Ruling::Open };
+    }
     let agreeing = || all.iter().copied().filter(|it| agree(own, it));
-    if !now[1..].iter().any(|it| agree(own, it))
-        || others().any(|it| are_discredited(view, agreeing(), it))
-    {
+    if others().any(|it| are_discredited(view, agreeing(), it)) {
         return Ruling::Open;
     }
     // A machine that erred only once leaves a result that nobody repeats. But so does an older
     // process that has left, and new ones alone cannot show that it erred.
-    let is_outvoted = |it: &Opinion| {
-        is_older(it, agreeing())
-            && !step.limits.is_plainly_wrong(&it.result(), &own.result())
-            && own.error(it).min(it.error(own)) > noise * MARGIN
-    };
+    let is_outvoted = |it: &Opinion| is_older(it, agreeing()) && !is_refuted(it) && !is_noise(it);
     if others().any(is_outvoted) { Ruling::NewAgainstOld } else { Ruling::Uncontested }
 }
 
