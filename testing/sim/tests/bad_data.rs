@@ -1021,7 +1021,7 @@ fn noise_does_not_explain_outliers_of_a_batch_that_has_had_an_ordinary_gradient(
 
 /// Their results stay in the dispute, and noise keeps the later ones from agreeing.
 #[test]
-fn gross_errors_that_have_passed_do_not_halt_a_run_with_noisy_kernels() {
+fn gross_errors_that_have_passed_do_not_hold_up_a_run_with_noisy_kernels() {
     for seed in 0..40 {
         let mut shape = Shape { spares_per_domain: 0, ..all_needed(2) };
         shape.spec.timeouts.step_retry = Duration::from_secs(60);
