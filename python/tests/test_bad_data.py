@@ -152,6 +152,21 @@ def test_a_batch_that_ends_its_process_is_skipped(cluster: Cluster, monkeypatch,
     cluster.command("audit", cluster.dir)
 
 
+@pytest.mark.parametrize(("how", "batches"), [("for", [5, 6]), ("hang", [5])])
+def test_such_batches_are_skipped_without_a_spare(cluster: Cluster, how: str, batches: list[int]):
+    """Only new processes meet the second of two in a row, until their group trades slots."""
+    options = "--groups 3 --min-groups 1 --spares 0"
+    options += " --set timeouts.load_batch_s=3" * (how == "hang")
+    script = SCRIPT.with_name("fatal_batch_script.py")
+    cluster.launch(options, script, "cpu", how, *map(str, batches))
+    cluster.until("the first batch was skipped", cluster.skipped)
+    cluster.until("all were skipped", lambda: len(cluster.skipped()) >= len(batches))
+    cluster.train(groups=3, steps=3)
+    cluster.stop()
+    assert cluster.skipped().keys() == {(1, it) for it in batches}
+    cluster.command("audit", cluster.dir)
+
+
 def test_a_batch_whose_hosts_are_killed_is_not_skipped(cluster: Cluster):
     script = SCRIPT.with_name("fatal_batch_script.py")
     cluster.launch("--groups 2 --min-groups 1 --spares 2", script, "cpu", "kill")

@@ -4,6 +4,7 @@
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
+from contextlib import closing
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -11,8 +12,6 @@ import pytest
 import torch
 
 from cluster import PATIENCE_S, Cluster
-from spareline import BatchId
-from spareline.data.loader import BatchFunction
 from spareline.integrations import records
 from test_launchers import Machines, machines  # noqa: F401
 
@@ -36,25 +35,45 @@ def ends_with_or_refuses(cluster: Cluster, weight: float) -> None:
         assert "hint:" in cluster.output()
 
 
-@open_bug("data-a3")
-def test_a_host_may_join_although_the_first_batch_of_a_function_has_become_unreadable():
-    def facts(*bad: int) -> list[tuple[str, str]]:
-        def load(batch_id: BatchId) -> torch.Tensor:
-            if batch_id.batch in bad:
-                raise OSError("the file is damaged")
-            return torch.zeros(8, 100 + batch_id.batch)
-
-        return BatchFunction(load).probe(BatchId(0, 0, 0, 1, 1, 0))[1]
-
-    if facts() != facts(0):
-        raise BugShows("the run would refuse this host for another batch size")
-
-
 @open_bug("newhosts-b1")
 def test_hosts_that_all_lack_state_in_a_file_train_nothing_else(cluster: Cluster):
     options = "--groups 2 --min-groups 2 --spares 0 --stored-sums sync"
     cluster.launch(options, SCRIPT, cluster.out, "file-everywhere", "12")
     ends_with_or_refuses(cluster, -4 - 8 / 2)
+
+
+# It notes the samples of its committed steps. Its arguments are a folder and a step.
+READING = """
+import sys, time, torch, spareline
+torch.manual_seed(0)
+model = torch.nn.Linear(1, 1)
+run = spareline.Run(model, torch.optim.SGD(model.parameters()))
+for batch in run.batches(lambda it: it.indices(1, 10**6, shuffle=False), steps=int(sys.argv[2])):
+    model(torch.tensor(batch) % 5.0).backward()
+    time.sleep(0.02)
+    if run.step():
+        print(*batch, file=open(f"{sys.argv[1]}/samples", "a"), flush=True)
+"""
+
+
+@open_bug("trainers-d5")
+def test_a_run_from_the_store_of_a_resized_run_loses_no_sample(cluster: Cluster, tmp_path_factory):
+    (script := cluster.out / "reading.py").write_text(READING)
+    cluster.launch("--groups 2 --spares 0 --coordinators 1", script, cluster.out, "100000")
+    cluster.train(groups=2)
+    cluster.command("resize", "--groups", "1", "--wait")
+    cluster.stop()
+    # The run is to end in the middle of a turn of its first two groups.
+    steps = len(log := cluster.log()) + 1 + sum(map(len, log)) % 2
+    cluster.launch("", script, cluster.out, str(steps))
+    cluster.finish()
+    used = sum(map(len, cluster.log()))
+    with closing(Cluster(tmp_path_factory.mktemp("new"))) as new:
+        options = f"--groups 1 --spares 1 --coordinators 1 --from-store {cluster.dir / 'store'}"
+        new.launch(options, script, new.out, "1")
+        new.finish()
+    if (first := int((new.out / "samples").read_text())) > used:
+        raise BugShows(f"after {used} samples, the next one is number {first}")
 
 
 @open_bug("known-16")
@@ -75,6 +94,7 @@ def test_hidden_state_that_wobbles_beside_noisy_kernels_is_not_taken_for_noise(c
 
 @open_bug("checks-a2")
 def test_a_batch_that_crashes_its_host_is_skipped_without_a_spare(cluster: Cluster):
+    """`test_bad_data.py` shows that it is if there is a third group."""
     script = SCRIPT.with_name("fatal_batch_script.py")
     cluster.launch("--groups 2 --min-groups 1 --spares 0", script, "cpu", "crash")
     crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731
