@@ -170,6 +170,21 @@ fn a_stop_ends_although_its_replay_hangs_too() {
     }
 }
 
+/// Launchers and `stop --wait` then look at the store themselves.
+#[test]
+fn a_stop_that_gives_up_its_replay_says_that_no_host_has_looked_at_the_store() {
+    for hangs_again in [false, true] {
+        let mut world = at_step(with_spares(1, 1), 0, 5);
+        hang(&mut world, &["g0r0"], true, FOR_GOOD);
+        for node in world.host_nodes().filter(|_| hangs_again) {
+            world.inflict(Fault::Hang { node, is_deaf: true }, FOR_GOOD);
+        }
+        stop(&mut world, false);
+        assert_eq!(world.run_until(secs(400), has_ended), Ok(true));
+        assert_eq!(world.is_store_unchecked(), hangs_again);
+    }
+}
+
 #[test]
 fn only_an_operators_stop_waits_for_a_long_replay() {
     for by_signals in [false, true] {
@@ -181,6 +196,45 @@ fn only_an_operators_stop_waits_for_a_long_replay() {
         assert_eq!(world.run_until(secs(if by_signals { 240 } else { 500 }), has_ended), Ok(true));
         let saved = world.run_state().unwrap().catalog().newest_in(Tier::Disks);
         assert_eq!(saved == Some(Step(30)), !by_signals);
+    }
+}
+
+/// A run that has no checkpoint and no sums, and has just lost the only copy of a rank's state.
+fn with_a_replay_ahead(steps: u64) -> World {
+    let mut shape = Shape { compute_time: secs(10), ..with_spares(1, 3) };
+    (shape.spec.checkpoint_every_steps, shape.spec.stored_sums) = (0, StoredSumsMode::Off);
+    let mut world = at_step(shape, 0, steps);
+    let node = holder(&world, "g0r1");
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+    world
+}
+
+#[test]
+fn a_stop_saves_although_the_leader_dies_during_its_restore() {
+    for by_signals in [false, true] {
+        let mut world = with_a_replay_ahead(5);
+        stop(&mut world, by_signals);
+        assert_eq!(world.run_until(secs(60), |it| restores(it) == 1), Ok(true));
+        let node = world.leader().unwrap();
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+        assert_eq!(world.run_until(secs(120), has_ended), Ok(true));
+        let saved = world.run_state().unwrap().catalog().newest_in(Tier::Disks);
+        assert_eq!(saved, Some(Step(5)), "{by_signals}");
+    }
+}
+
+#[test]
+fn signals_bound_a_replay_that_is_under_way_even_after_an_operators_stop() {
+    for was_stopped in [false, true] {
+        let mut world = with_a_replay_ahead(25);
+        let is_replaying = |it: &World| it.run_state().unwrap().position() == Step(2);
+        assert_eq!(world.run_until(secs(60), is_replaying), Ok(true));
+        if was_stopped {
+            stop(&mut world, false);
+            assert_eq!(world.run_for(secs(20)), Ok(()));
+        }
+        stop(&mut world, true);
+        assert_eq!(world.run_until(secs(130), has_ended), Ok(true), "{was_stopped}");
     }
 }
 

@@ -126,6 +126,31 @@ fn the_sum_after_a_short_check_is_waited_for_although_it_queues_on_a_slow_disk()
     assert!(world.run_state().unwrap().stored_sums().get(world.committed()).is_some());
 }
 
+/// A host that starts lists its sums first, which takes a slow disk as long as a sync.
+#[test]
+fn the_first_sum_is_waited_for_although_it_queues_behind_the_listing_of_a_slow_disk() {
+    let shape = Shape { compute_time: SECOND, sum_sync_time: SECOND * 14, ..Shape::plain(2, 1) };
+    assert_eq!(trained(shape, 3).run_state().unwrap().steps_without_stored_sum(), 0);
+}
+
+/// The hosts that also keep a copy have twice the syncs, and so fall behind.
+#[test]
+fn a_disk_that_has_fallen_behind_stores_the_sum_if_the_other_host_of_its_stripe_dies() {
+    for (step, slot) in [(3, "g0r0"), (3, "g0r1"), (4, "g1r0"), (5, "g1r1")] {
+        let mut shape = Shape { sum_sync_time: SECOND * 2, ..Shape::plain(2, 2) };
+        shape.spec.min_groups = 1;
+        let mut world = World::new(shape, 0, Detail::Nothing);
+        train(&mut world, step);
+        let node = world.holder(slot.parse().unwrap()).unwrap();
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, LIMIT);
+        for _ in 0..4 {
+            train(&mut world, 1);
+            let sums = world.run_state().unwrap().stored_sums();
+            assert!(sums.get(world.committed()).is_some(), "{slot} after step {step}");
+        }
+    }
+}
+
 #[test]
 fn disks_that_hang_hold_up_the_run_once_and_are_warned_of() {
     for (groups, ranks, sum_write_s) in [(4, 2, 1), (1, 1, 1), (1, 2, 1), (2, 1, 3)] {
@@ -315,6 +340,22 @@ fn a_sum_that_is_gone_for_good_halts_the_run_and_is_named() {
     };
     assert!(halt.contains("replaying step 1") && halt.contains("could not be read"), "{halt}");
     assert_eq!(restores(&mut world), 1, "no host is missing, so a second try cannot help");
+}
+
+#[test]
+fn a_stop_does_not_halt_for_a_sum_that_the_next_job_brings() {
+    let mut shape = shape();
+    shape.spec.min_groups = 1;
+    let mut world = trained(shape, 10);
+    let late = holders(&world);
+    black_out(&mut world, |it| (Disk::Kept, if late.contains(&it) { LIMIT } else { SECOND }));
+    let is_restored = |it: &World| it.run_state().is_some_and(|it| it.restore().0 > 0);
+    assert_eq!(world.run_until(LIMIT, is_restored), Ok(true));
+    world.command(Command::Stop);
+    assert_eq!(world.run_for(SECOND * 150), Ok(()));
+    assert_eq!(world.run_state().unwrap().ending(), Some(&Ending::Stopped(Step(10))));
+    black_out(&mut world, |_| (Disk::Kept, SECOND));
+    train(&mut world, 2);
 }
 
 fn with_backend_reduction() -> Shape {
