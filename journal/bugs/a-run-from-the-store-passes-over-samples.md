@@ -1,6 +1,6 @@
 # A run from the store passes over samples
 
-Ids: trainers-d1. The fix of [titan-3](a-run-from-the-store-repeats-the-samples.md) had left it.
+Ids: trainers-d1 and trainers-d5, and samples-d1 to samples-d4 under Attack. The fix of [titan-3](a-run-from-the-store-repeats-the-samples.md) had left it.
 
 **How it showed.** With another data-parallel size or batch size, a run from the store did not train on the batches that absent groups had left, nor on the samples up to its own next whole step. Nothing said so.
 
@@ -13,7 +13,18 @@ A function that does not call `indices` cannot be dealt anew, and now warns.
 
 **Cost.** The state and each `BatchId` have a number for each shard of each earlier shape.
 
-**Still open (trainers-d5).** The manifest of a run that was resized has only the first batch after all used ones. So what that run had not yet made up for still waits for the next epoch, without a warning.
-A fix would put each resize's `used` into the manifest in place of `undealt_batches`, and make a `Redealing` of each. That has not been tried. `test_open_bugs.py` has its expected failure.
+**A resized run (trainers-d5).** Its manifest had only the first batch after all used ones, so what it had not yet made up for waited for the next epoch, without a warning.
+The manifest now also says how many batches each group used between the resizes (`used_batches`), and each of those spans becomes a `Redealing`. A manifest without the field is read as before.
+If that run itself began with uneven shards, they keep their distance, as they do in the same shape. The tests are `test_a_run_from_the_store_of_a_resized_run_loses_no_sample`, which was the expected failure, and
+`test_a_resized_run_whose_shards_began_unevenly_leaves_its_unused_samples`. This part has been attacked only by its author.
 
-**Attack.** Only by its author, with five runs in a row that differ in groups, ranks and batch size.
+**Attack.** A second reader found and mended four holes, each with a test in `test_from_store.py`.
+
+- A function with a fixed global batch asks `indices` for a size that follows the shape. In another shape it repeated or passed over samples silently. Its size is now asked for in both shapes (samples-d1).
+- The documents' recipe for steps that share a batch, `replace(batch_id, batch=batch_id.batch // 2)`, asked for a position before the run's first, and failed in another shape. Such a function now goes by the numbers alone (samples-d2).
+- That recipe was also [refused as one that samples by the step](a-run-from-the-store-repeats-the-samples.md), because its first two batches are equal. It is now asked for the batch that the run has reached, too (samples-d3).
+- With a larger batch size the numbers went back, so the run had seeds that the earlier one had used (samples-d4).
+
+600 random chains of up to five runs, with absences, resizes, other ranks and other batch sizes, were compared with a plain list of unused positions. No sample was repeated or lost, and all ranks had the same `Redealing`s.
+With three of them over 8,192 shards each, a `BatchId` pickles to 30 kB, and 32 indices take about a millisecond.
+The changed test is as strict as before: it still demands exact batches, and five batches of two had used only the samples 0 to 9.

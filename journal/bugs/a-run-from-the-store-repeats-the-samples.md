@@ -54,6 +54,7 @@ That reader found and mended four holes, each with a test in `test_from_store.py
 
 A third reader found that [another shape passed over samples](a-run-from-the-store-passes-over-samples.md), and that a function which samples by `run.current_step` only warned, and not even that if it added noise.
 Such a function is now refused. It is asked for its batch with fixed noise, under two numbers and in two steps (`test_a_function_that_samples_by_the_step_is_refused`, and the test after it for curricula).
-That costs up to six more calls, and refuses a function that draws at random and whose values, but not shapes, follow the step. It was run only in the stub.
+That costs up to six more calls, and refuses a function that draws at random and whose values, but not shapes, follow the step. Nothing tells that from a sample with noise on it, so the refusal names another `--seed` as its remedy.
+It was run only in the stub, where a fourth reader found [a false refusal](a-run-from-the-store-passes-over-samples.md). No example's or trainer's batch function reads the step.
 
 A loop that picks samples by `run.current_step` in its body, beside a source that does vary, cannot be told from one that reads a schedule by it.

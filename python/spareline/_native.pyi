@@ -119,7 +119,7 @@ class Roster:
 
 @final
 class Origin:
-    def read(self, each: Callable[[Bytes], None]) -> tuple[int, list[int]]: ...
+    def read(self, each: Callable[[Bytes], None]) -> tuple[int, list[int], list[list[int]]]: ...
 
 class Task:
     class Prepare(Task):

@@ -3,6 +3,7 @@
 import json
 import random
 from contextlib import closing, suppress
+from dataclasses import replace
 from itertools import product
 
 import pytest
@@ -359,6 +360,52 @@ def test_a_function_that_deals_by_hand_passes_over_nothing_silently(stub, caplog
     assert ("passes over" in caplog.text) == (sorted(seen) != list(range(len(seen))))
 
 
+def test_a_function_with_a_fixed_global_batch_goes_on_in_another_shape():
+    def share(it: BatchId) -> list[int]:
+        return it.indices(12 // (it.groups * it.ranks), 9999, shuffle=False)
+
+    seen = read_in_shapes((share, *run) for run in UNEVEN_RUNS)
+    assert sorted(seen) == list(range(len(seen)))
+
+
+def test_steps_that_share_a_batch_go_on_in_another_shape(stub):
+    def shared(it: BatchId) -> list[int]:
+        return replace(it, batch=it.batch // 2).indices(1, 999, shuffle=False)
+
+    seen = read_in_shapes([(shared, 1, [6, 6]), (shared, 1, [6]), (shared, 2, [4])])
+    assert {seen.count(it) for it in seen} == {2}
+
+
+def test_a_larger_batch_gets_no_seed_of_the_earlier_run():
+    source = open_source(loader(4, shuffle=False), points := ResumePoints())
+    source.probe(first := BatchId(0, 0, 0, 1, 1, 0))
+    earlier = EarlierData(0, [6], source.facts | {"batch_size": "2"}, [points])
+    begin_after(earlier, source, points, first)
+    assert source.place(first).batch == 6 and source(source.place(first)) == [12, 13, 14, 15]
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_resized_run_whose_shards_began_unevenly_leaves_its_unused_samples(ranks: int):
+    def function(it: BatchId) -> list[int]:
+        return it.indices(2, 999, shuffle=False)
+
+    def read_positions(earlier, groups: int, positions) -> list[ResumePoints]:
+        for rank, own in enumerate(points := [ResumePoints() for _ in range(ranks)]):
+            (source := open_source(function, own)).probe(BatchId(0, 0, rank, 1, ranks, 0))
+            if earlier is not None:
+                begin_after(earlier, source, own, BatchId(0, 0, rank, groups, ranks, 0))
+            for batch, group in (divmod(it, groups) for it in positions):
+                seen.extend(source(source.place(BatchId(group, batch, rank, groups, ranks, 0))))
+        return points
+
+    seen: list[int] = []
+    first = EarlierData(0, [3, 1], {}, read_positions(None, 2, [0, 2, 4, 1]))
+    # After [0, 2, 4], three groups are dealt [1, 6, ...], [3, 7, ...] and [5, 8, ...].
+    points = read_positions(first, 2, [0, 2, 4, 1, 6, 5])
+    read_positions(EarlierData(0, [4, 4], {}, points, [[3, 0], [2, 0, 1]]), 2, range(40))
+    assert len(set(seen)) == len(seen) and set(seen) >= set(range(80 * ranks))
+
+
 def read_by_step(choose, steps: int) -> list:
     model, seen = build("a"), []
     run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
@@ -378,6 +425,25 @@ def test_a_function_that_samples_by_the_step_is_refused(stub, monkeypatch, noise
     with pytest.raises(spareline.BadInputError, match=r"(?s)run\.current_step.*add that run's"):
         read_by_step(after(0), 3)
     assert read_by_step(after(3), 3) == [4, 5, 6]
+
+
+def test_another_seed_lets_a_function_go_on_that_draws_at_random(stub, monkeypatch):
+    def annealed(_, step: int) -> list[int]:
+        return [random.randrange(1 << 30), step]
+
+    read_by_step(annealed, 3)
+    start_from_store(monkeypatch, stub, seed=1)
+    assert len(read_by_step(annealed, 3)) == 3
+
+
+def test_steps_that_take_turns_with_one_batch_go_on(stub, monkeypatch, caplog):
+    def in_turns(it: BatchId, step: int) -> list[int]:
+        return [*replace(it, batch=it.batch // 2).indices(1, 99, shuffle=False), step % 2]
+
+    assert read_by_step(in_turns, 4) == [0, 0, 1, 1]
+    start_from_store(monkeypatch, stub)
+    assert read_by_step(in_turns, 4) == [2, 2, 3, 3]
+    assert "from the beginning" not in caplog.text
 
 
 @pytest.mark.parametrize(
@@ -439,6 +505,38 @@ def test_a_dataset_goes_on_in_any_shape(cluster: Cluster, tmp_path_factory):
             new.launch(f"{options} {shape}", script, cluster.out, "5")
             (origin := new).finish()
     assert sorted(map(int, (cluster.out / "samples").read_text().split())) == list(range(25))
+
+
+# It notes the samples of its committed steps. Its arguments are a folder and a step.
+PACED = """
+import sys, time, torch, spareline
+torch.manual_seed(0)
+model = torch.nn.Linear(1, 1)
+run = spareline.Run(model, torch.optim.SGD(model.parameters()))
+for batch in run.batches(lambda it: it.indices(1, 10**6, shuffle=False), steps=int(sys.argv[2])):
+    model(torch.tensor(batch) % 5.0).backward()
+    time.sleep(0.02)
+    if run.step():
+        print(*batch, file=open(f"{sys.argv[1]}/samples", "a"), flush=True)
+"""
+
+
+def test_a_run_from_the_store_of_a_resized_run_loses_no_sample(cluster: Cluster, tmp_path_factory):
+    (script := cluster.out / "reading.py").write_text(PACED)
+    cluster.launch("--groups 2 --spares 0 --coordinators 1", script, cluster.out, "100000")
+    cluster.train(groups=2)
+    cluster.command("resize", "--groups", "1", "--wait")
+    cluster.stop()
+    # The run is to end in the middle of a turn of its first two groups.
+    steps = len(log := cluster.log()) + 1 + sum(map(len, log)) % 2
+    cluster.launch("", script, cluster.out, str(steps))
+    cluster.finish()
+    used = sum(map(len, cluster.log()))
+    with closing(Cluster(tmp_path_factory.mktemp("new"))) as new:
+        options = f"--groups 1 --spares 1 --coordinators 1 --from-store {cluster.dir / 'store'}"
+        new.launch(options, script, new.out, "1")
+        new.finish()
+    assert int((new.out / "samples").read_text()) == used
 
 
 # Each rank counts in its own way. Its argument is a folder.

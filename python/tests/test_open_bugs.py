@@ -4,7 +4,6 @@
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
-from contextlib import closing
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -40,40 +39,6 @@ def test_hosts_that_all_lack_state_in_a_file_train_nothing_else(cluster: Cluster
     options = "--groups 2 --min-groups 2 --spares 0 --stored-sums sync"
     cluster.launch(options, SCRIPT, cluster.out, "file-everywhere", "12")
     ends_with_or_refuses(cluster, -4 - 8 / 2)
-
-
-# It notes the samples of its committed steps. Its arguments are a folder and a step.
-READING = """
-import sys, time, torch, spareline
-torch.manual_seed(0)
-model = torch.nn.Linear(1, 1)
-run = spareline.Run(model, torch.optim.SGD(model.parameters()))
-for batch in run.batches(lambda it: it.indices(1, 10**6, shuffle=False), steps=int(sys.argv[2])):
-    model(torch.tensor(batch) % 5.0).backward()
-    time.sleep(0.02)
-    if run.step():
-        print(*batch, file=open(f"{sys.argv[1]}/samples", "a"), flush=True)
-"""
-
-
-@open_bug("trainers-d5")
-def test_a_run_from_the_store_of_a_resized_run_loses_no_sample(cluster: Cluster, tmp_path_factory):
-    (script := cluster.out / "reading.py").write_text(READING)
-    cluster.launch("--groups 2 --spares 0 --coordinators 1", script, cluster.out, "100000")
-    cluster.train(groups=2)
-    cluster.command("resize", "--groups", "1", "--wait")
-    cluster.stop()
-    # The run is to end in the middle of a turn of its first two groups.
-    steps = len(log := cluster.log()) + 1 + sum(map(len, log)) % 2
-    cluster.launch("", script, cluster.out, str(steps))
-    cluster.finish()
-    used = sum(map(len, cluster.log()))
-    with closing(Cluster(tmp_path_factory.mktemp("new"))) as new:
-        options = f"--groups 1 --spares 1 --coordinators 1 --from-store {cluster.dir / 'store'}"
-        new.launch(options, script, new.out, "1")
-        new.finish()
-    if (first := int((new.out / "samples").read_text())) > used:
-        raise BugShows(f"after {used} samples, the next one is number {first}")
 
 
 @open_bug("known-16")

@@ -130,10 +130,10 @@ def start_from_store(monkeypatch, stub: StubRun, seed: int = 0) -> None:
     """Makes the stub's run a new one, whose origin is the checkpoint that it has now."""
     shards, step = stub.shards, stub.step
 
-    def read(each) -> tuple[int, list[int]]:
+    def read(each) -> tuple[int, list[int], list]:
         for shard in shards:
             each(shard)
-        return seed, [step]
+        return seed, [step], []
 
     origin = SimpleNamespace(read=read)
     monkeypatch.setattr("spareline.training.trainer.Trainer._origin", lambda _: origin)

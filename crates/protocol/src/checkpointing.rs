@@ -254,6 +254,9 @@ pub struct Manifest {
     /// Empty unless the run has been resized. For each of the groups that it began with, the number
     /// of a batch from which on none had been dealt to any group.
     pub undealt_batches: Vec<u64>,
+    /// Empty unless the run has been resized. How many batches each group used before the first
+    /// resize, and after each one. That tells which batches before the undealt ones are unused.
+    pub used_batches: Vec<Vec<u64>>,
 }
 
 impl Manifest {

@@ -8,7 +8,7 @@ any group's part.
 import random
 from bisect import bisect_right
 from dataclasses import dataclass, field, replace
-from functools import cache, partial
+from functools import cache
 from hashlib import blake2b
 from typing import NamedTuple
 
@@ -27,13 +27,25 @@ class Redealing(NamedTuple):
     size: int
     #: How many batches each of its shards had got through.
     used: tuple[int, ...]
+    #: Where each shard's count began, if a resize has dealt its batches out by that count.
+    begun: tuple[int, ...] = ()
 
     def positions(self, ours: list[int], our_size: int) -> list[int]:
         """Where in the earlier run's order the samples at these positions of ours are."""
         size, first = (self.size, self.first) if self.size else (our_size, self.first * our_size)
-        nth_unused = cache(partial(_nth_unused, np.array(self.used)))
-        places = (divmod(position - first, size) for position in ours)
-        return [nth_unused(batch) * size + offset for batch, offset in places]
+        used = np.array(self.used)
+
+        @cache
+        def nth_unused(nth: int) -> int:
+            batch = _nth_unused(used, nth)
+            return batch + (self.begun[batch % len(used)] * len(used) if self.begun else 0)
+
+        def move(position: int) -> int:
+            batch, offset = divmod(position - first, size)
+            # A script may make the id of a batch before our first one.
+            return position if batch < 0 else nth_unused(batch) * size + offset
+
+        return [move(position) for position in ours]
 
 
 def _nth_unused(used: np.ndarray, nth: int) -> int:
@@ -69,7 +81,7 @@ class BatchId:
     resized_groups: int | None = None
     #: False in a run that began before seeds were kept apart. Its replays need the seeds it had.
     has_distinct_seeds: bool = True
-    #: One for each change of shape by `--from-store`, oldest first. Only `indices` follows them.
+    #: One for each change of shape up to `--from-store`, oldest first. Only `indices` follows them.
     redealings: tuple[Redealing, ...] = field(default=(), repr=False)
 
     @property
@@ -96,7 +108,7 @@ class BatchId:
         """
         positions = list(range(self._position * size, (self._position + 1) * size))
         for redealing in reversed(self.redealings):
-            positions = redealing.positions(positions, size)
+            positions, size = redealing.positions(positions, size), redealing.size or size
         places = [divmod(position, samples) for position in positions]
         if not shuffle:
             return [index for _, index in places]

@@ -24,13 +24,36 @@ class EarlierData(NamedTuple):
     facts: Mapping[str, str]
     #: Those of each of its ranks.
     points: Sequence[ResumePoints]
+    #: If it was resized, the batches that each group used before the first resize and after each.
+    used_batches: Sequence[Sequence[int]] = ()
 
     def next_in_shards(self) -> list[int]:
         """For each shard, the first batch that neither that run nor its own origins came to."""
+        return self._in_shards(self.next_batches)
+
+    def left_over(self, first: int, size: int) -> list[Redealing]:
+        """What leads from our samples, of which `first` is the first, to its unused ones."""
+        if not self.has_gaps:
+            return [Redealing(first, size, tuple(self.next_in_shards()))]
+        begun = self._in_shards([0] * len(self.next_batches))
+        ranks = range(len(begun) // len(self.next_batches))
+        stages = [
+            Redealing(0, size, tuple(count for count in used for _ in ranks))
+            for used in self.used_batches
+        ]
+        stages[0] = stages[0]._replace(begun=tuple(begun))
+        return [*stages[:-1], stages[-1]._replace(first=first)]
+
+    @property
+    def has_gaps(self) -> bool:
+        """Whether a resize has left unused batches before the `next_batches`."""
+        return bool(self.used_batches) and sum(map(sum, self.used_batches)) < sum(self.next_batches)
+
+    def _in_shards(self, batches: Sequence[int]) -> list[int]:
         ranks = {it.reading.rank: it for it in self.points if it.reading}
         return [
             ranks[rank].first_batch(group) + batch
-            for group, batch in enumerate(self.next_batches)
+            for group, batch in enumerate(batches)
             for rank in sorted(ranks)
         ]
 
@@ -84,40 +107,62 @@ def _go_on_in_function(
     seeds = own.run_seed, earlier.seed
     if seeds[0] != seeds[1] and len({source.first_checksum(first, it) for it in seeds}) > 1:
         return _warn(_KEEP_THE_SEED)
-    if source.samples_by_step():
+    theirs = earlier.next_in_shards()
+    if source.samples_by_step(max(theirs)):
         Check.NEW_SAMPLES.refuse(
             "the batch function chooses its samples by run.current_step, which counts from 1 "
             "again, so it would repeat those of the run that --from-store names",
             "choose them by the BatchId and leave out those that are used, or add that run's "
-            "steps to run.current_step, and begin in a new folder",
+            "steps to run.current_step, or pass another --seed if it draws them at random, and "
+            "begin in a new folder",
         )
-    theirs = earlier.next_in_shards()
     groups = len(earlier.next_batches)
     last = max(range(len(theirs)), key=lambda shard: (theirs[shard], -shard))
     group, rank = divmod(last, first.ranks)
     reached = BatchId(group, theirs[last], rank, groups, first.ranks, own.run_seed)
     if source.is_used_up_at(reached):
         return _warn("that run has used up the function's batches")
-    points.continuation = _after(earlier, own, None, None)
-    if source.ignores_its_argument():
+    asked = source.sizes_of_indices(groups, first.ranks)
+    if asked:
+        return _go_on_in_indices(earlier, asked, source, points, own)
+    # It goes by the numbers alone.
+    points.continuation = _after(earlier._replace(used_batches=()), own, None, None)
+    points.continuation = points.continuation._replace(redealings=())
+    if source.ignores_its_argument(max(theirs)):
         _warn("choose the samples by the BatchId, and not by run.current_step, which begins anew")
         return None
-    if (groups, first.ranks) == (own.groups, own.ranks) or source.calls_indices():
-        return None
-    if not source.deals_in_turn():
+    begin, shards = max(points.continuation.first_batches), own.groups * own.ranks
+    if (groups, first.ranks) == (own.groups, own.ranks):
+        passes_over = False
+    elif source.deals_in_turn():
+        passes_over = len(theirs) != shards and sum(theirs) != begin * shards
+    else:
         # A shard may have data of its own, or stride through its group's.
-        begin = max(theirs) * math.ceil(first.ranks / own.ranks)
-        begin = max(begin, *points.continuation.first_batches)
+        begin, passes_over = max(begin, max(theirs) * math.ceil(first.ranks / own.ranks)), True
         points.continuation = points.continuation._replace(first_batches=[begin] * own.groups)
-    elif len(theirs) == own.groups * own.ranks or sum(theirs) == (
-        points.continuation.first_batches[0] * own.groups * own.ranks
-    ):
-        return None
-    Check.NEW_SAMPLES.warn(
-        "this run has another shape than the one that --from-store names, and its batch function "
-        "deals the samples itself, so it begins after the furthest shard and passes over the rest",
-        "choose the samples by batch_id.indices, which deals out those that are left",
-    )
+    if passes_over or earlier.has_gaps:
+        Check.NEW_SAMPLES.warn(
+            "the run that --from-store names had another shape, and the batch function deals the "
+            "samples itself, so this run begins after the furthest shard and passes over the rest",
+            "choose the samples by indices() of the unchanged BatchId, which deals out the rest",
+        )
+
+
+def _go_on_in_indices(
+    earlier: EarlierData,
+    theirs: set[int],
+    source: BatchFunction,
+    points: ResumePoints,
+    own: BatchId,
+) -> None:
+    """The size that a function asks for may follow the shape, as for a fixed global batch."""
+    ours = source.sizes_of_indices(own.groups, own.ranks)
+    if ours == theirs:
+        points.continuation = _after(earlier, own, None, None)
+    elif len(ours) == len(theirs) == 1:
+        points.continuation = _after(earlier, own, (min(theirs), min(ours)), None)
+    else:
+        _warn("keep the function's batch size, or leave out the samples that are used")
 
 
 def _after(
@@ -127,16 +172,16 @@ def _after(
     next_batches, redealings = earlier.next_in_shards(), earlier.points[0].redealings
     their_size, size = sizes or (1, 1)
     theirs, shards = len(next_batches), own.groups * own.ranks
-    if theirs == shards and their_size == size and epoch is None:
+    if theirs == shards and their_size == size and epoch is None and not earlier.has_gaps:
         first_batches = list(next_batches[own.rank :: own.ranks])
     else:
         # Our numbers, and so our seeds, follow theirs. Our samples begin with those that are left.
         last = max((batch - 1) * theirs + shard for shard, batch in enumerate(next_batches))
-        samples, step = (last + 1) * their_size, shards * size
+        samples, step = (last + 1) * max(their_size, 0 if epoch else size), shards * size
         unit = math.lcm(step, epoch or 1)
         first_batches = [-(-samples // unit) * unit // step] * own.groups
-        left = Redealing(first_batches[0] * step, their_size if sizes else 0, tuple(next_batches))
-        redealings = (*redealings, left) if epoch is None else ()
+        left = earlier.left_over(first_batches[0] * step, their_size if sizes else 0)
+        redealings = (*redealings, *left) if epoch is None else ()
     return Continuation(first_batches, own.run_seed, own.has_distinct_seeds, redealings)
 
 

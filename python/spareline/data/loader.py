@@ -143,35 +143,43 @@ class BatchFunction(_RandomAccess):
             return isinstance(error, IndexError)
         return _is_empty(there) and not _is_empty(self._sample(batch=self._probed.batch) or {})
 
-    def ignores_its_argument(self) -> bool:
-        first, second = (self._sample(batch=self._probed.batch + it) for it in (0, 1))
-        return first is not None and first == second
+    def ignores_its_argument(self, reached: int, kind: type[BatchId] = BatchId) -> bool:
+        """Steps that take turns may share a batch, so it also asks for the one it has `reached`."""
+        first, second = (self._sample(kind, batch=self._probed.batch + it) for it in (0, 1))
+        return (
+            first is not None
+            and first == second
+            and self._sample(kind, batch=reached) in (first, None)
+        )
 
-    def samples_by_step(self) -> bool:
+    def samples_by_step(self, reached: int) -> bool:
         """Whether the step chooses a batch's samples, and its number at most the noise on them."""
 
         class SameNoise(BatchId):
             def seed_for(self, purpose: str) -> int:
                 return 0
 
-        first, second = (self._sample(SameNoise, batch=self._probed.batch + it) for it in (0, 1))
+        if not self.ignores_its_argument(reached, SameNoise):
+            return False
+        first = self._sample(SameNoise, batch=self._probed.batch)
         with self.in_step(2):
             later = self._sample(SameNoise, batch=self._probed.batch)
-        if first is None or later is None or first != second or first == later:
+        if first is None or later is None or first == later:
             return False
         # A curriculum may lengthen samples that are drawn at random.
-        return self.ignores_its_argument() or describe_size(first) == describe_size(later)
+        return self.ignores_its_argument(reached) or describe_size(first) == describe_size(later)
 
-    def calls_indices(self) -> bool:
-        asked = []
+    def sizes_of_indices(self, groups: int, ranks: int) -> set[int]:
+        """Those that it asks `indices` for in this shape. None if it asks with another number."""
+        asked = set()
 
         class Watched(BatchId):
             def indices(self, size: int, samples: int, *, shuffle: bool = True) -> list[int]:
-                asked.append(size)
+                asked.add((self.batch, size))
                 return super().indices(size, samples, shuffle=shuffle)
 
-        self._sample(Watched, batch=1)
-        return bool(asked)
+        self._sample(Watched, batch=1, groups=groups, ranks=ranks)
+        return {size for _, size in asked} if all(batch == 1 for batch, _ in asked) else set()
 
     def deals_in_turn(self) -> bool:
         """Whether a batch depends only on its place among those of all shards."""

@@ -116,11 +116,11 @@ class Continuation(NamedTuple):
     redealings: tuple[Redealing, ...] = ()
 
     def encode(self) -> list[Any]:
-        return [*self[:3], *([it.first, it.size, *it.used] for it in self.redealings)]
+        return [*self[:3], *([*it[:2], list(it.used), list(it.begun)] for it in self.redealings)]
 
     @classmethod
     def decode(cls, values: list[Any]) -> "Continuation":
-        redealings = (Redealing(first, size, tuple(used)) for first, size, *used in values[3:])
+        redealings = (Redealing(it[0], it[1], tuple(it[2]), tuple(it[3])) for it in values[3:])
         return cls(values[0], values[1], values[2], tuple(redealings))
 
 

@@ -125,9 +125,11 @@ class Inheritance:
             self._differing.add(piece.name)
         return is_first or len(self._ranks) - 1 == self._heir.rank
 
-    def data(self, seed: int, next_batches: Sequence[int]) -> EarlierData:
+    def data(
+        self, seed: int, next_batches: Sequence[int], used: Sequence[Sequence[int]]
+    ) -> EarlierData:
         points = [rank.points for rank in self._ranks]
-        return EarlierData(seed, next_batches, self._ranks[0].setup["facts"], points)
+        return EarlierData(seed, next_batches, self._ranks[0].setup["facts"], points, used)
 
     def _add_rank(self, source: Shard) -> None:
         self._ranks.append(rank := _Rank(source.values[SETUP], points_in(source)))

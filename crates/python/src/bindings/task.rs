@@ -199,12 +199,13 @@ pub struct Origin(protocol::Origin);
 #[pymethods]
 impl Origin {
     /// Calls `each` with every shard of every rank, because that run may have sharded its model
-    /// differently. Returns that run's seed, and the number of each group's next batch.
-    fn read(&self, py: Python<'_>, each: Py<PyAny>) -> PyResult<(u64, Vec<u64>)> {
+    /// differently. Returns that run's seed, the number of each group's next batch, and the
+    /// manifest's `used_batches`.
+    fn read(&self, py: Python<'_>, each: Py<PyAny>) -> PyResult<(u64, Vec<u64>, Vec<Vec<u64>>)> {
         let pass_on =
             |_: &_, file| Ok(Python::attach(|py| each.call1(py, (Bytes(file),)).map(drop))?);
         let outcome = py.detach(|| spareline_store::read_origin(&self.0, |_| true, pass_on));
-        outcome.map(|manifest| (manifest.seed, manifest.next_batches())).map_err(|error| {
+        outcome.map(|it| (it.seed, it.next_batches(), it.used_batches)).map_err(|error| {
             error
                 .downcast()
                 .unwrap_or_else(|error| failure(error.context("cannot read the origin")))

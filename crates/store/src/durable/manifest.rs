@@ -31,6 +31,8 @@ struct Document {
     skipped_batches: Vec<u64>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     undealt_batches: Vec<u64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    used_batches: Vec<Vec<u64>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,6 +90,7 @@ pub fn encode(manifest: &Manifest) -> Vec<u8> {
         step_log: spans.collect(),
         skipped_batches: manifest.skipped_batches.clone(),
         undealt_batches: manifest.undealt_batches.clone(),
+        used_batches: manifest.used_batches.clone(),
     };
     with_checksum(&serde_json::to_vec(&document).expect("a manifest has only strings as keys"))
 }
@@ -146,6 +149,7 @@ pub fn decode(bytes: &[u8]) -> Result<Manifest, String> {
         step_log: spans.map(|span| (span.first_step, span.groups.into_iter().collect())).collect(),
         skipped_batches: document.skipped_batches,
         undealt_batches: document.undealt_batches,
+        used_batches: document.used_batches,
     })
 }
 
@@ -200,6 +204,7 @@ mod tests {
             step_log: vec![(Step(1), [GroupId(0), GroupId(2)].into_iter().collect())],
             skipped_batches: vec![0, 0, 2],
             undealt_batches: Vec::new(),
+            used_batches: Vec::new(),
         }
     }
 
@@ -212,6 +217,8 @@ mod tests {
         assert_eq!(manifest.next_batches(), [9, 6, 3]);
         manifest.undealt_batches = vec![10, 10];
         assert_eq!(decode(&encode(&manifest)).unwrap().next_batches(), [10, 10]);
+        manifest.used_batches = vec![vec![4, 2], vec![13]];
+        assert_eq!(decode(&encode(&manifest)).unwrap(), manifest);
     }
 
     #[test]

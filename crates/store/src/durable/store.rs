@@ -455,6 +455,7 @@ mod tests {
             step_log: Vec::new(),
             skipped_batches: Vec::new(),
             undealt_batches: Vec::new(),
+            used_batches: Vec::new(),
         };
         let objects = Arc::new(InMemory::new());
         objects.put(&object(run, &shard), vec![0].into()).await.unwrap();

@@ -40,6 +40,7 @@ fn manifest(shard: Shard) -> Manifest {
         step_log: Vec::new(),
         skipped_batches: Vec::new(),
         undealt_batches: Vec::new(),
+        used_batches: Vec::new(),
     }
 }
 

@@ -57,6 +57,8 @@ pub struct ClusterView<'a> {
     pub skips: &'a dyn Fn(Step, GroupId) -> u64,
     /// A manifest's `undealt_batches`, from its step and the batch that each group had reached.
     pub undealt: &'a dyn Fn(Step, Vec<u64>) -> Vec<u64>,
+    /// Its `used_batches`, from the same.
+    pub used: &'a dyn Fn(Step, Vec<u64>) -> Vec<Vec<u64>>,
 }
 
 /// One host as the checkpoint manager sees it.

@@ -233,7 +233,9 @@ pub(super) fn manifest(cluster: &ClusterView, checkpoint: &Checkpoint) -> Manife
             .map(|group| (cluster.skips)(checkpoint.step, GroupId(group)))
             .collect(),
         undealt_batches: Vec::new(),
+        used_batches: Vec::new(),
     };
     let undealt_batches = (cluster.undealt)(checkpoint.step, manifest.next_batches());
-    Manifest { undealt_batches, ..manifest }
+    let used_batches = (cluster.used)(checkpoint.step, manifest.next_batches());
+    Manifest { undealt_batches, used_batches, ..manifest }
 }

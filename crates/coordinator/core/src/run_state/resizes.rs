@@ -66,6 +66,16 @@ impl Resizes {
         }
         undealt
     }
+
+    /// How many batches each group used before the first resize, and after each one up to `step`.
+    /// Empty without a resize before it.
+    pub fn used(&self, step: Step, reached: &[u64]) -> Vec<Vec<u64>> {
+        let resizes = &self.0[..self.0.partition_point(|resize| resize.after < step)];
+        let Some(last) = resizes.last() else { return Vec::new() };
+        let ends = reached.iter().zip(&last.first_batches).take(last.groups as usize);
+        let since = ends.map(|(end, start)| end.saturating_sub(*start)).collect();
+        resizes.iter().map(|resize| resize.used.clone()).chain([since]).collect()
+    }
 }
 
 impl Resize {
@@ -107,6 +117,9 @@ mod tests {
         assert_eq!(resizes.undealt(Step(20), &[20, 20, 9, 7]), [14; 4]);
         resizes.push(Step(20), (2, 5), vec![20, 20, 9, 7, 0]);
         assert_eq!(resizes.undealt(Step(21), &[21, 21, 10, 8, 1]), [16; 4]);
+        assert!(resizes.used(Step(9), &[9, 9, 9, 7, 0]).is_empty());
+        let used = resizes.used(Step(21), &[21, 21, 10, 8, 0]);
+        assert_eq!(used, [vec![9, 9, 9, 7], vec![11, 11], vec![1, 1, 1, 1, 0]]);
     }
 
     proptest! {

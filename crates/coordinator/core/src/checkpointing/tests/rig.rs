@@ -141,6 +141,7 @@ impl Rig {
             step_log: &|_| Vec::new(),
             skips: &|_, _| 0,
             undealt: &|_, _| Vec::new(),
+            used: &|_, _| Vec::new(),
         };
         question(&mut self.checkpoint_manager, self.now, &cluster)
     }
