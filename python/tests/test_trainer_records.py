@@ -21,7 +21,7 @@ import spareline
 import trainer_faults
 from spareline.integrations import huggingface
 from spareline.integrations.lightning import SparelineStrategy
-from spareline.integrations.records import Records
+from spareline.integrations.records import Records, _Moves
 
 pytestmark = pytest.mark.filterwarnings("ignore:::lightning", "ignore:Detected call of")
 PLAIN_SAVE = transformers.Trainer._save_checkpoint
@@ -380,6 +380,15 @@ def test_a_new_host_ends_inside_an_epoch(stub, monkeypatch, tmp_path, loses_reco
 def test_an_asynchronous_checkpoint_is_whole_when_the_records_name_it(stub, tmp_path):
     climb = Climb(tmp_path / "out", 8, aim=6)
     assert climb.lightning(plugins=[AsyncCheckpointIO()]) == (8, 0, 6, [6])
+
+
+def test_a_link_replaces_the_folder_of_a_sharded_checkpoint(tmp_path):
+    """`last.ckpt` is a checkpoint of its own until the monitored metric has a value."""
+    for name in "last.ckpt", "best.ckpt", "scratch":
+        (tmp_path / name).mkdir()
+    (staged := tmp_path / "scratch/last.ckpt").symlink_to("best.ckpt")
+    _Moves([(str(staged), str(tmp_path / "last.ckpt"))], str(staged.parent)).make()
+    assert os.readlink(tmp_path / "last.ckpt") == "best.ckpt"
 
 
 class OwnWriter(TorchCheckpointIO):

@@ -449,7 +449,7 @@ def _move(source: Path, target: Path) -> None:
             return
         if source.is_dir() and os.path.lexists(target):
             target.unlink()
-        elif source.is_file() and target.is_dir() and not target.is_symlink():
+        elif os.path.lexists(source) and target.is_dir() and not target.is_symlink():
             target.rename(source.with_name("replaced"))
         source.replace(target)
 
