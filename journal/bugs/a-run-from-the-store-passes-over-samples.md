@@ -27,4 +27,6 @@ If that run itself began with uneven shards, they keep their distance, as they d
 
 600 random chains of up to five runs, with absences, resizes, other ranks and other batch sizes, were compared with a plain list of unused positions. No sample was repeated or lost, and all ranks had the same `Redealing`s.
 With three of them over 8,192 shards each, a `BatchId` pickles to 30 kB, and 32 indices take about a millisecond.
+With real processes, a shuffled loader with a worker went through three runs: three groups with a kill and a resize to two, then two groups of two ranks with a blackout and a kill, then one group, each with another batch size.
+Together they had each of the first 3,898 positions exactly once, and so three whole epochs.
 The changed test is as strict as before: it still demands exact batches, and five batches of two had used only the samples 0 to 9.

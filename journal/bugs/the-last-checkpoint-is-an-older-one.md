@@ -15,4 +15,6 @@ A subclass that only reads in its own way now has its checkpoints staged.
 **Cost.** A link syncs the records twice. After a rewind an abandoned step's link is gone until the next validation. A script with its own writer must put the step into its names, and do without `save_last`.
 The names that a hook passes to `trainer.save_checkpoint` are not checked.
 
-**Attack.** Only by its author, in the stub. The link has not run with a sharded model.
+**Attack.** A second reader ran real processes through a kill of the main one and a blackout: FSDP2 with distributed checkpoints and the link, and a writer of the script's own with the step in its names. Both ended with the last checkpoint, and the link led to it.
+The first also kept the checkpoint of step 4, which was due for removal at about the time of the kill. Its cause was not traced, but a save and the removal of its predecessor are two changes of the records.
+By reading, that reader found that the link could not replace a `last.ckpt` that is a folder, as a sharded model's is before its monitored metric has a value (samples-d5). That is mended, and `test_a_link_replaces_the_folder_of_a_sharded_checkpoint` shows it.
