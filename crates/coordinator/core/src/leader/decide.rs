@@ -320,7 +320,12 @@ impl Leader {
             }
             if step < run_state.committed() {
                 let end = Entry::End(Ending::Stopped(run_state.committed()));
-                return (!LastReplay::is_awaited(&mut self.last_replay, view)).then_some(end);
+                let lacks_sum = self.sums.holds_up_replay(view);
+                if LastReplay::is_awaited(&mut self.last_replay, view, lacks_sum) {
+                    return None;
+                }
+                self.checkpoint_manager.stop_without_a_look();
+                return Some(end);
             }
             // A paused run will not reach the step that a stop is waiting for, so it stops where it
             // is.
