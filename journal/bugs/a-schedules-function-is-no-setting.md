@@ -23,3 +23,5 @@ A recovery from the store with an unchanged recipe starts the schedule anew, sin
 A run from the store went on with a `CosineAnnealingLR` that had ended, and could not tell another function from that of an earlier version's checkpoint. All are fixed.
 A run with a `LambdaLR` that 51cc3b88 had stopped was refused, and went on at the right rates with `--new-settings`. That flag stays: the earlier log cannot show whether the function is the same.
 In `a-restarted-host-has-another-schedule` only one host is left, so the last save waits out `final_save_s`, as CHECKPOINTS.md says. The case stops waiting before that.
+
+The case `titan/a-restarted-host-has-another-schedule` looked for the word "refused", which the refusal does not have, so it took the right outcome for a host that came too late. It now demands the refusal that names the schedule. It used to pass a run that failed at its start, too.

@@ -142,8 +142,8 @@ def a_restarted_host_has_another_schedule(folder):
     with Job(folder / "a", set={STEPS: 45}, fault=fault, edited=edited) as job:
         status = job.start("--checkpoint-every", 5).wait()
         blamed = job.output().count("its state was corrupt")
-        if not blamed and status == 0 and job.log()[-1] == [0] and "refused" not in job.output():
-            raise NotSetUp("the host did not start again in time")
+        if not blamed and "BadInputError: `the schedule of" not in job.output():
+            raise NotSetUp("the restarted host was neither blamed nor refused for its schedule")
         return (
             blamed > 0,
             f"exit {status} at step {job.step()}; its state was called corrupt {blamed} times",
