@@ -1153,3 +1153,95 @@ fn new_processes_do_not_outlast_the_only_older_one_that_has_contradicted_them() 
         assert_eq!(world.run_until(LIMIT, names_script), Ok(true), "{groups}, {delay_ms} ms");
     }
 }
+
+/// A run whose processes have all ended two steps or more after its newest checkpoint.
+fn blacked_out(groups: u32, seed: u64, fault: Option<fn(Node) -> Fault>) -> World {
+    let mut shape = all_needed(groups);
+    (shape.spec.stored_sums, shape.spec.checkpoint_every_steps) = (StoredSumsMode::Sync, 0);
+    (shape.spec.checks.sample_share, shape.own_exchange) = (0.0, seed % 2 == 1);
+    let mut world = World::new(shape, seed, Detail::Summary);
+    if let Some(fault) = fault {
+        world.host_nodes().for_each(|node| world.inflict(fault(node), FOR_GOOD));
+    }
+    commit(&mut world, 3);
+    assert_eq!(world.run_for(Duration::from_millis(300)), Ok(()));
+    restart(&mut world, |_, _| true);
+    world
+}
+
+fn restart(world: &mut World, is_hit: impl Fn(&World, Node) -> bool) {
+    for node in Vec::from_iter(world.nodes().filter(|&node| is_hit(world, node))) {
+        let crash = Fault::Crash { node, disk: Disk::Kept, loses_power: true };
+        world.inflict(crash, Duration::from_secs(2));
+    }
+}
+
+fn until_repeating(world: &mut World) {
+    let is_repeating = |it: &World| it.run_state().is_some_and(|it| it.is_repeating_passes());
+    assert_eq!(world.run_until(LIMIT, is_repeating), Ok(true));
+}
+
+#[test]
+fn processes_that_all_differ_from_the_log_halt_the_run_whatever_interrupts_their_check() {
+    type Hit = fn(&World, Node) -> bool;
+    let hits: [Hit; _] = [
+        |_, _| false,
+        |_, _| true,
+        |it, node| it.leader() == Some(node),
+        |it, node| holder(it, "g0r1") == node,
+    ];
+    for (groups, delay_ms) in [1, 2, 3].into_iter().flat_map(|it| [(it, 0), (it, 1100), (it, 4000)])
+    {
+        for (nth, hit) in hits.into_iter().enumerate() {
+            let mut world = blacked_out(groups, nth as u64, None);
+            world.host_nodes().for_each(|node| world.inflict(Fault::Scale(node, 1), FOR_GOOD));
+            until_repeating(&mut world);
+            assert_eq!(world.run_for(Duration::from_millis(delay_ms)), Ok(()));
+            restart(&mut world, hit);
+            let case = format!("{groups} groups, hit {nth} after {delay_ms} ms");
+            assert_eq!(world.run_until(LIMIT, names_script), Ok(true), "{case}");
+            assert_eq!((world.committed(), caught(&world)), (Step(3), vec![]), "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_machine_that_alone_differs_from_the_log_is_evicted_before_its_gradient_commits() {
+    for groups in [2, 3] {
+        let mut world = blacked_out(groups, 0, None);
+        until_repeating(&mut world);
+        let node = holder(&world, "g1r0");
+        world.inflict(Fault::Scale(node, 1), FOR_GOOD);
+        commit(&mut world, 3);
+        assert_eq!(caught(&world), [node], "{groups} groups");
+    }
+}
+
+#[test]
+fn noise_slow_passes_and_a_hang_in_the_comparison_with_the_log_halt_nothing() {
+    for (groups, seed) in [1, 2, 3].into_iter().flat_map(|it| (0..6).map(move |seed| (it, seed))) {
+        let mut world = blacked_out(groups, seed, Some(Fault::Noisy));
+        until_repeating(&mut world);
+        match seed % 3 {
+            0 => world.host_nodes().for_each(|it| world.inflict(Fault::Slow(it, 5), FOR_GOOD)),
+            1 => {
+                let node = holder(&world, "g0r0");
+                world.inflict(Fault::Hang { node, is_deaf: false }, FOR_GOOD)
+            }
+            _ => {}
+        }
+        assert_eq!(skips(&commit(&mut world, 1)), []);
+        assert_eq!(caught(&world), [], "{groups} groups, seed {seed}");
+    }
+}
+
+#[test]
+fn a_run_that_has_halted_for_differing_from_the_log_goes_on_with_new_settings() {
+    let mut world = blacked_out(2, 0, None);
+    let lasts = Duration::from_secs(60);
+    world.host_nodes().for_each(|node| world.inflict(Fault::Scale(node, 1), lasts));
+    assert_eq!(world.run_until(lasts, names_script), Ok(true));
+    world.command(Command::Plan(PlanChange::NewSettings));
+    assert_eq!(world.run_for(lasts), Ok(()));
+    assert_eq!(world.run_state().unwrap().reviews().last_passes, None);
+}

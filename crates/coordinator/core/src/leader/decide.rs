@@ -149,6 +149,7 @@ impl Leader {
                 let usual = view.timing().step.get();
                 let has_time = self.step_began.is_none_or(|at| now < at + usual + SAMPLE_DELAY_MAX);
                 review::skip_spike(view, figures)
+                    .or_else(|| review::compare_with_log(view))
                     .or_else(|| review::sample(view, results, self.sample_cost, has_time))
                     .unwrap_or_else(|| self.commit(now, run_state, digests, results))
             }
@@ -238,6 +239,7 @@ impl Leader {
             loss: self.votes.loss(),
             batch_norms: results.norm_range(),
             fingerprint: results.fingerprint(),
+            passes: results.passes(),
             written_sums: self.sums.unlogged(run_state, run_state.position().next()),
             timings: self.sessions.timing.summary(),
             transfer: self.transfers.on_commit(view, &self.votes, &membership.participants),

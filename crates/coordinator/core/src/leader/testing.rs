@@ -105,6 +105,7 @@ impl Cluster {
             loss: None,
             batch_norms: None,
             fingerprint: Digest(0),
+            passes: Vec::new(),
             transfer: Default::default(),
             written_sums: Vec::new(),
             timings: Timings { step: ms(1000), ..Timings::default() },

@@ -275,6 +275,7 @@ impl RunState {
                 let has_changed = self.stored_sums.note_fingerprint(step, vote_result.fingerprint);
                 let change = Change::RecomputedLastStep { step, has_changed };
                 out.extend((step == self.committed()).then_some(change));
+                self.reviews.last_passes = Some((step, vote_result.passes));
             }
         }
         let (figures, is_alone) =
@@ -332,6 +333,8 @@ impl RunState {
         let is_sampling = !self.reviews.checks.is_empty() && self.connected_in < self.generation;
         let are_lanes_idle = is_sampling || matches!(review, Review::Sample { .. });
         let (participants, connected_in) = (self.participants.clone(), self.connected_in);
+        self.reviews.has_repeated_passes |=
+            self.is_repeating_passes() && matches!(review, Review::Close { .. });
         // The leader reviews a round only when all of its checks are over, so none is interrupted.
         self.reviews.checks.clear();
         out.push(Change::Reviewed { step, review: review.clone() });
@@ -607,6 +610,7 @@ impl RunState {
         self.recent.clear();
         self.reviews.back_offs = 0;
         self.reviews.opinions.clear();
+        self.reviews.has_repeated_passes = false;
         self.stored_sums.on_restore();
         self.participants_before_pause = GroupSet::default();
         for group in self.spec.group_ids() {

@@ -118,6 +118,10 @@ impl RunState {
         is_of_new_job: bool,
         out: &mut Vec<Change>,
     ) {
+        let known = self.script();
+        if script.is_changed_from(known) || script.differs_in(Trait::Files, known) {
+            self.reviews.last_passes = None;
+        }
         if !is_of_new_job {
             return self.endings.script.merge(script);
         }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use spareline_protocol::{
     Digest, Ending, Generation, GroupId, GroupSet, HostId, Identity, IssuedCommand, Model,
     PlanChange, PlanEvent, Rank, Refusal, RestoreId, RunId, RunSpec, Script, Settings, Slot, Step,
+    Summary,
 };
 
 use super::{CatalogChange, CatalogEntry, Fault, Review, SkippedBatch, WrittenSum};
@@ -196,6 +197,9 @@ pub struct VoteResult {
     /// A hash of the summary that each rank got for each batch. The state after the last
     /// committed step has no digest, so a replay of that step is compared with this.
     pub fingerprint: Digest,
+    /// Each batch's gradient over all ranks, with which new processes are compared after a restore.
+    #[serde(default)]
+    pub passes: Vec<(GroupId, Summary)>,
     /// The sums of this step and of earlier ones that hosts have written since the last entry.
     pub written_sums: Vec<WrittenSum>,
     /// What the leader has measured so far.

@@ -214,6 +214,7 @@ impl RunState {
 
     fn begin_settings_version(&mut self, out: &mut Vec<Change>) {
         let after = self.last_settled_step();
+        self.reviews.last_passes = None;
         // Hosts learn the versions only when they join, so none may stay.
         if self.ending.is_none() {
             self.end(Ending::Stopped(self.committed()), out);

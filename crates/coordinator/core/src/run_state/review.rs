@@ -3,7 +3,9 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{Check, Generation, GroupId, GroupSet, HostId, Part, PassOutcome, Step};
+use spareline_protocol::{
+    Check, Generation, GroupId, GroupSet, HostId, Part, PassOutcome, Step, Summary,
+};
 
 /// The skip budget is a share of the batches of this many steps.
 pub const SKIP_WINDOW_STEPS: u64 = 1_000;
@@ -248,6 +250,13 @@ pub struct Reviews {
     /// gradient. It is measured only in a dispute, and fades while checks agree.
     #[serde(default)]
     pub noise: f64,
+    /// The last step that was computed and its [passes](super::VoteResult::passes), unless the script
+    /// or its settings have been changed since.
+    #[serde(default)]
+    pub last_passes: Option<(Step, Vec<(GroupId, Summary)>)>,
+    /// Whether new processes have been compared with those since the latest restore.
+    #[serde(default)]
+    pub has_repeated_passes: bool,
 }
 
 impl Reviews {

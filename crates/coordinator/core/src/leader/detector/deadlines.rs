@@ -90,8 +90,12 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
         if is_load { round.participants } else { round.parts().map(|(_, by)| by).collect() };
     let time = |host| {
         // Nobody computes for a stored sum, and hosts then get as long as for a usual step.
-        let pass =
-            if is_load { Some(step) } else { view.activity(host).times.get(HostPhase::Compute) };
+        let took = view.activity(host).times.get(HostPhase::Compute);
+        let pass = match is_load {
+            true if round.checks.is_empty() => Some(step),
+            true => took.filter(|_| view.passes(host).is_some()),
+            false => took,
+        };
         pass.filter(|_| view.has_gradient(host))
     };
     let finished = working.iter().filter(|&group| view.has_gradients(group));

@@ -17,7 +17,7 @@ use crate::leader::View;
 /// No kernel changes a group's whole gradient by more than this share of it.
 const NOISE_MAX: f64 = 0.25;
 /// Noise moves the results of two machines one way this often in a row less than once in ten million.
-const BACK_OFFS_TO_RULE_OUT_CHANCE: u32 = 6;
+pub const BACK_OFFS_TO_RULE_OUT_CHANCE: u32 = 6;
 
 /// Two results of a machine are often close by chance, but four seldom are.
 const BACK_OFFS_TO_MEASURE: u32 = 3;
@@ -117,13 +117,13 @@ fn spread(repeats: &[Repeats], measure: fn(&GroupResult) -> GroupResult) -> f64 
 }
 
 /// The largest difference between two of these, as a share of the larger.
-fn width(results: &[GroupResult]) -> f64 {
+pub fn width(results: &[GroupResult]) -> f64 {
     let pairs = results.iter().flat_map(|a| results.iter().map(move |b| (a, b)));
     pairs.map(|(a, b)| a.error(b).min(b.error(a))).fold(0.0, f64::max)
 }
 
 /// The gradient as one rank's. The worst of many ranks is far noisier than that.
-fn whole(result: &GroupResult) -> GroupResult {
+pub fn whole(result: &GroupResult) -> GroupResult {
     let summary = result.ranks.iter().filter_map(|it| it.summary()).sum();
     GroupResult { by: result.by, ranks: vec![PassOutcome::Finite(summary)] }
 }

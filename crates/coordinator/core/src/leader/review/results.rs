@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use spareline_protocol::{
-    Check, CheckPolicy, Digest, GroupId, GroupSet, Part, PassOutcome, Passes,
+    Check, CheckPolicy, Digest, GroupId, GroupSet, Part, PassOutcome, Passes, Summary,
 };
 
 use super::compare::{GroupResult, Limits};
@@ -151,6 +151,12 @@ impl StepResults {
         let rounded = figures.map(f64::to_bits).fold(0, mix);
         let exact = summaries.map(|it| it.hash).fold(rounded, mix);
         Digest(rounded & ROUNDED_BITS | (exact ^ exact >> 32) & !ROUNDED_BITS)
+    }
+
+    /// See [`VoteResult::passes`](crate::run_state::VoteResult::passes).
+    pub fn passes(&self) -> Vec<(GroupId, Summary)> {
+        let whole = |it: &Batch| it.own().ranks.iter().filter_map(|rank| rank.summary()).sum();
+        self.batches.iter().map(|it| (it.part.group, whole(it))).collect()
     }
 
     /// The smallest and the largest norm among the gradients that go into the sum.

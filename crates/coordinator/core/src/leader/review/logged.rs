@@ -1,0 +1,77 @@
+//! Compares new processes with the log, when a restore has left no older one to compare them with.
+//!
+//! A replay that loads its sums computes nothing, so it would not show that the new processes lack a
+//! value outside the run's state. Each group therefore computes its batch of the last committed step
+//! once, before that step's sum is applied. One that gets the logged result is no longer new, and the
+//! others are compared with it in the next step. If none does, they try again to measure their noise,
+//! and the run halts if that does not explain the difference.
+
+use spareline_protocol::{Check, Ending, GroupSet, PassOutcome, Refusal, RefusalKind};
+
+use super::{
+    DISPUTES_LOGGED_MAX,
+    compare::{GroupResult, MARGIN},
+    dispute, entry,
+    noise::{BACK_OFFS_TO_RULE_OUT_CHANCE, whole, width},
+    results::{Batch, checked},
+    sampling::is_new,
+};
+use crate::{
+    leader::View,
+    run_state::{Entry, Membership, Review},
+};
+
+/// Begins the comparison, if it is owed. The hosts must have voted for the logged weights.
+pub fn compare_with_log(view: View) -> Option<Entry> {
+    let (logged, participants) = (view.run_state.passes_to_repeat(), view.run_state.participants());
+    let own = logged.iter().map(|&(of, _)| Check { of, by: of });
+    let checks = Vec::from_iter(own.filter(|it| participants.contains(it.by)));
+    (!checks.is_empty() && participants.iter().all(|it| is_new(view, it)))
+        .then(|| entry(view, Review::Check(checks), &[]))
+}
+
+/// What follows from the comparison, once all of its passes are over.
+pub fn judge(view: View) -> Entry {
+    let (run_state, reviews) = (view.run_state, view.run_state.reviews());
+    let (mut tried, mut differing) = (GroupSet::default(), Vec::new());
+    for &(group, summary) in run_state.passes_to_repeat() {
+        // The data of a committed step may be gone, so a pass that fails shows nothing.
+        let result = checked(view, Check { of: group, by: group });
+        let Some(result) = result.filter(|it| it.norm().is_some()) else { continue };
+        let logged = GroupResult { by: group, ranks: vec![PassOutcome::Finite(summary)] };
+        let error = width(&[logged, whole(&result)]);
+        let batch = Batch { part: run_state.next_part(group), results: vec![result] };
+        let now = dispute::opinion(view, &batch, batch.own());
+        let repeats = dispute::earlier(view, &batch).filter(|it| it.hosts == now.hosts);
+        let noise = width(&Vec::from_iter(repeats.chain([&now]).map(|it| whole(&it.result()))));
+        if error <= run_state.spec().checks.tolerance.max(noise.max(reviews.noise) * MARGIN) {
+            tried.extend([group]);
+        } else {
+            differing.push(now);
+        }
+    }
+    let review = if differing.is_empty() || !tried.is_empty() {
+        let [confirmed, inconclusive, noisy] = Default::default();
+        Review::Close { confirmed, inconclusive, noisy, noise: reviews.noise }
+    } else if reviews.back_offs < BACK_OFFS_TO_RULE_OUT_CHANCE {
+        differing.truncate(DISPUTES_LOGGED_MAX);
+        Review::Dispute(differing)
+    } else {
+        return Entry::End(Ending::Failed(refusal(view)));
+    };
+    let membership = Membership { tried, ..Membership::of(run_state) };
+    Entry::Review { generation: run_state.generation(), review, membership }
+}
+
+fn refusal(view: View) -> Refusal {
+    let cause = format!(
+        "the new processes got different gradients from the batches and weights of step {} than the \
+         ones that committed it, by more than their noise explains",
+        view.run_state.committed()
+    );
+    let hint = "they have committed nothing. Probably the script keeps a value outside the run's \
+        state or depends on LOCAL_RANK, or its data, its libraries or these machines have changed. \
+        Put that right and run `spareline resume`. If the change is meant, run `spareline resume \
+        --new-settings`";
+    Refusal::new(cause, hint).of_kind(RefusalKind::BadData)
+}
