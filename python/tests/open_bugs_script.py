@@ -82,6 +82,8 @@ def step(inputs: torch.Tensor) -> None:
     commit = run.step(loss)
     if commit and commit.step == 4 and trouble.startswith("file"):
         note.touch()
+    if commit and commit.step == 7 and trouble == "file-stop":
+        run.stop()
 
 
 run.train(step, lambda _: torch.ones(4096), steps=steps)

@@ -675,6 +675,19 @@ def test_new_hosts_that_lack_state_in_a_file_halt_the_run(cluster: Cluster, grou
     assert max(cluster.commits()) == 7
 
 
+@pytest.mark.parametrize("groups", [1, 2])
+def test_hosts_that_all_lack_state_in_a_file_halt_the_run(cluster: Cluster, groups: int):
+    options = f"--groups {groups} --min-groups {groups} --spares 0 --coordinators 1"
+    script = TROUBLES, cluster.out, "file-everywhere", "12"
+    cluster.launch(options, *script)
+    cluster.finish(3)
+    assert "weights of step 7 than the ones that committed it" in cluster.output()
+    assert max(cluster.commits()) == 7
+
+    cluster.launch(f"{options} --resume --new-settings", *script)
+    cluster.finish()
+
+
 def test_a_spare_with_another_local_rank_trains_nothing_else(cluster: Cluster):
     """The restarted host has the old number. If it gets its slot back, the run can finish."""
     options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 1"
