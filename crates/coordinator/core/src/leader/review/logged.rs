@@ -5,14 +5,17 @@
 //! once, before that step's sum is applied. One that gets the logged result is no longer new, and the
 //! others are compared with it in the next step. If none does, they try again to measure their noise,
 //! and the run halts if that does not explain the difference.
+//!
+//! Only norms are compared. Other kernels round otherwise, and alike in every try. That moves the sum
+//! of a gradient's elements, but hardly its norm.
 
-use spareline_protocol::{Check, Ending, GroupSet, PassOutcome, Refusal, RefusalKind};
+use spareline_protocol::{Check, Ending, GroupSet, Refusal, RefusalKind};
 
 use super::{
     DISPUTES_LOGGED_MAX,
-    compare::{GroupResult, MARGIN},
+    compare::MARGIN,
     dispute, entry,
-    noise::{BACK_OFFS_TO_RULE_OUT_CHANCE, whole, width},
+    noise::BACK_OFFS_TO_RULE_OUT_CHANCE,
     results::{Batch, checked},
     sampling::is_new,
 };
@@ -34,16 +37,16 @@ pub fn compare_with_log(view: View) -> Option<Entry> {
 pub fn judge(view: View) -> Entry {
     let (run_state, reviews) = (view.run_state, view.run_state.reviews());
     let (mut tried, mut differing) = (GroupSet::default(), Vec::new());
-    for &(group, summary) in run_state.passes_to_repeat() {
+    let passes = run_state.passes_to_repeat().iter();
+    for &(group, logged) in passes.filter(|it| run_state.participants().contains(it.0)) {
         // The data of a committed step may be gone, so a pass that fails shows nothing.
         let result = checked(view, Check { of: group, by: group });
         let Some(result) = result.filter(|it| it.norm().is_some()) else { continue };
-        let logged = GroupResult { by: group, ranks: vec![PassOutcome::Finite(summary)] };
-        let error = width(&[logged, whole(&result)]);
+        let error = spread(result.norm().into_iter().chain([logged.norm_squared.sqrt()]));
         let batch = Batch { part: run_state.next_part(group), results: vec![result] };
         let now = dispute::opinion(view, &batch, batch.own());
         let repeats = dispute::earlier(view, &batch).filter(|it| it.hosts == now.hosts);
-        let noise = width(&Vec::from_iter(repeats.chain([&now]).map(|it| whole(&it.result()))));
+        let noise = spread(repeats.chain([&now]).filter_map(|it| it.result().norm()));
         if error <= run_state.spec().checks.tolerance.max(noise.max(reviews.noise) * MARGIN) {
             tried.extend([group]);
         } else {
@@ -61,6 +64,12 @@ pub fn judge(view: View) -> Entry {
     };
     let membership = Membership { tried, ..Membership::of(run_state) };
     Entry::Review { generation: run_state.generation(), review, membership }
+}
+
+/// How far apart these norms are, as a share of the largest.
+fn spread(norms: impl Iterator<Item = f64>) -> f64 {
+    let (low, high) = norms.fold((f64::MAX, 0.0), |(low, high), it| (it.min(low), it.max(high)));
+    (high - low) / high.max(f64::MIN_POSITIVE)
 }
 
 fn refusal(view: View) -> Refusal {

@@ -117,13 +117,13 @@ fn spread(repeats: &[Repeats], measure: fn(&GroupResult) -> GroupResult) -> f64 
 }
 
 /// The largest difference between two of these, as a share of the larger.
-pub fn width(results: &[GroupResult]) -> f64 {
+fn width(results: &[GroupResult]) -> f64 {
     let pairs = results.iter().flat_map(|a| results.iter().map(move |b| (a, b)));
     pairs.map(|(a, b)| a.error(b).min(b.error(a))).fold(0.0, f64::max)
 }
 
 /// The gradient as one rank's. The worst of many ranks is far noisier than that.
-pub fn whole(result: &GroupResult) -> GroupResult {
+fn whole(result: &GroupResult) -> GroupResult {
     let summary = result.ranks.iter().filter_map(|it| it.summary()).sum();
     GroupResult { by: result.by, ranks: vec![PassOutcome::Finite(summary)] }
 }
