@@ -1,6 +1,6 @@
 # A new host trains something else
 
-Ids: known-27, known-28, newhosts-b3. A neighbour is open: newhosts-b1.
+Ids: known-27, known-28, newhosts-b3. A neighbour, newhosts-b1, is [fixed in part](a-replay-hides-that-new-processes-differ.md).
 
 **How it showed.** A script kept a value in a file, or used `LOCAL_RANK` under another name. After a kill the new process computed other gradients, and the job ended with status 0 and other weights.
 
@@ -17,10 +17,13 @@ Another found the transcripts and `slow_connect_after_a_kill` as strict as befor
 
 **Cost.** One pass for each return of a group, also with `sample_share = 0`. Two faulty spares in a row halt the run. Protocol 44, log format 36.
 
-**Attack.** A second reader found two holes, and mended them; nobody else has attacked those changes.
+**Attack.** A second reader found two holes, and mended them.
 
 - A restore made every process count as old, so a rewind just after a kill spared the new one its check.
 - A process that had only been paused was not checked, although it may have missed the step that changed the value. Now it counts as new.
+
+A third reader changed the leader at 16 moments around the return of a paused process that differed, and it was caught each time. Rewinds were tried at 10 moments after a kill among two groups, with and without a change of leader, with the same result.
+At an eleventh moment nobody was blamed, and no wrong step committed. The reader did not trace that, and supposes that a spare had taken the slot for the dispute.
 
 **A group that sat out a skip** (newhosts-b3) was not checked when it returned. Now every group that has missed a step counts as new, whatever the reason. That costs one pass for each such skip,
 and [the rules for long passes](checks-make-a-long-step-late.md) keep it from adding to other checks. The test is `a_process_that_has_missed_a_step_for_a_skip_is_checked_like_a_new_one`.
@@ -28,13 +31,12 @@ At first this let two machines that had been caught before halt the run when the
 `a_group_that_fails_while_its_batch_is_checked_costs_the_others_no_further_pass` now gives its last five steps that one pass more. Its limit for the step with the failure is unchanged. A second reader found that the added time is exactly the one pass that the fix costs, and that the skips are asserted as before.
 
 The same reader had two caught machines return as spares, with three kinds of fault, four pairs of lost hosts and three gaps (`two_caught_machines_that_return_as_spares_halt_nothing_and_cost_no_batch`).
-Two that were wrong alike still counted as new processes that agree against an older one. A majority of caught machines now decides nothing, and a spare gives the further opinion. Nobody else has attacked that.
+Two that were wrong alike still counted as new processes that agree against an older one. A majority of caught machines now decides nothing, and a spare gives the further opinion. A third reader has read that rule and found no hole. A run of it with further faults did not end in the time at hand.
 
 **Still open: newhosts-b1, for which no complete fix is possible.** Take two runs of one script that halves its inputs once a file of its own process exists. In the first, native code creates that file just after the last commit. In the second it never does.
 Then all processes end, and new ones start without the file. Nothing that Spareline can read differs between the runs: the log, the checkpoints, the sums, and every pass that a new process can compute. So it must do the same in both.
 Going on is wrong in the first, and refusing is wrong in the second, which is every correct script after a stop. A blackout leaves no time to compute a further batch on the old processes, and that batch would only move the example by one step.
 
-A part of it could be caught: if the value changed before the last committed pass, and the restore replays that step from a stored sum, the step could also be computed and its norm compared with the log's.
-That was not built. It would halt the runs for which stored sums exist, whose kernels or code do not repeat a step, unless their noise is within the tolerance.
+If the value changed before the last committed pass and that step is replayed, [the run now halts](a-replay-hides-that-new-processes-differ.md).
 
 A hidden value that every pass advances makes each host differ from itself. That has [its own page](hidden-state-is-taken-for-noise.md).

@@ -52,7 +52,7 @@ def test_a_host_may_join_although_the_first_batch_of_a_function_has_become_unrea
 
 @open_bug("newhosts-b1")
 def test_hosts_that_all_lack_state_in_a_file_train_nothing_else_after_a_stop(cluster: Cluster):
-    options = "--groups 1 --spares 0 --coordinators 1"
+    options = "--groups 1 --spares 1 --coordinators 1"
     cluster.launch(options, SCRIPT, cluster.out, "file-stop", "12")
     cluster.finish()
     cluster.launch(f"{options} --resume", SCRIPT, cluster.out, "file-stop", "12")
