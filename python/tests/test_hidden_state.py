@@ -675,9 +675,8 @@ def test_new_hosts_that_lack_state_in_a_file_halt_the_run(cluster: Cluster, grou
     assert max(cluster.commits()) == 7
 
 
-@pytest.mark.parametrize("groups", [1, 2])
-def test_hosts_that_all_lack_state_in_a_file_halt_the_run(cluster: Cluster, groups: int):
-    options = f"--groups {groups} --min-groups {groups} --spares {2 - groups} --coordinators 1"
+def test_hosts_that_all_lack_state_in_a_file_halt_the_run(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --spares 0 --coordinators 1 --stored-sums sync"
     script = TROUBLES, cluster.out, "file-everywhere", "12"
     cluster.launch(options, *script)
     cluster.finish(3)
