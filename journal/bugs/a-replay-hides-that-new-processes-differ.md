@@ -15,6 +15,9 @@ The first version also compared the sum of the elements, as other checks do. Tha
 **Tests.** `test_hosts_that_all_lack_state_in_a_file_halt_the_run`, which was the expected failure, and the four tests from `processes_that_all_differ_from_the_log_halt_the_run_whatever_interrupts_their_check` on in `testing/sim/tests/bad_data.rs`.
 The transcript `a_lost_lane_is_restored_and_replayed` gained the four lines of one check. The expected failure is now the same script after a clean stop.
 
+The simulator's model changed too, and that has had no second reader. Its inexact kernels add a thousandth for each restore to every float, alike in every try. In seeds 652, 663 and 2243 the new check halted such runs.
+No check can tell a steady change of the norm beyond the tolerance from missing state, so the promise that passes may differ from one run to the next is now bounded. A group's check of its own batch gets a hundredth of that error, and all other passes are as before.
+
 **Cost.** One pass and two more loads of one sum for each such restore, and about 30 bytes for each group in a commit. A change that Spareline does not see, as in the data, a library or the environment, now halts the run if it changes the norms by more than the tolerance.
 So does a faulty machine, old or new, if its group is the only one that is compared. `--new-settings` goes on from that halt.
 

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use spareline_host_core::{Done, Event, Reduced, StepRole, Task, TaskProgress};
+use spareline_host_core::{Done, Event, Purpose, Reduced, StepRole, Task, TaskProgress};
 use spareline_protocol::{
     Chunk, Digest, Incarnation, Part, Peer, Round, Settings, Snapshot, Step, Summary,
 };
@@ -429,7 +429,7 @@ impl World {
                     (Some(members).filter(|_| !is_alone), Step(0));
                 Done::Rendezvous { after: self.rng.up_to(shape.warm_time * u32::from(is_alone)) }
             }
-            Task::Compute { step, part, .. } => {
+            Task::Compute { step, part, purpose, members, .. } => {
                 let is_asking = matches!(trainer.stop, Stop::Due);
                 let stop_asked_in = trainer.stop.on_pass(step);
                 if is_asking {
@@ -437,7 +437,9 @@ impl World {
                     let event = BackgroundWork::Event(Box::new(Event::Finish(step)));
                     self.after(Duration::ZERO, node, Local::Host(event));
                 }
-                let error = self.rounding_error(step);
+                // These gradients have few floats, whose norm the full error would move as no rounding does.
+                let is_repeat = purpose == Purpose::Check && part.group == members.slot.group;
+                let error = self.rounding_error(step) / if is_repeat { 100.0 } else { 1.0 };
                 let is_wrong = self.miscomputes(node).is_some()
                     || self.scale(node) != 1.0
                     || self.has(|it| *it == Fault::WrongSign(node));
