@@ -17,6 +17,9 @@ use crate::{
     run_state::{Evidence, Opinion, Role},
 };
 
+/// One try at a step logs the results of at most this many disputed batches.
+pub const DISPUTES_LOGGED_MAX: usize = 2;
+
 /// What the results of all tries say about one batch.
 pub enum Ruling {
     /// No result contradicts the one that would go into the sum.

@@ -12,9 +12,8 @@
 use spareline_protocol::{Check, Ending, GroupSet, Refusal, RefusalKind};
 
 use super::{
-    DISPUTES_LOGGED_MAX,
     compare::MARGIN,
-    dispute, entry,
+    dispute::{self, DISPUTES_LOGGED_MAX},
     noise::BACK_OFFS_TO_RULE_OUT_CHANCE,
     results::{Batch, checked},
     sampling::is_new,
@@ -29,8 +28,9 @@ pub fn compare_with_log(view: View) -> Option<Entry> {
     let (logged, participants) = (view.run_state.passes_to_repeat(), view.run_state.participants());
     let own = logged.iter().map(|&(of, _)| Check { of, by: of });
     let checks = Vec::from_iter(own.filter(|it| participants.contains(it.by)));
+    let (generation, membership) = (view.run_state.generation(), Membership::of(view.run_state));
     (!checks.is_empty() && participants.iter().all(|it| is_new(view, it)))
-        .then(|| entry(view, Review::Check(checks), &[]))
+        .then_some(Entry::Review { generation, review: Review::Check(checks), membership })
 }
 
 /// What follows from the comparison, once all of its passes are over.
