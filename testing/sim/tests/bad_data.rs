@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Cause, Change, Evidence, Review, SkipReason};
 use spareline_protocol::{Command, Ending, GroupId, PlanChange, RefusalKind, Step, StoredSumsMode};
-use spareline_sim::{Detail, Disk, Fault, Flaw, Node, Shape, World};
+use spareline_sim::{Detail, Determinism, Disk, Fault, Flaw, Node, Shape, World};
 
 const LIMIT: Duration = Duration::from_secs(120);
 const FOR_GOOD: Duration = Duration::from_secs(3600);
@@ -897,6 +897,20 @@ fn two_groups_that_disagree_halt_without_a_spare_unless_it_is_noise() {
     }
 }
 
+/// The hosts that gave up their slots are spares now, but nothing is left for them to try.
+#[test]
+fn a_dispute_that_spares_have_not_settled_halts_without_waiting_for_more() {
+    let mut shape = all_needed(2);
+    (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 1.0);
+    shape.spec.timeouts.step_retry = LIMIT / 6;
+    let mut world = start(shape);
+    let faulty = [holder(&world, "g1r0")].into_iter().chain(spares(&world));
+    for (node, power) in faulty.zip([1, -1, 2, -2, 3, -3, 4, -4, 5]) {
+        world.inflict(Fault::Scale(node, power), FOR_GOOD);
+    }
+    assert_halts_at_once(&mut world);
+}
+
 #[test]
 fn a_contradicted_gradient_does_not_commit_when_the_group_that_contradicts_it_has_gone() {
     let mut shape = Shape { spares_per_domain: 0, ..all_needed(2) };
@@ -1154,11 +1168,130 @@ fn new_processes_do_not_outlast_the_only_older_one_that_has_contradicted_them() 
     }
 }
 
+/// A schedule of the script's own makes one batch's gradient larger, and another's smaller.
+#[test]
+fn a_drift_whose_direction_depends_on_the_batch_is_not_taken_for_noise() {
+    for groups in [2, 3, 4] {
+        let mut shape = Shape::plain(groups, 1);
+        (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 1.0);
+        shape.spec.checks.tolerance = 0.001;
+        let mut world = start(shape);
+        world.host_nodes().for_each(|node| world.inflict(Fault::Parting(node), FOR_GOOD));
+        assert_halts_at_once(&mut world);
+        assert!(names_script(&world), "{groups} groups");
+    }
+}
+
+/// Two results often agree by chance, and such a step commits. None does after a dispute.
+#[test]
+fn hosts_with_exact_kernels_have_no_noise_whenever_the_leader_changes() {
+    for (groups, seed) in [2, 3, 4, 6].into_iter().flat_map(|it| (0..8).map(move |n| (it, n))) {
+        let mut shape = Shape { jitter: 0.1, ..Shape::plain(groups, 1) };
+        (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 1.0);
+        let mut world = World::new(shape, seed, Detail::Summary);
+        commit(&mut world, 3);
+        world.host_nodes().for_each(|node| world.inflict(Fault::Wobbling(node), FOR_GOOD));
+        let is_disputed = |it: &World| it.run_state().is_some_and(|it| it.reviews().back_offs > 0);
+        assert_eq!(world.run_until(LIMIT, is_disputed), Ok(true));
+        let (step, node) = (world.committed(), world.leader().unwrap());
+        assert_eq!(world.run_for(Duration::from_secs(seed * 2)), Ok(()));
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, LIMIT / 60);
+        let verdict = world.run_until(LIMIT, names_script);
+        assert_eq!((verdict, world.committed()), (Ok(true), step), "{groups} groups, seed {seed}");
+    }
+}
+
+/// The checker allows no wrong step, and no other state after a replay.
+#[test]
+fn gross_errors_that_vary_on_every_host_with_exact_kernels_do_not_commit() {
+    for (groups, is_replay) in [(2, false), (3, false), (2, true), (3, true)] {
+        let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(groups, 1) };
+        (shape.spec.min_groups, shape.spec.checkpoint_every_steps) = (groups, 0);
+        shape.spec.stored_sums = StoredSumsMode::Off;
+        let mut world = start(shape);
+        for node in world.host_nodes() {
+            if is_replay {
+                let crash = Fault::Crash { node, disk: Disk::Kept, loses_power: true };
+                world.inflict(crash, Duration::from_secs(1));
+            }
+            world.inflict(Fault::Miscompute(node), Duration::from_secs(40));
+            world.inflict(Fault::Wobbling(node), Duration::from_secs(40));
+        }
+        let case = format!("{groups} groups, replay: {is_replay}");
+        assert_eq!(skips(&commit(&mut world, 3)), [], "{case}");
+        assert_eq!(world.run_state().unwrap().reviews().noise, 0.0, "{case}");
+    }
+}
+
+/// Their errors used to be remembered as noise, which excused the next one.
+#[test]
+fn two_hosts_with_exact_kernels_that_err_for_a_while_halt_nothing_and_excuse_nobody() {
+    for seconds in [2, 4, 6] {
+        let mut shape = Shape { spares_per_domain: 2, ..Shape::plain(2, 1) };
+        (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 1.0);
+        let mut world = start(shape);
+        let lasts = Duration::from_secs(seconds);
+        world.host_nodes().for_each(|node| world.inflict(Fault::Wobbling(node), lasts));
+        commit(&mut world, 1);
+        assert_eq!(world.run_state().unwrap().reviews().noise, 0.0, "{seconds} s");
+    }
+}
+
+/// Both machines are wrong by one factor, and one of them gets a single pass right.
+#[test]
+fn outliers_that_agree_do_not_commit_if_their_batch_has_had_an_ordinary_gradient() {
+    for min_groups in [1, 2] {
+        let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(2, 1) };
+        shape.spec.min_groups = min_groups;
+        let mut world = start(shape);
+        let (first, second) = (holder(&world, "g0r0"), holder(&world, "g1r0"));
+        world.inflict(Fault::MiscomputeAlike(first), Duration::from_secs(20));
+        world.inflict(Fault::MiscomputeAlike(second), Duration::from_millis(1500));
+        assert_eq!(world.run_for(Duration::from_millis(2500)), Ok(()));
+        world.inflict(Fault::MiscomputeAlike(second), Duration::from_secs(15));
+        assert_eq!(skips(&commit(&mut world, 3)), []);
+    }
+}
+
+/// The other groups return as new processes, and are wrong alike. The checker allows no wrong step.
+#[test]
+fn new_processes_do_not_outvote_an_older_one_on_a_real_outlier() {
+    for groups in [3, 4, 5] {
+        let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(groups, 1) };
+        (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 0.0);
+        let leave = |shape| {
+            let mut world = with_long_passes(shape, 5, 3);
+            for group in 1..groups {
+                let node = holder(&world, &format!("g{group}r0"));
+                world.inflict(Fault::Pause(node), Duration::from_secs(32));
+                world.inflict(Fault::Scale(node, 1), FOR_GOOD);
+            }
+            commit(&mut world, 1);
+            world
+        };
+        // A twin shows with which step the groups return.
+        let (mut world, mut twin) = (leave(shape.clone()), leave(shape));
+        until_takes_part(&mut twin, 1, true);
+        let before = twin.committed().previous();
+        assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() >= before), Ok(true));
+        world.inflict(Fault::BadBatch(GroupId(0), Flaw::Outlier), Duration::ZERO);
+        assert_eq!(world.run_until(LIMIT, names_script), Ok(true), "{groups} groups");
+    }
+}
+
 /// A run whose processes have all ended two steps or more after its newest checkpoint.
 fn blacked_out(groups: u32, seed: u64, fault: Option<fn(Node) -> Fault>) -> World {
-    let mut shape = all_needed(groups);
+    blacked_out_with(all_needed(groups), 1e-6, seed, fault)
+}
+
+fn blacked_out_with(
+    mut shape: Shape,
+    sample_share: f64,
+    seed: u64,
+    fault: Option<fn(Node) -> Fault>,
+) -> World {
     (shape.spec.stored_sums, shape.spec.checkpoint_every_steps) = (StoredSumsMode::Sync, 0);
-    (shape.spec.checks.sample_share, shape.own_exchange) = (0.0, seed % 2 == 1);
+    (shape.spec.checks.sample_share, shape.own_exchange) = (sample_share, seed % 2 == 1);
     let mut world = World::new(shape, seed, Detail::Summary);
     if let Some(fault) = fault {
         world.host_nodes().for_each(|node| world.inflict(fault(node), FOR_GOOD));
@@ -1220,7 +1353,9 @@ fn a_machine_that_alone_differs_from_the_log_is_evicted_before_its_gradient_comm
 #[test]
 fn noise_slow_passes_and_a_hang_in_the_comparison_with_the_log_halt_nothing() {
     for (groups, seed) in [1, 2, 3].into_iter().flat_map(|it| (0..6).map(move |seed| (it, seed))) {
-        let mut world = blacked_out(groups, seed, Some(Fault::Noisy));
+        // Hosts that were exact in the warm-up may wobble later. Several groups would halt for that.
+        let wobble: fn(Node) -> Fault = Fault::Wobbling;
+        let mut world = blacked_out(groups, seed, Some(wobble).filter(|_| groups == 1));
         until_repeating(&mut world);
         match seed % 3 {
             0 => world.host_nodes().for_each(|it| world.inflict(Fault::Slow(it, 5), FOR_GOOD)),
@@ -1244,4 +1379,39 @@ fn a_run_that_has_halted_for_differing_from_the_log_goes_on_with_new_settings() 
     world.command(Command::Plan(PlanChange::NewSettings));
     assert_eq!(world.run_for(lasts), Ok(()));
     assert_eq!(world.run_state().unwrap().reviews().last_passes, None);
+}
+
+/// The new processes differ from the old ones alike in every try, so no repeat can measure that.
+#[test]
+fn passes_that_need_not_repeat_may_differ_from_the_log() {
+    for groups in [1, 2, 3] {
+        let inexact = || Shape { determinism: Determinism::Never, ..all_needed(groups) };
+        let worlds = [
+            blacked_out_with(inexact(), 1e-6, 0, None),
+            blacked_out_with(all_needed(groups), 0.0, 0, None),
+            blacked_out(groups, 0, Some(Fault::Noisy)),
+        ];
+        for mut world in worlds {
+            // The checker allows no scaled gradient in a new step.
+            let is_replayed = |it: &World| {
+                it.run_state().is_some_and(|it| it.restore().0 > 0 && it.position() == Step(3))
+            };
+            world.host_nodes().for_each(|node| world.inflict(Fault::Scale(node, 1), FOR_GOOD));
+            assert_eq!(world.run_until(LIMIT, is_replayed), Ok(true), "{groups} groups");
+        }
+    }
+}
+
+/// It trains nothing more, and its machines may have only seconds left.
+#[test]
+fn a_stop_saves_although_the_new_processes_differ_from_the_log() {
+    for groups in [1, 2] {
+        let mut world = blacked_out(groups, 0, None);
+        world.host_nodes().for_each(|node| world.inflict(Fault::Scale(node, 1), FOR_GOOD));
+        until_repeating(&mut world);
+        world.command(Command::Stop);
+        let ending = |it: &World| it.run_state().and_then(|it| it.ending().cloned());
+        assert_eq!(world.run_until(LIMIT, |it| ending(it).is_some()), Ok(true));
+        assert_eq!(ending(&world), Some(Ending::Stopped(Step(3))), "{groups} groups");
+    }
 }

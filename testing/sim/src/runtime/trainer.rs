@@ -2,7 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use spareline_host_core::{Done, Event, Purpose, Reduced, StepRole, Task, TaskProgress};
+use spareline_host_core::{Done, Event, Reduced, StepRole, Task, TaskProgress};
 use spareline_protocol::{
     Chunk, Digest, Incarnation, Part, Peer, Round, Settings, Snapshot, Step, Summary,
 };
@@ -429,7 +429,7 @@ impl World {
                     (Some(members).filter(|_| !is_alone), Step(0));
                 Done::Rendezvous { after: self.rng.up_to(shape.warm_time * u32::from(is_alone)) }
             }
-            Task::Compute { step, part, purpose, members, .. } => {
+            Task::Compute { step, part, .. } => {
                 let is_asking = matches!(trainer.stop, Stop::Due);
                 let stop_asked_in = trainer.stop.on_pass(step);
                 if is_asking {
@@ -437,9 +437,7 @@ impl World {
                     let event = BackgroundWork::Event(Box::new(Event::Finish(step)));
                     self.after(Duration::ZERO, node, Local::Host(event));
                 }
-                // These gradients have few floats, whose norm the full error would move as no rounding does.
-                let is_repeat = purpose == Purpose::Check && part.group == members.slot.group;
-                let error = self.rounding_error(step) / if is_repeat { 100.0 } else { 1.0 };
+                let error = self.rounding_error(step);
                 let is_wrong = self.miscomputes(node).is_some()
                     || self.scale(node) != 1.0
                     || self.has(|it| *it == Fault::WrongSign(node));
@@ -515,12 +513,22 @@ impl World {
             (Fault::Noisy(node), 0.95 + draw as f64 / 1e4),
             (Fault::Erratic(node), 3_f64.powf(draw as f64 / 500.0 - 1.0)),
             (Fault::Drifting(node), 1.03_f64.powf(self.now.as_secs_f64())),
+            (
+                Fault::Parting(node),
+                [1.01_f64, 0.99][part.group.0 as usize % 2].powf(self.now.as_secs_f64()),
+            ),
+            (Fault::Wobbling(node), 0.95 + draw as f64 / 1e4),
         ];
         let factor = unrepeatable.iter().find(|(fault, _)| self.has(|it| it == fault));
+        let may_be_noisy = factor
+            .map_or(self.shape.determinism != crate::Determinism::Always, |it| {
+                it.0 != Fault::Wobbling(node)
+            });
         let scale = scale * factor.map_or(1.0, |it| it.1);
         let floats = floats.iter().map(|&word| f64::from(f32::from_bits(word)) * scale);
         let mut summary: Summary =
-            floats.map(|sum| Summary { norm_squared: sum * sum, sum, hash: 0 }).sum();
+            floats.map(|sum| Summary { norm_squared: sum * sum, sum, ..Summary::default() }).sum();
+        summary.may_be_noisy = may_be_noisy;
         if !is_finite {
             // A slice may have no floats that could show it.
             summary.sum = f64::NAN;

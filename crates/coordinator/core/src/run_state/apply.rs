@@ -275,7 +275,8 @@ impl RunState {
                 let has_changed = self.stored_sums.note_fingerprint(step, vote_result.fingerprint);
                 let change = Change::RecomputedLastStep { step, has_changed };
                 out.extend((step == self.committed()).then_some(change));
-                self.reviews.last_passes = Some((step, vote_result.passes));
+                let passes = vote_result.passes;
+                self.reviews.last_passes = (!passes.is_empty()).then_some((step, passes));
             }
         }
         let (figures, is_alone) =

@@ -6,8 +6,8 @@
 //! others are compared with it in the next step. If none does, they try again to measure their noise,
 //! and the run halts if that does not explain the difference.
 //!
-//! Only norms are compared. Other kernels round otherwise, and alike in every try. That moves the sum
-//! of a gradient's elements, but hardly its norm.
+//! Only exact passes are compared, because no others have promised to repeat. And only their norms are:
+//! another library rounds otherwise, which moves the sum of a gradient's elements, but hardly its norm.
 
 use spareline_protocol::{Check, Ending, GroupSet, Refusal, RefusalKind};
 
@@ -42,6 +42,9 @@ pub fn judge(view: View) -> Entry {
         // The data of a committed step may be gone, so a pass that fails shows nothing.
         let result = checked(view, Check { of: group, by: group });
         let Some(result) = result.filter(|it| it.norm().is_some()) else { continue };
+        if result.ranks.iter().filter_map(|it| it.summary()).any(|it| it.may_be_noisy) {
+            continue;
+        }
         let error = spread(result.norm().into_iter().chain([logged.norm_squared.sqrt()]));
         let batch = Batch { part: run_state.next_part(group), results: vec![result] };
         let now = dispute::opinion(view, &batch, batch.own());
