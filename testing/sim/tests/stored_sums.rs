@@ -126,6 +126,31 @@ fn the_sum_after_a_short_check_is_waited_for_although_it_queues_on_a_slow_disk()
     assert!(world.run_state().unwrap().stored_sums().get(world.committed()).is_some());
 }
 
+/// A host that starts lists its sums first, which takes a slow disk as long as a sync.
+#[test]
+fn the_first_sum_is_waited_for_although_it_queues_behind_the_listing_of_a_slow_disk() {
+    let shape = Shape { compute_time: SECOND, sum_sync_time: SECOND * 14, ..Shape::plain(2, 1) };
+    assert_eq!(trained(shape, 3).run_state().unwrap().steps_without_stored_sum(), 0);
+}
+
+/// The hosts that also keep a copy have twice the syncs, and so fall behind.
+#[test]
+fn a_disk_that_has_fallen_behind_stores_the_sum_if_the_other_host_of_its_stripe_dies() {
+    for (step, slot) in [(3, "g0r0"), (3, "g0r1"), (4, "g1r0"), (5, "g1r1")] {
+        let mut shape = Shape { sum_sync_time: SECOND * 2, ..Shape::plain(2, 2) };
+        shape.spec.min_groups = 1;
+        let mut world = World::new(shape, 0, Detail::Nothing);
+        train(&mut world, step);
+        let node = world.holder(slot.parse().unwrap()).unwrap();
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, LIMIT);
+        for _ in 0..4 {
+            train(&mut world, 1);
+            let sums = world.run_state().unwrap().stored_sums();
+            assert!(sums.get(world.committed()).is_some(), "{slot} after step {step}");
+        }
+    }
+}
+
 #[test]
 fn disks_that_hang_hold_up_the_run_once_and_are_warned_of() {
     for (groups, ranks, sum_write_s) in [(4, 2, 1), (1, 1, 1), (1, 2, 1), (2, 1, 3)] {
