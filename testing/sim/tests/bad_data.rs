@@ -1301,3 +1301,140 @@ fn new_processes_do_not_outvote_an_older_one_on_a_real_outlier() {
         assert_eq!(world.run_until(LIMIT, names_script), Ok(true), "{groups} groups");
     }
 }
+
+/// A run whose processes have all ended two steps or more after its newest checkpoint.
+fn blacked_out(groups: u32, seed: u64, fault: Option<fn(Node) -> Fault>) -> World {
+    blacked_out_with(all_needed(groups), 1e-6, seed, fault)
+}
+
+fn blacked_out_with(
+    mut shape: Shape,
+    sample_share: f64,
+    seed: u64,
+    fault: Option<fn(Node) -> Fault>,
+) -> World {
+    (shape.spec.stored_sums, shape.spec.checkpoint_every_steps) = (StoredSumsMode::Sync, 0);
+    (shape.spec.checks.sample_share, shape.own_exchange) = (sample_share, seed % 2 == 1);
+    let mut world = World::new(shape, seed, Detail::Summary);
+    if let Some(fault) = fault {
+        world.host_nodes().for_each(|node| world.inflict(fault(node), FOR_GOOD));
+    }
+    commit(&mut world, 3);
+    assert_eq!(world.run_for(Duration::from_millis(300)), Ok(()));
+    restart(&mut world, |_, _| true);
+    world
+}
+
+fn restart(world: &mut World, is_hit: impl Fn(&World, Node) -> bool) {
+    for node in Vec::from_iter(world.nodes().filter(|&node| is_hit(world, node))) {
+        let crash = Fault::Crash { node, disk: Disk::Kept, loses_power: true };
+        world.inflict(crash, Duration::from_secs(2));
+    }
+}
+
+fn until_repeating(world: &mut World) {
+    let is_repeating = |it: &World| it.run_state().is_some_and(|it| it.is_repeating_passes());
+    assert_eq!(world.run_until(LIMIT, is_repeating), Ok(true));
+}
+
+#[test]
+fn processes_that_all_differ_from_the_log_halt_the_run_whatever_interrupts_their_check() {
+    type Hit = fn(&World, Node) -> bool;
+    let hits: [Hit; _] = [
+        |_, _| false,
+        |_, _| true,
+        |it, node| it.leader() == Some(node),
+        |it, node| holder(it, "g0r1") == node,
+    ];
+    for (groups, delay_ms) in [1, 2, 3].into_iter().flat_map(|it| [(it, 0), (it, 1100), (it, 4000)])
+    {
+        for (nth, hit) in hits.into_iter().enumerate() {
+            let mut world = blacked_out(groups, nth as u64, None);
+            world.host_nodes().for_each(|node| world.inflict(Fault::Scale(node, 1), FOR_GOOD));
+            until_repeating(&mut world);
+            assert_eq!(world.run_for(Duration::from_millis(delay_ms)), Ok(()));
+            restart(&mut world, hit);
+            let case = format!("{groups} groups, hit {nth} after {delay_ms} ms");
+            assert_eq!(world.run_until(LIMIT, names_script), Ok(true), "{case}");
+            assert_eq!((world.committed(), caught(&world)), (Step(3), vec![]), "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_machine_that_alone_differs_from_the_log_is_evicted_before_its_gradient_commits() {
+    for groups in [2, 3] {
+        let mut world = blacked_out(groups, 0, None);
+        until_repeating(&mut world);
+        let node = holder(&world, "g1r0");
+        world.inflict(Fault::Scale(node, 1), FOR_GOOD);
+        commit(&mut world, 3);
+        assert_eq!(caught(&world), [node], "{groups} groups");
+    }
+}
+
+#[test]
+fn noise_slow_passes_and_a_hang_in_the_comparison_with_the_log_halt_nothing() {
+    for (groups, seed) in [1, 2, 3].into_iter().flat_map(|it| (0..6).map(move |seed| (it, seed))) {
+        // Hosts that were exact in the warm-up may wobble later. Several groups would halt for that.
+        let wobble: fn(Node) -> Fault = Fault::Wobbling;
+        let mut world = blacked_out(groups, seed, Some(wobble).filter(|_| groups == 1));
+        until_repeating(&mut world);
+        match seed % 3 {
+            0 => world.host_nodes().for_each(|it| world.inflict(Fault::Slow(it, 5), FOR_GOOD)),
+            1 => {
+                let node = holder(&world, "g0r0");
+                world.inflict(Fault::Hang { node, is_deaf: false }, FOR_GOOD)
+            }
+            _ => {}
+        }
+        assert_eq!(skips(&commit(&mut world, 1)), []);
+        assert_eq!(caught(&world), [], "{groups} groups, seed {seed}");
+    }
+}
+
+#[test]
+fn a_run_that_has_halted_for_differing_from_the_log_goes_on_with_new_settings() {
+    let mut world = blacked_out(2, 0, None);
+    let lasts = Duration::from_secs(60);
+    world.host_nodes().for_each(|node| world.inflict(Fault::Scale(node, 1), lasts));
+    assert_eq!(world.run_until(lasts, names_script), Ok(true));
+    world.command(Command::Plan(PlanChange::NewSettings));
+    assert_eq!(world.run_for(lasts), Ok(()));
+    assert_eq!(world.run_state().unwrap().reviews().last_passes, None);
+}
+
+/// The new processes differ from the old ones alike in every try, so no repeat can measure that.
+#[test]
+fn passes_that_need_not_repeat_may_differ_from_the_log() {
+    for groups in [1, 2, 3] {
+        let inexact = || Shape { determinism: Determinism::Never, ..all_needed(groups) };
+        let worlds = [
+            blacked_out_with(inexact(), 1e-6, 0, None),
+            blacked_out_with(all_needed(groups), 0.0, 0, None),
+            blacked_out(groups, 0, Some(Fault::Noisy)),
+        ];
+        for mut world in worlds {
+            // The checker allows no scaled gradient in a new step.
+            let is_replayed = |it: &World| {
+                it.run_state().is_some_and(|it| it.restore().0 > 0 && it.position() == Step(3))
+            };
+            world.host_nodes().for_each(|node| world.inflict(Fault::Scale(node, 1), FOR_GOOD));
+            assert_eq!(world.run_until(LIMIT, is_replayed), Ok(true), "{groups} groups");
+        }
+    }
+}
+
+/// It trains nothing more, and its machines may have only seconds left.
+#[test]
+fn a_stop_saves_although_the_new_processes_differ_from_the_log() {
+    for groups in [1, 2] {
+        let mut world = blacked_out(groups, 0, None);
+        world.host_nodes().for_each(|node| world.inflict(Fault::Scale(node, 1), FOR_GOOD));
+        until_repeating(&mut world);
+        world.command(Command::Stop);
+        let ending = |it: &World| it.run_state().and_then(|it| it.ending().cloned());
+        assert_eq!(world.run_until(LIMIT, |it| ending(it).is_some()), Ok(true));
+        assert_eq!(ending(&world), Some(Ending::Stopped(Step(3))), "{groups} groups");
+    }
+}

@@ -17,7 +17,7 @@ use crate::leader::View;
 /// No kernel changes a group's whole gradient by more than this share of it.
 const NOISE_MAX: f64 = 0.25;
 /// Noise moves the results of two machines one way this often in a row less than once in ten million.
-const BACK_OFFS_TO_RULE_OUT_CHANCE: u32 = 6;
+pub const BACK_OFFS_TO_RULE_OUT_CHANCE: u32 = 6;
 
 /// Two results of a machine are often close by chance, but four seldom are.
 const BACK_OFFS_TO_MEASURE: u32 = 3;
