@@ -22,3 +22,4 @@ and fails if it cannot open the store where its hosts do. `is_success` in the st
 
 That reader also saw that a stop which ends during a replay had no host look, and did not say so. It now does, and the launchers then look (`a_stop_that_gives_up_its_replay_says_that_no_host_has_looked_at_the_store`).
 The fixture of `a_rewind_is_one_incident_that_names_the_operator` had a checkpoint without holders, which is no longer a rewind's target, and now names two. A second reader found its assertions unchanged.
+In eight [staged stops](a-stop-during-a-hung-update-ends-unsaved.md) by another reader, exactly those that gave up their replay said that no host had looked. By reading, the next stop that saves clears that mark.

@@ -11,3 +11,5 @@ Ids: tests-d1.
 **Tests.** `test_a_flip_is_named_although_the_run_ends_before_its_process` has a process that is slow to exit. The test that failed is unchanged.
 
 **Cost.** None.
+
+**Attack.** A second reader only read it, and found nothing. The report still marks the exit as a planned restart, and the reason is printed once. A report that comes after the launcher has begun to end that process is not printed.

@@ -33,3 +33,7 @@ and the save add up, so the worst case exceeds 300 s. The scheduler's kill then 
 
 With the fix taken out, its tests fail, except `a_stop_ends_although_its_replay_hangs_too`, which guards the bound. The test with a `final_save_s` of 1 ms passes with and without the fix, so it still takes the path that it took,
 and the pair is as strict as the one test was. It now also demands that the vote has found the tie.
+
+A third reader stopped runs whose holders of sums were away, with exact and noisy kernels, both modes of sums, and the stop 0 or 30 s into the restore. Every stop ended. The fix of stops2-d3 turned three of four halts into stops.
+The fourth still halts with the default timeouts, because the wait for the sum began before the stop. And one stop that used to save [now ends unsaved](a-stop-gives-up-just-before-its-replay-goes-on.md), which is open.
+The fixes of stops2-d1 and stops2-d2 were only read, and nothing was found.

@@ -14,4 +14,6 @@ And a host does not report the sync of an aborted round's file. If it had no str
 
 **Cost.** Such steps commit later, by up to 21 s for each piece of work that was ahead of the sum.
 
-**Attack.** Only by its author, with the runs that found it. Reads for peers renew no wait, so only a bounded number of events can.
+**Attack.** By its author, with the runs that found it. Reads for peers renew no wait, so only a bounded number of events can.
+A second reader ran [crashes on slow disks, and faults on hung ones](a-disk-that-is-behind-is-left-with-a-stripe.md). No wait was endless, and a change of leader cost no new wait on disks that had long hung.
+A redone round on such disks [does cost one](a-hung-disk-gets-the-sum-of-every-retry.md). The renewal after another file's failure was only read: each file fails once, so it is bounded.

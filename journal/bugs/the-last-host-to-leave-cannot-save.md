@@ -33,3 +33,5 @@ It accepts that history, and rejects it without the `durable` event or without a
 - saves2-d1: with no host left, `rewind --unverified` made the lone checkpoint the run's state, which is a restore of a checkpoint that was never complete. The log now refuses that target (`the_last_hosts_only_copy_is_no_target_for_a_rewind`).
 
 The wait without limit, under `accept_divergence`, ends when either a second host or the store returns (`a_restore_that_must_wait_for_the_second_copy_goes_on_with_a_host_or_the_store`).
+
+A fourth reader only read the fix of saves2-d1. The log moves a shard only to two holders, so a complete checkpoint that loses a host does not become lone, and stays a target for a rewind.
