@@ -14,5 +14,5 @@ Ids: stalls2-d3.
 
 **Attack.** By its author, with random crashes, pauses, resets and holds on disks that take 2 to 16 s. A disk that is behind still skips its stripe when the other one fills up.
 
-A second reader crashed a host in 288 runs with disks of 2, 6 and 14 s, and in half of them the leader too. None wedged or committed without a sum, and 29 did commit so with the extra file taken out. The longest step took 73 s, against 69 s.
+A second reader crashed a host in 288 runs with disks of 2, 6 and 14 s, and in half of them the leader too. None wedged or committed without a sum, and 29 did commit so with the extra file and the new wait of stalls2-d2 taken out. The longest step took 73 s, against 69 s.
 With disks that hang, nine kinds of fault in three shapes wedged nothing, but showed [two regressions](a-hung-disk-gets-the-sum-of-every-retry.md), which are open: memory grows with each retry, and a return waits twice.
