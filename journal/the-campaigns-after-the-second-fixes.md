@@ -53,3 +53,9 @@ A second reader ran these on two cores, and traced each failure before changing 
 |---|---|---|
 | [The group that is cut off is kept](bugs/the-cut-off-group-is-kept.md), because it has just voted | 30014349 | Fixed |
 | A batch raises in the step of a return, so two checks precede the wait for disks that take over 21 s to sync | 31186067 | Open, as checks-a1 |
+
+## CI on an overloaded machine
+
+At a load above 100 on 32 cores, `a_blackout_in_mid_save_is_restored_through_more_faults` failed once, with all five promises held. The election after its blackout took three seconds,
+so the new leader committed the step that had been in flight after the drill's seven seconds. That commit ends a drill, and the fault that waited for the restore never struck. The test is unchanged.
+At a load near 200, 18 tests of PyTorch ran out of time, nearly all before their groups had first trained, and that run was ended.

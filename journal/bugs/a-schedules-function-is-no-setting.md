@@ -25,3 +25,4 @@ A run with a `LambdaLR` that 51cc3b88 had stopped was refused, and went on at th
 In `a-restarted-host-has-another-schedule` only one host is left, so the last save waits out `final_save_s`, as CHECKPOINTS.md says. The case stops waiting before that.
 
 The case `titan/a-restarted-host-has-another-schedule` looked for the word "refused", which the refusal does not have, so it took the right outcome for a host that came too late. It now demands the refusal that names the schedule. It used to pass a run that failed at its start, too.
+A second reader found the new form stricter: every outcome but that refusal now fails it.
