@@ -244,6 +244,32 @@ def test_a_change_in_place_that_the_state_saves_trains_as_in_plain_pytorch(train
     assert extra_passes == 0 and not caplog.text
 
 
+def test_the_loss_of_the_last_accumulated_piece_may_be_reported():
+    model, run = build()
+    for batch in run.batches(ones, steps=5):
+        for piece in batch.chunk(3):
+            loss = model(piece).square().mean() / 3
+            loss.backward()
+        run.step(loss.detach())
+    reference, _ = build()
+    for _ in range(5):
+        for piece in torch.ones(3, 4).chunk(3):
+            (reference(piece).square().mean() / 3).backward()
+        torch.optim.SGD(reference.parameters(), lr=0.01).step()
+        reference.zero_grad()
+    assert torch.equal(model.weight, reference.weight)
+
+
+def test_a_divisor_that_an_empty_inner_loop_leaves_as_it_was_is_refused():
+    (model, run), tokens = build(), 1
+    with pytest.raises(BadInputError, match="the variable `tokens`"):
+        for batch in run.batches(ones, steps=20):
+            model(batch).square().sum().backward()
+            for piece in batch[: run.current_step == 10]:
+                tokens = piece.numel()
+            run.step(divide_by=tokens)
+
+
 def test_a_local_variable_of_a_for_loop_that_is_set_once_is_refused():
     (model, run), weight = build(), 1.0
     with pytest.raises(BadInputError, match="the variable `weight`"):

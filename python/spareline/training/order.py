@@ -37,6 +37,8 @@ class _Frame:
     rising: set[str] = field(default_factory=lambda: set(_CLOCKS))
     #: What was assigned at each `return` that only some passes take.
     exits: list[set[str]] = field(default_factory=list)
+    #: What an inner loop has assigned, unless it had no item.
+    by_loops: set[str] = field(default_factory=set)
     is_steady: bool = True
 
 
@@ -135,6 +137,7 @@ class Order:
                     frame.fixed |= _variables(target) if is_fixed else set()
                     self._branch(frame, body, inside, is_steady=is_fixed)
                     self._loose |= set() if is_fixed else inside - assigned
+                    frame.by_loops |= inside - assigned if frame.is_steady else set()
                     assigned |= inside if is_fixed else set()
                 case _:
                     for each in head_of(node):
@@ -249,8 +252,11 @@ class Order:
     def _visit_call(self, frame: _Frame, node: ast.Call, assigned: set[str]) -> None:
         scope, function = frame.scope, node.func
         name = name_of(function, scope.code) or ""
-        for each in (*node.args, *node.keywords):
-            self._visit(frame, each, assigned)
+        for nth, each in enumerate((*node.args, *node.keywords)):
+            # The loss is only reported, and a loop over a batch's pieces leaves the last one's.
+            is_loss = each.arg == "loss" if isinstance(each, ast.keyword) else nth == 0
+            is_reported = is_loss and is_run_step(node) and _only_computes(each)
+            self._visit(frame, each, assigned | frame.by_loops if is_reported else assigned)
         self._note_use(name)
         if name == "setattr":
             return self._store(frame, node, assigned)
@@ -349,6 +355,13 @@ def assigned_in_time(scope: Scope) -> set[str]:
                     yield from scope.symbols(part)
 
     return set(walk(scope.body))
+
+
+def _only_computes(node: ast.AST) -> bool:
+    """Whether this expression runs no code that could train, and assigns nothing."""
+    calls = (it.func for it in ast.walk(node) if isinstance(it, ast.Call))
+    names = {getattr(it, "attr", getattr(it, "id", "")) for it in calls}
+    return names <= {"detach", "item", "float", "mean"} and not any(map(_is_store, ast.walk(node)))
 
 
 def _is_store(node: ast.AST) -> bool:
