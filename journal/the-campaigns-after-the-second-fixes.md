@@ -59,3 +59,19 @@ A second reader ran these on two cores, and traced each failure before changing 
 At a load above 100 on 32 cores, `a_blackout_in_mid_save_is_restored_through_more_faults` failed once, with all five promises held. The election after its blackout took three seconds,
 so the new leader committed the step that had been in flight after the drill's seven seconds. That commit ends a drill, and the fault that waited for the restore never struck. The test is unchanged.
 At a load near 200, 18 tests of PyTorch ran out of time, nearly all before their groups had first trained, and that run was ended.
+
+## Fresh seeds after the fixes to slow disks, noise and stops
+
+Another reader ran these on two cores, and read the trace of each failure.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 86fdfdfa | `--seeds 40000000..40007000` | 1: 40004528 |
+| 86fdfdfa | `--long-steps --seeds 41000000..41130000`, 2,637 | 2: 41076339, 41103896 |
+
+| Cause | Seeds | Now |
+|---|---|---|
+| [A new leader lists a lone checkpoint](bugs/a-new-leader-lists-a-lone-checkpoint.md) | 40004528 | Open, as sums-d5 |
+| The step of a return has a check, with passes of 17 s and disks that take 28 to 29 s to sync | 41076339, 41103896 | Open, as checks-a1 |
+
+All three also fail with the main changes of stalls2-d2, stalls2-d3, noise2-d1 and stops2-d3 taken out.

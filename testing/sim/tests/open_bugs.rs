@@ -222,3 +222,13 @@ fn an_operators_stop_saves_although_the_holders_of_a_synced_sum_stay_away() {
     let saved = world.run_state().unwrap().catalog().newest_in(Tier::Disks);
     assert_eq!(saved, Some(Step(10)), "sums-d4");
 }
+
+/// This one is not staged. The other host finds the new leader only after the stop has saved.
+#[test]
+#[should_panic(expected = "sums-d5")]
+fn a_new_leader_waits_for_the_host_that_could_take_a_second_copy() {
+    let failure = spareline_sim::simulate(40_004_528, Detail::Nothing).0.err();
+    let what = failure.map(|it| it.breach.what);
+    assert!(!what.as_ref().is_some_and(|it| it.contains("could take the second copy")), "sums-d5");
+    assert_eq!(what, None);
+}
