@@ -10,9 +10,9 @@ Ids: stalls2-d3.
 
 **Tests.** `a_disk_that_has_fallen_behind_stores_the_sum_if_the_other_host_of_its_stripe_dies`. Its four cases committed without a sum before.
 
-**Cost.** That step waits until the disk has caught up, which on very slow disks can take over 30 s. The host holds one more sum meanwhile. A disk that hangs can get one more wait, and one more sum, for each round that is redone.
+**Cost.** That step waits until the disk has caught up, which on very slow disks can take over 30 s. The host holds one more sum meanwhile. A disk that has just begun to hang can get one more wait.
 
 **Attack.** By its author, with random crashes, pauses, resets and holds on disks that take 2 to 16 s. A disk that is behind still skips its stripe when the other one fills up.
 
 A second reader crashed a host in 288 runs with disks of 2, 6 and 14 s, and in half of them the leader too. None wedged or committed without a sum, and 29 did commit so with the extra file and the new wait of stalls2-d2 taken out. The longest step took 73 s, against 69 s.
-With disks that hang, nine kinds of fault in three shapes wedged nothing, but showed [two regressions](a-hung-disk-gets-the-sum-of-every-retry.md), which are open: memory grows with each retry, and a return waits twice.
+With disks that hang, nine kinds of fault in three shapes wedged nothing, but showed [two regressions](a-hung-disk-gets-the-sum-of-every-retry.md), since mended: memory grew with each retry, and a return waited twice.

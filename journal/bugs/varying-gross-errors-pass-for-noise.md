@@ -23,7 +23,7 @@ A third reader ran that test with hosts that may be noisy, where it holds too, a
 and so it stayed open until all later results agreed by chance, or the run halted. Such results no longer count once two groups give ordinary gradients that differ only by the measured noise.
 The test is `gross_errors_that_have_passed_do_not_hold_up_a_run_with_noisy_kernels`.
 A fourth reader ran 240 such cases with two and three groups, with and without a spare. A lasting gross error or wrong sign never committed, and a change of leader or a passing NaN held nothing up.
-But a machine that goes on with gradients four or eight times too large [now passes for noise](noise-explains-an-error-of-eight-times.md) here, as it could in other disputes. That is open.
+But a machine that goes on with gradients four or eight times too large [passed for noise](noise-explains-an-error-of-eight-times.md) here, as it could in other disputes. That is mended.
 
 **Exact kernels.** Hosts now [say whether they can have noise](hidden-state-is-taken-for-noise.md). If none can, outliers that vary are retried and then skipped, and a replay does not use them.
 `gross_errors_that_vary_on_every_host_with_exact_kernels_do_not_commit` has two and three groups, in training and in a replay. It failed before.

@@ -144,6 +144,10 @@ impl Timeouts {
     pub const SIGTERM_WAIT_MAX: Duration = Duration::from_secs(10);
     /// How long a slot is kept for a process that starts over in order to fit it.
     pub const RESTART_WAIT_MAX: Duration = Duration::from_secs(60);
+    /// How much longer than the votes a commit waits for a stripe that no disk has yet. It does not grow
+    /// with `sum_write_s`, so that a disk that hangs costs under 30 s. It begins anew when the disk has
+    /// finished a file or a listing that was ahead of that stripe.
+    pub const FIRST_COPY_WAIT: Duration = Duration::from_secs(20);
     /// A new leader gets this long before hosts that cannot hear it make it hand over. It gets 4
     /// and then 16 times as long if earlier handovers have not helped.
     pub const HANDOVER: Duration = Duration::from_millis(1_500);

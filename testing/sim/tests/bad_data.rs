@@ -1438,3 +1438,19 @@ fn a_stop_saves_although_the_new_processes_differ_from_the_log() {
         assert_eq!(ending(&world), Some(Ending::Stopped(Step(3))), "{groups} groups");
     }
 }
+
+/// One of the two machines then goes on with gradients four or eight times too large.
+#[test]
+fn noise_of_a_tenth_does_not_explain_a_gradient_that_is_several_times_too_large() {
+    for (doublings, seed) in [2, 3].into_iter().flat_map(|it| (0..20).map(move |n| (it, n))) {
+        let mut shape = Shape { has_collectives: true, spares_per_domain: 0, ..Shape::plain(2, 1) };
+        shape.spec.min_groups = 2;
+        let mut world = World::new(shape, seed, Detail::Summary);
+        commit(&mut world, 3);
+        world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
+        let second = holder(&world, "g1r0");
+        err_grossly_for_a_while(&mut world);
+        world.inflict(Fault::Scale(second, doublings), FOR_GOOD);
+        assert_eq!(world.run_for(Duration::from_secs(50)), Ok(()), "{doublings}, seed {seed}");
+    }
+}

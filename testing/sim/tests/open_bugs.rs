@@ -140,68 +140,6 @@ fn a_healthy_group_returns_over_a_link_of_80_kbit() {
     assert!(!is_blamed && world.run_state().unwrap().participants().len() == 4, "stalls2-d6");
 }
 
-/// Both machines err grossly for a while. One then goes on with gradients eight times too large.
-#[test]
-#[should_panic(expected = "sums-d1")]
-fn noise_of_a_tenth_does_not_explain_a_gradient_that_is_eight_times_too_large() {
-    for seed in 0..20 {
-        let mut shape = Shape { has_collectives: true, ..without_spares(2, 1) };
-        shape.spec.min_groups = 2;
-        let mut world = at_step(shape, seed, 3);
-        world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
-        let (first, second) = (holder(&world, "g0r0"), holder(&world, "g1r0"));
-        let err_for = |world: &mut World, node, passes: u32| {
-            for nth in 1..=passes {
-                world.inflict(Fault::Miscompute(node), secs(3) * nth / 2);
-            }
-        };
-        err_for(&mut world, first, 7);
-        err_for(&mut world, second, 1);
-        assert_eq!(world.run_for(Duration::from_millis(2500)), Ok(()));
-        err_for(&mut world, second, 5);
-        world.inflict(Fault::Scale(second, 3), FOR_GOOD);
-        let verdict = world.run_for(secs(50));
-        assert!(!verdict.as_ref().is_err_and(|it| it.what.contains("not the replay's")), "sums-d1");
-        assert_eq!(verdict, Ok(()));
-    }
-}
-
-fn with_hung_disks(shape: Shape) -> Shape {
-    Shape { sum_sync_time: secs(100_000), ..shape }
-}
-
-/// A host queues the sum of each round that it does not decline, and the queue holds that memory.
-#[test]
-#[should_panic(expected = "sums-d2")]
-fn a_disk_that_hangs_does_not_get_the_sum_of_every_retry() {
-    let mut shape = with_hung_disks(without_spares(2, 1));
-    shape.spec.min_groups = 2;
-    let mut world = World::new(shape, 0, Detail::Messages);
-    train(&mut world, 10);
-    world.take_trace();
-    let generation = |world: &World| world.run_state().unwrap().generation().0;
-    let before = generation(&world);
-    world.host_nodes().for_each(|node| world.inflict(Fault::Miscompute(node), FOR_GOOD));
-    assert_eq!(world.run_for(secs(120)), Ok(()));
-    let trace = world.take_trace();
-    let declined = trace.iter().filter(|it| it.to_string().contains("NotWritten(")).count();
-    let (hosts, retries) = (2, generation(&world) - before);
-    assert!(retries > 20);
-    assert!(declined as u64 >= hosts * (retries - 3), "sums-d2");
-}
-
-/// The step of the return waits for the disks twice, because its check redoes the round.
-#[test]
-#[should_panic(expected = "sums-d3")]
-fn a_return_costs_under_30_s_on_disks_that_have_long_hung() {
-    let mut shape = with_hung_disks(Shape { has_collectives: true, ..Shape::plain(4, 2) });
-    shape.spec.min_groups = 1;
-    let mut world = at_step(shape, 0, 10);
-    world.inflict(crash(holder(&world, "g0r0"), Disk::Kept), secs(5));
-    assert!(is_in_time(&mut world, secs(1)));
-    assert!((0..20).all(|_| is_in_time(&mut world, secs(1))), "sums-d3");
-}
-
 /// The kernels are exact, so the steps could be computed again once the wait for their sums is over.
 #[test]
 #[should_panic(expected = "sums-d4")]

@@ -666,3 +666,38 @@ fn a_replay_that_halts_at_its_first_step_uses_the_sum_once_it_is_back() {
     train(&mut world, 1);
     assert_eq!(world.counts().loaded_steps, 1);
 }
+
+fn with_hung_disks(shape: Shape, min_groups: u32, detail: Detail) -> World {
+    let mut shape = Shape { sum_sync_time: SECOND * 100_000, ..shape };
+    shape.spec.min_groups = min_groups;
+    let mut world = World::new(shape, 0, detail);
+    train(&mut world, 10);
+    world.take_trace();
+    world
+}
+
+/// A host queues the sum of each round that it does not decline, and the queue holds that memory.
+#[test]
+fn a_disk_that_hangs_does_not_get_the_sum_of_every_retry() {
+    let shape = Shape { spares_per_domain: 0, ..Shape::plain(2, 1) };
+    let mut world = with_hung_disks(shape, 2, Detail::Messages);
+    let generation = |world: &World| world.run_state().unwrap().generation().0;
+    let before = generation(&world);
+    world.host_nodes().for_each(|node| world.inflict(Fault::Miscompute(node), SECOND * 3600));
+    assert_eq!(world.run_for(SECOND * 120), Ok(()));
+    let trace = world.take_trace();
+    let declined = trace.iter().filter(|it| it.to_string().contains("NotWritten(")).count();
+    let (hosts, retries) = (2, generation(&world) - before);
+    assert!(retries > 20);
+    assert!(declined as u64 >= hosts * (retries - 3));
+}
+
+/// The check of a return redoes the round, which must not wait for those disks again.
+#[test]
+fn a_return_costs_under_30_s_on_disks_that_have_long_hung() {
+    let shape = Shape { has_collectives: true, ..Shape::plain(4, 2) };
+    let mut world = with_hung_disks(shape, 1, Detail::Summary);
+    let node = world.holder("g0r0".parse().unwrap()).unwrap();
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, SECOND * 5);
+    assert!((0..21).all(|_| time_a_step(&mut world) <= SECOND * 31));
+}

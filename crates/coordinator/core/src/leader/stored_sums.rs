@@ -33,10 +33,6 @@ const STEPS_BEFORE_SAVE: u64 = 3;
 const STEPS_BETWEEN_SAVES: u64 = 20;
 /// How long a host's failure to write stays among the warnings.
 const FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
-/// How much longer than the votes a commit waits for a stripe that no disk has yet. It does not grow
-/// with `sum_write_s`, so that a disk that hangs costs under 30 s. It begins anew when the disk has
-/// finished a file or a listing that was ahead of that stripe.
-const FIRST_COPY_WAIT: Duration = Duration::from_secs(20);
 const FAILURES_SHOWN_MAX: usize = 8;
 const ACCEPT: &str = "set accept_divergence to go on from the replayed state";
 const BACKEND_VARIES: &str = "with reduction = \"backend\" the order of addition varies";
@@ -135,9 +131,9 @@ impl SumTracker {
                     Some(it) if !it.has_progressed && has_committed(it.file) => it.awaited_until,
                     // The disk has only now got to this file, which gets as long as any other.
                     Some(it) if it.file == file => {
-                        view.now + view.timeouts().sum_write + FIRST_COPY_WAIT
+                        view.now + view.timeouts().sum_write + Timeouts::FIRST_COPY_WAIT
                     }
-                    _ => view.now + FIRST_COPY_WAIT,
+                    _ => view.now + Timeouts::FIRST_COPY_WAIT,
                 };
                 self.writing.insert(host, LateFile { file, awaited_until, has_progressed: false });
             }
@@ -512,7 +508,7 @@ mod tests {
                 cluster.evict(&[7], None);
             }
             cluster.commit();
-            assert_eq!(is_awaited(&cluster, NOW + FIRST_COPY_WAIT), is_aborted);
+            assert_eq!(is_awaited(&cluster, NOW + Timeouts::FIRST_COPY_WAIT), is_aborted);
         }
     }
 

@@ -77,8 +77,8 @@ impl StoredSums {
         }
         let own = layout.and_then(|layout| Stripe::of(view, layout));
         (self.stripe, self.keeper_awaited_until) = (own.map(|(stripe, _)| stripe), None);
-        let is_new = former.generation != view.round.generation;
-        self.reports.extend(self.stripe.and_then(|it| self.writer.begin_round(it, is_new, out)));
+        let more = former.generation != view.round.generation && !self.writer.is_hung(now, view);
+        self.reports.extend(self.stripe.and_then(|it| self.writer.begin_round(it, more, out)));
         let sent = own.and_then(|(stripe, is_sender)| is_sender.then_some(stripe));
         self.sender.begin_round(now, view, sent, out);
         self.loader.begin_round(view, layout);
@@ -122,6 +122,7 @@ impl StoredSums {
                 return self.answer(now, view, reader, file, blocks, out);
             }
         }
+        self.writer.note_progress(now);
         // The round's own file has queued behind that work, so the leader's wait begins anew.
         self.reports.extend(self.writer.still_late().map(SumReport::Writing));
     }

@@ -9,6 +9,7 @@ use spareline_protocol::{HostId, Step};
 
 use super::{
     compare::{GroupResult, MARGIN},
+    noise::is_within_reach,
     results::{Batch, StepResults},
     sampling::is_new,
 };
@@ -83,7 +84,10 @@ pub fn rule(view: View, step: &StepResults, batch: &Batch, noise: f64) -> Ruling
     // Machines whose gross errors vary look like noise, unless the batch has had an ordinary gradient.
     let is_gross = |it: &&Opinion| step.limits.differ_grossly(&own.result(), &it.result());
     let may_be_noise = step.limits.is_plausible(&own.result()) || !all.iter().any(is_gross);
-    let is_noise = |it: &Opinion| own.error(it).min(it.error(own)) <= noise * MARGIN;
+    let is_noise = |it: &Opinion| {
+        own.error(it).min(it.error(own)) <= noise * MARGIN
+            && is_within_reach(view, &own.result(), &it.result())
+    };
     if others().next().is_none() {
         return Ruling::Uncontested;
     } else if may_be_noise && others().all(is_noise) {

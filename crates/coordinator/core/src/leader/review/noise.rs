@@ -102,6 +102,12 @@ pub fn may_be_noise(view: View, batch: &Batch, noise: &Noise) -> bool {
         && width(&results(view, batch)) <= noise.level * MARGIN * MARGIN
 }
 
+/// Whether any noise could put two results this far apart. An error is a share of the larger gradient,
+/// so ten times a noise of a tenth would otherwise explain every difference in size.
+pub fn is_within_reach(view: View, a: &GroupResult, b: &GroupResult) -> bool {
+    size_max(view) > NOISE_MAX || a.is_near(b)
+}
+
 /// The finite results of all tries.
 fn results(view: View, batch: &Batch) -> Vec<GroupResult> {
     opinions(view, batch).iter().chain(earlier(view, batch)).map(|it| it.result()).collect()
