@@ -75,3 +75,5 @@ Another reader ran these on two cores, and read the trace of each failure.
 | The step of a return has a check, with passes of 17 s and disks that take 28 to 29 s to sync | 41076339, 41103896 | Open, as checks-a1 |
 
 All three also fail with the main changes of stalls2-d2, stalls2-d3, noise2-d1 and stops2-d3 taken out.
+
+At 616fe4a6, one of the seeds `50000000..50022000` failed. In 50000107 no step committed for 30 s after a round was redone, on disks that take 9.6 s to sync a sum. That looks like checks-a1, and was not traced further.

@@ -9,7 +9,6 @@ use spareline_protocol::{HostId, Step};
 
 use super::{
     compare::{GroupResult, MARGIN},
-    noise::is_within_reach,
     results::{Batch, StepResults},
     sampling::is_new,
 };
@@ -18,6 +17,8 @@ use crate::{
     run_state::{Evidence, Opinion, Role},
 };
 
+/// No kernel changes a group's whole gradient by more than this share of it.
+const NOISE_MAX: f64 = 0.25;
 /// One try at a step logs the results of at most this many disputed batches.
 pub const DISPUTES_LOGGED_MAX: usize = 2;
 
@@ -186,6 +187,18 @@ pub fn has_precedent(view: View, hosts: &[HostId]) -> bool {
         caught.all(|it| !hosts.contains(&it.2))
             && !(after.0 + 1..=run_state.committed().0).any(has_group)
     })
+}
+
+/// A run whose passes are meant to differ has no samples.
+pub fn size_max(view: View) -> f64 {
+    let policy = view.run_state.spec().checks;
+    if policy.sample_share > 0.0 { NOISE_MAX.max(policy.tolerance * MARGIN) } else { f64::INFINITY }
+}
+
+/// Whether any noise could put two results this far apart. An error is a share of the larger gradient,
+/// so ten times a noise of a tenth would otherwise explain every difference in size.
+fn is_within_reach(view: View, a: &GroupResult, b: &GroupResult) -> bool {
+    size_max(view) > NOISE_MAX || a.is_near(b)
 }
 
 /// The result of a spare that has just taken over may settle the dispute.

@@ -9,13 +9,11 @@ use spareline_protocol::PassOutcome;
 
 use super::{
     compare::{GroupResult, MARGIN},
-    dispute::{earlier, opinions},
+    dispute::{earlier, opinions, size_max},
     results::{Batch, StepResults},
 };
 use crate::leader::View;
 
-/// No kernel changes a group's whole gradient by more than this share of it.
-const NOISE_MAX: f64 = 0.25;
 /// Noise moves the results of two machines one way this often in a row less than once in ten million.
 pub const BACK_OFFS_TO_RULE_OUT_CHANCE: u32 = 6;
 
@@ -102,21 +100,9 @@ pub fn may_be_noise(view: View, batch: &Batch, noise: &Noise) -> bool {
         && width(&results(view, batch)) <= noise.level * MARGIN * MARGIN
 }
 
-/// Whether any noise could put two results this far apart. An error is a share of the larger gradient,
-/// so ten times a noise of a tenth would otherwise explain every difference in size.
-pub fn is_within_reach(view: View, a: &GroupResult, b: &GroupResult) -> bool {
-    size_max(view) > NOISE_MAX || a.is_near(b)
-}
-
 /// The finite results of all tries.
 fn results(view: View, batch: &Batch) -> Vec<GroupResult> {
     opinions(view, batch).iter().chain(earlier(view, batch)).map(|it| it.result()).collect()
-}
-
-/// A run whose passes are meant to differ has no samples.
-fn size_max(view: View) -> f64 {
-    let policy = view.run_state.spec().checks;
-    if policy.sample_share > 0.0 { NOISE_MAX.max(policy.tolerance * MARGIN) } else { f64::INFINITY }
 }
 
 /// Whether this is an outlier, although some try has got an ordinary gradient from its batch.
