@@ -21,3 +21,6 @@ The leader does not have a sharded model's facts. So a sharded host that builds 
   and so does a run of c3e3b2f4, whether or not they began `--from-store`. Both also resume from their checkpoints, and new runs begin from their stores. That was run with builds of both commits, for an unsharded model.
   `test_the_digest_has_the_facts_of_a_batch_function_that_it_had_in_earlier_releases` holds it.
 - The second batch was loaded between the two loads of the first, so a function that cycles through an iterator of two batches was no longer refused (`test_a_function_that_cycles_through_two_batches_is_refused`).
+
+`test_a_run_is_rebuilt_from_step_0_although_its_first_batch_has_changed` failed once in CI, and was itself wrong. It took the step that had been in flight at the blackout, which the coordinator commits alone, for one of the new hosts.
+So it stopped the run before they had joined, and the launcher rightly said that nothing was saved. It now waits for two commits. A second reader found that stricter, since only one can be in flight.

@@ -174,7 +174,8 @@ def test_a_run_is_rebuilt_from_step_0_although_its_first_batch_has_changed(clust
     cluster.train(groups=2, steps=1)
     cluster.black_out()
     cluster.launch(options, script, "1000000", "5")
-    cluster.train(groups=2, steps=1)
+    # The coordinator alone may commit the step that was in flight.
+    cluster.train(groups=2, steps=2)
     cluster.stop()
     cluster.command("audit", cluster.dir)
 
