@@ -12,7 +12,9 @@ import sys
 import threading
 import time
 
+import deployments
 import jobs
+import mistakes
 
 from cluster import HOST_PORT, HTTP_PORT, PORT, PROGRAM, Cluster, Relay, machine_of, now
 
@@ -41,7 +43,12 @@ ORDERED = [
 
 
 # These are drawn only when asked for, so that every seed keeps its family.
-OTHER_FAMILIES = ["machines", "run", "launch", "losses"]
+DEPLOYMENTS = {
+    "slurm": deployments.Slurm,
+    "pods": deployments.Kubernetes,
+    "tutorial": deployments.Tutorial,
+}
+OTHER_FAMILIES = ["machines", "run", "launch", "losses", "mistakes", "trainers", *DEPLOYMENTS]
 
 
 def plan_of(seed, seconds, family=None):
@@ -49,6 +56,12 @@ def plan_of(seed, seconds, family=None):
         return jobs.plan_of(seed, family)
     if family == "losses":
         return plan_of_losses(seed, seconds)
+    if family == "mistakes":
+        return mistakes.plan_of(seed)
+    if family == "trainers":
+        return jobs.plan_of_a_trainer(seed)
+    if family in DEPLOYMENTS:
+        return deployments.plan_of(seed, family)
     rng, family = random.Random(seed), family or FAMILIES[seed % len(FAMILIES)]
     is_torch = family in ("pytorch", "pytorch-ends", "sharded") or (
         family in ("narrow", "long-steps") and rng.random() < 0.5
@@ -1292,7 +1305,10 @@ class Driver:
 
 
 def drive(folder, plan):
-    driver = (jobs.Scheduler if plan.get("launcher") else Driver)(folder, plan)
+    usual = jobs.Scheduler if plan.get("launcher") else Driver
+    driver = (DEPLOYMENTS | {"mistakes": mistakes.Mistakes}).get(plan["family"], usual)(
+        folder, plan
+    )
     try:
         driver.run()
     finally:

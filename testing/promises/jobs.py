@@ -55,6 +55,14 @@ def plan_of(seed, launcher):
     }
 
 
+def plan_of_a_trainer(seed):
+    plan = plan_of(seed, ["run", "launch"][seed // 2 % 2])
+    plan["run"]["hosts_per_group"] = 1
+    plan |= {"family": "trainers", "library": ["huggingface", "lightning"][seed % 2]}
+    strikes = [random.Random(seed).choice(["nothing", "a kill"])]
+    return plan | {"strikes": strikes, "early_stops": plan["early_stops"][:1], "steps": 200}
+
+
 class Machines(Cluster):
     """A cluster whose hosts are launchers. Nothing starts them again."""
 
@@ -62,6 +70,7 @@ class Machines(Cluster):
         super().__init__(folder, plan)
         self.kept_down |= set(self.hosts)
         self.restart_after = 1
+        self.program = HERE / ("trainer.py" if "library" in plan else "train.py")
         if plan["launcher"] == "run":
             self.config, self.security = self.disk("h0") / "run.toml", []
             if plan["is_store_inside"]:
@@ -71,7 +80,7 @@ class Machines(Cluster):
         return [
             "--python",
             sys.executable,
-            HERE / "train.py",
+            self.program,
             folder,
             json.dumps(self.plan | changes),
         ]
@@ -88,6 +97,7 @@ class Machines(Cluster):
             flags = ["run", "--run-name", run["name"], "--seed", run["seed"]]
             flags += ["--groups", run["groups"], "--hosts-per-group", run["hosts_per_group"]]
             flags += ["--checkpoint-every", run["checkpoint_every_steps"]]
+            flags += self.plan.get("flags", [])
             flags += [] if self.plan["is_store_inside"] else ["--store", self.store]
         return [PROGRAM, *flags, "--dir", self.disk(name), *self.script(self.dir)], env
 
@@ -95,15 +105,17 @@ class Machines(Cluster):
         """The coordinators of `spareline run` listen only on their machine's loopback."""
         return super().ask(*words, **how | {"by": "h0"})
 
-    def spawn(self, log, *words):
+    def spawn(self, log, *words, inside="h0"):
         with open(self.dir / "logs" / log, "a") as file:
-            command = [*self.enter("h0"), PROGRAM, *map(str, words)]
+            command = [*self.enter(inside), PROGRAM, *map(str, words)]
             return subprocess.Popen(command, stdout=file, stderr=file, stdin=subprocess.DEVNULL)
 
 
 class Scheduler:
+    machines = Machines
+
     def __init__(self, folder, plan):
-        self.c, self.plan = Machines(folder, plan), plan
+        self.c, self.plan = self.machines(folder, plan), plan
         self.rng, self.done = random.Random(plan["seed"] + 10**9), threading.Event()
 
     def watch(self):
@@ -111,7 +123,7 @@ class Scheduler:
             if any(map(self.c.alive, self.c.hosts)):
                 self.c.ask("status", "--json", limit=3)
 
-    def job(self, what, meanwhile=lambda: None):
+    def job(self, what, meanwhile=lambda: None, kind="job", **facts):
         """Starts every launcher with the same command as ever, and notes how each ends."""
         c, began = self.c, now()
         with c.lock:
@@ -126,7 +138,8 @@ class Scheduler:
             (c.dir / "orders" / name).unlink()
         model = {path.suffix[1:]: path.read_text() for path in c.dir.glob("model.*")}
         saved = c.steps_in_store()
-        c.note("job", t0=began, what=what, codes=codes, unused=unused, model=model, saved=saved)
+        facts |= {"what": what, "codes": codes, "unused": unused, "model": model, "saved": saved}
+        c.note(kind, t0=began, **facts)
         if any(code is None or code < 0 for code in codes):
             c.kill(*c.hosts)
             time.sleep(3)  # The launchers' children follow them.
@@ -209,24 +222,32 @@ class Scheduler:
         changed = sorted(name for name in before | after if before.get(name) != after.get(name))
         c.note("copy", code=code, changed=changed)
 
-    def run(self):
-        c, is_run = self.c, self.plan["launcher"] == "run"
-        threading.Thread(target=self.watch, daemon=True).start()
-        if not is_run:
-            c.start(*c.coordinators)
-            c.ask("init", limit=60)
+    def first_jobs(self):
         self.job(self.plan["interruption"], self.interrupt)
         for delay in self.plan["early_stops"]:
             self.job("an early stop", functools.partial(self.stop_early, delay))
+
+    def start_the_coordinators(self):
+        """Those of `spareline run` have ended with the job."""
+        c = self.c
+        for name in () if c.coordinators else ("c0", "c1", "c2"):
+            folder = c.disk("h0") / "nodes" / name
+            c.spawn(name, "coordinator", "--config", c.config, "--name", name, "--dir", folder)
+
+    def run(self):
+        c = self.c
+        threading.Thread(target=self.watch, daemon=True).start()
+        if c.coordinators:
+            c.start(*c.coordinators)
+            c.ask("init", limit=60)
+        self.first_jobs()
         for number, strike in enumerate([*self.plan["strikes"], "nothing"]):
             if self.struck_job(strike, is_training=number == 0):
                 break
-        if is_run:
+        if self.plan["launcher"] == "run" and self.plan["family"] in ("run", "losses"):
             self.train_on_in_a_copy()
         self.job("nothing")
-        for name in ("c0", "c1", "c2") if is_run else ():
-            folder = c.disk("h0") / "nodes" / name
-            c.spawn(name, "coordinator", "--config", c.config, "--name", name, "--dir", folder)
+        self.start_the_coordinators()
         c.note("final")
         c.until(lambda: c.ask("log", "--json")["code"] == 0, 60, 1)
         c.ask("checkpoint", "list", "--json")

@@ -709,6 +709,13 @@ class Judge:
                 self.plan,
                 f"batch {batch} begins with sample {samples[0]}",
             )
+        for e in self.kinds["updated"] if self.is_final else []:
+            self.check(
+                "D67 B3",
+                e["weights"] == slices.get((e["step"], 0)),
+                e,
+                f"the weights after step {e['step']} differ from the replay",
+            )
         for e in self.kinds["finished"] if self.is_final else []:
             self.check(
                 "D53",
@@ -1001,12 +1008,26 @@ class Judge:
             has_failed = what in ("three kills", "an exception", "an exit") and not e["unused"]
             # A stop waits for no restore, so after a kill it cannot save. The status must say so.
             if what == "an early stop":
-                has_failed = self.committed.before(e["t"]) not in e["saved"]
+                last = self.committed.before(e["t"])
+                has_failed = last not in e["saved"] and self.plan["interruption"] == "kill"
+                self.check(
+                    "D28",
+                    any(e["t0"] < stop["t"] < e["t"] for stop in self.kinds["early-stop"]),
+                    e,
+                    "no stop was confirmed while the job ran",
+                )
+            if what in ("terminate", "stop", "an early stop") and not has_failed:
+                self.check(
+                    "D29 D68" if what == "terminate" else "D28 D68",
+                    self.committed.before(e["t"]) in e["saved"],
+                    e,
+                    f"after {what} the store has {e['saved']}, and step {self.committed.before(e['t'])} was committed",
+                )
             is_interrupted = what == "terminate" and self.plan["launcher"] == "run"
             wanted = 130 if is_interrupted else int(has_failed)
             if what not in ("kill", "a kill of the launchers"):
                 self.check(
-                    "D68",
+                    "D68" + " D73" * (self.plan["family"] == "slurm"),
                     set(codes) == {wanted},
                     e,
                     f"after {what} the statuses are {codes}",
@@ -1047,6 +1068,50 @@ class Judge:
                 e["code"] == (0 if self.plan["is_store_inside"] else 2),
                 e,
                 f"the copy ended with status {e['code']}",
+            )
+
+    def wrong_jobs(self):
+        """What docs/PYTORCH.md says under "What is refused" and "Errors". `training` looks for a wrong commit."""
+        for e, said in zip(self.kinds["wrong-job"], self.kinds["said"], strict=True):
+            why = f"{e['what']}: the statuses are {e['codes']}: {said['text'][-300:]}"
+            if e["promise"] == "D61":
+                is_named = "BadInputError" in said["text"]
+                # Only a loop that is left shows its mistake after the commit.
+                steps = self.committed.before(e["t"]) - max(
+                    e["first"] or 0, self.committed.before(e["t0"])
+                )
+                self.check("D61", e["codes"] == [3] or (e["codes"] == [1] and is_named), e, why)
+                self.check(
+                    "D61",
+                    steps <= 0 or "exit" in e["what"],
+                    e,
+                    f"{steps} steps were committed with {why}",
+                )
+            elif any(e["t0"] < raised["t"] < e["t"] for raised in self.kinds["raised"]):
+                self.check(
+                    "D63", (e["codes"] == [3]) == e["must_halt"] and None not in e["codes"], e, why
+                )
+        if self.kinds["wrong-job"]:
+            last = self.kinds["job"][-1]
+            self.check(
+                "D61", last["codes"] == [0], last, f"the correct script ended with {last['codes']}"
+            )
+
+    def deployments(self):
+        for e in self.kinds["pods"] + self.kinds["tutorial"]:
+            promise = "D73" if e["kind"] == "pods" else "D74"
+            self.check(promise, e["ok"], e, f"the run does not train after {e['after']}")
+        for e in self.kinds["pods-stopped"]:
+            steps = self.committed.before(e["t"]) - self.committed.before(e["t0"])
+            self.check(
+                "D73 D28", steps <= 1, e, f"restarted pods trained {steps} steps of a stopped run"
+            )
+        for e in self.kinds["shell"]:
+            self.check(
+                "D74",
+                e["code"] == e["wanted"],
+                e,
+                f"{e['text']} ended with {e['code']}: {e['out'][-300:]}",
             )
 
     def accepted_loss(self, e):
@@ -1100,6 +1165,14 @@ class Judge:
                         e,
                         f"the run neither halts nor trains: {e['status']['summary']}",
                     )
+            elif e["kind"] == "log-lost":
+                has_begun = e["status"] and e["status"]["current"]
+                self.check(
+                    "D73",
+                    not has_begun and not any(x["kind"] == "pass" for x in self.beyond),
+                    e,
+                    "a run whose folders are gone has begun a second time",
+                )
             elif e["kind"] == "reopened":
                 self.check(
                     "D55",
@@ -1166,6 +1239,8 @@ class Judge:
         self.rounds()
         self.the_end()
         self.jobs()
+        self.wrong_jobs()
+        self.deployments()
         self.epilogue()
         figures = {
             "steps": len(self.log),
