@@ -48,7 +48,16 @@ DEPLOYMENTS = {
     "pods": deployments.Kubernetes,
     "tutorial": deployments.Tutorial,
 }
-OTHER_FAMILIES = ["machines", "run", "launch", "losses", "mistakes", "trainers", *DEPLOYMENTS]
+OTHER_FAMILIES = [
+    "machines",
+    "run",
+    "launch",
+    "losses",
+    "restores",
+    "mistakes",
+    "trainers",
+    *DEPLOYMENTS,
+]
 
 
 def plan_of(seed, seconds, family=None):
@@ -56,6 +65,8 @@ def plan_of(seed, seconds, family=None):
         return jobs.plan_of(seed, family)
     if family == "losses":
         return plan_of_losses(seed, seconds)
+    if family == "restores":
+        return plan_of_restores(seed)
     if family == "mistakes":
         return mistakes.plan_of(seed)
     if family == "trainers":
@@ -160,6 +171,14 @@ def plan_of_losses(seed, seconds):
         plan |= {"rounds": ["sums_are_lost"] * 2, "ending": "hidden-value", "noisy": True}
         plan |= {"seconds": 0, "bad": [], "fault": "kill"}
     return plan | {"family": "losses"}
+
+
+def plan_of_restores(seed):
+    """Stops and faults in the middle of restores, and then a run from the store that begins amid faults."""
+    plan = plan_of(seed, 0, ["operators", "pytorch", "machines", "sharded", "operators"][seed % 5])
+    rounds = ["stop_in_a_restore", "faults_in_a_restore"] * (1 + (plan["trainer"] == "simulated"))
+    plan |= {"rounds": [*rounds, "one_disk_is_lost"], "ending": "stop", "fault": "kill"}
+    return plan | {"family": "restores", "bad": [], "second_run_faults": 2}
 
 
 class Driver:
@@ -474,6 +493,47 @@ class Driver:
             c.start(name)
             time.sleep(rng.uniform(0, 0.3))
         time.sleep(4)
+
+    def begin_a_restore(self):
+        """A blackout, from which only some hosts come back. Returns the others."""
+        c, rng = self.c, self.rng
+        time.sleep(rng.uniform(0, 2))
+        c.kill(*c.hosts, *(c.coordinators if rng.random() < 0.4 else []))
+        wiped = rng.sample(c.hosts, rng.choice([0, 1, 2])) if self.may_lose_disks else []
+        for name in wiped:
+            c.swap_disk(name, rng.choice(["old", "empty", "damaged"]))
+        c.note("blackout", wiped=wiped)
+        late = rng.sample(c.hosts, rng.choice([0, 0, 1, len(c.hosts) // 2]))
+        c.start(*c.coordinators, *(name for name in c.hosts if name not in late))
+        c.until(lambda: c.latest["state"] == "restoring", 60 if self.is_torch else 20, 0.01)
+        time.sleep(rng.choice([0, 0, 0.2, 1]))
+        return late
+
+    def stop_in_a_restore(self):
+        c, rng = self.c, self.rng
+        if not self.settle():
+            return
+        late = self.begin_a_restore()
+        c.kept_down |= set(c.hosts)
+        how = {"limit": self.patience + 120}
+        (stop := threading.Thread(target=c.ask, args=("stop", "--wait"), kwargs=how)).start()
+        time.sleep(rng.choice([0, 0.3, 2]))
+        if rng.random() < 0.4:
+            c.kill(leader := c.leader())
+            c.start(leader)
+        c.start(*late)
+        c.kept_down |= set(c.hosts)
+        stop.join()
+
+    def faults_in_a_restore(self):
+        c = self.c
+        if self.settle():
+            self.begin_a_restore()
+            self.calm.clear()
+            self.storm()
+            c.heal()
+            if self.rng.random() < 0.5:
+                self.blackout()
 
     def no_majority(self):
         """A majority goes away. Then just enough of them come back."""
@@ -1153,7 +1213,8 @@ class Driver:
             c.ask("checkpoint", "export", "--store", c.store)
             for step in listed:
                 c.ask("checkpoint", "export", "--store", c.store, "--step", step)
-            if stopped and not has_finished and self.rng.random() < 0.4:
+            is_forced = "second_run_faults" in self.plan
+            if stopped and not has_finished and (self.rng.random() < 0.4 or is_forced):
                 return self.start_from_the_store()
             self.damage_the_store()
         if has_finished:
@@ -1175,7 +1236,15 @@ class Driver:
         c.flags, c.step = ["--from-store", c.store, "--from-run", "check"], 0
         c.start(*c.coordinators, *c.hosts)
         c.ask("init", limit=60)
-        c.until(lambda: c.step >= 2, self.patience)
+        shutil.rmtree(c.dir / "old")  # Those disks are the first run's.
+        for _ in range(self.plan.get("second_run_faults", 0)):
+            c.until(lambda: c.latest["state"] != "starting", 30, 0.01)
+            time.sleep(self.rng.choice([0, 0.1, 1, 3]))
+            self.storm() if self.rng.random() < 0.5 else self.blackout(is_calm=True)
+            c.heal()
+            c.until(lambda: all(map(c.is_ready, c.coordinators)), 60, 0.2)
+        step = c.step
+        c.until(lambda: c.step >= step + 2, self.patience)
         c.kept_down |= set(c.hosts)
         c.ask("stop", "--wait", limit=self.patience)
         c.note(

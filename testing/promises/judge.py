@@ -1076,9 +1076,9 @@ class Judge:
             why = f"{e['what']}: the statuses are {e['codes']}: {said['text'][-300:]}"
             if e["promise"] == "D61":
                 is_named = "BadInputError" in said["text"]
-                # Only a loop that is left shows its mistake after the commit.
+                # A mistake after `run.step` follows a commit. Other groups may go on when a loop is left.
                 steps = self.committed.before(e["t"]) - max(
-                    e["first"] or 0, self.committed.before(e["t0"])
+                    e["first"] or 1, self.committed.before(e["t0"])
                 )
                 self.check("D61", e["codes"] == [3] or (e["codes"] == [1] and is_named), e, why)
                 self.check(

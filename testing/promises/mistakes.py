@@ -75,11 +75,13 @@ def plan_of(seed):
     plan = jobs.plan_of(seed, "run") | {"family": "mistakes", "strikes": ["nothing"]}
     plan["run"]["hosts_per_group"] = 1
     # Five neighbouring seeds have each mistake from the start, and each from a later step on.
+    late = [names[(3 * seed + i + 6) % len(names)] for i in range(3)]
     return plan | {
         "flags": ["--set", f"timeouts.step_retry_s={RETRY_S}", "--resume"],
         "interruption": rng.choice(["stop", "kill"]),
         "early": [names[(3 * seed + i) % len(names)] for i in range(3)],
-        "late": [names[(3 * seed + i + 6) % len(names)] for i in range(3)],
+        # To scale the loss from some step on is what plain PyTorch would do too.
+        "late": [name for name in late if name != "a GradScaler"],
         "raises": RAISING_PLACES[seed % len(RAISING_PLACES)],
         "harmless": [rng.choice(list(HARMLESS)), rng.choice(RAISING_PLACES[2:])],
     }
