@@ -133,7 +133,8 @@ test-fixed-bugs: extension $(TORCHTITAN)/.ready
 PROMISE_SEEDS ?= 0..20
 test-promises: extension
 	cargo build --release --locked
-	status=0; for family in '' --family=machines --family=run --family=launch --family=losses; do \
+	status=0; for family in '' $(addprefix --family=,machines run launch losses restores \
+		mistakes trainers slurm pods tutorial); do \
 		SPARELINE_PROGRAM=$(TARGET)/release/spareline python testing/promises/check.py $$family \
 			--seeds $(PROMISE_SEEDS) --jobs $$((($$(nproc) + 1) / 2)) || status=1; done; exit $$status
 

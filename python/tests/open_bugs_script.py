@@ -80,8 +80,13 @@ def step(inputs: torch.Tensor) -> None:
     if trouble == "local-rank":
         # The two ranks' mean is 1.
         inputs = inputs * (0.5 + int(os.environ["_".join(["LOCAL", "RANK"])]) % 2)
+    if is_clipped := trouble == "clip" and run.current_step > 4:
+        # The two groups' mean is 1, which the clipping would leave alone.
+        inputs = inputs * [2, 0][run.batch_id.group]
     loss = model(inputs)
     loss.backward()
+    if is_clipped:
+        torch.nn.utils.clip_grad_value_([model.weight], 1)
     time.sleep(0.05)
     commit = run.step(loss)
     if commit and commit.step == 4 and trouble.startswith("file"):

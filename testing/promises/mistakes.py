@@ -143,3 +143,4 @@ class Mistakes(jobs.Scheduler):
         cause, place = plan["harmless"]
         self.raising(place, HARMLESS[cause], must_halt=False, meanwhile=self.raise_for_a_while)
         self.edit()
+        plan["flags"].remove("--resume")  # It would reopen the run once that has finished.
