@@ -225,11 +225,25 @@ impl CheckpointManager {
     fn fallback(&self, cluster: &ClusterView, step: Step) -> Step {
         let mut older =
             cluster.catalog.restorable().rev().filter(|checkpoint| checkpoint.step < step);
-        let fallback = older.find(|checkpoint| {
-            (checkpoint.is_durable() && self.store_down_since.is_none())
-                || self.is_on_live_disks(cluster, checkpoint)
+        older.find(|it| self.seems_readable(cluster, it)).map_or(Step(0), |it| it.step)
+    }
+
+    fn seems_readable(&self, cluster: &ClusterView, checkpoint: &Checkpoint) -> bool {
+        (checkpoint.is_durable() && self.store_down_since.is_none())
+            || self.is_on_live_disks(cluster, checkpoint)
+    }
+
+    /// When this choice began to wait for the store to give a checkpoint after `step` that has the
+    /// same fallback. One wait stands for them all, as it does if the store is absent.
+    fn waited_since(&self, cluster: &ClusterView, step: Step) -> Option<Now> {
+        let mut newer = cluster.catalog.restorable().filter(|it| it.step >= step);
+        let next_fallback = newer.find(|it| self.seems_readable(cluster, it)).map(|it| it.step);
+        let last =
+            next_fallback.into_iter().chain(cluster.loading.or(cluster.retried_restore)).min();
+        let reads = self.bad_in_store.iter().filter(|(id, read)| {
+            id.step > step && last.is_none_or(|last| id.step <= last) && !read.is_damaged
         });
-        fallback.map_or(Step(0), |checkpoint| checkpoint.step)
+        reads.map(|(_, read)| read.since).min()
     }
 
     /// Downloads the missing shards of one checkpoint, because only that proves that the store has
@@ -261,6 +275,8 @@ impl CheckpointManager {
                 if fallback == Step(0) {
                     limit = limit.max(cluster.timeouts().store_wait);
                 }
+                let earlier = self.waited_since(cluster, missing[0].shard.id.step);
+                let since = earlier.map_or(since, |it| it.min(since));
                 Some(limit.saturating_sub(now.saturating_sub(since)))
             }
         };

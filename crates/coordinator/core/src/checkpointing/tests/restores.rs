@@ -6,7 +6,7 @@ use spareline_protocol::{Divergence, LogId, Origin, RunId, Step};
 use super::rig::Rig;
 use crate::{
     checkpointing::{CheckpointManager, Choice},
-    run_state::Tier,
+    run_state::{CatalogEntry, Tier},
 };
 
 /// Four groups of three, at step 25: 10 is in both tiers, and 20 on the disks alone.
@@ -348,6 +348,22 @@ fn a_shard_that_the_store_lacks_is_waited_for() {
     assert_eq!(rig.choose(8), None);
     rig.store.shards.insert(late);
     assert_eq!(rig.choose(5), Some((20, 0)));
+}
+
+#[test]
+fn the_waits_for_checkpoints_that_give_way_to_the_same_one_do_not_add_up() {
+    // A checkpoint that is thought to be durable is a fallback, and so has a wait of its own.
+    for (is_known, waited_s) in [(true, 10), (false, 30)] {
+        let mut rig = Rig::new(4, 3);
+        rig.spec.keep_last_checkpoints = 4;
+        rig.run_to(49);
+        rig.restart(0..12, false);
+        rig.store.shards.retain(|shard| shard.id.step == Step(10));
+        for step in [20, 30, 40].map(Step).into_iter().filter(|_| is_known) {
+            rig.catalog.apply(Default::default(), CatalogEntry::Incomplete { step });
+        }
+        assert_eq!(rig.choose(60), Some((10, waited_s)));
+    }
 }
 
 #[test]
