@@ -189,17 +189,20 @@ def _causes(error: BaseException | None) -> Iterator[BaseException]:
         error = error.__cause__ or error.__context__
 
 
-def _is_not_the_scripts(outermost: BaseException) -> bool:
-    """Whether a device, a disk, a peer or Spareline has caused it."""
+def is_fault_of_a_machine(outermost: BaseException) -> bool:
+    """Whether a device, a disk or a peer has caused it."""
     for error in _causes(outermost):
         is_from_a_peer = type(error).__module__ == "torch.distributed"
         is_device_fault = isinstance(error, RuntimeError) and _DEVICE_FAULTS.search(str(error))
         is_disk_fault = isinstance(error, OSError) and error.errno in _DISK_FAULTS
         if is_from_a_peer or is_device_fault or is_disk_fault:
             return True
-        if isinstance(error, SparelineError | SystemExit):
-            return True
     return False
+
+
+def _is_not_the_scripts(error: BaseException) -> bool:
+    is_ours = any(isinstance(it, SparelineError | SystemExit) for it in _causes(error))
+    return is_ours or is_fault_of_a_machine(error)
 
 
 # Handlers run in the reverse order, so those that the script adds later come before this one.

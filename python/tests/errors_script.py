@@ -1,5 +1,6 @@
 """A script with a bug in the place that a test names, or with trouble while a file exists."""
 
+import errno
 import os
 import sys
 import time
@@ -17,10 +18,19 @@ def bug(place: str, when: bool = True) -> None:
         raise KeyError(f"my bug in {place}")
 
 
+def on_step(commit: spareline.Commit) -> None:
+    """The update of step 3 fails on both hosts, and once more after the restore."""
+    if commit.step == 3 and len(list(out.glob("*.failed"))) < 3:
+        (out / f"{os.getpid()}.failed").touch()
+        bug("update")
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+
 bug("start")
 torch.manual_seed(0)
 model = torch.nn.Linear(4, 1)
-run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=0.01))
+optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+run = spareline.Run(model, optimizer, on_step=on_step if where.startswith("update") else None)
 print("environment", *(os.environ[key] for key in ("WORLD_SIZE", "RANK", "SPARELINE_GROUPS")))
 print("place", os.environ["SPARELINE_MACHINE"], os.environ["LOCAL_RANK"])
 

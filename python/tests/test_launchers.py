@@ -94,6 +94,15 @@ def test_a_short_outage_ends_nothing_even_in_a_for_loop(cluster: Cluster):
     assert tracebacks(cluster) == 1
 
 
+@pytest.mark.parametrize(("where", "status"), [("update", 3), ("update-on-a-full-disk", 0)])
+def test_an_update_that_fails_again_halts_the_run_unless_a_disk_is_at_fault(
+    cluster: Cluster, where: str, status: int
+):
+    cluster.launch("--groups 2 --min-groups 2 --coordinators 1", ERRORS, cluster.out, where, "5")
+    cluster.finish(status)
+    assert len(list(cluster.out.glob("*.failed"))) >= 3
+
+
 def test_a_bug_in_evaluation_ends_every_machine(machines: Machines):
     machines.begin("groups=2", "min_groups=2", "timeouts.step_retry_s=1")
     launchers = [
