@@ -57,7 +57,9 @@ impl Command {
             }
             Self::Plan(PlanChange::Resize(_)) => Some(Subject::Size),
             Self::Drain { host } | Self::ForceOut { host } => Some(Subject::Host(host)),
-            Self::Save | Self::ForgetStore | Self::ScriptEvaluated { .. } => None,
+            Self::Save | Self::ForgetStore | Self::ScriptEvaluated { .. } | Self::HostsStarting => {
+                None
+            }
             // It names the end that it is about.
             Self::Epilogue { .. } => None,
         }

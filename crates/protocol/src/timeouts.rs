@@ -123,6 +123,12 @@ impl Timeouts {
         Duration::from_millis(2 * slots as u64).max(Duration::from_secs(1))
     }
 
+    /// The longest that a stop waits for a host that is away. It gives up after `final_save`, and must
+    /// have had time to save without that host.
+    pub fn absence_in_stop(&self) -> Duration {
+        Self::HOST_GONE.min(self.final_save / 2)
+    }
+
     /// When a host returns from an outage, the others get this long to follow before any is
     /// replaced.
     pub const OUTAGE_RETURN: Duration = Duration::from_secs(3);

@@ -239,6 +239,20 @@ fn signals_bound_a_replay_that_is_under_way_even_after_an_operators_stop() {
 }
 
 #[test]
+fn changes_of_leader_do_not_prolong_the_replay_of_a_job_that_is_ending() {
+    let mut world = with_a_replay_ahead(45);
+    let is_replaying = |it: &World| it.run_state().unwrap().position() == Step(2);
+    assert_eq!(world.run_until(secs(60), is_replaying), Ok(true));
+    stop(&mut world, true);
+    for _ in 0..2 {
+        assert_eq!(world.run_until(secs(110), has_ended), Ok(false));
+        let node = world.leader().unwrap();
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, secs(5));
+    }
+    assert_eq!(world.run_until(secs(50), has_ended), Ok(true));
+}
+
+#[test]
 fn without_a_spare_a_slow_host_keeps_its_state_and_a_hung_one_is_restarted() {
     for (lasting, expected) in [(200, 0), (400, 1)] {
         let mut world = at_step(Shape { spares_per_domain: 0, ..Shape::plain(1, 1) }, 0, 5);

@@ -7,9 +7,8 @@ mod staging;
 
 use std::time::Duration;
 
-use spareline_coordinator_core::run_state::{Change, Tier};
-use spareline_protocol::{Command, Ending, Step, StoredSumsMode};
-use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
+use spareline_coordinator_core::run_state::Change;
+use spareline_sim::{Disk, Fault, Node, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 
 fn crash(node: Node, disk: Disk) -> Fault {
@@ -138,69 +137,4 @@ fn a_healthy_group_returns_over_a_link_of_80_kbit() {
     train(&mut world, 3);
     let is_blamed = world.take_changes().iter().any(|it| matches!(it, Change::Fault { .. }));
     assert!(!is_blamed && world.run_state().unwrap().participants().len() == 4, "stalls2-d6");
-}
-
-/// The kernels are exact, so the steps could be computed again once the wait for their sums is over.
-#[test]
-#[should_panic(expected = "sums-d4")]
-fn an_operators_stop_saves_although_the_holders_of_a_synced_sum_stay_away() {
-    let mut shape = without_spares(4, 2);
-    (shape.spec.min_groups, shape.spec.stored_sums) = (1, StoredSumsMode::Sync);
-    let mut world = at_step(shape, 1, 10);
-    let holders = ["g1r0", "g2r0", "g2r1"].map(|slot| holder(&world, slot));
-    for node in world.host_nodes() {
-        let away = if holders.contains(&node) { FOR_GOOD } else { secs(1) };
-        world.inflict(crash(node, Disk::Kept), away);
-    }
-    let has_restored = |it: &World| it.run_state().is_some_and(|it| it.restore().0 > 0);
-    assert_eq!(world.run_until(secs(200), has_restored), Ok(true));
-    world.command(Command::Stop);
-    let has_ended = |it: &World| it.run_state().is_some_and(|it| it.ending().is_some());
-    assert_eq!(world.run_until(secs(400), has_ended), Ok(true));
-    let saved = world.run_state().unwrap().catalog().newest_in(Tier::Disks);
-    assert_eq!(saved, Some(Step(10)), "sums-d4");
-}
-
-/// This one is not staged. The other host finds the new leader only after the stop has saved.
-#[test]
-#[should_panic(expected = "sums-d5")]
-fn a_new_leader_waits_for_the_host_that_could_take_a_second_copy() {
-    let failure = spareline_sim::simulate(40_004_528, Detail::Nothing).0.err();
-    let what = failure.map(|it| it.breach.what);
-    assert!(!what.as_ref().is_some_and(|it| it.contains("could take the second copy")), "sums-d5");
-    assert_eq!(what, None);
-}
-
-/// The wait for the sum began before the stop, so it ends first.
-#[test]
-#[should_panic(expected = "sums-d6")]
-fn a_late_stop_does_not_halt_for_a_sum_that_the_next_job_brings() {
-    let mut shape = Shape { determinism: Determinism::Never, ..without_spares(4, 2) };
-    shape.spec.min_groups = 1;
-    let mut world = at_step(shape, 1, 10);
-    let holders = ["g1r0", "g2r0", "g2r1"].map(|slot| holder(&world, slot));
-    for node in world.host_nodes() {
-        let away = if holders.contains(&node) { FOR_GOOD } else { secs(1) };
-        world.inflict(crash(node, Disk::Kept), away);
-    }
-    let has_restored = |it: &World| it.run_state().is_some_and(|it| it.restore().0 > 0);
-    assert_eq!(world.run_until(secs(200), has_restored), Ok(true));
-    assert_eq!(world.run_for(secs(30)), Ok(()));
-    world.command(Command::Stop);
-    assert_eq!(world.run_for(secs(400)), Ok(()));
-    assert_eq!(world.run_state().unwrap().ending(), Some(&Ending::Stopped(Step(10))), "sums-d6");
-}
-
-/// The hosts of a job that has just been started again need a few seconds to join.
-#[test]
-#[should_panic(expected = "tests-d2")]
-fn a_stop_saves_with_the_hosts_that_are_still_starting() {
-    let mut world = at_step(without_spares(2, 1), 0, 7);
-    world.host_nodes().for_each(|node| world.inflict(crash(node, Disk::Kept), secs(8)));
-    assert_eq!(world.run_for(secs(2)), Ok(()));
-    world.command(Command::Stop);
-    let has_ended = |it: &World| it.run_state().is_some_and(|it| it.ending().is_some());
-    assert_eq!(world.run_until(secs(200), has_ended), Ok(true));
-    let saved = world.run_state().unwrap().catalog().newest_in(Tier::Disks);
-    assert_eq!(saved, Some(world.committed()), "tests-d2");
 }

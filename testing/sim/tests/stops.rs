@@ -5,7 +5,7 @@ mod staging;
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Tier;
-use spareline_protocol::{Command, Ending, PlanChange, Step};
+use spareline_protocol::{Command, Ending, PlanChange, Reduction, Step, StoredSumsMode};
 use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
 
 const fn secs(seconds: u64) -> Duration {
@@ -405,4 +405,147 @@ fn a_leaving_hosts_only_copy_is_not_completed_inside_its_domain() {
     assert_eq!(world.run_until(secs(20), is_listed), Ok(true));
     world.inflict(Fault::Terminate(last), secs(3600));
     assert_eq!(world.run_until(secs(300), has_ended), Ok(true));
+}
+
+fn lose_power(world: &mut World, node: Node, lasting: Duration) {
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, lasting);
+}
+
+fn stop(world: &mut World, by_signals: bool) {
+    if by_signals {
+        world.host_nodes().for_each(|node| world.inflict(Fault::Terminate(node), Duration::ZERO));
+    } else {
+        world.command(Command::Stop);
+    }
+}
+
+/// A run that has lost power after step 10, and restores without the holders of some of its sums.
+fn without_holders_of_sums(mut shape: Shape, away: Duration) -> World {
+    (shape.spares_per_domain, shape.spec.min_groups) = (0, 1);
+    let mut world = staging::at_step(shape, 1, 10);
+    let holders = ["g1r0", "g2r0", "g2r1"].map(|slot| staging::holder(&world, slot));
+    for node in world.host_nodes() {
+        lose_power(&mut world, node, if holders.contains(&node) { away } else { secs(1) });
+    }
+    let has_restored = |it: &World| it.run_state().is_some_and(|it| it.restore().0 > 0);
+    assert_eq!(world.run_until(secs(200), has_restored), Ok(true));
+    world
+}
+
+fn with_synced_sums(determinism: Determinism) -> Shape {
+    let mut shape = Shape { determinism, ..Shape::plain(4, 2) };
+    shape.spec.stored_sums = StoredSumsMode::Sync;
+    shape
+}
+
+#[test]
+fn a_stop_saves_although_the_holders_of_a_synced_sum_stay_away() {
+    for (by_signals, limit_s) in [(false, 400), (true, 120)] {
+        let shape = with_synced_sums(Shape::plain(4, 2).determinism);
+        let mut world = without_holders_of_sums(shape, staging::FOR_GOOD);
+        stop(&mut world, by_signals);
+        assert_stops_saved(&mut world, secs(limit_s), Tier::Disks);
+    }
+}
+
+#[test]
+fn a_stop_with_noisy_kernels_saves_if_the_holders_of_a_sum_return_in_time() {
+    for by_signals in [false, true] {
+        let mut world = without_holders_of_sums(with_synced_sums(Determinism::Never), secs(100));
+        stop(&mut world, by_signals);
+        assert_stops_saved(&mut world, secs(200), Tier::Disks);
+    }
+}
+
+/// The wait for the sum began before the stop, so it ends first.
+#[test]
+fn a_late_stop_does_not_halt_for_a_sum_that_the_next_job_brings() {
+    let noisy = Shape { determinism: Determinism::Never, ..Shape::plain(4, 2) };
+    let mut backend = Shape { own_exchange: true, ..with_synced_sums(Determinism::Never) };
+    backend.spec.reduction = Reduction::Backend;
+    for (nth, shape) in [noisy, with_synced_sums(Determinism::Never), backend].iter().enumerate() {
+        for by_signals in [false, true] {
+            let mut world = without_holders_of_sums(shape.clone(), secs(600));
+            assert_eq!(world.run_for(secs(30)), Ok(()));
+            stop(&mut world, by_signals);
+            assert_eq!(world.run_until(secs(400), has_ended), Ok(true));
+            let ending = world.run_state().unwrap().ending();
+            assert_eq!(ending, Some(&Ending::Stopped(Step(10))), "{nth} {by_signals}");
+            assert!(world.is_store_unchecked() && newest_in(&world, Tier::Disks) < Some(Step(10)));
+            world.host_nodes().for_each(|node| lose_power(&mut world, node, secs(600)));
+            assert_eq!(world.run_until(secs(800), |it| it.committed() == Step(12)), Ok(true));
+        }
+    }
+}
+
+/// Stops a run whose hosts are down for this long, and whose launcher says that it is starting them.
+fn stopped_while_hosts_start(mut world: World, start: Duration, loses_leader: bool) -> World {
+    world.host_nodes().for_each(|node| lose_power(&mut world, node, start));
+    for second in 0..200 {
+        if secs(second) < start {
+            world.command(Command::HostsStarting);
+        }
+        match second {
+            2 => world.command(Command::Stop),
+            5 if loses_leader => world.leader().into_iter().for_each(|it| restart(&mut world, it)),
+            _ => {}
+        }
+        if world.run_until(secs(1), has_ended).unwrap() {
+            break;
+        }
+    }
+    world
+}
+
+#[test]
+fn a_stop_saves_with_the_hosts_that_are_still_starting() {
+    let training = || staging::at_step(Shape { spares_per_domain: 0, ..Shape::plain(2, 1) }, 0, 7);
+    let restoring = || without_holders_of_sums(Shape::plain(4, 2), secs(1));
+    for (start_s, loses_leader) in [(8, false), (100, true)] {
+        for world in [training(), restoring()] {
+            let mut world = stopped_while_hosts_start(world, secs(start_s), loses_leader);
+            assert_stops_saved(&mut world, secs(1), Tier::Disks);
+        }
+    }
+    for world in [training(), restoring()] {
+        assert!(has_ended(&stopped_while_hosts_start(world, staging::FOR_GOOD, false)));
+    }
+}
+
+#[test]
+fn a_stop_does_not_wait_for_hosts_that_nobody_starts_or_that_it_does_not_need() {
+    for is_saved in [false, true] {
+        let mut world = at_step_3(Shape::plain(2, 1));
+        world.command(Command::Hold { after: None });
+        if is_saved {
+            assert_eq!(world.run_for(secs(5)), Ok(()));
+            world.command(Command::Save);
+        }
+        assert_eq!(world.run_for(secs(5)), Ok(()));
+        world.host_nodes().for_each(|node| lose_power(&mut world, node, staging::FOR_GOOD));
+        assert_eq!(world.run_for(secs(2)), Ok(()));
+        if is_saved {
+            world.command(Command::HostsStarting);
+        }
+        world.command(Command::Stop);
+        assert_eq!(world.run_until(secs(4), has_ended), Ok(true), "{is_saved}");
+    }
+}
+
+/// The pause stands for a host that takes longer than a heartbeat timeout to find the new leader.
+#[test]
+fn a_new_leader_waits_for_the_host_that_could_take_a_second_copy() {
+    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(2, 1) };
+    (shape.spec.min_groups, shape.spec.store) = (1, Some("store".into()));
+    let mut world = staging::at_step(shape, 0, 3);
+    world.command(Command::Hold { after: None });
+    assert_eq!(world.run_for(secs(5)), Ok(()));
+    let leader = world.leader().unwrap();
+    world.inflict(Fault::Pause(staging::holder(&world, "g1r0")), secs(8));
+    lose_power(&mut world, leader, staging::FOR_GOOD);
+    assert_eq!(world.run_until(secs(5), |it| it.leader().is_some_and(|it| it != leader)), Ok(true));
+    world.command(Command::Stop);
+    let is_listed = |it: &World| it.run_state().unwrap().catalog().get(it.committed()).is_some();
+    assert_eq!(world.run_until(secs(30), is_listed), Ok(true));
+    assert!(world.run_state().unwrap().catalog().get(world.committed()).unwrap().is_complete());
 }

@@ -22,7 +22,7 @@ use spareline_coordinator::{
     admin::Client,
     status::{State, Status},
 };
-use spareline_protocol::{Command, Refusal};
+use spareline_protocol::{Command, Refusal, Timeouts};
 
 use self::{
     ending::Ending,
@@ -50,13 +50,22 @@ pub struct Machine {
     terminal: Terminal,
     leader: ToLeader,
     ending: Ending,
+    /// When the leader was last told that hosts are starting.
+    told_of_start_at: Option<Instant>,
 }
 
 impl Machine {
     /// With `shows_stderr`, all that the hosts write to stderr reaches the terminal too.
     pub fn new(nodes: Vec<Node>, client: Client, shows_stderr: bool) -> Self {
         let (terminal, leader) = (Terminal::new(shows_stderr), ToLeader(client));
-        Self { nodes, failed_starts: 0, terminal, leader, ending: Ending::default() }
+        Self {
+            nodes,
+            failed_starts: 0,
+            terminal,
+            leader,
+            ending: Ending::default(),
+            told_of_start_at: None,
+        }
     }
 
     /// Notes the status that the run had before any of these hosts was started.
@@ -242,8 +251,21 @@ impl Machine {
             }
             self.ending.check_not_stuck(status)?;
             self.ending.advance(&mut hosts_of(&mut self.nodes), status, &self.leader);
+            self.tell_of_start(status);
         }
         Ok(())
+    }
+
+    /// A stop may need the hosts that have yet to join, of which the leader knows nothing.
+    fn tell_of_start(&mut self, status: &Status) {
+        let is_starting = |it: &Node| it.listing.alive && !(it.life.is_warm || it.is_leaving);
+        let gap = Timeouts::launcher_poll(status.groups as usize * status.hosts_per_group as usize);
+        if self.told_of_start_at.is_none_or(|at| at.elapsed() >= gap)
+            && self.hosts().any(is_starting)
+        {
+            self.leader.send(Command::HostsStarting);
+            self.told_of_start_at = Some(Instant::now());
+        }
     }
 
     /// Has the hosts hand over their slots, and starts none again.

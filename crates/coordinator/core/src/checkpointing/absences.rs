@@ -1,15 +1,12 @@
 //! Decides when checkpoints stop waiting for a domain or a machine that is away.
 
-use spareline_protocol::Timeouts;
-
 use super::{CheckpointManager, ClusterView, HostView};
 use crate::run_state::{CatalogEntry, Site, Spread};
 
 impl CheckpointManager {
     /// Logs which hosts are gone, whenever that changes how far apart copies can be.
     pub(super) fn note_gone_hosts(&mut self, cluster: &ClusterView) {
-        // A stop gives up after `final_save`, and must have had time to save without them.
-        let limit = Timeouts::HOST_GONE.min(cluster.timeouts().final_save / 2);
+        let limit = cluster.timeouts().absence_in_stop();
         let logged = |view: &HostView| view.logged_site(cluster.catalog);
         let is_gone = |view: &HostView| {
             // The run has replaced a host that has no slot, or never needed it.

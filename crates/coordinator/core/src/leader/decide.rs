@@ -19,7 +19,7 @@ use super::{
     response::{evict, evict_stragglers, ready_replacements, respond},
     review::{self, Need, StepResults},
     scheduling::Scheduler,
-    stored_sums::{check_replay_is_verifiable, must_await_store},
+    stored_sums::{check_replay_is_verifiable, end_replay, must_await_store},
     votes::DigestCheck,
 };
 use crate::run_state::{
@@ -37,6 +37,15 @@ const LOST_VOTES_MAX: u32 = 4;
 
 impl Leader {
     pub(super) fn decide(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
+        let entry = self.most_urgent(now, run_state)?;
+        // A stop ends like this only if it gives up its replay.
+        if matches!(entry, Entry::End(Ending::Stopped(_))) {
+            self.checkpoint_manager.stop_without_a_look();
+        }
+        Some(entry)
+    }
+
+    fn most_urgent(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
         if self.has_unlogged_loss(run_state) {
             return Some(Entry::LossAccepted);
         }
@@ -147,7 +156,7 @@ impl Leader {
                 Entry::Recompute(step.next())
             }
             DigestCheck::Agreed(_) if let Err(refusal) = check_replay_is_verifiable(run_state) => {
-                Entry::End(Ending::Failed(refusal))
+                end_replay(self.sessions.view(now, run_state), step.next(), refusal)
             }
             DigestCheck::Agreed(digests) => {
                 let view = self.sessions.view(now, run_state);
@@ -313,21 +322,22 @@ impl Leader {
         let view = self.sessions.view(now, run_state);
         let step = run_state.position();
         let stop = Entry::StopAfter(run_state.committed());
-        let is_asked_to_stop = run_state.hold().is_some_and(|hold| hold.then_stop);
-        self.last_replay.take_if(|_| !is_asked_to_stop);
+        let is_asked_to_stop = view.is_asked_to_stop();
+        if !is_asked_to_stop {
+            (self.last_replay, self.starting_hosts.awaited_since) = (None, None);
+        }
         if !run_state.is_held() {
             self.stopping_since = None;
             if !is_asked_to_stop {
                 return self.is_job_ending(now, run_state).then_some(stop);
             }
             if step < run_state.committed() {
-                let end = Entry::End(Ending::Stopped(run_state.committed()));
                 let lacks_sum = self.sums.holds_up_replay(view);
-                if LastReplay::is_awaited(&mut self.last_replay, view, lacks_sum) {
-                    return None;
-                }
-                self.checkpoint_manager.stop_without_a_look();
-                return Some(end);
+                let is_late = |(by, until)| run_state.ended_by() == Some(by) && now > until;
+                let is_awaited = !self.inherited_stop.is_some_and(is_late)
+                    && LastReplay::is_awaited(&mut self.last_replay, view, lacks_sum)
+                    || self.starting_hosts.are_awaited(view);
+                return (!is_awaited).then(|| Entry::End(Ending::Stopped(run_state.committed())));
             }
             // A paused run will not reach the step that a stop is waiting for, so it stops where it
             // is.
@@ -383,7 +393,8 @@ impl Leader {
             view.heartbeat_timeout * 2
         };
         let is_over = is_saved && is_settled && is_retired && is_store_settled
-            || now > began + timeout + view.timing().step.get() * 2;
+            || now > began + timeout + view.timing().step.get() * 2
+                && (is_settled || !self.starting_hosts.are_awaited(view));
         is_over.then(|| last_vote::stop(view))
     }
 

@@ -218,6 +218,10 @@ impl Leader {
                     None => return self.actions.push(Action::Answer(id, Ok(()))),
                 }
             }
+            Command::HostsStarting => {
+                self.starting_hosts.note(self.now(), run_state);
+                return self.actions.push(Action::Answer(id, Ok(())));
+            }
             Command::Resume => Ok(Entry::Resume),
             Command::NewJob => Ok(Entry::NewJob),
             Command::Plan(PlanChange::Rewind { to }) => {

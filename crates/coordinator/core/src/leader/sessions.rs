@@ -335,6 +335,18 @@ impl<'a> View<'a> {
         session.report.leaving && is_settled() || self.run_state.assignments().host(host).draining
     }
 
+    pub(super) fn is_asked_to_stop(&self) -> bool {
+        self.run_state.hold().is_some_and(|hold| hold.then_stop)
+    }
+
+    /// Whether a stop has only a scheduler's grace period. The signals may follow an operator's stop.
+    pub(super) fn is_job_ending(&self) -> bool {
+        let hosts = self.run_state.assignments().hosts().map(|(host, _)| host);
+        let mut live = hosts.filter(|&it| self.is_alive(it)).peekable();
+        self.run_state.is_job_ending()
+            || live.peek().is_some() && live.all(|it| self.session(it).report.leaving)
+    }
+
     pub(super) fn is_dismissed(&self, host: HostId) -> bool {
         self.run_state.assignments().host(host).role == Role::Dismissed
     }

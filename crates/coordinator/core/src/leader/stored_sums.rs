@@ -12,6 +12,8 @@
 //! differs, the run waits in the same way, and halts in the end as for any other step.
 //!
 //! The backend's own all-reduce is known not to be deterministic, so such a run waits from the start.
+//!
+//! A stop cuts the first wait short. Where another replay would halt for want of a sum, it ends unsaved.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -293,7 +295,7 @@ impl SumTracker {
                 return Entry::AwaitSum(step);
             }
             let what = "other gradients than it was committed with";
-            Entry::End(Ending::Failed(divergence(view, step, what)))
+            end_replay(view, step, divergence(view, step, what))
         })
     }
 
@@ -303,7 +305,7 @@ impl SumTracker {
         let what = format!("rank {} another state than the log has", rank.0);
         match self.may_yet_load(view, step) {
             true => Entry::RetryReplay(step),
-            false => Entry::End(Ending::Failed(divergence(view, step, &what))),
+            false => end_replay(view, step, divergence(view, step, &what)),
         }
     }
 
@@ -340,8 +342,14 @@ impl SumTracker {
         }
         let is_synced = run_state.spec().stored_sums == StoredSumsMode::Sync;
         let is_needed = is_inexact(run_state) || is_any_unheard && is_synced;
+        // A stop must have time left to compute the step, unless that is known to be in vain.
+        let holder_time = match view.is_asked_to_stop() && !is_inexact(run_state) {
+            true if view.is_job_ending() => timeouts.holder_wait.min(timeouts.absence_in_stop()),
+            true => timeouts.absence_in_stop(),
+            false => timeouts.sum_holder,
+        };
         match may_pass {
-            true if is_needed && !may_diverge => timeouts.sum_holder,
+            true if is_needed && !may_diverge => holder_time.min(timeouts.sum_holder),
             true if is_unchecked(run_state) && !may_diverge => timeouts.holder_wait,
             true if may_pass_soon => self.listed_after + Timeouts::CHUNK_REPLY,
             _ => Duration::ZERO,
@@ -386,6 +394,17 @@ pub(super) fn must_await_store(run_state: &RunState, digests: &[Digest]) -> bool
     run_state.steps().digests(step).is_some_and(|logged| logged != digests)
         && run_state.stored_sums().recomputation() == Recomputation::Exact
         && run_state.catalog().restorable().any(|it| it.step >= step && it.is_durable())
+}
+
+/// Ends a run that cannot replay this step as the log has it. If that is for want of a stored sum, a
+/// stop ends unsaved and is no halt, because the next job may bring the sum.
+pub(super) fn end_replay(view: View, step: Step, why: Refusal) -> Entry {
+    let is_stop = view.is_asked_to_stop() && view.run_state.stored_sums().is_recomputed(step);
+    Entry::End(if is_stop {
+        Ending::Stopped(view.run_state.committed())
+    } else {
+        Ending::Failed(why)
+    })
 }
 
 /// Whether computing a step again is known to give other bits.

@@ -36,6 +36,12 @@ impl EndingAge {
         });
     }
 
+    /// The run's ending, and how old it is.
+    pub fn at(&self, now: Now) -> Option<(LogId, Duration)> {
+        let (log_id, then, age_then) = self.ending?;
+        Some((log_id, now.saturating_sub(then).saturating_add(age_then)))
+    }
+
     /// The run's ending, if it was at least this old at that time.
     pub fn if_older_than(&self, age: Duration, at: Now) -> Option<LogId> {
         let (log_id, then, age_then) = self.ending?;

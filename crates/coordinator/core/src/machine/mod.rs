@@ -485,6 +485,9 @@ impl Coordinator {
                 self.replica.waived_before(),
             ));
             self.links.hung_up().for_each(|name| leader.on_hung_up(run_state, name));
+            if let Some((asked_by, age)) = self.ending_age.at(now) {
+                leader.inherit_stop(run_state, asked_by, age);
+            }
             self.effects.extend(self.announcement().map(Effect::Broadcast));
         }
     }

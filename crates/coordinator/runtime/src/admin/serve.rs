@@ -26,10 +26,13 @@ pub async fn serve(mut connection: Connection, inbox: Inbox) -> io::Result<()> {
 
 /// A launcher has only a host's credentials, with which it must not steer the run.
 fn is_open_to_launchers(request: &AdminRequest) -> bool {
-    use Command::{Epilogue, ScriptEvaluated, ScriptFailed};
+    use Command::{Epilogue, HostsStarting, ScriptEvaluated, ScriptFailed};
     match request {
         AdminRequest::Command(it) => {
-            matches!(it.command, ScriptFailed(_) | ScriptEvaluated { .. } | Epilogue { .. })
+            matches!(
+                it.command,
+                ScriptFailed(_) | ScriptEvaluated { .. } | Epilogue { .. } | HostsStarting
+            )
         }
         _ => matches!(request, AdminRequest::Status(_)),
     }

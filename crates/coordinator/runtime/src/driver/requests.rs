@@ -65,8 +65,11 @@ impl Driver {
                 drop(asker.send(Reply::NotLeader))
             }
             AdminRequest::Command(issued) => {
-                // Launchers repeat this one every second while the model is being saved.
-                if !matches!(issued.command, Command::Epilogue { news: Running(_), .. }) {
+                // Launchers repeat these every second, while hosts start or save the model.
+                if !matches!(
+                    issued.command,
+                    Command::HostsStarting | Command::Epilogue { news: Running(_), .. }
+                ) {
                     tracing::info!(command = ?issued.command, "an operator gave a command");
                 }
                 let id = self.admin_handler.next_command_id();
