@@ -1,8 +1,10 @@
 """A restart is not an operator's word, and a changed script is."""
 
+import os
 import shutil
 import subprocess
 import sys
+import time
 from contextlib import closing
 from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP
 
@@ -148,6 +150,23 @@ def test_a_host_that_was_still_starting_does_not_undo_a_stop(machines: Machines,
     assert (status["state"], status["step"]) == ("stopped", last)
     [start(name) for name in "ab"]
     machines.train(groups=2)
+
+
+def test_a_stop_waits_for_the_hosts_that_a_launcher_is_starting(machines: Machines):
+    machines.begin("groups=2")
+    script = write_script(machines)
+    launchers = [machines.add(name, 1, script) for name in "ab"]
+    machines.train(groups=2)
+    [(machines.out / f"{name}-0.slow").touch() for name in "ab"]
+    [os.kill(pid, SIGKILL) for name in "ab" for pid in machines.processes(name)]
+    machines.until("they were starting", lambda: len(list(machines.out.glob("*.seen"))) == 2)
+    machines.command("stop")
+    # A stop that waits for nobody is over in less than half of this time.
+    time.sleep(4)
+    [file.unlink() for file in machines.out.glob("*.slow")]
+    assert [it.wait(PATIENCE_S) for it in launchers] == [0, 0], machines.output()
+    assert machines.status()["state"] == "stopped"
+    machines.command("stop", "--wait")
 
 
 def test_a_restarted_host_does_not_train_an_edited_script(cluster: Cluster):

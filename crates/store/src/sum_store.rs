@@ -9,12 +9,12 @@
 //! A mark at the end shows that the file was finished.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     fs::{self, File},
     io,
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::mpsc,
+    sync::{Arc, Mutex, PoisonError, Weak, mpsc},
 };
 
 use bytes::{Buf, Bytes};
@@ -50,7 +50,41 @@ pub struct SumStore(State);
 enum State {
     /// Most hosts of a run with small gradients never store a sum, and so need no thread.
     Unused(Box<Disk>),
-    Running(mpsc::Sender<(u64, SumDiskTask)>),
+    Running(Queue),
+}
+
+/// A task with its log index, until it is carried out or withdrawn.
+type Queued = Mutex<Option<(u64, SumDiskTask)>>;
+
+fn take(queued: &Queued) -> Option<(u64, SumDiskTask)> {
+    queued.lock().unwrap_or_else(PoisonError::into_inner).take()
+}
+
+struct Queue {
+    tasks: mpsc::Sender<Arc<Queued>>,
+    /// The tasks that fill or finish a file, oldest first.
+    writes: VecDeque<(SumFile, Weak<Queued>)>,
+}
+
+impl Queue {
+    /// A file that is removed is no longer written. Otherwise a disk that hangs would keep the sum of
+    /// every retry of a step in memory.
+    fn push(&mut self, log_index: u64, task: SumDiskTask) -> io::Result<()> {
+        while self.writes.pop_front_if(|(_, it)| it.strong_count() == 0).is_some() {}
+        let written = match task {
+            SumDiskTask::Write { file, .. } | SumDiskTask::Finish(file) => Some(file),
+            SumDiskTask::Remove(file) => {
+                // The last goes first, so that the thread finishes no file that lacks a block.
+                let needless = self.writes.iter().rev().filter(|(of, _)| *of == file);
+                needless.filter_map(|(_, it)| it.upgrade()).for_each(|it| drop(take(&it)));
+                None
+            }
+            _ => None,
+        };
+        let queued = Arc::new(Mutex::new(Some((log_index, task))));
+        self.writes.extend(written.map(|file| (file, Arc::downgrade(&queued))));
+        self.tasks.send(queued).map_err(io::Error::other)
+    }
 }
 
 impl SumStore {
@@ -72,30 +106,34 @@ impl SumStore {
     /// Queues a task. `log_index` is for the line that the task may add to the history.
     pub fn submit(&mut self, log_index: u64, task: SumDiskTask) -> io::Result<()> {
         if let (State::Unused(_), SumDiskTask::Create { .. }) = (&self.0, &task)
-            && let State::Unused(disk) =
-                std::mem::replace(&mut self.0, State::Running(mpsc::channel().0))
+            && let State::Unused(disk) = std::mem::replace(
+                &mut self.0,
+                State::Running(Queue { tasks: mpsc::channel().0, writes: VecDeque::new() }),
+            )
         {
             self.0 = State::Running(spawn(*disk, |_| {})?);
         }
-        match &self.0 {
+        match &mut self.0 {
             State::Unused(_) => Ok(()),
-            State::Running(tasks) => tasks.send((log_index, task)).map_err(io::Error::other),
+            State::Running(queue) => queue.push(log_index, task),
         }
     }
 }
 
-fn spawn(mut disk: Disk, begin: fn(&mut Disk)) -> io::Result<mpsc::Sender<(u64, SumDiskTask)>> {
-    let (tasks, queue) = mpsc::channel();
+fn spawn(mut disk: Disk, begin: fn(&mut Disk)) -> io::Result<Queue> {
+    let (tasks, queue) = mpsc::channel::<Arc<Queued>>();
     std::thread::Builder::new().name("spareline-sums".into()).spawn(move || {
         begin(&mut disk);
-        while let Ok((log_index, task)) = queue.try_recv().or_else(|_| {
+        while let Ok(queued) = queue.try_recv().or_else(|_| {
             disk.sync_early();
             queue.recv()
         }) {
-            disk.perform(log_index, task);
+            if let Some((log_index, task)) = take(&queued) {
+                disk.perform(log_index, task);
+            }
         }
     })?;
-    Ok(tasks)
+    Ok(Queue { tasks, writes: VecDeque::new() })
 }
 
 /// A file that is being written.
@@ -458,6 +496,38 @@ mod tests {
         }
         assert!(rig.read(file).is_none());
         assert_eq!(Rig::start(temp.path()).1, []);
+    }
+
+    #[test]
+    fn a_disk_that_hangs_keeps_no_block_of_a_removed_file_in_memory() {
+        let (temp, (send, events)) = (tempfile::tempdir().unwrap(), mpsc::sync_channel(0));
+        let folder = temp.path().to_owned();
+        let config = Config { folder, history: History::default(), hooks: Hooks::default() };
+        // The thread is stuck in its listing until that event is taken.
+        let mut store = SumStore::start(config, move |event| drop(send.send(event))).unwrap();
+        let blocks = [7, 8].map(|step| {
+            let (file, bytes, own_blocks) = (file(step), Bytes::from(vec![0; 5]), Vec::new());
+            for task in [
+                SumDiskTask::Create {
+                    file,
+                    block_count: 1,
+                    own_blocks,
+                    block_bytes_max: 5,
+                    reserved_bytes: 0,
+                },
+                SumDiskTask::Write { file, block: 1, bytes: bytes.clone() },
+                SumDiskTask::Finish(file),
+            ] {
+                store.submit(0, task).unwrap();
+            }
+            bytes
+        });
+        store.submit(0, SumDiskTask::Remove(file(7))).unwrap();
+        assert_eq!(blocks.map(|it| it.is_unique()), [true, false]);
+        let after_listing = events.iter().nth(1);
+        assert!(
+            matches!(after_listing, Some(SumDiskEvent::Written { file: it, .. }) if it == file(8))
+        );
     }
 
     #[test]

@@ -1439,11 +1439,11 @@ fn a_stop_saves_although_the_new_processes_differ_from_the_log() {
     }
 }
 
-/// One of the two machines then goes on with gradients four or eight times too large.
-#[test]
-fn noise_of_a_tenth_does_not_explain_a_gradient_that_is_several_times_too_large() {
-    for (doublings, seed) in [2, 3].into_iter().flat_map(|it| (0..20).map(move |n| (it, n))) {
-        let mut shape = Shape { has_collectives: true, spares_per_domain: 0, ..Shape::plain(2, 1) };
+/// One machine then goes on with gradients that are doubled this often.
+fn assert_noise_explains_no_scale(ranks: u32, doublings: [i32; 2]) {
+    for (doublings, seed) in doublings.into_iter().flat_map(|it| (0..20).map(move |n| (it, n))) {
+        let mut shape =
+            Shape { has_collectives: true, spares_per_domain: 0, ..Shape::plain(2, ranks) };
         shape.spec.min_groups = 2;
         let mut world = World::new(shape, seed, Detail::Summary);
         commit(&mut world, 3);
@@ -1453,4 +1453,15 @@ fn noise_of_a_tenth_does_not_explain_a_gradient_that_is_several_times_too_large(
         world.inflict(Fault::Scale(second, doublings), FOR_GOOD);
         assert_eq!(world.run_for(Duration::from_secs(50)), Ok(()), "{doublings}, seed {seed}");
     }
+}
+
+#[test]
+fn noise_of_a_tenth_does_not_explain_a_gradient_that_is_several_times_too_large() {
+    assert_noise_explains_no_scale(1, [2, 3]);
+}
+
+/// The norm of the whole gradient hardly shows that.
+#[test]
+fn noise_of_a_tenth_does_not_explain_a_rank_that_is_several_times_too_small() {
+    assert_noise_explains_no_scale(2, [-2, -3]);
 }

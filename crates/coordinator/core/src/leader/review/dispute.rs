@@ -87,7 +87,7 @@ pub fn rule(view: View, step: &StepResults, batch: &Batch, noise: f64) -> Ruling
     let may_be_noise = step.limits.is_plausible(&own.result()) || !all.iter().any(is_gross);
     let is_noise = |it: &Opinion| {
         own.error(it).min(it.error(own)) <= noise * MARGIN
-            && is_within_reach(view, &own.result(), &it.result())
+            && is_within_reach(view, &own.result(), &it.result(), noise)
     };
     if others().next().is_none() {
         return Ruling::Uncontested;
@@ -196,9 +196,10 @@ pub fn size_max(view: View) -> f64 {
 }
 
 /// Whether any noise could put two results this far apart. An error is a share of the larger gradient,
-/// so ten times a noise of a tenth would otherwise explain every difference in size.
-fn is_within_reach(view: View, a: &GroupResult, b: &GroupResult) -> bool {
-    size_max(view) > NOISE_MAX || a.is_near(b)
+/// so ten times a noise of a tenth would otherwise explain every difference in size. One rank can be
+/// noisier than any whole gradient, and if `noise` shows that, only the whole is bounded.
+pub fn is_within_reach(view: View, a: &GroupResult, b: &GroupResult, noise: f64) -> bool {
+    size_max(view) > NOISE_MAX || a.is_near(b) && (noise > NOISE_MAX || a.is_near_in_every_rank(b))
 }
 
 /// The result of a spare that has just taken over may settle the dispute.
