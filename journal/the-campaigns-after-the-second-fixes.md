@@ -71,7 +71,7 @@ Another reader ran these on two cores, and read the trace of each failure.
 
 | Cause | Seeds | Now |
 |---|---|---|
-| [A new leader lists a lone checkpoint](bugs/a-new-leader-lists-a-lone-checkpoint.md) | 40004528 | Open, as sums-d5 |
+| [A new leader lists a lone checkpoint](bugs/a-new-leader-lists-a-lone-checkpoint.md) | 40004528 | Fixed later, as sums-d5 |
 | The step of a return has a check, with passes of 17 s and disks that take 28 to 29 s to sync | 41076339, 41103896 | Open, as checks-a1 |
 
 All three also fail with the main changes of stalls2-d2, stalls2-d3, noise2-d1 and stops2-d3 taken out.

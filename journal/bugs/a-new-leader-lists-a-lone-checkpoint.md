@@ -1,6 +1,6 @@
 # A new leader lists a lone checkpoint
 
-Ids: sums-d5. This bug is open.
+Ids: sums-d5.
 
 **How it showed.** In seed 40004528, all coordinators restarted, and the leader then changed again. One of two hosts found the new leader, trained the last steps alone and saved.
 The leader listed that checkpoint [with one holder](the-last-host-to-leave-cannot-save.md) 0.75 s after it had taken office, while the other host was healthy and still looking for it.
@@ -8,6 +8,11 @@ Such a checkpoint counts only once the store or a second host has it, so nothing
 
 **Cause.** `may_store_be_second_copy` waits only for the hosts that count as living, and a new leader does not count one that it has yet to hear.
 
-**Fix.** None yet. We tried to also wait while any host's presence is `Awaited`, as [a stop's replay](a-stop-during-a-hung-update-ends-unsaved.md) does. The seed still failed, which was not traced, and the change was taken out.
+**Fix.** The store stands in only once every host that is neither dismissed nor leaving is alive or has been away for `outage_s`. A new leader counts that from its election.
+An earlier attempt waited while a host was `Awaited`. That state lasts only for the heartbeat timeout of 0.7 s, and the seed listed its checkpoint just after it.
 
-**Tests.** `a_new_leader_waits_for_the_host_that_could_take_a_second_copy` is expected to fail. It runs that seed, so it must be staged if a change deals the seed anew.
+**Tests.** `a_new_leader_waits_for_the_host_that_could_take_a_second_copy`, which ran that seed and is now staged. The seed passes too.
+
+**Cost.** If the only other host has just died, such a stop takes up to 15 s longer. Hosts that have left after SIGTERM cost nothing.
+
+**Attack.** Only by its author.

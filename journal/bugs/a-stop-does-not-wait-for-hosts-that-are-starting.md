@@ -1,11 +1,21 @@
 # A stop does not wait for hosts that are starting
 
-Ids: tests-d2. This bug is open.
+Ids: tests-d2.
 
 **How it showed.** A test restarted a job after a blackout, and pressed Ctrl-C before its scripts had imported PyTorch. The run stopped two seconds later without a checkpoint, and the launcher failed and said so. No commit is lost.
 
 **Cause.** [A stop waits for a restore](a-stop-during-a-hung-update-ends-unsaved.md) only if enough hosts are alive, and the leader does not know of those that are starting.
 
-**Fix.** None was tried. A launcher could hold back its stop until the hosts that it has started have joined.
+**Fix.** A launcher tells the leader, as often as it polls, that some of its hosts have yet to get through their warm-up (`Command::HostsStarting`, which is not logged). While it hears that, an operator's stop
+does not give up for want of hosts, for up to `final_save_s`. The hosts then restore, replay and save under that stop, so they do not undo it. A stop whose last step is saved already does not wait.
 
-**Tests.** `a_stop_saves_with_the_hosts_that_are_still_starting` is expected to fail.
+We did not make every stop wait for absent hosts. A run without hosts is stopped in order to rewind it, and that would have taken a minute or two each time.
+Nor does a launcher hold back its stop, because `spareline stop` does not go through one.
+
+**Tests.** `a_stop_saves_with_the_hosts_that_are_still_starting` was the expected failure. The simulator has no launchers, so the test now sends their command. It also has a restore under way, a change of leader and hosts that never come.
+`test_a_stop_waits_for_the_hosts_that_a_launcher_is_starting` has real launchers. `a_stop_does_not_wait_for_hosts_that_nobody_starts_or_that_it_does_not_need` guards the quick stop.
+
+**Cost.** A new command, from a launcher that is starting hosts. A stop of a job whose script cannot start takes `final_save_s`. A new leader waits two polls, which is 2 s for up to 500 slots, for the launchers to speak.
+Hosts without a launcher are still not waited for, and neither are those that need over `final_save_s` to start.
+
+**Attack.** Only by its author.

@@ -14,7 +14,7 @@ for `final_save_s`, in steps or in loaded state. A job that is ending has that l
 and `only_an_operators_stop_waits_for_a_long_replay`. `after_a_tie_in_a_stop_nothing_gets_the_state_and_the_next_start_replays_it` demanded that a stop waits for no restore. It keeps its assertions,
 and now has a `final_save_s` of 1 ms. With the default, `a_tie_in_a_stop_is_settled_by_a_replay` demands the save.
 
-**Cost.** Such a stop takes as long as its replay. One that cannot save ends up to `final_save_s` and `outage_s` later for want of a vote, and `final_save_s` later for want of a restore. A new leader starts those clocks anew.
+**Cost.** Such a stop takes as long as its replay. One that cannot save ends up to `final_save_s` and `outage_s` later for want of a vote, and `final_save_s` later for want of a restore. A new leader starts those clocks anew, [within a bound](each-new-leader-prolongs-a-stop.md).
 
 **Attack.** A second reader staged stops in the simulator, and found three faults. Each is mended, and each test was seen to fail on the first fix.
 
@@ -35,5 +35,5 @@ With the fix taken out, its tests fail, except `a_stop_ends_although_its_replay_
 and the pair is as strict as the one test was. It now also demands that the vote has found the tie.
 
 A third reader stopped runs whose holders of sums were away, with exact and noisy kernels, both modes of sums, and the stop 0 or 30 s into the restore. Every stop ended. The fix of stops2-d3 turned three of four halts into stops.
-The fourth still halts with the default timeouts, because the wait for the sum began before the stop. And one stop that used to save [now ends unsaved](a-stop-gives-up-just-before-its-replay-goes-on.md), which is open.
+The fourth still halts with the default timeouts, because the wait for the sum began before the stop. And one stop that used to save [now ends unsaved](a-stop-gives-up-just-before-its-replay-goes-on.md), which has been fixed since, as has the halt.
 The fixes of stops2-d1 and stops2-d2 were only read, and nothing was found.
