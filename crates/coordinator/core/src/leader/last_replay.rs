@@ -31,8 +31,10 @@ impl StartingHosts {
         Self { expected_until, awaited_since: None }
     }
 
+    /// A launcher on a busy machine may miss some polls.
     pub fn note(&mut self, now: Now, run_state: &RunState) {
-        self.expected_until = Self::new(now, run_state).expected_until + Timeouts::OUTAGE_RETURN;
+        self.expected_until =
+            Self::new(now, run_state).expected_until + run_state.spec().timeouts.outage;
     }
 
     /// Whether an operator's stop that would give up for want of hosts goes on waiting.
