@@ -19,4 +19,5 @@ Both now have SIGTERM too, and the second has synced sums, the backend's all-red
 
 **Cost.** With noisy kernels, holders that return after the shorter wait cost a second restore.
 
-**Attack.** Only by its author.
+**Attack.** Only by its author, with 96 staged stops: exact and noisy kernels, an operator and SIGTERM, early and late, and with a change of leader, the crash of a host or a `resume` in between.
+Every stop with exact kernels saved, every one with noisy kernels ended unsaved and without a halt, and the next job always trained on.
