@@ -400,6 +400,33 @@ fn a_promise_of_state_from_a_host_that_then_dies_delays_no_restore_for_long() {
     }
 }
 
+/// A new leader gives away the slot of a host that it has yet to hear. Then the lane's other copies
+/// are lost, perhaps together with that leader.
+#[test]
+fn a_host_that_lost_its_slot_unheard_is_waited_for_if_it_has_the_last_copy() {
+    for loses_leader in [false, true] {
+        let mut shape = Shape { coordinators: 1, ..Shape::plain(2, 2) };
+        shape.spec.min_groups = 2;
+        let mut world = at_step(shape, 0, 5);
+        let late = holder(&world, "g1r0");
+        let leader: Vec<_> = world.coordinator_nodes().collect();
+        crash(&mut world, leader.clone(), Disk::Kept, SECOND / 2);
+        let from = world.nodes().filter(|&it| it != late).collect();
+        world.inflict(
+            Fault::Cut { from, to: vec![late], is_one_way: false, severs: true },
+            8 * SECOND,
+        );
+        let slot = "g1r0".parse().unwrap();
+        let is_replaced = |world: &World| world.holder(slot).is_some_and(|it| it != late);
+        assert_eq!(world.run_until(4 * SECOND, is_replaced), Ok(true));
+        let lane = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
+        crash(&mut world, lane, Disk::Kept, SECOND / 5);
+        crash(&mut world, leader.into_iter().filter(|_| loses_leader), Disk::Kept, SECOND / 5);
+        train(&mut world, 2);
+        assert!(!has_restored(&mut world), "loses_leader: {loses_leader}");
+    }
+}
+
 /// One host and the leader lose power, and the other host reaches the new leader only later.
 fn first_delay_with_a_restore<Nodes: Iterator<Item = Node>>(
     delays_ms: std::ops::Range<u64>,

@@ -193,7 +193,8 @@ fn lost_lanes(view: View) -> impl Iterator<Item = Rank> {
     let possible_copies = assignments.hosts().filter(|&(host, _)| may_have_copy(host));
     let possible_copies: BTreeSet<_> = possible_copies
         .filter_map(|(host, record)| {
-            record.role.target_slot().map(|slot| slot.rank).or(view.copy(host))
+            let rank = record.role.target_slot().map(|slot| slot.rank);
+            rank.or(view.copy(host)).or(view.run_state.former_rank(host))
         })
         .collect();
     view.run_state.spec().ranks().filter(move |rank| !possible_copies.contains(rank))

@@ -528,6 +528,7 @@ impl RunState {
     }
 
     pub(super) fn release(&mut self, host: HostId, out: &mut Vec<Change>) {
+        self.assignments.note_leaving(host, self.restore, self.position);
         self.assignments.set_role(host, Role::Spare, self.log_id.index);
         out.push(Change::Assigned { host, slot: None });
     }

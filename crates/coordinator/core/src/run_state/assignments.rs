@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
     Assignment, DomainId, Generation, GroupId, HostId, HostPhase, Identity, Incarnation, Lane,
-    MachineId, Peer, PlacementHint, Rank, RunSpec, Slot, Step,
+    MachineId, Peer, PlacementHint, Rank, RestoreId, RunSpec, Slot, Step,
 };
 
 use super::{
@@ -52,6 +52,9 @@ pub struct HostRecord {
     /// How often its script has raised between two steps, as in an evaluation.
     #[serde(default)]
     failed_evaluations: u32,
+    /// The rank of the slot that its process last lost, and where the run then was.
+    #[serde(default)]
+    pub(super) left: Option<(Rank, RestoreId, Step)>,
 }
 
 /// How far a machine's arithmetic is trusted.
@@ -311,6 +314,7 @@ impl Assignments {
             trust: Trust::default(),
             script_version,
             failed_evaluations: 0,
+            left: None,
         };
         if let Some(old) = self.hosts.get_mut(host.index()) {
             self.by_incarnation.remove(&old.peer.incarnation);
@@ -348,6 +352,14 @@ impl Assignments {
             Role::Spare | Role::Dismissed => return,
         }
         self.hosts[host.index()].blamed = None;
+    }
+
+    /// Call this before the host loses its role.
+    pub(super) fn note_leaving(&mut self, host: HostId, restore: RestoreId, position: Step) {
+        let record = &mut self.hosts[host.index()];
+        if let Some(slot) = record.role.target_slot() {
+            record.left = Some((slot.rank, restore, position));
+        }
     }
 
     fn set_holder(&mut self, slot: Slot, host: Option<HostId>, index: u64) {
