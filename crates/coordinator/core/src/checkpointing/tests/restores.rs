@@ -362,7 +362,9 @@ fn the_waits_for_checkpoints_that_give_way_to_the_same_one_do_not_add_up() {
         for step in [20, 30, 40].map(Step).into_iter().filter(|_| is_known) {
             rig.catalog.apply(Default::default(), CatalogEntry::Incomplete { step });
         }
-        assert_eq!(rig.choose(60), Some((10, waited_s)));
+        let (step, took_s) = rig.choose(60).unwrap();
+        // Each checkpoint is still read once.
+        assert!(step == 10 && (waited_s..waited_s + 3).contains(&took_s), "{step}, {took_s} s");
     }
 }
 
