@@ -25,6 +25,7 @@ No seed with a correct script lost data or gave a wrong answer. Two open bugs st
 
 Eight more ran with the two fixes: `losses` 4005, 4010 with the settings of 4005, 4015 and 4020, `restores` 4025 and 4027, and `mistakes` 4000 and 4004 with fewer mistakes. All held but `losses` 4015.
 That is 122 runs, with 24,000 steps, 105,000 commands and 1,500 faults. Two others were ended by hand, for mistakes in the new families: `slurm` 4000 and `mistakes` 4002.
+Fourteen more ran with both fixes on top of 59d6cfbb, which has further fixes to stops, and all held: 4040, 4041, 4043, 4045, `machines` 4005, `run` 4010, `launch` 4011, `losses` 4012, and `restores` 4030, 4031, 4032, 4034, 4035 and 4037.
 
 | Seed | Promise | What the record shows | Verdict |
 |---|---|---|---|
@@ -78,4 +79,4 @@ The seeds of `run` and `launch` were judged again by the stricter rules, and hel
 ## What this does not show
 
 S3, GPUs, torchtitan, a slow store, a loss of power, and a real Slurm or Kubernetes are still outside the checker. The wrong scripts all use `run.train` and an unsharded model.
-Fixes that were merged after 1a5f0eb8 have not been checked, apart from the two above.
+Fixes that were merged after 59d6cfbb have not been checked, apart from the two above.
