@@ -1,6 +1,6 @@
 # A hung disk gets the sum of every retry
 
-Ids: sums-d2, sums-d3. Both came with [stalls2-d3](a-disk-that-is-behind-is-left-with-a-stripe.md).
+Ids: sums-d2, sums-d3, stalls-e2. The first two came with [stalls2-d3](a-disk-that-is-behind-is-left-with-a-stripe.md).
 
 **How it showed.** In the simulator, every disk for sums had hung for ten steps. Two groups then erred grossly for 600 s, and the retries queued 112 sums on one disk, against none before that fix (sums-d2).
 With such disks and four groups of two, a crash cost a step of 22 s, and the return one of 43 s, against 4 s before (sums-d3). With three groups of one, a drain cost a step of 43 s, and nothing before.
@@ -10,9 +10,11 @@ But its blocks stay in the disk's queue, which has no bound, so each retry holds
 By reading, a disk that begins to hang during the retries had the same growth before. The memory was not measured on a real host.
 
 **Fix.** A disk gets no extra file once it has let a commit's whole wait pass without finishing anything. A slow disk does finish files, so it still gets its stripe.
+That left a disk that first hangs during the retries of one step (stalls-e2). So the removal of a file now also takes that file's waiting blocks out of the disk's queue, which covers the copies kept for other hosts too.
 
-**Tests.** `a_disk_that_hangs_does_not_get_the_sum_of_every_retry` and `a_return_costs_under_30_s_on_disks_that_have_long_hung`, which were the expected failures.
+**Tests.** `a_disk_that_hangs_does_not_get_the_sum_of_every_retry` and `a_return_costs_under_30_s_on_disks_that_have_long_hung`, which were the expected failures. `a_disk_that_hangs_holds_no_block_of_a_file_that_is_to_be_removed` stops the real thread, and failed before.
 
 **Cost.** A disk that needs longer than that wait for one file counts as hung. No commit waited for such a disk to the end before.
 
-**Attack.** The reader who found the bug proposed this rule, and nobody has attacked it. By reading, a disk that first hangs during the retries of one step still queues each of them, because the writer forgets the file of a redone round.
+**Attack.** The reader who found the bug proposed the first rule, and saw stalls-e2 by reading. Only its author has attacked the second, by reading: the host has forgotten a file that it removes, and so awaits no answer about it, and reads stay in the queue.
+The simulator's disk still works through the tasks of a removed file, which is the slower case.

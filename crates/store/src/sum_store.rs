@@ -9,15 +9,16 @@
 //! A mark at the end shows that the file was finished.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     fs::{self, File},
     io,
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::mpsc,
+    sync::{Arc, mpsc},
 };
 
 use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
 use spareline_node::{Event, History, Hooks};
 use spareline_protocol::{
     Chunk, Generation, Rank, Step, StoredBlock, SumDiskEvent, SumDiskTask, SumFile,
@@ -50,7 +51,34 @@ pub struct SumStore(State);
 enum State {
     /// Most hosts of a run with small gradients never store a sum, and so need no thread.
     Unused(Box<Disk>),
-    Running(mpsc::Sender<(u64, SumDiskTask)>),
+    Running(Queue),
+}
+
+/// The tasks that the thread has yet to begin.
+struct Queue {
+    tasks: Arc<Mutex<VecDeque<(u64, SumDiskTask)>>>,
+    /// Gets a message for each task. The thread ends once this is dropped and it has done them all.
+    added: mpsc::Sender<()>,
+}
+
+impl Queue {
+    fn new() -> (Self, mpsc::Receiver<()>) {
+        let (added, receiver) = mpsc::channel();
+        (Self { tasks: Arc::default(), added }, receiver)
+    }
+
+    fn push(&self, log_index: u64, task: SumDiskTask) -> io::Result<()> {
+        use SumDiskTask::{Create, Finish, Remove, Write};
+        let mut tasks = self.tasks.lock();
+        // A disk that hangs would otherwise keep the sum of every aborted round in memory.
+        if let Remove(removed) = task {
+            tasks.retain(|(_, it)| {
+                !matches!(*it, Create { file, .. } | Write { file, .. } | Finish(file) if file == removed)
+            });
+        }
+        tasks.push_back((log_index, task));
+        self.added.send(()).map_err(io::Error::other)
+    }
 }
 
 impl SumStore {
@@ -73,29 +101,34 @@ impl SumStore {
     pub fn submit(&mut self, log_index: u64, task: SumDiskTask) -> io::Result<()> {
         if let (State::Unused(_), SumDiskTask::Create { .. }) = (&self.0, &task)
             && let State::Unused(disk) =
-                std::mem::replace(&mut self.0, State::Running(mpsc::channel().0))
+                std::mem::replace(&mut self.0, State::Running(Queue::new().0))
         {
             self.0 = State::Running(spawn(*disk, |_| {})?);
         }
         match &self.0 {
             State::Unused(_) => Ok(()),
-            State::Running(tasks) => tasks.send((log_index, task)).map_err(io::Error::other),
+            State::Running(queue) => queue.push(log_index, task),
         }
     }
 }
 
-fn spawn(mut disk: Disk, begin: fn(&mut Disk)) -> io::Result<mpsc::Sender<(u64, SumDiskTask)>> {
-    let (tasks, queue) = mpsc::channel();
+fn spawn(mut disk: Disk, begin: fn(&mut Disk)) -> io::Result<Queue> {
+    let (queue, added) = Queue::new();
+    let tasks = Arc::clone(&queue.tasks);
     std::thread::Builder::new().name("spareline-sums".into()).spawn(move || {
         begin(&mut disk);
-        while let Ok((log_index, task)) = queue.try_recv().or_else(|_| {
+        while let Ok(()) = added.try_recv().or_else(|_| {
             disk.sync_early();
-            queue.recv()
+            added.recv()
         }) {
-            disk.perform(log_index, task);
+            // The lock must be free while the disk works.
+            let next = tasks.lock().pop_front();
+            if let Some((log_index, task)) = next {
+                disk.perform(log_index, task);
+            }
         }
     })?;
-    Ok(tasks)
+    Ok(queue)
 }
 
 /// A file that is being written.
@@ -458,6 +491,40 @@ mod tests {
         }
         assert!(rig.read(file).is_none());
         assert_eq!(Rig::start(temp.path()).1, []);
+    }
+
+    #[test]
+    fn a_disk_that_hangs_holds_no_block_of_a_file_that_is_to_be_removed() {
+        let temp = tempfile::tempdir().unwrap();
+        let folder = temp.path().to_owned();
+        let config = Config { folder, history: History::default(), hooks: Hooks::default() };
+        // The thread stands still in its first event, until the test takes that.
+        let (send, events) = mpsc::sync_channel(0);
+        let mut store = SumStore::start(config, move |event| drop(send.send(event))).unwrap();
+        let [kept, removed] = [7, 8].map(|step| {
+            let (file, bytes) = (file(step), Bytes::from(vec![1; 5]));
+            let own_blocks = vec![(1, 0..5)];
+            let (block_count, block_bytes_max, reserved_bytes) = (1, 5, 0);
+            for task in [
+                SumDiskTask::Create {
+                    file,
+                    block_count,
+                    own_blocks,
+                    block_bytes_max,
+                    reserved_bytes,
+                },
+                SumDiskTask::Write { file, block: 1, bytes: bytes.clone() },
+                SumDiskTask::Finish(file),
+            ] {
+                store.submit(0, task).unwrap();
+            }
+            bytes
+        });
+        store.submit(0, SumDiskTask::Remove(file(8))).unwrap();
+        assert!(removed.is_unique() && !kept.is_unique());
+        drop(store);
+        let events = Vec::from_iter(events.iter().skip(1));
+        assert!(matches!(events[..], [SumDiskEvent::Written { file: it, .. }] if it == file(7)));
     }
 
     #[test]
