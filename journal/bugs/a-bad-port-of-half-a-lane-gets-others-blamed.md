@@ -1,11 +1,20 @@
 # A bad port of half a lane gets others blamed
 
-Ids: stalls2-d7. This bug is open.
+Ids: stalls2-d7, stalls-e1.
 
 **How it showed.** We gave the rules of the port test the rates of a lane of five, with three hosts behind one dead port. They blamed the other two.
+They also did if the whole network was slow, at under 12 Mbit/s (stalls-e1).
 
-**Cause.** Hosts are [judged together](hosts-behind-one-port-get-others-blamed.md) only if they are under half of the lane. Otherwise the hosts outside have as many broken links or more, both in the test and for the leader.
+**Cause.** Hosts were [judged together](hosts-behind-one-port-get-others-blamed.md) only if they were under half of the lane. Otherwise the hosts outside had as many broken links or more, both in the test and for the leader.
+The fast paths inside a machine also made its hosts look sound when all ports were slow.
 
-**Fix.** None yet. The leader too would have to count links between machines. If the lane has only two machines, its rates cannot show which port is bad.
+**Fix.** A machine of any size is judged as a whole, and the leader first counts the machines to which a host has broken links. If every measured path between machines ends on one of them, the test also measures one that does not.
+Nobody is blamed if all paths between machines are slow and no one machine has an end of each.
 
-**Tests.** `test_a_dead_port_is_blamed_on_its_machine_although_that_holds_most_of_the_lane` is expected to fail.
+**Tests.** `test_a_bad_port_is_blamed_on_its_machine_although_that_holds_half_of_the_lane`, which replaces the expected failure, `the_hosts_of_one_machine_are_blamed_although_they_are_most_of_their_lane`
+and `test_a_network_that_is_slow_for_all_is_not_blamed_on_the_hosts_with_a_machine_of_their_own`. No run on a network has had that layout.
+
+**Cost.** Such a lane may measure a fourth turn. A lane on only two machines has the same rates whichever port is bad, like [two hosts without a witness](a-healthy-host-is-blamed-for-a-dead-nic.md).
+
+**Attack.** Only by its author, with 4,800 random lanes of three to six machines and rates in which the pairs of a turn share each port. A dead port, or one of 100 kB/s, was blamed on its own hosts every time, where the old rules had named others 448 and 54 times.
+A network that was slow for all got somebody named in 704 of them, which is how stalls-e1 showed, and now in none. By reading, a host whose broken links all lead to one machine now ranks below a peer that also had one to another machine in the last minute.

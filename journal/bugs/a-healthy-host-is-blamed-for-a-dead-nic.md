@@ -10,5 +10,6 @@ A sharded model's spare that has not chosen its GPU could be a witness on a GPU 
 
 **Why the second is open.** NCCL does not say which pairs its rings and trees use, and a path that has died looks like one that never worked. Only a probe of the healthy network could tell them apart,
 for every new set of hosts. We have not built that. The pairs that share a process group are tried first, so the others matter only if all of those work.
+No rule over one probe's results can do it: a ring whose hosts stall for another reason, and a full network that has lost the paths outside that ring, give the same results, and only in the second must a host go.
 
 **Tests.** `a_dead_nic_is_told_from_its_only_peer_without_a_witness`, and the ring in `test_a_probe_among_many_gpus_names_the_dead_paths`. Both are expected to fail.

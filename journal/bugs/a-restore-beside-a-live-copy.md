@@ -25,3 +25,6 @@ A piece of the state that comes over a second after its source's death can still
 **Attack.** A second reader traced the rest of known-46 in the simulator, and added `StateLater`. A third reader found that the passing test is the original again, and that the expected failure has lost no delay.
 That reader let the host that had promised its state lose power 1 to 13 s later. The restore came within 18 s of the first fault each time, as for any silent host, and not after the 4 s of a blackout
 (`a_promise_of_state_from_a_host_that_then_dies_delays_no_restore_for_long`). The wait for a copy that is arriving was only read.
+
+**Why the rest of known-46 has no fix.** Take two runs in which the leader and some hosts restart. In one the other hosts have lost power for good, and in the other they are cut off from every node for a time. Until that time is over, every node that can decide has received the same messages in both.
+So any rule restores at the same moment in both, and a cut that lasts a little longer gets a needless restore. The wait can only be moved: each second more is a second more of every such blackout. No commit is lost either way.

@@ -16,4 +16,4 @@ progress of an exchange or a resync. The simulator draws narrow links without `l
 **Attack.** A second reader ran two and four groups at 2,000, 400 and 80 kbit/s in the simulator, paused each coordinator, and killed a host. Before the kill nobody was blamed. After it, [one of two groups never returned](a-lone-group-outruns-slow-frames.md),
 and among four groups at 80 kbit/s, with steps of 330 s, a healthy host was blamed as far behind its peers. Both tests fail without the fix.
 Another reader ran that shape again, and saw no such blame. But a returning group needs over 100 s there for its last sum, and a step waits only `catch_up_s` beyond its margin for that.
-So each return ended after 30 s with a healthy host blamed as late, while the others trained on. [That is open](a-last-sum-takes-too-long-to-fetch.md).
+So each return ended after 30 s with a healthy host blamed as late, while the others trained on. [That has been fixed](a-last-sum-takes-too-long-to-fetch.md).

@@ -13,7 +13,9 @@ Each then names all hosts outside its machine, so that the leader sees which end
 **Tests.** `test_the_hosts_behind_one_slow_port_are_blamed_although_they_reach_each_other_fast` and `test_a_host_whose_few_paths_all_lead_to_a_machine_with_a_bad_port_is_not_blamed`.
 They give rates to the rules. No run on a network has had that layout.
 
-**Cost.** None is known. A machine with half of a lane or more is [still judged host by host](a-bad-port-of-half-a-lane-gets-others-blamed.md).
+**Cost.** None is known. A machine with half of a lane or more was [still judged host by host](a-bad-port-of-half-a-lane-gets-others-blamed.md), which has since been fixed.
 
 **Attack.** A second reader gave the rules a port that was only ten times slower. Sharing could explain that rate, so the hosts were judged one by one, and healthy ones were named again (stalls2-d4).
 If one machine explains all slow paths, now only its hosts can be named: see `test_no_other_host_is_blamed_for_a_shared_port_that_is_only_ten_times_slower`, which failed before. Some pairings still name nobody at that rate.
+Another reader attacked that with 4,800 random lanes of three to six machines, in which the pairs of a turn share each port. With sound ports nobody was named. With one port 10 or 20 times slower, others were named in two lanes each, and are in none since
+[large machines are judged as a whole](a-bad-port-of-half-a-lane-gets-others-blamed.md). That port is found in 21% and 56% of single tests, and otherwise waited for. A network that was slow for all did get healthy hosts named, which the same change has mended. These were rates given to the rules, and no network.

@@ -16,5 +16,5 @@ the one that is cut off has more broken links. The simulator's excuse `is_state_
 **Attack.** A second reader saw the test fail without the fix. Another ran its 32 seeds with a cut in either direction alone, with the leader killed, with a paused spare, and with eight spares. Both groups were back each time.
 In seed 30014349 the host that was cut off had its whole sum. Its vote cleared what its pings had shown just as the other complained, and it was kept (stalls-d5). The leader now waits up to a heartbeat timeout
 for the pings of a host that has just voted: see `a_group_that_is_cut_off_is_not_kept_because_it_has_just_voted`, which failed before.
-With a slow host as a second fault, one seed of 32 failed: the sound group was evicted as late before any exchange had shown the cut. The group that is cut off then trains alone, and no other can join it until the cut heals. [That is open](a-cut-off-group-outlasts-a-late-one.md).
+With a slow host as a second fault, one seed of 32 failed: the sound group was evicted as late before any exchange had shown the cut. The group that is cut off then trains alone, and no other can join it until the cut heals. [That is partly fixed](a-cut-off-group-outlasts-a-late-one.md).
 A third reader cut off either group at four moments of a step, with 18 sync times of up to 3 s. Both groups were back in all 144 runs.

@@ -12,8 +12,6 @@ import torch
 
 import spareline
 from cluster import PATIENCE_S, Cluster
-from spareline.gradients.ports import dead_paths
-from spareline.gradients.probe import all_pairs
 from spareline.integrations import records
 from test_from_store import build, read_in_shapes
 from test_launchers import Machines, machines  # noqa: F401
@@ -37,14 +35,6 @@ def ends_with_or_refuses(cluster: Cluster, weight: float) -> None:
             raise BugShows(f"status 0, with the weights {weights.unique().tolist()}")
     else:
         assert "hint:" in cluster.output()
-
-
-@open_bug("stalls2-d7")
-def test_a_dead_port_is_blamed_on_its_machine_although_that_holds_most_of_the_lane():
-    """The other two hosts have a machine each, and reach one another."""
-    rates = {(a, b): 0 if a < 3 <= b else 1e9 for a, b in all_pairs(5)}
-    if (blamed := sorted(dead_paths(rates, 5, inner=set(all_pairs(3))))) != [0, 1, 2]:
-        raise BugShows(f"the ranks {blamed} are blamed")
 
 
 @open_bug("newhosts-b1")

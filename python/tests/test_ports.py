@@ -69,6 +69,26 @@ def test_a_host_whose_few_paths_all_lead_to_a_machine_with_a_bad_port_is_not_bla
             assert all(len(ends) > 8 for ends in blamed.values()), "the leader counts each host's"
 
 
+@pytest.mark.parametrize(("size", "shared"), [(4, 2), (5, 3), (10, 8), (16, 8)])
+def test_a_bad_port_is_blamed_on_its_machine_although_that_holds_half_of_the_lane(size, shared):
+    """The other hosts have a machine each, and reach one another."""
+    inner = set(all_pairs(shared))
+    for generation in range(size):
+        pairs = [pair for turn in _turns(size, generation, inner) for pair in turn]
+        slow, dead = (
+            {(a, b): it if a < shared <= b else FAST for a, b in pairs} for it in (SLOW, 0)
+        )
+        for blamed in slow_paths(slow, size, AMPLE, inner), dead_paths(dead, size, inner):
+            assert blamed and max(blamed) < shared
+            assert all(ends == list(range(shared, size)) for ends in blamed.values())
+
+
+def test_a_network_that_is_slow_for_all_is_not_blamed_on_the_hosts_with_a_machine_of_their_own():
+    assert (
+        slow_paths(rates(5, lambda a, b: FAST if b < 3 else SLOW), 5, AMPLE, {*all_pairs(3)}) == {}
+    )
+
+
 def test_no_other_host_is_blamed_for_a_shared_port_that_is_only_ten_times_slower():
     inner, found = {(a, b) for a, b in all_pairs(48) if a // 8 == b // 8}, set[int]()
     for generation in range(47):

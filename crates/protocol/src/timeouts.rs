@@ -49,7 +49,8 @@ timeouts! {
     /// A host may always take this much longer over a phase of a step than its peers did.
     late_min, "late_min_s" = 100;
     /// Once half of the groups have finished, no host may take more than this beyond its peers.
-    /// A lone group waits no longer than this in one step for a standby that is catching up.
+    /// A lone group waits this long in one step for a standby that is catching up, or longer if its
+    /// exchanges were slow.
     late_max, "late_max_s" = 20_000;
     /// The time that a late host gets on top of ten steps if no whole group has finished the step,
     /// or if the run cannot go on without it.

@@ -262,8 +262,9 @@ class PortWatch:
         Those of a lane of two end with this host's witness.
         """
         lane, rank, peers = round.lane, round.lane.rank, list(round.lane.peers)
+        inner = {(a, b) for a, b in all_pairs(lane.size) if peers[a].ip == peers[b].ip}
         # A dead path that this test misses comes up in the test of a later generation.
-        turns = _turns(lane.size, round.roster.round[1])
+        turns = _turns(lane.size, round.roster.round[1], inner)
         pairs: list[Lane | None] = []
         for turn in turns:
             ends = next((pair for pair in turn if rank in pair), None)
@@ -279,7 +280,6 @@ class PortWatch:
             for a, b in turn:
                 ends_saw = measured[a], measured[b]
                 rates[a, b] = _UNKNOWN if _UNKNOWN in ends_saw else max(ends_saw)
-        inner = {(a, b) for a, b in all_pairs(lane.size) if peers[a].ip == peers[b].ip}
         if lane.size == 2 and rates[0, 1] < self._ample_rate:
             witness = self._host.witness()
             peers += [witness] if witness else []
@@ -319,6 +319,10 @@ def slow_paths(
     expected = (min(rates[it], _RATE_OF_ANY_NETWORK if it in capped else math.inf) for it in rates)
     limit = min(ample, max(expected, default=0.0) / _SLOW_FACTOR)
     slow = [pair for pair, rate in rates.items() if max(rate, _RATE_MIN) < limit]
+    outer = [pair for pair in rates if pair not in inner]
+    # Fast paths inside a machine must not hide that the network is slow for all.
+    if set(outer) <= set(slow) and not _machines_on(outer, inner):
+        return {}
     shared = _behind_one_port(rates, slow, size, inner)
     # Those hosts have shared their port during the test.
     if shared and all(rates[pair] * len(shared) < limit for pair in slow):
@@ -351,12 +355,9 @@ def _behind_one_port(
     Each names all ranks outside it, because a healthy host's few paths may all lead there too.
     """
     outer = [pair for pair in rates if pair not in inner]
-    suspects = []
-    for end in slow[0] if 1 < len(slow) < len(outer) else ():
-        machine = {rank for pair in inner if end in pair for rank in pair} | {end}
-        if slow == [pair for pair in outer if not machine.isdisjoint(pair)]:
-            suspects.append(machine)
-    if len(suspects) != 1 or not 1 < len(machine := suspects[0]) < size / 2:
+    machines = _machines_on(slow, inner) if 1 < len(slow) < len(outer) else []
+    suspects = [it for it in machines if slow == [p for p in outer if not it.isdisjoint(p)]]
+    if len(suspects) != 1 or len(machine := suspects[0]) == 1:
         return {}
     others = [rank for rank in range(size) if rank not in machine]
     return {rank: others for rank in sorted(machine) if any(rank in pair for pair in slow)}
@@ -477,11 +478,28 @@ def _is_silent(peer: Peer) -> bool:
     return False
 
 
-def _turns(size: int, generation: int) -> list[list[Pair]]:
-    """The next few rounds of a round-robin tournament."""
+def _turns(size: int, generation: int, inner: Collection[Pair] = ()) -> list[list[Pair]]:
+    """The next few rounds of a round-robin tournament.
+
+    If all their paths between machines end on one machine, another path follows. Only that can show
+    whether the machine's port is bad, or the others' are.
+    """
     count, pairs = size - 1 + size % 2, size // 2
     starts = [(generation * _TURNS + nth) % count * pairs for nth in range(min(_TURNS, count))]
-    return [list(islice(all_pairs(size), start, start + pairs)) for start in starts]
+    turns = [list(islice(all_pairs(size), start, start + pairs)) for start in starts]
+    outer = [pair for turn in turns for pair in turn if pair not in inner]
+    for machine in _machines_on(outer, inner):
+        if len(machine) > 1:
+            others = (it for it in all_pairs(size) if it not in inner and machine.isdisjoint(it))
+            turns += [[pair] for pair in islice(others, 1) if [pair] not in turns]
+    return turns
+
+
+def _machines_on(paths: list[Pair], inner: Collection[Pair]) -> list[set[int]]:
+    """The ranks of each machine that has an end of every one of these paths."""
+    ends = paths[0] if paths else ()
+    machines = [{rank for pair in inner if end in pair for rank in pair} | {end} for end in ends]
+    return [it for it in machines if not any(it.isdisjoint(pair) for pair in paths)]
 
 
 def _by_rank(ranks: list[int], pairs: list[Pair]) -> dict[int, list[int]]:

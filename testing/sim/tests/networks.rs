@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::Step;
-use spareline_sim::{Detail, Fault, Shape, World};
+use spareline_sim::{Detail, Disk, Fault, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 
 const LIMIT: Duration = Duration::from_secs(60);
@@ -110,6 +110,45 @@ fn healthy_hosts_on_narrow_links_are_not_blamed() {
     assert_eq!(world.run_for(Duration::from_secs(600)), Ok(()));
     assert!(world.committed().0 > 10);
     assert!(!world.take_changes().iter().any(|it| matches!(it, Change::Fault { .. })));
+}
+
+/// The sum that it must fetch last takes over 100 s. Among two groups, the other must also wait
+/// for its resync.
+#[test]
+fn a_healthy_group_returns_over_a_link_of_80_kbit() {
+    for (groups, steps) in [(4, 3), (2, 5)] {
+        let mut shape =
+            Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..Shape::plain(groups, 1) };
+        (shape.link_bytes_per_s, shape.compute_time) = (Some(10_000), Duration::from_secs(2));
+        shape.spec.min_groups = shape.spec.min_groups.min(groups - 1);
+        let mut world = at_step(shape, 0, 1);
+        let node = holder(&world, "g1r0");
+        let crash = Fault::Crash { node, disk: Disk::Kept, loses_power: true };
+        world.inflict(crash, Duration::from_secs(5));
+        assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() >= Step(2)), Ok(true));
+        world.take_changes();
+        assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() >= Step(2 + steps)), Ok(true));
+        assert!(!world.take_changes().iter().any(|it| matches!(it, Change::Fault { .. })));
+        assert_eq!(world.run_state().unwrap().participants().len(), groups as usize);
+    }
+}
+
+/// The other group's deadline passes just before the link between the two counts as broken.
+#[test]
+fn a_group_that_is_seen_to_be_cut_off_is_not_left_alone_because_the_other_is_late() {
+    for (cut_after_ms, hang) in [(0, LIMIT / 3), (1000, LIMIT / 3), (0, FOR_GOOD)] {
+        let mut shape = Shape { spares_per_domain: 2, ..Shape::plain(2, 1) };
+        shape.spec.min_groups = 1;
+        let mut world = at_step(shape, 0, 5);
+        let (sound, to) = (holder(&world, "g1r0"), vec![holder(&world, "g0r0")]);
+        let from = world.host_nodes().filter(|node| !to.contains(node)).collect();
+        world.inflict(Fault::Hang { node: sound, is_deaf: false }, hang);
+        assert_eq!(world.run_for(Duration::from_millis(cut_after_ms)), Ok(()));
+        world.inflict(Fault::Cut { from, to, is_one_way: false, severs: true }, FOR_GOOD);
+        assert_eq!(world.run_until(LIMIT / 2, |it| it.committed() > Step(5)), Ok(true));
+        assert_eq!(world.run_for(LIMIT), Ok(()));
+        assert_eq!(world.run_state().unwrap().participants().len(), 2, "{cut_after_ms} ms");
+    }
 }
 
 #[test]

@@ -109,7 +109,7 @@ fn a_hang_in_the_step_of_a_return_costs_under_30_s_on_slow_disks() {
     assert!(is_in_time(&mut world, secs(23)), "checks-a1");
 }
 
-/// The sound group is evicted before any exchange has shown the cut.
+/// The cut comes too late for any ping to show it before the sound group is evicted.
 #[test]
 #[should_panic(expected = "stalls2-d5")]
 fn a_group_that_is_cut_off_does_not_train_alone_because_the_other_was_late() {
@@ -125,19 +125,19 @@ fn a_group_that_is_cut_off_does_not_train_alone_because_the_other_was_late() {
     assert_eq!(world.run_state().unwrap().participants().len(), 2, "stalls2-d5");
 }
 
-/// The sum that it must fetch last takes over 100 s.
+/// No exchange has shown the first group that a sum takes over 100 s.
 #[test]
-#[should_panic(expected = "stalls2-d6")]
-fn a_healthy_group_returns_over_a_link_of_80_kbit() {
-    let mut shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..Shape::plain(4, 1) };
-    (shape.link_bytes_per_s, shape.compute_time) = (Some(10_000), secs(2));
-    let mut world = at_step(shape, 0, 1);
-    world.inflict(crash(holder(&world, "g1r0"), Disk::Kept), secs(5));
-    train(&mut world, 1);
-    world.take_changes();
-    train(&mut world, 3);
-    let is_blamed = world.take_changes().iter().any(|it| matches!(it, Change::Fault { .. }));
-    assert!(!is_blamed && world.run_state().unwrap().participants().len() == 4, "stalls2-d6");
+#[should_panic(expected = "stalls-e3")]
+fn a_group_joins_one_that_has_always_been_alone_on_a_narrow_link() {
+    let mut shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..without_spares(2, 1) };
+    (shape.link_bytes_per_s, shape.spec.min_groups) = (Some(10_000), 1);
+    let mut world = World::new(shape, 0, Detail::Nothing);
+    let late = world.host_nodes().last().unwrap();
+    world.inflict(crash(late, Disk::Kept), secs(30));
+    assert_eq!(world.run_for(secs(30)), Ok(()));
+    assert!(world.committed() > Step(0));
+    train(&mut world, 20);
+    assert_eq!(world.run_state().unwrap().participants().len(), 2, "stalls-e3");
 }
 
 /// The kernels are exact, so the steps could be computed again once the wait for their sums is over.

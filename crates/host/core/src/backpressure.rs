@@ -8,11 +8,18 @@
 //! The signal expires unless it is repeated, and it is repeated only while data reaches the
 //! standby. A standby that dies, stalls or is cut off therefore costs one short wait.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
-use spareline_protocol::{Incarnation, Now, Peer, PeerMessage, Step};
+use spareline_protocol::{Incarnation, Now, Peer, PeerMessage, Round, Step};
 
 use super::{io::Effect, view::ClusterView};
+
+const STEPS_KEPT: usize = 9;
+/// A standby's sum shares the link with its chunks of the state, and with checkpoints.
+const EXCHANGES_WAITED: u32 = 3;
 
 #[derive(Debug, Default)]
 pub struct Backpressure {
@@ -24,6 +31,9 @@ pub struct Backpressure {
     signalled: Option<Peer>,
     /// The standbys that lag behind this host, and when each last said so.
     lagging: BTreeMap<Incarnation, Now>,
+    step_began_at: Now,
+    /// How long the latest steps of several groups took.
+    shared_steps: VecDeque<Duration>,
 }
 
 impl Backpressure {
@@ -31,6 +41,30 @@ impl Backpressure {
         !self.lagging.is_empty()
             && view.has_one_participant()
             && self.given_up_in != Some(view.round.step)
+    }
+
+    pub fn on_new_round(&mut self, now: Now, former: &Round, next: &Round) {
+        let is_redone = former.step == next.step && !former.participants.is_empty();
+        if is_redone {
+            return;
+        }
+        let took = now.saturating_sub(std::mem::replace(&mut self.step_began_at, now));
+        if former.participants.len() > 1 && !former.sum.is_load() && former.step.next() == next.step
+        {
+            self.shared_steps.truncate(STEPS_KEPT - 1);
+            self.shared_steps.push_front(took);
+        }
+    }
+
+    /// Ends the wait after `late_max`, unless exchanges have shown that the links need longer for a sum.
+    pub fn expire(&mut self, now: Now, view: &ClusterView, waited: Duration) {
+        let mut steps = Vec::from_iter(self.shared_steps.iter().copied());
+        steps.sort_unstable();
+        let usual = steps.get(steps.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        let exchange = usual.saturating_sub(now.saturating_sub(self.step_began_at + waited));
+        if waited > view.timeouts().late_max.max(exchange * EXCHANGES_WAITED) {
+            self.give_up(view);
+        }
     }
 
     pub fn on_data_received(&mut self, now: Now) {

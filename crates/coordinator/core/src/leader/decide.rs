@@ -209,7 +209,7 @@ impl Leader {
                 self.sample_cost = (took.div_duration_f64(usual) - 1.0).clamp(1.0, SAMPLE_COST_MAX);
             }
             self.sessions.timing.end_exchange(run_state.participants());
-            self.sessions.timing.end_step(took);
+            self.sessions.timing.end_step(took, run_state.participants());
         }
         self.stragglers.record(run_state, &self.votes, &mut self.sessions.timing);
         let view = self.sessions.view(now, run_state);

@@ -14,7 +14,7 @@ use std::{
 
 use spareline_protocol::{Blocker, GroupId, GroupSet, HostId, HostPhase};
 
-use super::View;
+use super::{View, detector::would_leave_cut_off_group};
 use crate::run_state::{Evidence, Fault};
 
 /// A group sits out for at most two to the power of this many steps.
@@ -84,6 +84,7 @@ impl View<'_> {
             matches!(evidence, Evidence::Overdue { phase: Compute | Update, .. })
                 && !self.has_exhausted_patience(evidence)
                 && (self.is_known_slow(host) && *has_no_slack
+                    || would_leave_cut_off_group(*self, host)
                     || *is_shared.get_or_init(|| self.is_lateness_shared(evidence)))
         }
     }

@@ -49,11 +49,16 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new() -> Self {
+        Self::on_machines(|host| host)
+    }
+
+    pub fn on_machines(machine: impl Fn(usize) -> usize) -> Self {
+        let placed = |n| Identity { machine: format!("m{}", machine(n)), ..identity(n) };
         let spec = RunSpec { groups: 8, hosts_per_group: 3, min_groups: 6, ..RunSpec::default() };
         let run_state = RunState::new(RunId(1), spec.clone(), LogId::default());
         let mut cluster = Self { leader: Leader::new(Now::ZERO, 1, &run_state, 0), run_state };
         cluster.append(Entry::Join {
-            hosts: (0..spec.slot_count()).map(identity).collect(),
+            hosts: (0..spec.slot_count()).map(placed).collect(),
             model: None,
         });
         let moves = spec.slots().zip(0..).map(|(slot, n)| Move { host: HostId(n), slot }).collect();

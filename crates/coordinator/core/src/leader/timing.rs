@@ -65,6 +65,8 @@ pub(super) struct TimingStats {
     pub step: MovingMedian,
     /// The same for the steps that took one round, and so had no check and no redo.
     pub undisturbed_step: MovingMedian,
+    /// The same for the steps of several groups. A lone group exchanges nothing.
+    pub shared_step: MovingMedian,
     /// The longest time without progress in the exchange of each round that committed.
     pub standstills: MovingMedian,
     /// The same for the round in flight, so far.
@@ -154,9 +156,12 @@ impl TimingStats {
     }
 
     /// Records the step that is about to commit. The first after a pause has no known length.
-    pub fn end_step(&mut self, took: Option<Duration>) {
+    pub fn end_step(&mut self, took: Option<Duration>, participants: &GroupSet) {
         let Some(took) = took else { return };
         self.step.push(took);
+        if participants.len() > 1 {
+            self.shared_step.push(took);
+        }
         if self.round_began_at == self.step_began_at {
             self.undisturbed_step.push(took);
         }

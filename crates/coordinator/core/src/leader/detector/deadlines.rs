@@ -11,7 +11,9 @@ use spareline_protocol::{
 
 use super::{
     Severity, Suspicion,
-    limits::{Limit, PEER_FACTOR, StepProgress, backed_off, lane, margin, time_alone},
+    limits::{
+        Limit, PEER_FACTOR, StepProgress, backed_off, lane, margin, time_alone, time_for_last_sum,
+    },
 };
 use crate::{
     leader::{View, copies::Copies, timing::median},
@@ -46,9 +48,11 @@ impl Deadline {
             activity.elapsed = activity.elapsed.min(watched);
         }
         // A resync that makes progress must still not hold up a step without end.
-        let is_catching_up = activity.phase == HostPhase::Resync && round_began_at.is_some();
-        if is_catching_up && watched > limit + view.timeouts().catch_up {
-            (activity.elapsed, limit) = (watched, limit + view.timeouts().catch_up);
+        if activity.phase == HostPhase::Resync && round_began_at.is_some() {
+            let whole = limit.max(time_for_last_sum(view)) + view.timeouts().catch_up;
+            if watched > whole {
+                (activity.elapsed, limit) = (watched, whole);
+            }
         }
         Self { host, activity, limit, peers_took }
     }

@@ -60,12 +60,15 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
     }
     let counts = count_ends(known.union(&needed));
     // A link says nothing against a host if its other end has been evicted with more broken links.
-    let mut unexplained = counts.clone();
-    for (host, peer) in known.difference(&needed) {
-        if broken_at_eviction.get(peer).is_some_and(|&it| it > counts[host]) {
-            unexplained.entry(*host).and_modify(|count| *count -= 1);
-        }
-    }
+    let is_explained = |link @ (host, peer): &(HostId, HostId)| {
+        !needed.contains(link) && broken_at_eviction.get(peer).is_some_and(|&it| it > counts[host])
+    };
+    let open_links = || known.union(&needed).filter(|link| !is_explained(link));
+    let unexplained = count_ends(open_links());
+    // One bad port breaks the links to all hosts of its machine, however many those are.
+    let machine = |peer| run_state.assignments().host(peer).machine.index();
+    let far_ends = BTreeSet::from_iter(open_links().map(|&(host, peer)| (host, machine(peer))));
+    let machines = count_ends(far_ends.iter());
     let blame_order = |&(host, peer): &(HostId, HostId)| {
         let mut group = view.group(host).into_iter().flat_map(|group| view.members(group));
         // Evicting a group costs little if it does not hear the leader, or has not finished its
@@ -73,7 +76,7 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
         let is_deaf = group.clone().any(|member| view.session(member).report.deaf);
         let is_unfinished = group.any(|member| !view.has_gradient(member));
         // An earlier link may have been the other end's fault, so a present one weighs more.
-        let links = (unexplained[&host], broken_now[&host]);
+        let links = (machines[&host], unexplained[&host], broken_now[&host]);
         // If evicting one end has not helped, the other end is tried. It may have a better spare.
         let tried = Reverse(evictions.get(&(host, peer)).copied());
         // A host that waits has pinged its neighbours, so its count is known to be no higher.
@@ -89,7 +92,7 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
     }
 }
 
-fn count_ends<'a>(links: impl Iterator<Item = &'a (HostId, HostId)>) -> BTreeMap<HostId, u32> {
+fn count_ends<'a, T: 'a>(links: impl Iterator<Item = &'a (HostId, T)>) -> BTreeMap<HostId, u32> {
     let mut counts = BTreeMap::new();
     links.for_each(|&(end, _)| *counts.entry(end).or_default() += 1);
     counts
@@ -143,6 +146,22 @@ fn broken_links(view: View) -> (HostPairs, HostPairs) {
         }
     }
     (needed, known)
+}
+
+/// Whether evicting this late host would leave the run to a group that seems to reach neither it
+/// nor any spare. No group could join that one, so `check` gets the time to judge those links.
+pub fn would_leave_cut_off_group(view: View, late: HostId) -> bool {
+    let (assignments, own) = (view.run_state.assignments(), view.group(late));
+    let is_cut_off = |host| {
+        let session = view.session(host);
+        let is_mute = |peer| session.report.unanswered.iter().any(|&(it, _)| it == peer);
+        let mut group = own.into_iter().flat_map(|it| view.members(it));
+        !session.told_spares_to_ping.is_empty()
+            && session.told_spares_to_ping.iter().all(|it| is_mute(it.incarnation))
+            && group.any(|it| is_mute(assignments.host(it).peer.incarnation))
+    };
+    view.run_state.participants().len() == 2
+        && view.workers().any(|(group, host)| Some(group) != own && is_cut_off(host))
 }
 
 /// Chooses a witness for each host that waits in a lane of two, or in an absent group of two.

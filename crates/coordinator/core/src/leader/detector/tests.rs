@@ -436,7 +436,7 @@ fn a_step_with_a_check_does_not_delay_the_redo_for_a_pass_that_is_held_up() {
     for _ in 0..9 {
         cluster.timing().begin_step(NOW - ms(50_000));
         cluster.timing().begin_round(NOW - ms(30_000), &groups, &groups, true);
-        cluster.timing().end_step(Some(ms(40_000)));
+        cluster.timing().end_step(Some(ms(40_000)), &groups);
     }
     cluster.timing().begin_step(NOW - ms(9000));
     cluster.doing("g1r1", Compute, 4100).waits_for = Some(Blocker::Peers);
@@ -453,6 +453,17 @@ fn a_host_with_two_broken_links_is_blamed_although_one_peer_has_only_just_begun_
     }
     let blamed: Vec<_> = cluster.suspicions().iter().map(|it| it.fault.host).collect();
     assert_eq!(blamed, [cluster.host("g1r0")]);
+}
+
+#[test]
+fn the_hosts_of_one_machine_are_blamed_although_they_are_most_of_their_lane() {
+    let machine = |n: usize| if n % 3 == 0 && n < 15 { 0 } else { n };
+    let mut cluster = Cluster::on_machines(machine);
+    let (inside, outside) = (["g0r0", "g1r0", "g2r0", "g3r0", "g4r0"], ["g5r0", "g6r0", "g7r0"]);
+    inside.iter().for_each(|it| unreachable(&mut cluster, it, &outside));
+    let mut blamed: Vec<_> = cluster.suspicions().iter().map(|it| it.fault.host).collect();
+    blamed.sort();
+    assert_eq!(blamed, inside.map(|it| cluster.host(it)));
 }
 
 #[test]
