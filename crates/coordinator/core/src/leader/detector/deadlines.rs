@@ -49,7 +49,7 @@ impl Deadline {
         }
         // A resync that makes progress must still not hold up a step without end.
         if activity.phase == HostPhase::Resync && round_began_at.is_some() {
-            let whole = limit.max(time_for_last_sum(view)) + view.timeouts().catch_up;
+            let whole = limit.max(time_for_last_sum(view, compute)) + view.timeouts().catch_up;
             if watched > whole {
                 (activity.elapsed, limit) = (watched, whole);
             }
