@@ -1,6 +1,6 @@
 # A dead path stalls the run for over 30 s
 
-Ids: known-20, known-23, gradients-9, and known-41, of which a part is still open.
+Ids: known-20, known-23, gradients-9, and known-41.
 
 **How it showed.** One dead path between GPUs stalled two groups for over 52 s after a step with a check, and steps of 1.1 s for 39 s after earlier stalls.
 On the model of a GPU, a step with an update of 6 s took 41 s.
@@ -20,8 +20,11 @@ The step of the case `gradients/late-probe` now took 23.1 s, where a usual one t
 **Cost.** A healthy exchange that suddenly stands still for over `reduce_s` is redone, for up to nine steps, where a long update used to excuse it. The measurement is not in the log, so a new leader
 begins without it. On a link that needs over 4 s for one slice, its first step is therefore redone.
 
-**Still open.** The probe among 48 groups took up to 15 s on the model. With 4 s until the redo, 2 s for each of two starts and 8 s for a connect that hangs, that is 31 s. We have added
-these up, and not run them together. `a_dead_path_on_which_a_connect_hangs_costs_under_30_s_among_48_groups` puts them into the simulator, and is expected to fail.
+**A connect that hangs.** The probe among 48 groups took up to 15 s on the model. With 4 s until the redo, 2 s for each of two starts and 8 s for a connect that hangs, that was 31 s. We have added
+these up, and not run them together. `a_dead_path_on_which_a_connect_hangs_costs_under_30_s_among_48_groups` puts them into the simulator.
+A slow connect must not be probed, and nothing tells it from one that hangs. But here the same hosts have just stood still, so a dead path is likely. They now get 5 s, or twice what their last communicator needed if that is more, which makes 28 s.
+`test_a_lane_that_has_stood_still_gets_less_time_to_connect_again` failed before that. The simulator takes that limit as a constant, so its test now has 5 s where the expected failure had 8 s.
+The cost is a needless probe if a standstill has another cause and the next connect needs over 5 s and over twice as long as the last. Only the author has attacked this, with the cases of that test: other hosts, a short wait, and a lane that was always slow to connect.
 
 **Attack.** A second reader found that [a check hid the usual standstill](a-check-hides-how-long-exchanges-take.md), which is fixed. Steps of 6 to 330 s on narrow links were not redone while each coordinator was paused in turn.
 The two unit tests of the leader's limits, and the test of a slow stored sum, fail if those limits are taken back.

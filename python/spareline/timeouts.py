@@ -17,6 +17,8 @@ VERDICT_S = 10.0
 NCCL_CONNECT_S, NCCL_STALL_S = 10.0, 3.0
 #: A lane has fewer ranks than a group, and the whole run waits for it. So it gets less to connect.
 LANE_CONNECT_S = 8.0
+#: If the same hosts have just stood still, they get only this, or twice what they needed before.
+LANE_RECONNECT_S = 5.0
 #: An abort frees a healthy GPU within this time.
 ABORT_S = 5.0
 #: In a probe, a pair gets this long to start its communicator, and as long again for its message.

@@ -937,3 +937,32 @@ def test_deadlines_that_probes_have_doubled_shrink_to_what_a_new_lane_needed(wai
     Rounds._watch_exchange(rounds, round, waited_s, has_moved=False)
     Rounds._announce(rounds, None)
     assert rounds._patience == patience
+
+
+@pytest.mark.parametrize(
+    ("connected_in_s", "stood_still_s", "peers", "probed_after_s"),
+    [(2, 4, 3, 5), (3.2, 4, 3, 7), (7, 4, 3, 8), (2, 1, 3, 8), (2, 4, 2, 8)],
+)
+def test_a_lane_that_has_stood_still_gets_less_time_to_connect_again(
+    connected_in_s, stood_still_s, peers, probed_after_s, monkeypatch
+):
+    """Among 48 groups, the redo and the probe leave only that much of the 30 s of one failure."""
+    monkeypatch.setattr("spareline.gradients.rounds.in_background", Mock())
+    monkeypatch.setattr("spareline.gradients.rounds.PortWatch", Mock())
+    rounds = Rounds(MagicMock(), Mock(), Mock())
+    rounds._probe_of = probe_of = Mock(return_value=None)
+
+    def wait(for_s: float, *, is_new: bool, size: int = 3, is_finished: bool = False) -> None:
+        lane = Mock(is_untried_nccl=is_new, peers=[Mock(incarnation=it) for it in range(size)])
+        round = Mock(lane=lane, strain=0.0, connected_in_s=0.0, has_launched_all=not is_new)
+        with rounds._changed:
+            rounds._announce(round)
+        rounds._watch_exchange(round, for_s, has_moved=False)
+        round.is_finished = is_finished
+
+    wait(connected_in_s, is_new=True, is_finished=True)
+    wait(stood_still_s, is_new=False)
+    wait(probed_after_s - 1, is_new=True, size=peers)
+    assert not probe_of.called
+    wait(probed_after_s, is_new=True, size=peers)
+    assert probe_of.called

@@ -31,6 +31,7 @@ from spareline.gradients.schedule import Schedule
 from spareline.gradients.stream import Worker
 from spareline.parallel.backends import Backends
 from spareline.parallel.communicator import PeerLostError
+from spareline.parallel.connections import identify
 
 _POLL_S = 0.02
 
@@ -70,6 +71,8 @@ class Round:
         self.is_first = lane.finished_in != roster.round[1]
         #: For a new communicator: its longest wait for progress, as a share of the shortest limit.
         self.strain = 0.0 if lane.is_untried_nccl else None
+        #: The longest of those waits while it connected.
+        self.connected_in_s = 0.0
         # The order of the parameters, reversed, is that of most backward passes.
         zeros = [0] * len(settings.layout.buckets)
         self._schedule = lane.schedule or Schedule(zeros, zeros)
@@ -226,6 +229,10 @@ class Rounds:
         self._active: Round | None = None
         self._probe: PathProbe | None = None
         self._patience = 1
+        #: What the latest new communicator that worked has needed to connect.
+        self._connected_in_s = timeouts.LANE_CONNECT_S
+        #: The hosts among which an exchange has stood still since the last one that finished.
+        self._stood_still: str | None = None
         self._ports = PortWatch(settings, host)
         in_background("rosters", self._follow_rosters)
         if self._device.type == "cuda":
@@ -372,6 +379,9 @@ class Rounds:
             # A path that healed during a probe must not make every later probe longer.
             if former.is_finished and former.strain is not None:
                 self._patience = min(self._patience, max(1, math.ceil(2 * former.strain)))
+                self._connected_in_s = former.connected_in_s
+            if former.is_finished:
+                self._stood_still = None
         if probe is not None:
             probe.abort()
         self._changed.notify_all()
@@ -408,14 +418,25 @@ class Rounds:
                 if round.confirmed_at is not None:
                     self._watch_exchange(round, now - max(moved_at, round.confirmed_at), has_moved)
 
+    def _connect_limit_s(self, lane: Lane) -> float:
+        """A redo after a standstill has used up a part of the time that one failure may cost."""
+        if self._stood_still is None or self._stood_still != identify(lane.peers):
+            return timeouts.LANE_CONNECT_S
+        needed_s = max(2 * self._connected_in_s, timeouts.LANE_RECONNECT_S)
+        return min(needed_s, timeouts.LANE_CONNECT_S)
+
     def _watch_exchange(self, round: Round, still_for_s: float, has_moved: bool) -> None:
         """Tells the leader of progress, and has a new communicator probed that makes none."""
         lane, probe, is_connecting = round.lane, self._probe, not round.has_launched_all
         is_new = lane.is_untried_nccl and lane.has_met
-        limit_s = timeouts.LANE_CONNECT_S if is_connecting else timeouts.NCCL_STALL_S
+        limit_s = self._connect_limit_s(lane) if is_connecting else timeouts.NCCL_STALL_S
         is_in_time = still_for_s < self._patience * limit_s
         if is_new and round.strain is not None:
             round.strain = max(round.strain, still_for_s / limit_s)
+            if is_connecting:
+                round.connected_in_s = max(round.connected_in_s, still_for_s)
+        elif still_for_s > timeouts.NCCL_STALL_S and not lane.is_untried_nccl:
+            self._stood_still = identify(lane.peers)
         # Connecting and probing have deadlines of their own. The leader's would cut them short.
         is_busy = probe.is_testing if probe else is_new and is_connecting and is_in_time
         if has_moved or is_busy:

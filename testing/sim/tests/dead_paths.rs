@@ -79,6 +79,17 @@ fn a_dead_path_among_48_groups_costs_under_30_s_after_a_step_with_a_check() {
     commit_within(&mut world, secs(30 + 5));
 }
 
+/// After a standstill, the probe begins when a new communicator has started and has had 5 s to connect.
+#[test]
+fn a_dead_path_on_which_a_connect_hangs_costs_under_30_s_among_48_groups() {
+    let shape = Shape { own_exchange: true, probe_time: secs(2 + 5 + 15), ..Shape::plain(48, 1) };
+    let mut world = at_step(shape, 0, 3);
+    let (node, to) = (holder(&world, "g46r0"), vec![holder(&world, "g47r0")]);
+    world.inflict(Fault::DeadPath { node, to }, FOR_GOOD);
+    // The next communicator takes 2 s to start too, which this simulation leaves out.
+    commit_within(&mut world, secs(30 - 2));
+}
+
 /// The round of a check exchanges nothing.
 #[test]
 fn a_check_does_not_make_the_leader_forget_how_long_exchanges_stand_still() {

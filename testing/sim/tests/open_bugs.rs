@@ -59,18 +59,6 @@ fn a_dead_nic_is_told_from_its_only_peer_without_a_witness() {
     }
 }
 
-/// The probe begins only when a new communicator has started and has had 8 s to connect.
-#[test]
-#[should_panic(expected = "known-41")]
-fn a_dead_path_on_which_a_connect_hangs_costs_under_30_s_among_48_groups() {
-    let shape = Shape { own_exchange: true, probe_time: secs(2 + 8 + 15), ..Shape::plain(48, 1) };
-    let mut world = at_step(shape, 0, 3);
-    let (node, to) = (holder(&world, "g46r0"), vec![holder(&world, "g47r0")]);
-    world.inflict(Fault::DeadPath { node, to }, FOR_GOOD);
-    // The next communicator takes 2 s to start too, which this simulation leaves out.
-    assert!(commits_within(&mut world, secs(30 - 2)), "known-41");
-}
-
 #[test]
 #[should_panic(expected = "checks-a1")]
 fn the_return_of_a_group_with_passes_of_35_s_costs_under_30_s() {
