@@ -23,3 +23,7 @@ and fails if it cannot open the store where its hosts do. `is_success` in the st
 That reader also saw that a stop which ends during a replay had no host look, and did not say so. It now does, and the launchers then look (`a_stop_that_gives_up_its_replay_says_that_no_host_has_looked_at_the_store`).
 The fixture of `a_rewind_is_one_incident_that_names_the_operator` had a checkpoint without holders, which is no longer a rewind's target, and now names two. A second reader found its assertions unchanged.
 In eight [staged stops](a-stop-during-a-hung-update-ends-unsaved.md) by another reader, exactly those that gave up their replay said that no host had looked. By reading, the next stop that saves clears that mark.
+
+A fourth reader attacked saves2-d2 on real processes, with stand-ins for Slurm, and found nothing. A job that found the run finished exited 1 if a shard was gone or cut short, if the manifests were gone, and if the store was emptied.
+After a failed launcher, the script exited 0 with a sound store and 1 with a deleted one. So did `spareline run` on a finished run. A change of leader at the end was only read: the launcher then looks itself.
+By reading, one gap is left. If all hosts of a held run die while their launchers drain, those exit 0 before the run has ended, and the script does not look. It would have to ask for the status only after the stop has ended, over a second later.
