@@ -457,7 +457,7 @@ fn a_host_with_two_broken_links_is_blamed_although_one_peer_has_only_just_begun_
 
 #[test]
 fn the_hosts_of_one_machine_are_blamed_although_they_are_most_of_their_lane() {
-    let machine = |n: usize| if n % 3 == 0 && n < 15 { 0 } else { n };
+    let machine = |n: usize| if n.is_multiple_of(3) && n < 15 { 0 } else { n };
     let mut cluster = Cluster::on_machines(machine);
     let (inside, outside) = (["g0r0", "g1r0", "g2r0", "g3r0", "g4r0"], ["g5r0", "g6r0", "g7r0"]);
     inside.iter().for_each(|it| unreachable(&mut cluster, it, &outside));
