@@ -17,4 +17,5 @@ and `test_a_network_that_is_slow_for_all_is_not_blamed_on_the_hosts_with_a_machi
 **Cost.** Such a lane may measure a fourth turn. A lane on only two machines has the same rates whichever port is bad, like [two hosts without a witness](a-healthy-host-is-blamed-for-a-dead-nic.md).
 
 **Attack.** Only by its author, with 4,800 random lanes of three to six machines and rates in which the pairs of a turn share each port. A dead port, or one of 100 kB/s, was blamed on its own hosts every time, where the old rules had named others 448 and 54 times.
-A network that was slow for all got somebody named in 704 of them, which is how stalls-e1 showed, and now in none. By reading, a host whose broken links all lead to one machine now ranks below a peer that also had one to another machine in the last minute.
+A network that was slow for all got somebody named in 704 of them, which is how stalls-e1 showed, and now in none. The first form of that rule also excused a slow port among hosts with one address, which `make test-ports` showed (`test_a_slow_port_is_blamed_among_hosts_that_all_have_one_address`).
+By reading, a host whose broken links all lead to one machine now ranks below a peer that also had one to another machine in the last minute.

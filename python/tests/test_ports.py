@@ -89,6 +89,11 @@ def test_a_network_that_is_slow_for_all_is_not_blamed_on_the_hosts_with_a_machin
     )
 
 
+def test_a_slow_port_is_blamed_among_hosts_that_all_have_one_address():
+    measured = rates(4, lambda a, b: SLOW if a == 0 else FAST)
+    assert list(slow_paths(measured, 4, AMPLE, inner=set(measured))) == [0]
+
+
 def test_no_other_host_is_blamed_for_a_shared_port_that_is_only_ten_times_slower():
     inner, found = {(a, b) for a, b in all_pairs(48) if a // 8 == b // 8}, set[int]()
     for generation in range(47):

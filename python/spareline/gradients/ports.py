@@ -321,7 +321,7 @@ def slow_paths(
     slow = [pair for pair, rate in rates.items() if max(rate, _RATE_MIN) < limit]
     outer = [pair for pair in rates if pair not in inner]
     # Fast paths inside a machine must not hide that the network is slow for all.
-    if set(outer) <= set(slow) and not _machines_on(outer, inner):
+    if outer and set(outer) <= set(slow) and not _machines_on(outer, inner):
         return {}
     shared = _behind_one_port(rates, slow, size, inner)
     # Those hosts have shared their port during the test.
