@@ -14,11 +14,10 @@ use std::{
     io,
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::{Arc, mpsc},
+    sync::{Arc, Mutex, PoisonError, Weak, mpsc},
 };
 
 use bytes::{Buf, Bytes};
-use parking_lot::Mutex;
 use spareline_node::{Event, History, Hooks};
 use spareline_protocol::{
     Chunk, Generation, Rank, Step, StoredBlock, SumDiskEvent, SumDiskTask, SumFile,
@@ -54,30 +53,37 @@ enum State {
     Running(Queue),
 }
 
-/// The tasks that the thread has yet to begin.
+/// A task with its log index, until it is carried out or withdrawn.
+type Queued = Mutex<Option<(u64, SumDiskTask)>>;
+
+fn take(queued: &Queued) -> Option<(u64, SumDiskTask)> {
+    queued.lock().unwrap_or_else(PoisonError::into_inner).take()
+}
+
 struct Queue {
-    tasks: Arc<Mutex<VecDeque<(u64, SumDiskTask)>>>,
-    /// Gets a message for each task. The thread ends once this is dropped and it has done them all.
-    added: mpsc::Sender<()>,
+    tasks: mpsc::Sender<Arc<Queued>>,
+    /// The tasks that fill or finish a file, oldest first.
+    writes: VecDeque<(SumFile, Weak<Queued>)>,
 }
 
 impl Queue {
-    fn new() -> (Self, mpsc::Receiver<()>) {
-        let (added, receiver) = mpsc::channel();
-        (Self { tasks: Arc::default(), added }, receiver)
-    }
-
-    fn push(&self, log_index: u64, task: SumDiskTask) -> io::Result<()> {
-        use SumDiskTask::{Create, Finish, Remove, Write};
-        let mut tasks = self.tasks.lock();
-        // A disk that hangs would otherwise keep the sum of every aborted round in memory.
-        if let Remove(removed) = task {
-            tasks.retain(|(_, it)| {
-                !matches!(*it, Create { file, .. } | Write { file, .. } | Finish(file) if file == removed)
-            });
-        }
-        tasks.push_back((log_index, task));
-        self.added.send(()).map_err(io::Error::other)
+    /// A file that is removed is no longer written. Otherwise a disk that hangs would keep the sum of
+    /// every retry of a step in memory.
+    fn push(&mut self, log_index: u64, task: SumDiskTask) -> io::Result<()> {
+        while self.writes.pop_front_if(|(_, it)| it.strong_count() == 0).is_some() {}
+        let written = match task {
+            SumDiskTask::Write { file, .. } | SumDiskTask::Finish(file) => Some(file),
+            SumDiskTask::Remove(file) => {
+                // The last goes first, so that the thread finishes no file that lacks a block.
+                let needless = self.writes.iter().rev().filter(|(of, _)| *of == file);
+                needless.filter_map(|(_, it)| it.upgrade()).for_each(|it| drop(take(&it)));
+                None
+            }
+            _ => None,
+        };
+        let queued = Arc::new(Mutex::new(Some((log_index, task))));
+        self.writes.extend(written.map(|file| (file, Arc::downgrade(&queued))));
+        self.tasks.send(queued).map_err(io::Error::other)
     }
 }
 
@@ -100,12 +106,14 @@ impl SumStore {
     /// Queues a task. `log_index` is for the line that the task may add to the history.
     pub fn submit(&mut self, log_index: u64, task: SumDiskTask) -> io::Result<()> {
         if let (State::Unused(_), SumDiskTask::Create { .. }) = (&self.0, &task)
-            && let State::Unused(disk) =
-                std::mem::replace(&mut self.0, State::Running(Queue::new().0))
+            && let State::Unused(disk) = std::mem::replace(
+                &mut self.0,
+                State::Running(Queue { tasks: mpsc::channel().0, writes: VecDeque::new() }),
+            )
         {
             self.0 = State::Running(spawn(*disk, |_| {})?);
         }
-        match &self.0 {
+        match &mut self.0 {
             State::Unused(_) => Ok(()),
             State::Running(queue) => queue.push(log_index, task),
         }
@@ -113,22 +121,19 @@ impl SumStore {
 }
 
 fn spawn(mut disk: Disk, begin: fn(&mut Disk)) -> io::Result<Queue> {
-    let (queue, added) = Queue::new();
-    let tasks = Arc::clone(&queue.tasks);
+    let (tasks, queue) = mpsc::channel::<Arc<Queued>>();
     std::thread::Builder::new().name("spareline-sums".into()).spawn(move || {
         begin(&mut disk);
-        while let Ok(()) = added.try_recv().or_else(|_| {
+        while let Ok(queued) = queue.try_recv().or_else(|_| {
             disk.sync_early();
-            added.recv()
+            queue.recv()
         }) {
-            // The lock must be free while the disk works.
-            let next = tasks.lock().pop_front();
-            if let Some((log_index, task)) = next {
+            if let Some((log_index, task)) = take(&queued) {
                 disk.perform(log_index, task);
             }
         }
     })?;
-    Ok(queue)
+    Ok(Queue { tasks, writes: VecDeque::new() })
 }
 
 /// A file that is being written.
@@ -494,24 +499,21 @@ mod tests {
     }
 
     #[test]
-    fn a_disk_that_hangs_holds_no_block_of_a_file_that_is_to_be_removed() {
-        let temp = tempfile::tempdir().unwrap();
+    fn a_disk_that_hangs_keeps_no_block_of_a_removed_file_in_memory() {
+        let (temp, (send, events)) = (tempfile::tempdir().unwrap(), mpsc::sync_channel(0));
         let folder = temp.path().to_owned();
         let config = Config { folder, history: History::default(), hooks: Hooks::default() };
-        // The thread stands still in its first event, until the test takes that.
-        let (send, events) = mpsc::sync_channel(0);
+        // The thread is stuck in its listing until that event is taken.
         let mut store = SumStore::start(config, move |event| drop(send.send(event))).unwrap();
-        let [kept, removed] = [7, 8].map(|step| {
-            let (file, bytes) = (file(step), Bytes::from(vec![1; 5]));
-            let own_blocks = vec![(1, 0..5)];
-            let (block_count, block_bytes_max, reserved_bytes) = (1, 5, 0);
+        let blocks = [7, 8].map(|step| {
+            let (file, bytes, own_blocks) = (file(step), Bytes::from(vec![0; 5]), Vec::new());
             for task in [
                 SumDiskTask::Create {
                     file,
-                    block_count,
+                    block_count: 1,
                     own_blocks,
-                    block_bytes_max,
-                    reserved_bytes,
+                    block_bytes_max: 5,
+                    reserved_bytes: 0,
                 },
                 SumDiskTask::Write { file, block: 1, bytes: bytes.clone() },
                 SumDiskTask::Finish(file),
@@ -520,11 +522,12 @@ mod tests {
             }
             bytes
         });
-        store.submit(0, SumDiskTask::Remove(file(8))).unwrap();
-        assert!(removed.is_unique() && !kept.is_unique());
-        drop(store);
-        let events = Vec::from_iter(events.iter().skip(1));
-        assert!(matches!(events[..], [SumDiskEvent::Written { file: it, .. }] if it == file(7)));
+        store.submit(0, SumDiskTask::Remove(file(7))).unwrap();
+        assert_eq!(blocks.map(|it| it.is_unique()), [true, false]);
+        let after_listing = events.iter().nth(1);
+        assert!(
+            matches!(after_listing, Some(SumDiskEvent::Written { file: it, .. }) if it == file(8))
+        );
     }
 
     #[test]
