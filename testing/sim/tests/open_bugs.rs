@@ -8,7 +8,8 @@ mod staging;
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Change;
-use spareline_sim::{Disk, Fault, Node, Shape, World};
+use spareline_protocol::Step;
+use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 
 fn crash(node: Node, disk: Disk) -> Fault {
