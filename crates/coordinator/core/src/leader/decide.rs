@@ -241,6 +241,7 @@ impl Leader {
             }
         }
         self.scheduler(view, &[]).hand_over_in_a_pause(&self.unreplaced, &mut membership);
+        membership.trials = review::trials(view, results, &membership);
 
         let vote_result = VoteResult {
             generation: run_state.generation(),

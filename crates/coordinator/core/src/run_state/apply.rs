@@ -39,13 +39,15 @@ impl RunState {
             Entry::Reconfigure { generation, membership } if generation == self.generation => {
                 self.change_membership(membership, out)
             }
-            Entry::Commit { vote_result, membership } if self.may_commit(&vote_result) => {
+            Entry::Commit { vote_result, mut membership } if self.may_commit(&vote_result) => {
+                let trials = std::mem::take(&mut membership.trials);
                 let is_new = vote_result.step > self.committed();
                 self.advance_transfer(vote_result.transfer, out);
                 self.apply_commit(vote_result, out);
                 self.change_membership(membership, out);
                 if is_new {
                     self.resize_if_wanted(out);
+                    self.begin_trials(trials, out);
                 }
             }
             Entry::Review { generation, review, membership } if generation == self.generation => {
@@ -279,8 +281,9 @@ impl RunState {
                 self.reviews.last_passes = (!passes.is_empty()).then_some((step, passes));
             }
         }
-        let (figures, is_alone) =
-            (Baseline::of_step(batch_norms, loss), self.participants.len() < 2);
+        let (contributors, on_trial) =
+            (self.contributors(), std::mem::take(&mut self.reviews.on_trial));
+        let (figures, is_alone) = (Baseline::of_step(batch_norms, loss), contributors.len() < 2);
         self.reviews.baseline.update(figures, self.spec.checks.outlier_factor, is_alone);
         self.reviews.opinions.clear();
         (self.reviews.retry, self.reviews.back_offs) = (0, 0);
@@ -292,12 +295,12 @@ impl RunState {
             out.push(Change::Replayed { step });
             logged.clone()
         } else {
-            self.steps.append(step, &participants);
-            for group in self.spec.group_ids() {
+            self.steps.append(step, &contributors);
+            for group in self.spec.group_ids().filter(|&it| !on_trial.contains(it)) {
                 self.assignments.set_group_untried(group, !participants.contains(group));
             }
-            out.push(Change::Committed { step, groups: participants.clone(), loss });
-            participants.clone()
+            out.push(Change::Committed { step, groups: contributors.clone(), loss });
+            contributors.clone()
         };
         for (group, absences) in (0..).map(GroupId).zip(&mut self.absences) {
             *absences += u64::from(!groups.contains(group));
@@ -308,7 +311,7 @@ impl RunState {
             self.recent.pop_front();
         }
         let restore = self.restore;
-        let main_group = participants.iter().min_by_key(|&it| self.assignments.precedence(it));
+        let main_group = contributors.iter().min_by_key(|&it| self.assignments.precedence(it));
         let record = StepRecord {
             main_group,
             restore,
@@ -328,6 +331,34 @@ impl RunState {
         proven.into_iter().for_each(|it| self.skip_next_batch(it.check.of, it.reason, out));
     }
 
+    /// The commit may have led to a hold or a resize, and so to other participants than were meant.
+    fn begin_trials(&mut self, trials: Vec<Check>, out: &mut Vec<Change>) {
+        let on_trial = GroupSet::from_iter(trials.iter().map(|it| it.by));
+        let others = self.participants.without(&on_trial);
+        let fits = |it: &Check| self.participants.contains(it.by) && others.contains(it.of);
+        if trials.is_empty()
+            || !trials.iter().all(fits)
+            || others.len() < self.spec.min_groups as usize
+        {
+            return;
+        }
+        if !out.iter().any(|it| matches!(it, Change::Participants { .. })) {
+            self.set_participants(self.participants.clone(), true, out);
+        }
+        self.reviews.counts.recomputed += trials.len() as u64;
+        (self.reviews.on_trial, self.reviews.checks) = (on_trial, trials);
+    }
+
+    /// Gives the groups on trial their own batches if the quorum needs those. While checks go on, that
+    /// waits for their review, because the ranks of a group must take their passes in one order.
+    fn end_trials_for_quorum(&mut self, participants: &GroupSet) -> bool {
+        let is_short =
+            participants.without(&self.reviews.on_trial).len() < self.spec.min_groups as usize;
+        is_short
+            && self.reviews.checks.is_empty()
+            && !std::mem::take(&mut self.reviews.on_trial).is_empty()
+    }
+
     fn apply_review(&mut self, review: Review, membership: Membership, out: &mut Vec<Change>) {
         let step = self.position.next();
         // A sample follows every host's vote, and a round of checks exchanges nothing.
@@ -339,6 +370,17 @@ impl RunState {
         // The leader reviews a round only when all of its checks are over, so none is interrupted.
         self.reviews.checks.clear();
         out.push(Change::Reviewed { step, review: review.clone() });
+        let ends_trials = match &review {
+            Review::Check(checks) | Review::Sample { checks, .. } => {
+                checks.iter().any(|it| self.reviews.on_trial.contains(it.of))
+            }
+            // Every pass is made again, and any group may be needed as a witness.
+            Review::Retry | Review::Dispute(_) => true,
+            _ => false,
+        };
+        if ends_trials {
+            self.reviews.on_trial = GroupSet::default();
+        }
         match &review {
             Review::Check(_) => {}
             Review::Sample { early_by, .. } => {
@@ -448,6 +490,7 @@ impl RunState {
             replacements,
             dismissed,
             tried,
+            trials: _,
         } = membership;
         tried.iter().for_each(|group| self.assignments.set_group_untried(group, false));
         let index = self.log_id.index;
@@ -547,7 +590,8 @@ impl RunState {
         {
             participants = GroupSet::default();
         }
-        if participants == self.participants && !redo {
+        if participants == self.participants && !redo && !self.end_trials_for_quorum(&participants)
+        {
             return;
         }
         let (left, entered) =
@@ -560,10 +604,18 @@ impl RunState {
         // loses its own gradient. A check therefore goes on for as long as its checker does, even if
         // nobody needs the result, except in a replay, which deals the batches anew.
         let is_replay = self.position < self.committed();
-        let ends = |check: &mut Check| is_replay || !participants.contains(check.by);
+        // A trial that can show nothing any more must not hold up the group's own pass either.
+        let on_trial = &self.reviews.on_trial;
+        let is_short = participants.without(on_trial).len() < self.spec.min_groups as usize;
+        let ends = |&mut Check { of, by }: &mut Check| {
+            let is_in_the_way = is_short && on_trial.contains(by) && !participants.contains(of);
+            is_replay || is_in_the_way || !participants.contains(by)
+        };
         for check in self.reviews.checks.extract_if(.., ends) {
             self.assignments.bump_group_version(check.by, self.log_id.index);
         }
+        self.reviews.on_trial = self.reviews.on_trial.without(&left);
+        self.end_trials_for_quorum(&participants);
         // Groups keep their gradients through a pause. Once the run goes on without a group, that
         // group gets a new version, which makes its hosts abort their work.
         if !participants.is_empty() {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
-    Digest, Ending, Generation, GroupId, GroupSet, HostId, Identity, IssuedCommand, Model,
+    Check, Digest, Ending, Generation, GroupId, GroupSet, HostId, Identity, IssuedCommand, Model,
     PlanChange, PlanEvent, Rank, Refusal, RestoreId, RunId, RunSpec, Script, Settings, Slot, Step,
     Summary,
 };
@@ -257,6 +257,10 @@ pub struct Membership {
     /// Groups with new processes that have got the same gradient from a batch as older ones.
     #[serde(default)]
     pub tried: GroupSet,
+    /// In a commit, the checks with which the next step begins. Their checkers are
+    /// [on trial](super::Reviews::on_trial).
+    #[serde(default)]
+    pub trials: Vec<Check>,
 }
 
 /// A consequence of applying an entry. The leader reacts to these, and operators are shown them.

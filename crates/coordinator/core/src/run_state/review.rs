@@ -257,6 +257,10 @@ pub struct Reviews {
     /// Whether new processes have been compared with those since the latest restore.
     #[serde(default)]
     pub has_repeated_passes: bool,
+    /// The participants that have no batch in the step in flight. They are new, and compute that of an
+    /// older group in order to be compared with it.
+    #[serde(default)]
+    pub on_trial: GroupSet,
 }
 
 impl Reviews {

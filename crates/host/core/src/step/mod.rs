@@ -172,6 +172,12 @@ impl CurrentStep {
     pub fn update_gradients(&mut self, now: Now, view: &ClusterView) {
         let is_needed = view.is_participant() || view.is_paused();
         self.gradients.take_if(|it| Some(it.passes.id) != view.pass_id() || !is_needed);
+        // A group on trial has had all that it needed, and may be given its own batch after all.
+        if let Some(it) =
+            self.gradients.as_mut().filter(|it| it.took.is_some() && !it.is_complete(view))
+        {
+            (it.took, it.requested_at) = (None, now);
+        }
         if self.gradients.is_none() && view.is_participant() {
             self.gradients = view.pass_id().map(|pass| Gradients::new(now, pass));
         }

@@ -42,7 +42,7 @@ impl Stragglers {
             return;
         }
         let groups: Vec<_> =
-            run_state.participants().iter().filter_map(|it| votes.slowest(it)).collect();
+            run_state.contributors().iter().filter_map(|it| votes.slowest(it)).collect();
         let times = groups.iter().map(|&(_, took)| took);
         let peers_took = median(times.clone()).unwrap_or_default();
         let longest = times.max().unwrap_or_default();

@@ -103,7 +103,7 @@ impl StepResults {
     fn with_checks(view: View, mut batches: Vec<Batch>) -> Self {
         // Hosts keep the outcomes of earlier rounds, so a new leader needs no memory of its own.
         let mut controls = BTreeMap::new();
-        for by in view.run_state.participants().iter() {
+        for by in view.run_state.contributors().iter() {
             let passes = view.members(by).next().and_then(|host| view.passes(host));
             for &(of, _) in passes.iter().flat_map(|it| &it.checks) {
                 let index = batches.binary_search_by_key(&of, |batch| batch.part.group);

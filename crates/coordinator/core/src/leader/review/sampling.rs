@@ -40,6 +40,8 @@ pub fn sample(view: View, cost: f64, has_time: bool) -> Option<Review> {
     let interval = cost / share - cost;
     let due_in = due_in(interval, reviews.sampled_early_by, since);
     let is_owed = has_new_beside_old(view) && !has_compared_the_new(view);
+    // A sample would give the groups on trial their own batches, and so take two more passes.
+    let has_time = has_time && reviews.on_trial.is_empty();
     if !(due_in == 0 && has_time && since > 0 && share > 0.0 || is_owed) {
         return None;
     }
@@ -71,8 +73,8 @@ fn in_threes(view: View) -> Option<Vec<Check>> {
 
 /// Whether an older process has computed the batch of each new one in this step.
 fn has_compared_the_new(view: View) -> bool {
-    let groups = view.run_state.participants().iter();
-    let (new, old): (Vec<_>, Vec<_>) = groups.partition(|&it| is_new(view, it));
+    let groups = view.run_state.contributors();
+    let (new, old): (Vec<_>, Vec<_>) = groups.iter().partition(|&it| is_new(view, it));
     let has_result = |check| checked(view, check).is_some_and(|it| it.norm().is_some());
     new.iter().all(|&of| old.iter().any(|&by| has_result(Check { of, by })))
 }
@@ -94,7 +96,7 @@ fn due_in(interval: f64, early_by: u64, since: u64) -> u64 {
 }
 
 /// Only a script has settings. The simulated workload keeps nothing outside the run's state.
-fn is_script(run_state: &RunState) -> bool {
+pub fn is_script(run_state: &RunState) -> bool {
     run_state.settings(Rank(0)).is_some()
 }
 
