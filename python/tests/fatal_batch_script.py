@@ -26,7 +26,9 @@ run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.01))
 
 
 def load(batch_id: spareline.BatchId) -> torch.Tensor:
-    is_bad = (batch_id.group, batch_id.rank) == (1, 0) and str(batch_id.batch) in [
+    is_bad = (batch_id.group, batch_id.rank) == (int(how != "alone"), 0) and str(
+        batch_id.batch
+    ) in [
         "5",
         *more_batches,
     ]
@@ -36,9 +38,9 @@ def load(batch_id: spareline.BatchId) -> torch.Tensor:
 def train_step(tokens: torch.Tensor) -> None:
     time.sleep(0.05)
     if tokens[0] >= 16:
-        if how in ("crash", "kill"):
+        if how in ("crash", "alone", "kill"):
             resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-            os.kill(os.getpid(), signal.SIGSEGV if how == "crash" else signal.SIGKILL)
+            os.kill(os.getpid(), signal.SIGKILL if how == "kill" else signal.SIGSEGV)
         elif how == "hang":
             time.sleep(3600)
         elif how == "address":

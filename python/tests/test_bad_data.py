@@ -7,7 +7,7 @@ from signal import SIGKILL
 import pytest
 
 import reference
-from cluster import Cluster, lines
+from cluster import PATIENCE_S, Cluster, lines
 from test_faults import assert_identical
 from test_gpu_faults import OPTIONS as GPU_OPTIONS
 
@@ -165,6 +165,33 @@ def test_such_batches_are_skipped_without_a_spare(cluster: Cluster, how: str, ba
     cluster.stop()
     assert cluster.skipped().keys() == {(1, it) for it in batches}
     cluster.command("audit", cluster.dir)
+
+
+@pytest.mark.parametrize(
+    ("options", "batches"),
+    [("--min-groups 1 --spares 0", [5, 6]), ("--min-groups 2 --spares 0", [5])],
+)
+def test_such_batches_are_skipped_among_two_groups(
+    cluster: Cluster, options: str, batches: list[int]
+):
+    """The new process passes a trial on the other group's batch, and the two then trade slots."""
+    script = SCRIPT.with_name("fatal_batch_script.py")
+    cluster.launch(f"--groups 2 {options}", script, "cpu", "crash", *map(str, batches))
+    cluster.until("the first batch was skipped", cluster.skipped)
+    cluster.until("all were skipped", lambda: len(cluster.skipped()) >= len(batches))
+    cluster.train(groups=2, steps=3)
+    assert cluster.status()["restores"] == 0
+    cluster.stop()
+    assert cluster.skipped().keys() == {(1, it) for it in batches}
+    cluster.command("audit", cluster.dir)
+
+
+def test_a_lone_host_that_a_batch_keeps_ending_halts_the_run_and_names_it(cluster: Cluster):
+    options = "--groups 1 --spares 0 --coordinators 1 --set timeouts.step_retry_s=0.1"
+    cluster.launch(options, SCRIPT.with_name("fatal_batch_script.py"), "cpu", "alone")
+    assert cluster.launcher.wait(PATIENCE_S) != 0
+    assert "batch 5 of g0 has ended its process" in cluster.output()
+    assert not cluster.skipped()
 
 
 def test_a_run_is_rebuilt_from_step_0_although_its_first_batch_has_changed(cluster: Cluster):

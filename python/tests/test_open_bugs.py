@@ -72,17 +72,6 @@ def test_hidden_state_that_wobbles_beside_noisy_kernels_is_not_taken_for_noise(c
     ends_with_or_refuses(cluster, -12 - sum(n * n % 11 / 64 for n in range(8)))
 
 
-@open_bug("checks-a2")
-def test_a_batch_that_crashes_its_host_is_skipped_without_a_spare(cluster: Cluster):
-    """`test_bad_data.py` shows that it is if there is a third group."""
-    script = SCRIPT.with_name("fatal_batch_script.py")
-    cluster.launch("--groups 2 --min-groups 1 --spares 0", script, "cpu", "crash")
-    crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731
-    cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
-    if not cluster.skipped():
-        raise BugShows("the batch has ended three processes")
-
-
 @open_bug("samples-d6")
 def test_a_function_that_deals_by_hand_loses_no_sample_in_another_shape(monkeypatch, tmp_path):
     def by_hand(it: spareline.BatchId) -> list[int]:

@@ -24,11 +24,17 @@ _WANTED, _REQUESTS, _ANSWER, _PIECE = "batch/wanted", "batch/requests", "batch/a
 # A TCPStore takes values of up to 8 MiB.
 _PIECE_BYTES = 8_000_000
 _POLL_S = 0.05
+# In place of the number of pieces: the lender has yet to load the batch, and is to be asked again.
+_NOT_YET = -1
 
 _log = logging.getLogger(__name__)
 
 
-def serve(connection: Connection, latest: Callable[[int, int], Any]) -> None:
+def serve(
+    connection: Connection,
+    latest: Callable[[int, int], Any],
+    is_to_come: Callable[[int, int], bool],
+) -> None:
     """`latest` gives a batch by its group and its number, or raises `LookupError`."""
     server = connection.store
 
@@ -42,6 +48,9 @@ def serve(connection: Connection, latest: Callable[[int, int], Any]) -> None:
             store = SealedStore(server.store, slot.peers[slot.rank], server.seal)
             answered, wanted = requests, store.get(_WANTED) or b""
             try:
+                if is_to_come(*json.loads(wanted)):
+                    store.set(_ANSWER, json.dumps([answered, _NOT_YET, ""]).encode())
+                    continue
                 data = pack(latest(*json.loads(wanted)))
             except Exception as error:
                 _log.warning("a batch cannot be lent, so its checker reads the epoch: %r", error)
@@ -58,23 +67,29 @@ def borrow(connection: Connection, lender: Peer | None, group: int, batch: int) 
     """The packed batch, or nothing if the lender cannot give it. Raises if that has gone."""
     wanted, is_wanted = json.dumps([group, batch]).encode(), True
 
+    heard_at = time.monotonic()
+
     def fetch(lender: Peer) -> bytes:
+        nonlocal heard_at
         with store_of(lender, lambda: is_wanted, "batch") as plain:
             store = SealedStore(plain, lender, connection.store.seal)
             store.set(_WANTED, wanted)
             request = plain.add(_REQUESTS, 1)
             while is_wanted and not exiting.wait(_POLL_S / 5):
                 answered, pieces, expected = json.loads(store.get(_ANSWER) or "[0, 0, 0]")
-                if answered >= request:
+                if answered >= request and pieces == _NOT_YET:
+                    request, heard_at = plain.add(_REQUESTS, 1), time.monotonic()
+                elif answered >= request:
                     data = b"".join(store.get(_PIECE.format(it)) or b"" for it in range(pieces))
                     return data if _hash(wanted, data) == expected else b""
         return b""
 
     if lender is not None:
-        fetched, deadline = in_background("batch", lambda: fetch(lender)), timeouts.BORROW_S
-        deadline += time.monotonic()
+        fetched = in_background("batch", lambda: fetch(lender))
         try:
-            while not (connection.host.cancelled() or time.monotonic() > deadline):
+            while not (
+                connection.host.cancelled() or time.monotonic() > heard_at + timeouts.BORROW_S
+            ):
                 if wait([fetched], _POLL_S).done:
                     return fetched.result()
         finally:

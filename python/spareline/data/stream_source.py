@@ -62,6 +62,8 @@ class StreamSource(Source):
         self._points = points
         #: By group. There are several only while this host computes absent groups' batches.
         self._shards: dict[int, _OpenShard] = {}
+        #: For each group, the last batch whose load has ended, well or not.
+        self._asked_for: dict[int, int] = {}
         self._warmup_batches: list[Any] = []
         self._first_checksum = ""
         self._state_is_exact = False
@@ -161,6 +163,8 @@ class StreamSource(Source):
             if (shard := self._shards.pop(batch_id.group, None)) is not None:
                 shard.reader.close()
             raise
+        finally:
+            self._asked_for[batch_id.group] = batch_id.batch
 
     def _load(self, batch_id: BatchId) -> Any:
         shard = self._shards.get(batch_id.group)
@@ -192,6 +196,10 @@ class StreamSource(Source):
                     "a borrowed batch is unusable, so this host reads the epoch: %r", error
                 )
         return self(batch_id)
+
+    def is_to_come(self, group: int, batch: int) -> bool:
+        """Any thread may call this. A group on trial may want a batch before its owner has it."""
+        return self._asked_for.get(group, -1) < batch
 
     def latest(self, group: int, batch: int) -> Any:
         """Any thread may call this. It raises `LookupError` unless that batch was read last."""

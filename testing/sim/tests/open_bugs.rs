@@ -71,11 +71,12 @@ fn a_dead_path_on_which_a_connect_hangs_costs_under_30_s_among_48_groups() {
     assert!(commits_within(&mut world, secs(30 - 2)), "known-41");
 }
 
+/// The step has gone on without the doubtful group, and its own batch is checked when it is back.
 #[test]
 #[should_panic(expected = "checks-a1")]
-fn the_return_of_a_group_with_passes_of_35_s_costs_under_30_s() {
-    let mut world = at_step(Shape { compute_time: secs(35), ..Shape::plain(3, 1) }, 0, 3);
-    world.inflict(crash(holder(&world, "g1r0"), Disk::Kept), FOR_GOOD);
+fn the_return_of_a_group_that_owes_a_check_costs_under_30_s_with_passes_of_35_s() {
+    let mut world = at_step(Shape { compute_time: secs(35), ..Shape::plain(4, 1) }, 0, 3);
+    world.inflict(Fault::Nan(holder(&world, "g1r0")), secs(40));
     assert!(is_in_time(&mut world, secs(36)));
     assert!((0..5).all(|_| is_in_time(&mut world, secs(36))), "checks-a1");
 }
@@ -94,19 +95,6 @@ fn gross_errors_that_every_group_makes_and_that_vary_do_not_commit() {
     let verdict = world.run_for(secs(30));
     assert!(!verdict.as_ref().is_err_and(|it| it.what.contains("not the replay's")), "seeds-c1");
     assert_eq!(verdict, Ok(()));
-}
-
-/// The late step drops its first sum with the new process, and waits for the disk again.
-#[test]
-#[should_panic(expected = "checks-a1")]
-fn a_hang_in_the_step_of_a_return_costs_under_30_s_on_slow_disks() {
-    let mut shape = Shape { compute_time: secs(8), sum_sync_time: secs(13), ..Shape::plain(3, 1) };
-    shape.spec.min_groups = 1;
-    let mut world = at_step(shape, 0, 3);
-    world.inflict(crash(holder(&world, "g2r0"), Disk::Kept), FOR_GOOD);
-    assert!(is_in_time(&mut world, secs(23)));
-    world.inflict(Fault::HangInCollective(holder(&world, "g1r0")), FOR_GOOD);
-    assert!(is_in_time(&mut world, secs(23)), "checks-a1");
 }
 
 /// The sound group is evicted before any exchange has shown the cut.

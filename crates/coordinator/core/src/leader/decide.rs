@@ -47,7 +47,9 @@ impl Leader {
         if let Some(ending) = run_state.ending() {
             return self.reopen(run_state, ending);
         }
-        if let Some(entry) = self.halt_after_hangs(run_state) {
+        if let Some(entry) =
+            self.halt_after_hangs(run_state).or_else(|| self.fatal_batches.halt(now, run_state))
+        {
             return Some(entry);
         }
         if let Some(failed) = self.failed_update.take().filter(|it| run_state.is_new_failure(it)) {
@@ -66,7 +68,7 @@ impl Leader {
             }
         } else if let Some(results) = StepResults::gather(view) {
             match review::review(view, &results) {
-                Need::Entry(entry) => return Some(*entry),
+                Need::Entry(entry) => return Some(self.fatal_batches.after_trials(view, *entry)),
                 Need::Nothing if self.votes.is_complete() && self.sums.delays_commit(view) => {
                     if let Some(entry) = self.sample_beside_sync(view, &results) {
                         return Some(entry);
@@ -241,7 +243,8 @@ impl Leader {
             }
         }
         self.scheduler(view, &[]).hand_over_in_a_pause(&self.unreplaced, &mut membership);
-        membership.trials = review::trials(view, results, &membership);
+        membership.trials =
+            review::trials(view, results, &membership, &self.fatal_batches.groups(run_state));
 
         let vote_result = VoteResult {
             generation: run_state.generation(),
@@ -468,7 +471,10 @@ impl Leader {
             self.wake_now();
             return None;
         }
-        Some(reconfigure(run_state, Membership { participants, ..Membership::default() }))
+        let (view, may_die) =
+            (self.sessions.view(now, run_state), self.fatal_batches.groups(run_state));
+        let trials = review::trials_after_pause(view, &participants, &may_die);
+        Some(reconfigure(run_state, Membership { participants, trials, ..Membership::default() }))
     }
 
     /// What follows from the vote on a state from which no step is computed. Returns `None` if every

@@ -6,7 +6,9 @@
 //! survive count too, and spares take their slots after the second failure.
 //!
 //! If no spare can settle it, the group trades slots with one that has been training. That puts the
-//! batch on other machines, and before processes that lack nothing.
+//! batch on other machines, and before processes that lack nothing. Somebody must be left with
+//! the state and with older processes: a third group, or the group's own new hosts once they have
+//! passed a trial on the other's batch. If nothing settles it and nothing commits, the run halts.
 //!
 //! A crash or a hang names no batch. It counts for the one that the host had yet to finish when its
 //! group was fenced.
@@ -19,7 +21,8 @@ use std::{
 };
 
 use spareline_protocol::{
-    Blocker, GroupId, GroupSet, HostId, HostPhase, Incarnation, ScriptActivity, ScriptError, Step,
+    Blocker, Ending, GroupId, GroupSet, HostId, HostPhase, Incarnation, Now, Refusal, RefusalKind,
+    ScriptActivity, ScriptError, Step,
 };
 
 use super::{
@@ -28,11 +31,16 @@ use super::{
 };
 use crate::{
     placement::Move,
-    run_state::{Cause, Change, Fault, Membership, Phase, Role, RunState},
+    run_state::{Cause, Change, Entry, Fault, Membership, Phase, Review, Role, RunState},
 };
 
 /// So many teams must hang on a batch, or crash on it while nothing commits.
 const TEAMS_TO_RULE_OUT_CHANCE: usize = 3;
+/// The run halts once so many teams in a row have failed in vain, over this many times `step_retry_s`.
+/// In that time an outage may end, or another machine may come.
+const VAIN_TRIES_MAX: u32 = 4;
+const PATIENCE: u32 = 5;
+const HOSTS_NAMED_MAX: usize = 8;
 
 #[derive(Default)]
 pub(super) struct FatalBatches {
@@ -60,12 +68,13 @@ enum Failure {
 }
 
 /// The hosts of a group, from when it enters the participants until one of them leaves.
+#[derive(Clone)]
 struct Team {
     hosts: Vec<HostId>,
     /// Where they were then. A host may have come back on another machine by the time of a report.
     machines: BTreeSet<u32>,
     first_batch: u64,
-    /// Whether these processes had trained as another group.
+    /// Whether these processes had trained as another group, or have passed a trial.
     has_trained: bool,
     /// The last committed step when it began.
     since: Step,
@@ -86,6 +95,17 @@ struct Fatal {
     recurs: bool,
     /// Whether it is not merely that new processes lack something.
     is_the_batchs: bool,
+    vain: VainTries,
+}
+
+/// The failures in a row that have cleared no machine, and between which nothing has committed.
+#[derive(Default)]
+struct VainTries {
+    after: Step,
+    count: u32,
+    /// When the first was judged.
+    since: Option<Now>,
+    is_news: bool,
 }
 
 impl Fatal {
@@ -164,6 +184,7 @@ impl FatalBatches {
         // A pass that waits for another group may crash or hang for a fault of that one.
         let is_in_own_pass = |&host: &HostId| {
             view.participates(host)
+                && !view.is_on_trial(host)
                 && run_state.position() == run_state.committed()
                 && !view.has_gradient(host)
                 && activity(host).phase != HostPhase::UserCode
@@ -218,13 +239,20 @@ impl FatalBatches {
             machines: team.machines.clone(),
             recurs: false,
             is_the_batchs,
+            vain: VainTries::default(),
         };
         let fatal = self.fatal.entry(group).or_insert(earlier.filter(stands).unwrap_or(new));
         if fatal.failure != failure || fatal.latest.iter().any(|it| Arc::ptr_eq(it, team)) {
             return;
         }
+        let suspects = fatal.hosts.len() + fatal.machines.len();
         fatal.hosts.retain(|it| team.hosts.contains(it));
         fatal.machines.retain(|it| team.machines.contains(it));
+        let after = run_state.committed();
+        if fatal.vain.after != after || fatal.hosts.len() + fatal.machines.len() < suspects {
+            fatal.vain = VainTries { after, ..VainTries::default() };
+        }
+        (fatal.vain.count, fatal.vain.is_news) = (fatal.vain.count + 1, true);
         fatal.is_the_batchs |= is_the_batchs;
         if fatal.latest.len() == TEAMS_TO_RULE_OUT_CHANCE {
             fatal.latest.remove(0);
@@ -240,6 +268,66 @@ impl FatalBatches {
                 Failure::Crash => is_no_outage || is_no_chance,
                 Failure::Hang => is_no_chance,
             };
+    }
+
+    /// The groups whose next batches have failed again and again.
+    pub fn groups(&self, run_state: &RunState) -> GroupSet {
+        let open = self
+            .fatal
+            .iter()
+            .filter(|(group, it)| it.recurs && is_next(run_state, **group, it.batch));
+        open.map(|(&group, _)| group).collect()
+    }
+
+    /// Halts a run that a batch or a machine keeps from committing, if nothing can tell which it is.
+    pub fn halt(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
+        let (patience, proven) = (
+            run_state.spec().timeouts.step_retry * PATIENCE,
+            GroupSet::from_iter(self.proven(run_state)),
+        );
+        let (group, fatal) = self.fatal.iter_mut().find_map(|(&group, fatal)| {
+            let vain = &mut fatal.vain;
+            let is_due = std::mem::take(&mut vain.is_news)
+                && now > *vain.since.get_or_insert(now) + patience
+                && vain.count >= VAIN_TRIES_MAX
+                && vain.after == run_state.committed();
+            (is_due && !proven.contains(group)).then_some((group, fatal))
+        })?;
+        let hosts = fatal.latest.last()?.hosts.iter().take(HOSTS_NAMED_MAX);
+        let names = Vec::from_iter(hosts.map(|&it| &*run_state.assignments().host(it).name));
+        let cause = format!(
+            "batch {} of {group} has ended its process {} times in a row at step {}, last in the group \
+             of {}",
+            fatal.batch,
+            fatal.vain.count,
+            run_state.committed().next(),
+            names.join(", ")
+        );
+        let hint = "it was not skipped, because a machine or the script may be the cause, and no other \
+            host could rule that out. The hosts' logs have the errors. Repair the sample, or replace the \
+            machine or add a spare on another one. Then run `spareline resume`";
+        Some(Entry::End(Ending::Failed(Refusal::new(cause, hint).of_kind(RefusalKind::BadData))))
+    }
+
+    /// Notes who passes a trial with this entry. If it settles the checks, a trade may take its place,
+    /// because those processes would next die of their own batch.
+    pub fn after_trials(&mut self, view: View, entry: Entry) -> Entry {
+        let Entry::Review { generation, review, membership } = &entry else { return entry };
+        let on_trial = view.run_state.reviews().on_trial.iter();
+        let passed = GroupSet::from_iter(on_trial.filter(|&it| membership.tried.contains(it)));
+        for group in passed.iter() {
+            let Some(team) = view.members(group).find_map(|it| self.teams.get(&it)) else {
+                continue;
+            };
+            let team = Arc::new(Team { has_trained: true, ..Team::clone(team) });
+            self.teams.extend(view.members(group).map(|host| (host, team.clone())));
+        }
+        let is_settled = matches!(review, Review::Close { .. })
+            && membership.participants == *view.run_state.participants();
+        match (is_settled && !passed.is_empty()).then(|| self.trade_with(view, &passed)).flatten() {
+            Some(membership) => Entry::Reconfigure { generation: *generation, membership },
+            None => entry,
+        }
     }
 
     /// The groups whose next batches are to be skipped.
@@ -274,10 +362,16 @@ impl FatalBatches {
     /// The batch may end those processes too. So a third group must stay as it is, with the state and
     /// with older processes to compare the new ones with.
     pub fn trade(&mut self, view: View) -> Option<Membership> {
+        self.trade_with(view, &GroupSet::default())
+    }
+
+    /// A group that has just `passed` its trial needs no third, since its own processes are as good.
+    fn trade_with(&mut self, view: View, passed: &GroupSet) -> Option<Membership> {
+        let at_risk = self.groups(view.run_state);
         let (run_state, assignments) = (view.run_state, view.run_state.assignments());
         let is_quiet = matches!(run_state.phase(), Phase::Training | Phase::BelowQuorum)
             && run_state.position() == run_state.committed()
-            && run_state.reviews().checks.is_empty()
+            && (run_state.reviews().checks.is_empty() || !passed.is_empty())
             && run_state.reviews().deferred.is_empty()
             && assignments.replacements().is_empty();
         let is_staying = |host| view.is_alive(host) && !view.is_leaving(host);
@@ -288,10 +382,10 @@ impl FatalBatches {
                 && !assignments.host(host).trust.is_untried
         };
         let (group, other) = self.fatal.iter().find_map(|(&group, fatal)| {
+            let has_passed = passed.contains(group);
             let is_open = is_quiet
-                && fatal.recurs
-                && is_next(run_state, group, fatal.batch)
-                && !run_state.participants().contains(group)
+                && at_risk.contains(group)
+                && (has_passed || passed.is_empty() && !run_state.participants().contains(group))
                 && view.is_every_rank(group, is_staying)
                 && self.traded.get(&group) != Some(&processes(run_state, group));
             // A run at its quorum pauses for the trade, and must not wait for a resync too.
@@ -305,18 +399,25 @@ impl FatalBatches {
                 view.members(group).all(is_other)
                     || assignments.hosts().any(|(host, _)| is_spare(host) && is_other(host))
             };
-            if !is_open || !is_short() || fatal.is_the_batchs && may_settle() {
+            if !is_open
+                || !(has_passed || is_short())
+                || (fatal.is_the_batchs || has_passed) && may_settle()
+            {
                 return None;
             }
-            let groups = run_state.spec().group_ids().filter(|&it| it != group);
+            let groups = run_state.spec().group_ids().filter(|&it| !at_risk.contains(it));
             let older = Vec::from_iter(groups.filter(|&it| view.is_every_rank(it, is_older)));
             // The last of them is the least likely to be the main group.
             let other = older.iter().rfind(|&&it| view.members(it).all(is_other))?;
-            (older.len() > 1).then_some((group, *other))
+            (older.len() > 1 || has_passed).then_some((group, *other))
         })?;
         self.traded.insert(group, processes(run_state, other));
         let mut membership = Membership::of(run_state);
         membership.participants.remove(other);
+        if passed.contains(group) {
+            membership.participants.remove(group);
+            membership.tried.extend([group, other]);
+        }
         for (from, to) in [(other, group), (group, other)] {
             let moves = view.members(from).zip(run_state.spec().members(to));
             membership.moves.extend(moves.map(|(host, slot)| Move { host, slot }));

@@ -6,7 +6,7 @@ use std::{
 };
 
 use spareline_protocol::{
-    Activity, GroupId, GroupSet, Hello, Holding, HostId, HostPhase, Incarnation, LogId, Now,
+    Activity, Check, GroupId, GroupSet, Hello, Holding, HostId, HostPhase, Incarnation, LogId, Now,
     Passes, Peer, Rank, Report, Step, Timeouts, TroubleKind,
 };
 
@@ -248,10 +248,21 @@ impl<'a> View<'a> {
         is_open.then_some(&trouble.kind)
     }
 
-    /// Whether the host has its gradient for the step in flight.
+    /// Whether the host has its gradient for the step in flight. On trial, that is the one of its check.
     pub(super) fn has_gradient(&self, host: HostId) -> bool {
         let Report { restore, computed, .. } = self.session(host).report;
-        restore == self.run_state.restore() && computed == Some(self.run_state.position().next())
+        let is_done =
+            |it: &Check| self.passes(host).is_some_and(|p| p.check_outcome(it.of).is_some());
+        let mut checks =
+            self.run_state.reviews().checks.iter().filter(|it| Some(it.by) == self.group(host));
+        restore == self.run_state.restore()
+            && computed == Some(self.run_state.position().next())
+            && (!self.is_on_trial(host) || checks.all(is_done))
+    }
+
+    pub(super) fn is_on_trial(&self, host: HostId) -> bool {
+        let on_trial = &self.run_state.reviews().on_trial;
+        !on_trial.is_empty() && self.group(host).is_some_and(|it| on_trial.contains(it))
     }
 
     /// What has come of the host's passes in the step in flight.

@@ -36,8 +36,12 @@ impl RunState {
                 self.size_machine_blocks();
                 hosts.into_iter().for_each(|identity| self.join(identity, out));
             }
-            Entry::Reconfigure { generation, membership } if generation == self.generation => {
-                self.change_membership(membership, out)
+            Entry::Reconfigure { generation, mut membership } if generation == self.generation => {
+                let (trials, tried) =
+                    (std::mem::take(&mut membership.trials), std::mem::take(&mut membership.tried));
+                self.change_membership(membership, out);
+                tried.iter().for_each(|group| self.assignments.set_group_untried(group, false));
+                self.begin_trials(trials, out);
             }
             Entry::Commit { vote_result, mut membership } if self.may_commit(&vote_result) => {
                 let trials = std::mem::take(&mut membership.trials);
@@ -331,15 +335,12 @@ impl RunState {
         proven.into_iter().for_each(|it| self.skip_next_batch(it.check.of, it.reason, out));
     }
 
-    /// The commit may have led to a hold or a resize, and so to other participants than were meant.
+    /// The entry may have led to a hold or a resize, and so to other participants than were meant.
     fn begin_trials(&mut self, trials: Vec<Check>, out: &mut Vec<Change>) {
         let on_trial = GroupSet::from_iter(trials.iter().map(|it| it.by));
         let others = self.participants.without(&on_trial);
         let fits = |it: &Check| self.participants.contains(it.by) && others.contains(it.of);
-        if trials.is_empty()
-            || !trials.iter().all(fits)
-            || others.len() < self.spec.min_groups as usize
-        {
+        if trials.is_empty() || !trials.iter().all(fits) {
             return;
         }
         if !out.iter().any(|it| matches!(it, Change::Participants { .. })) {
@@ -378,7 +379,7 @@ impl RunState {
             Review::Retry | Review::Dispute(_) => true,
             _ => false,
         };
-        if ends_trials {
+        if ends_trials || membership.ends_trials {
             self.reviews.on_trial = GroupSet::default();
         }
         match &review {
@@ -491,6 +492,7 @@ impl RunState {
             dismissed,
             tried,
             trials: _,
+            ends_trials: _,
         } = membership;
         tried.iter().for_each(|group| self.assignments.set_group_untried(group, false));
         let index = self.log_id.index;

@@ -255,12 +255,16 @@ pub struct Membership {
     /// Drained hosts that may now leave.
     pub dismissed: Vec<HostId>,
     /// Groups with new processes that have got the same gradient from a batch as older ones.
+    /// In a trade of slots, they are named by the slots that they take.
     #[serde(default)]
     pub tried: GroupSet,
-    /// In a commit, the checks with which the next step begins. Their checkers are
+    /// In a commit or at the end of a pause, the checks with which the next round begins. Their checkers are
     /// [on trial](super::Reviews::on_trial).
     #[serde(default)]
     pub trials: Vec<Check>,
+    /// In a review, whether the groups on trial get their own batches after all.
+    #[serde(default)]
+    pub ends_trials: bool,
 }
 
 /// A consequence of applying an entry. The leader reacts to these, and operators are shown them.

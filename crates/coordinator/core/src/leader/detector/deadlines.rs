@@ -86,8 +86,11 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
     // with.
     let round = run_state.round();
     let is_load = round.sum.is_load();
-    let working: GroupSet =
+    let mut working: GroupSet =
         if is_load { round.participants } else { round.parts().map(|(_, by)| by).collect() };
+    working.extend(
+        round.checks.iter().map(|it| it.1).filter(|&it| run_state.reviews().on_trial.contains(it)),
+    );
     let time = |host| {
         // Nobody computes for a stored sum, and hosts then get as long as for a usual step.
         let took = view.activity(host).times.get(HostPhase::Compute);

@@ -7,43 +7,61 @@
 //! A trial settles nothing else. If they differ, the group computes its own batch after all, and
 //! the step is reviewed like any other, with the trial's result among its checks.
 
-use std::collections::BTreeMap;
-
 use spareline_protocol::{Check, GroupId, GroupSet};
 
 use super::{
     compare::MARGIN,
+    dispute::opinion,
     results::{Batch, StepResults, checked},
     sampling::{is_new, is_script, longest_pass},
     verdict::is_on_probation,
 };
-use crate::{leader::View, run_state::Membership};
+use crate::{
+    leader::View,
+    run_state::{Entry, Membership, Review},
+};
 
-/// The trials of the step after the one that commits with this membership. A short step has none,
-/// because a second pass then costs less than a group that sits out.
-pub fn trials(view: View, step: &StepResults, next: &Membership) -> Vec<Check> {
+/// The trials of the step after the one that commits with this membership.
+///
+/// In a short step a second pass costs less than a group that sits out. There, only the groups that
+/// `may_die` of their own batches get one, since they would not live to be compared.
+pub fn trials(view: View, step: &StepResults, next: &Membership, may_die: &GroupSet) -> Vec<Check> {
     let run_state = view.run_state;
     let is_long = view.timing().step.get().max(longest_pass(view)) >= view.timeouts().late_max / 2;
-    if !is_long || !is_script(run_state) || run_state.position() < run_state.committed() {
-        return Vec::new();
-    }
     let has_batch = run_state.contributors();
     let will_be_new = |&group: &GroupId| {
         next.moves.iter().any(|to| to.slot.group == group)
             || !run_state.participants().contains(group)
             || !has_batch.contains(group) && is_new(view, group)
     };
-    let (new, old): (Vec<_>, Vec<_>) = next.participants.iter().partition(will_be_new);
-    // A trial shows nothing if the batch's own pass fails. That must not keep a group out for ever.
+    let (mut new, old): (Vec<_>, Vec<_>) = next.participants.iter().partition(will_be_new);
+    // A trial is repeated only if it had nothing to be compared with, so no group is kept out for ever.
     let has_had_trial = |&by: &GroupId| {
         run_state.reviews().on_trial.contains(by) && counterpart(view, step, by).is_some()
     };
-    let needs_second_pass = new.iter().any(has_had_trial)
-        || next.participants.iter().any(|it| is_on_probation(view, it));
-    if old.len() < view.quorum() || needs_second_pass {
+    let saves_a_pass = is_long
+        && old.len() >= view.quorum()
+        && !new.iter().any(has_had_trial)
+        && !next.participants.iter().any(|it| is_on_probation(view, it));
+    new.retain(|it| saves_a_pass || may_die.contains(*it) && !has_had_trial(it));
+    pair(view, new, old, may_die)
+}
+
+/// The trials with which a paused run goes on.
+pub fn trials_after_pause(view: View, next: &GroupSet, may_die: &GroupSet) -> Vec<Check> {
+    let (mut new, old): (Vec<_>, Vec<_>) = next.iter().partition(|&it| is_new(view, it));
+    new.retain(|&it| may_die.contains(it) && !view.run_state.is_loading());
+    pair(view, new, old, may_die)
+}
+
+fn pair(view: View, new: Vec<GroupId>, old: Vec<GroupId>, may_die: &GroupSet) -> Vec<Check> {
+    let run_state = view.run_state;
+    if !is_script(run_state) || run_state.position() < run_state.committed() {
         return Vec::new();
     }
-    new.into_iter().zip(old.into_iter().cycle()).map(|(by, of)| Check { of, by }).collect()
+    // The first is most likely the main group, whose evaluation would hold up a batch that it must lend.
+    let old = old.into_iter().rev().filter(|&it| !may_die.contains(it));
+    new.into_iter().zip(old.cycle()).map(|(by, of)| Check { of, by }).collect()
 }
 
 /// The batch that a group on trial has computed, if that is still in the step and has a gradient.
@@ -70,16 +88,21 @@ pub fn passed(view: View, step: &StepResults) -> GroupSet {
     passed.map(|(check, _)| check.by).collect()
 }
 
-/// The checks that end the trials, if one has failed. While its group computes its own batch, an older
-/// one does so too, and a third gives its opinion on the batch that they differ on.
-pub fn after_failure(view: View, step: &StepResults) -> Option<Vec<Check>> {
-    let mut work = BTreeMap::new();
+/// The entry that ends the trials, if one has failed. While its group computes its own batch, a third
+/// gives its opinion. Without one the log keeps both results, or the new process could outlast the older.
+pub fn end_after_failure(view: View, step: &StepResults) -> Option<Entry> {
     let failed = Vec::from_iter(outcomes(view, step).filter(|it| !it.1).map(|it| it.0));
-    for &Check { of, by } in &failed {
-        work.entry(of).or_insert(by);
-    }
+    let first = *failed.first()?;
     let fit = step.batches.iter().map(Batch::own).filter(|it| step.limits.is_plausible(it));
-    let idle = Vec::from_iter(fit.map(|it| it.by).filter(|it| !work.contains_key(it)));
-    work.extend(idle.into_iter().zip(failed.iter().map(|it| it.of)));
-    (!work.is_empty()).then(|| work.into_iter().map(|(by, of)| Check { of, by }).collect())
+    let mut idle = Vec::from_iter(fit.map(|it| it.by).filter(|&it| !is_new(view, it)));
+    let checks = failed.iter().filter_map(|&Check { of, .. }| {
+        Some(Check { of, by: idle.remove(idle.iter().position(|&it| it != of)?) })
+    });
+    let (checks, batch) = (Vec::from_iter(checks), counterpart(view, step, first.by)?);
+    let review = match checked(view, first).filter(|it| checks.is_empty() && it.norm().is_some()) {
+        Some(new) => Review::Dispute([batch.own(), &new].map(|it| opinion(view, batch, it)).into()),
+        None => Review::Check(checks),
+    };
+    let membership = Membership { ends_trials: true, ..Membership::of(view.run_state) };
+    Some(Entry::Review { generation: view.run_state.generation(), review, membership })
 }

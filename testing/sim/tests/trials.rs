@@ -1,0 +1,131 @@
+//! A group that returns to long steps is compared with an older one, and no step waits for that.
+
+mod staging;
+
+use std::time::Duration;
+
+use spareline_coordinator_core::run_state::Change;
+use spareline_protocol::{Ending, GroupId};
+use spareline_sim::{Disk, Fault, Flaw, Node, Shape, World};
+use staging::{FOR_GOOD, at_step, holder};
+
+const fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+fn crash(node: Node) -> Fault {
+    Fault::Crash { node, disk: Disk::Kept, loses_power: true }
+}
+
+/// Whether the next step is at most 30 s late.
+#[track_caller]
+fn is_in_time(world: &mut World, step_time: Duration) -> bool {
+    let before = world.committed();
+    world.run_until(secs(30) + step_time, |world| world.committed() > before).unwrap()
+}
+
+fn shape(groups: u32, ranks: u32, min_groups: u32) -> Shape {
+    let mut shape = Shape { compute_time: secs(35), ..Shape::plain(groups, ranks) };
+    (shape.has_collectives, shape.spec.min_groups) = (ranks > 1, min_groups);
+    shape.spec.checks.sample_share = 0.0;
+    shape
+}
+
+/// A spare has replaced g1r0, and its trial has just begun.
+fn on_trial(shape: Shape) -> World {
+    let mut world = at_step(shape, 0, 2);
+    world.inflict(crash(holder(&world, "g1r0")), FOR_GOOD);
+    let has_begun = |it: &World| it.run_state().is_some_and(|it| !it.reviews().on_trial.is_empty());
+    assert_eq!(world.run_until(secs(300), has_begun), Ok(true));
+    world.take_changes();
+    world
+}
+
+#[test]
+fn the_return_of_a_group_with_passes_of_35_s_costs_under_30_s() {
+    for (groups, ranks, own_exchange) in [(3, 1, false), (2, 2, true)] {
+        let mut world = at_step(Shape { own_exchange, ..shape(groups, ranks, 1) }, 0, 3);
+        world.inflict(crash(holder(&world, "g1r0")), FOR_GOOD);
+        assert!((0..5).all(|_| is_in_time(&mut world, secs(36))));
+        let last = world.run_state().unwrap().steps().groups(world.committed());
+        assert_eq!(last.unwrap().len(), groups as usize);
+    }
+}
+
+/// A check after the exchange would drop the first sum, and wait for the disk again.
+#[test]
+fn a_hang_in_the_step_of_a_return_costs_under_30_s_on_slow_disks() {
+    let mut shape = Shape { compute_time: secs(8), sum_sync_time: secs(13), ..Shape::plain(3, 1) };
+    shape.spec.min_groups = 1;
+    let mut world = at_step(shape, 0, 3);
+    world.inflict(crash(holder(&world, "g2r0")), FOR_GOOD);
+    assert!(is_in_time(&mut world, secs(23)));
+    world.inflict(Fault::HangInCollective(holder(&world, "g1r0")), FOR_GOOD);
+    assert!(is_in_time(&mut world, secs(23)));
+}
+
+/// The checker allows no wrong step.
+#[test]
+fn a_host_that_fails_its_trial_is_evicted_before_its_gradient_commits() {
+    let faults: [fn(Node) -> Fault; _] = [|it| Fault::Scale(it, 1), Fault::Nan, Fault::Miscompute];
+    for (groups, fault) in [2, 3].into_iter().flat_map(|it| faults.map(|fault| (it, fault))) {
+        let mut world = on_trial(Shape { spares_per_domain: 3, ..shape(groups, 1, 1) });
+        let (node, step) = (holder(&world, "g1r0"), world.committed());
+        world.inflict(fault(node), FOR_GOOD);
+        assert_eq!(world.run_until(FOR_GOOD, |it| it.committed().0 > step.0 + 4), Ok(true));
+        assert_ne!(holder(&world, "g1r0"), node);
+        assert_eq!(world.run_state().unwrap().reviews().counts.caught, 1);
+    }
+}
+
+#[test]
+fn a_new_process_does_not_outlast_the_older_one_that_has_failed_it() {
+    let mut world = on_trial(Shape { spares_per_domain: 3, ..shape(2, 1, 1) });
+    let old = holder(&world, "g0r0");
+    for node in world.host_nodes().filter(|&it| it != old) {
+        world.inflict(Fault::Scale(node, 1), FOR_GOOD);
+    }
+    assert_eq!(world.run_for(secs(45)), Ok(()));
+    world.inflict(crash(old), FOR_GOOD);
+    let has_halted =
+        |it: &World| matches!(it.run_state().and_then(|it| it.ending()), Some(Ending::Failed(_)));
+    assert_eq!(world.run_until(FOR_GOOD, has_halted), Ok(true));
+}
+
+#[test]
+fn a_group_on_trial_shows_that_the_only_other_one_hangs() {
+    let mut world = on_trial(shape(2, 1, 1));
+    world.inflict(Fault::Hang { node: holder(&world, "g0r0"), is_deaf: false }, FOR_GOOD);
+    let has_left = |it: &World| !it.run_state().unwrap().participants().contains(GroupId(0));
+    assert_eq!(world.run_until(secs(35 + 25), has_left), Ok(true));
+}
+
+/// The checker also counts the groups of each step against the quorum.
+#[test]
+fn a_second_fault_during_a_trial_keeps_no_group_out() {
+    type Inflict = fn(&World) -> Fault;
+    let faults: [Inflict; _] = [
+        |it| crash(holder(it, "g0r1")),
+        |it| crash(holder(it, "g1r1")),
+        |it| crash(holder(it, "g2r1")),
+        |it| crash(it.leader().unwrap()),
+        |_| Fault::BadBatch(GroupId(2), Flaw::NotFinite),
+        |_| Fault::BadBatch(GroupId(2), Flaw::Outlier),
+        |_| Fault::Hold,
+    ];
+    for (nth, fault) in faults.into_iter().enumerate() {
+        for (min_groups, delay_s) in [(1, 0), (2, 0), (2, 12)] {
+            let shape = Shape { compute_time: secs(12), ..shape(3, 2, min_groups) };
+            let mut world = on_trial(shape);
+            assert_eq!(world.run_for(secs(delay_s)), Ok(()));
+            world.inflict(fault(&world), secs(20));
+            assert_eq!(world.run_for(secs(150)), Ok(()), "fault {nth}");
+            let last = world.take_changes().into_iter().rev().find_map(|it| match it {
+                Change::Committed { groups, .. } => Some(groups.len()),
+                _ => None,
+            });
+            let caught = world.run_state().unwrap().reviews().counts.caught;
+            assert_eq!((last, caught), (Some(3), 0), "fault {nth}, {min_groups}, {delay_s} s");
+        }
+    }
+}
