@@ -169,6 +169,19 @@ pub fn is_older<'a>(old: &Opinion, new: impl IntoIterator<Item = &'a Opinion>) -
     !old.is_new && new.into_iter().all(|it| it.is_new)
 }
 
+/// Whether only new processes are left of a dispute with an older one, which has taken its batch along
+/// and has not computed this one. That is so if it leaves after a failed trial.
+pub fn has_outlasted_older(view: View, step: &StepResults, batch: &Batch) -> bool {
+    let (run_state, logged) = (view.run_state, &view.run_state.reviews().opinions);
+    let has_left = |old: &Opinion| {
+        step.batches.iter().all(|it| it.part != old.part)
+            && logged.iter().any(|it| it.part == old.part && it.is_new)
+    };
+    logged.iter().any(|it| !it.is_new && has_left(it))
+        && earlier(view, batch).all(|it| it.is_new)
+        && run_state.participants().iter().all(|it| is_new(view, it))
+}
+
 /// Whether new processes on other hosts than these have differed from older ones, and no replacement
 /// of theirs has done better since.
 pub fn has_precedent(view: View, hosts: &[HostId]) -> bool {
