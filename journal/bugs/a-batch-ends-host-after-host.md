@@ -1,6 +1,6 @@
 # A batch ends host after host
 
-Ids: gpu-1, gpu-a1. checks-a2 is open for runs of one or two groups.
+Ids: gpu-1, gpu-a1. checks-a2, for runs of one or two groups, has [its own page](a-fatal-batch-among-two-groups.md).
 
 **How it showed.** On the fake GPU, one batch had a token beyond the vocabulary. Its device-side assert ended each host that took the slot, and the group
 was out for the rest of the run. An `IndexError` in a `for` loop did the same on CPUs.
@@ -26,7 +26,7 @@ In both cases the group now trades slots with one that has been training on othe
 A host that keeps its slot and hangs in a pass beside a run that goes on is now killed after `load_batch_s`, like a spare. The tests are `test_such_batches_are_skipped_without_a_spare` and `a_trade_of_slots_shows_whether_it_is_the_batch_or_the_machine`.
 A trade costs a redone round, a pause if the run is at its quorum, and a healthy group's processes if the batch is bad. A machine that always fails is traded after every two failures.
 
-**Open.** A trade needs a third group. With two, it would end the last older processes, and new ones would then commit without having been compared with any, which could be a wrong result.
+**Left over.** A trade needed a third group. With two, it would have ended the last older processes, and new ones would then commit without having been compared with any, which could be a wrong result.
 A pass that is late on every host but does end is not skipped either.
 
 **Attack.** The unit test has a faulty mate, a second host of the same machine, a late report, an outage, and an error that only new processes raise.

@@ -17,4 +17,4 @@ Other samples still wait, because a step that a hung disk has made late must not
 and made the new process's first pass the longest. The check then began too early, and [the step committed without its sum](a-sum-queues-behind-a-redone-rounds.md), which is fixed.
 
 **Still open.** Every round that is redone gets a wait of its own, of up to 21 s. So a late step that goes on without its new process still waits twice, as in seed 8002522.
-That is listed with checks-a1, and shown by `a_hang_in_the_step_of_a_return_costs_under_30_s_on_slow_disks`. A fix would order the check, or leave the process out, before the exchange.
+[A trial](a-return-is-a-pass-late.md) now comes before the exchange, which mends that for the returns that have one. The others are listed with checks-a1.

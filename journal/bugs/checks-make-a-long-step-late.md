@@ -1,6 +1,6 @@
 # Checks make a long step late
 
-Ids: known-21, known-40, and the half of promises-11 about a NaN. checks-a1, also found as promises-c2, is open.
+Ids: known-21, known-40, and the half of promises-11 about a NaN. checks-a1 was also found as promises-c2.
 
 **How it showed.** With passes of 16 s, a bad batch beside a host that owed a check made a step 32 s late. With 18 s, a host with a wrong sign did, in a sampled step. With 35 s, one NaN did.
 
@@ -16,5 +16,4 @@ A group that is left out contributes nothing, so no gradient that is contradicte
 
 **Attack.** A second reader made a step [go on without its only checker](a-step-goes-on-without-its-only-checker.md), and mended that. The author found two flaws. Putting an owed check off after a retry kept a group out for ever, which an existing test showed. Leaving out all three groups of the ring only moved the two passes to their return.
 
-**Still open.** checks-a1: the first gradient of a group that returns is checked, which takes one pass. After a kill, training goes on in time with passes of any length, but with passes of 35 s the step of the return is 35 s late.
-Committing first would let a wrong gradient through. A safe fix needs a step in which a group takes part and computes only a check, which the log cannot express.
+**Left over.** checks-a1: the first gradient of a group that returns was checked in a second pass. [A trial](a-return-is-a-pass-late.md) has since taken its place in most cases.

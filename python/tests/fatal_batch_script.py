@@ -43,9 +43,11 @@ def train_step(tokens: torch.Tensor) -> None:
             os.kill(os.getpid(), signal.SIGKILL if how == "kill" else signal.SIGSEGV)
         elif how == "hang":
             time.sleep(3600)
+        elif how == "late":
+            time.sleep(5)
         elif how == "address":
             Path(os.environ["FAKEGPU_FAULTS"], f"gpu-ruined-{os.getpid()}").touch()
-    loss = model(tokens.to(device)).sum()
+    loss = model((tokens % 16 if how == "late" else tokens).to(device)).sum()
     loss.backward()
     run.step(loss)
 

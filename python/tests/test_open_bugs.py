@@ -72,6 +72,17 @@ def test_hidden_state_that_wobbles_beside_noisy_kernels_is_not_taken_for_noise(c
     ends_with_or_refuses(cluster, -12 - sum(n * n % 11 / 64 for n in range(8)))
 
 
+@open_bug("checks-a2")
+def test_a_batch_that_is_late_on_every_host_keeps_no_group_out(cluster: Cluster):
+    script = SCRIPT.with_name("fatal_batch_script.py")
+    options = "--groups 2 --min-groups 1 --spares 0 --set timeouts.late_max_s=2"
+    cluster.launch(options, script, "cpu", "late")
+    is_past = lambda: sum(1 in it for it in cluster.commits().values()) > 5  # noqa: E731
+    cluster.until("it was late often", lambda: is_past() or len(cluster.events("fault", "c*")) > 8)
+    if not is_past():
+        raise BugShows("the group is evicted again and again")
+
+
 @open_bug("samples-d6")
 def test_a_function_that_deals_by_hand_loses_no_sample_in_another_shape(monkeypatch, tmp_path):
     def by_hand(it: spareline.BatchId) -> list[int]:

@@ -351,6 +351,25 @@ def test_a_check_of_a_stream_without_a_state_does_not_read_the_epoch(cluster: Cl
     assert [1, 60, 0, [484, 485, 486, 487], 0] in seen
 
 
+def test_a_group_on_trial_borrows_a_batch_that_its_owner_has_yet_to_load(cluster: Cluster):
+    """Steps of 2.5 s are long beside `late_max_s`, and spent in loading."""
+    options = "--groups 2 --min-groups 1 --spares 0 --set timeouts.late_max_s=4"
+    cluster.launch(options, streams.__file__, cluster.out, "--stateless")
+    cluster.train(groups=2, steps=20)
+    (late := cluster.out / f"{(name := cluster.holder(1))}.late").touch()
+    cluster.send(signal.SIGKILL, name)
+    (cluster.out / "slow").touch()
+    cluster.train(groups=1, steps=6)
+    late.unlink()
+    cluster.train(groups=2, steps=1)
+    cluster.stop()
+    own = {(it[0], it[1]) for it in lines(cluster.out / f"{name}.seen.jsonl")}
+    trial = max(batch for group, batch in own if group == 0)
+    assert cluster.commits()[trial + 1] == [0]
+    assert [0, 10] not in lines(cluster.out / f"{name}.read")
+    cluster.command("audit", cluster.dir)
+
+
 class Tokens(UserDict):
     pass
 

@@ -31,10 +31,10 @@ fn shape(groups: u32, ranks: u32, min_groups: u32) -> Shape {
     shape
 }
 
-/// A spare has replaced g1r0, and its trial has just begun.
+/// A new process has replaced g1r0, and its trial has just begun.
 fn on_trial(shape: Shape) -> World {
     let mut world = at_step(shape, 0, 2);
-    world.inflict(crash(holder(&world, "g1r0")), FOR_GOOD);
+    world.inflict(crash(holder(&world, "g1r0")), secs(5));
     let has_begun = |it: &World| it.run_state().is_some_and(|it| !it.reviews().on_trial.is_empty());
     assert_eq!(world.run_until(secs(300), has_begun), Ok(true));
     world.take_changes();
@@ -80,7 +80,11 @@ fn a_host_that_fails_its_trial_is_evicted_before_its_gradient_commits() {
 
 #[test]
 fn a_new_process_does_not_outlast_the_older_one_that_has_failed_it() {
-    let mut world = on_trial(Shape { spares_per_domain: 3, ..shape(2, 1, 1) });
+    [0, 3].into_iter().for_each(halts_once_the_older_one_has_died);
+}
+
+fn halts_once_the_older_one_has_died(spares_per_domain: u32) {
+    let mut world = on_trial(Shape { spares_per_domain, ..shape(2, 1, 1) });
     let old = holder(&world, "g0r0");
     for node in world.host_nodes().filter(|&it| it != old) {
         world.inflict(Fault::Scale(node, 1), FOR_GOOD);

@@ -1,0 +1,23 @@
+# The step of a return is a pass late
+
+Ids: checks-a1, promises-c2. A part of it is open.
+
+**How it showed.** With passes of 33 s, a spare replaced a paused host, and the step of its return took 66 s. On slow disks and narrow links, shorter passes did the same.
+
+**Cause.** The new process computed its own batch and exchanged it. Only then was it checked, by a second pass, a second exchange and a second sync.
+
+**Fix.** With steps of 10 s or more, the commit that admits the group also orders its *trial* (`leader/review/trial.rs`). It takes part without a batch, as a group may in a replay, and computes an older group's batch while that one does.
+The exchange follows the comparison, and the log lists the step without the group. A trial can only pass, or end: if the results differ, or if the quorum comes to need the group, it computes its own batch and the earlier rules apply.
+A stream's owner now tells a borrower that it has yet to load the batch. The borrower would otherwise have read the whole epoch.
+
+**Tests.** `testing/sim/tests/trials.rs`, whose first two were the expected failures, and `test_a_group_on_trial_borrows_a_batch_that_its_owner_has_yet_to_load`.
+
+**Cost.** The group adds its batch one step later, and the exchange of that step does not overlap the pass. A failed trial between two groups costs one pass more than the check did. Two log entries have new fields.
+
+**Attack.** Only by its author, who found three flaws. A new process committed alone when the only older one died after a failed trial (`a_new_process_does_not_outlast_the_older_one_that_has_failed_it`, which showed it).
+By reading, nothing showed that the only older group hung, and a trial could pass against a process that had itself just been replaced. All three are mended.
+With a trial at every return, however short the steps, 3,000 seeds passed, and so did the faults of `test_faults.py` on CPUs.
+
+**Still open.** A group that owes a check needs its *own* batch computed elsewhere, because that batch may be the bad one. A trial cannot show that. An older group could compute it in place of its own,
+but would then have no result with which to prove itself, and the step would lose two batches if the check failed. That was not built.
+A group that the quorum needs cannot sit out. `the_return_of_a_group_that_owes_a_check_costs_under_30_s_with_passes_of_35_s` shows the first case.
