@@ -78,7 +78,7 @@ def test_a_batch_that_is_late_on_every_host_keeps_no_group_out(cluster: Cluster)
     options = "--groups 2 --min-groups 1 --spares 0 --set timeouts.late_max_s=2"
     cluster.launch(options, script, "cpu", "late")
     is_past = lambda: sum(1 in it for it in cluster.commits().values()) > 5  # noqa: E731
-    cluster.until("it was late often", lambda: is_past() or len(cluster.events("fault", "c*")) > 8)
+    cluster.until("it was late often", lambda: is_past() or cluster.output().count("g1 is out") > 2)
     if not is_past():
         raise BugShows("the group is evicted again and again")
 

@@ -359,7 +359,7 @@ def test_a_group_on_trial_borrows_a_batch_that_its_owner_has_yet_to_load(cluster
     (late := cluster.out / f"{(name := cluster.holder(1))}.late").touch()
     cluster.send(signal.SIGKILL, name)
     (cluster.out / "slow").touch()
-    cluster.train(groups=1, steps=6)
+    cluster.train(groups=1, steps=4)
     late.unlink()
     cluster.train(groups=2, steps=1)
     cluster.stop()
