@@ -76,4 +76,4 @@ Another reader ran these on two cores, and read the trace of each failure.
 
 All three also fail with the main changes of stalls2-d2, stalls2-d3, noise2-d1 and stops2-d3 taken out.
 
-At 616fe4a6, one of the seeds `50000000..50022000` failed. In 50000107 no step committed for 30 s after a round was redone, on disks that take 9.6 s to sync a sum. That looks like checks-a1, and was not traced further.
+At 616fe4a6, one of the seeds `50000000..50022000` failed. In 50000107 no step committed for 30 s after a round was redone, on disks that take 9.6 s to sync a sum. It has no check. One disk was still syncing its copy of the step before, and had two files of the ended round ahead of the new one, so the commit waited for four syncs. That is the [queue of sums](bugs/a-sum-queues-behind-a-redone-rounds.md), which is open with checks-a1.

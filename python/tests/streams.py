@@ -68,7 +68,7 @@ def shuffled_in_blocks(folder: Path, workers: int):
 def without_a_state(notes: Path, shard: spareline.StreamShard) -> Iterator[torch.Tensor]:
     """Notes the shard and the number of each batch that is read. Shard 0 can be slowed."""
     for batch in count():
-        time.sleep(2.5 * (shard.index == 0 and notes.with_name("slow").exists()))
+        time.sleep(2.5 * (shard.index == 0 and batch > 19 and notes.with_name("slow").exists()))
         with notes.open("a") as file:
             print(json.dumps([shard.index, batch]), file=file)
         yield torch.arange(BATCH_SIZE) + BATCH_SIZE * (batch * shard.count + shard.index)

@@ -361,12 +361,14 @@ def test_a_group_on_trial_borrows_a_batch_that_its_owner_has_yet_to_load(cluster
     (cluster.out / "slow").touch()
     cluster.train(groups=1, steps=4)
     late.unlink()
-    cluster.train(groups=2, steps=1)
+    is_back = lambda: len(max(cluster.commits().items())[1]) == 2  # noqa: E731
+    read = cluster.out / f"{name}.read"
+    cluster.until("it returned", lambda: [0, 10] in lines(read) or is_back())
+    assert [0, 10] not in lines(read)
     cluster.stop()
     own = {(it[0], it[1]) for it in lines(cluster.out / f"{name}.seen.jsonl")}
     trial = max(batch for group, batch in own if group == 0)
     assert cluster.commits()[trial + 1] == [0]
-    assert [0, 10] not in lines(cluster.out / f"{name}.read")
     cluster.command("audit", cluster.dir)
 
 
