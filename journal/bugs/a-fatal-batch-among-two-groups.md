@@ -17,5 +17,6 @@ If four teams in a row fail over five times `step_retry_s`, while nothing commit
 **Cost.** The trade pauses a run of two groups and repeats a pass. A lone machine that keeps crashing in one pass for five minutes now halts the run, which must be resumed once it is replaced.
 
 **Attack.** Only by its author, by reading. A failed trial at first had an older group compute the new one's batch at once, which could have ended both. A group with a fatal batch of its own no longer counts as the one that is left.
+And hosts that died in their trials would have got the other group's sound batch skipped (`hosts_that_die_of_another_groups_batch_do_not_get_it_skipped`).
 
 **Still open.** A pass that is late on every host but does end counts as no failure. And a run that goes on is not halted for a group that no other machine can take over.

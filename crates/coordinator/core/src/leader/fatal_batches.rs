@@ -70,6 +70,7 @@ enum Failure {
 /// The hosts of a group, from when it enters the participants until one of them leaves.
 #[derive(Clone)]
 struct Team {
+    group: GroupId,
     hosts: Vec<HostId>,
     /// Where they were then. A host may have come back on another machine by the time of a report.
     machines: BTreeSet<u32>,
@@ -148,7 +149,7 @@ impl FatalBatches {
             let machines = hosts.iter().map(|&it| assignments.host(it).machine.0).collect();
             let (first_batch, since) = (run_state.next_batch(group), run_state.committed());
             let has_trained = self.traded.get(&group) == Some(&processes(run_state, group));
-            let team = Arc::new(Team { hosts, machines, first_batch, has_trained, since });
+            let team = Arc::new(Team { group, hosts, machines, first_batch, has_trained, since });
             for &host in &team.hosts {
                 self.teams.insert(host, team.clone());
                 self.fenced.remove(&host);
@@ -222,9 +223,9 @@ impl FatalBatches {
 
     fn count(&mut self, run_state: &RunState, host: HostId, of: (GroupId, u64), failure: Failure) {
         let (group, batch) = of;
-        let Some(team) = self.teams.get(&host).filter(|_| is_next(run_state, group, batch)) else {
-            return;
-        };
+        // A failure in a check or a trial says nothing against a batch that its own group computes.
+        let is_own = |it: &&Arc<Team>| it.group == group && is_next(run_state, group, batch);
+        let Some(team) = self.teams.get(&host).filter(is_own) else { return };
         // The other ranks may raise something else when one has gone.
         let is_assert = failure == Failure::Assert;
         let stands = |it: &Fatal| it.batch == batch && (it.failure == failure || !is_assert);
@@ -616,6 +617,20 @@ mod tests {
         cluster
             .append(Entry::Reconfigure { generation: cluster.run_state.generation(), membership });
         assert!(batches.trade(cluster.leader.view(NOW, &cluster.run_state)).is_none());
+    }
+
+    #[test]
+    fn hosts_that_die_of_another_groups_batch_do_not_get_it_skipped() {
+        let mut cluster = Cluster::new();
+        cluster.append(Entry::Join { hosts: (24..27).map(identity).collect(), model: None });
+        let mut batches = FatalBatches::new(&cluster.run_state);
+        for team in [[21, 22, 23], [24, 25, 26]] {
+            train_with(&mut cluster.run_state, &mut batches, team);
+            let (group, batch) = (GroupId(0), cluster.run_state.next_batch(GroupId(0)));
+            let during = ScriptActivity::Pass { group, batch, is_caught: false };
+            batches.note(&cluster.run_state, &error(team[0], ASSERT, during));
+        }
+        assert_eq!(batches.proven(&cluster.run_state).count(), 0);
     }
 
     fn error(host: u32, message: &str, during: ScriptActivity) -> ScriptError {
