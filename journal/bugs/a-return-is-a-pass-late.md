@@ -16,7 +16,7 @@ A stream's owner now tells a borrower that it has yet to load the batch. The bor
 
 **Attack.** Only by its author, who found three flaws. A new process committed alone when the only older one died after a failed trial (`a_new_process_does_not_outlast_the_older_one_that_has_failed_it`, which showed it).
 By reading, nothing showed that the only older group hung, and a trial could pass against a process that had itself just been replaced. All three are mended.
-With a trial at every return, however short the steps, 3,000 seeds passed, and so did the faults of `test_faults.py` on CPUs.
+With a trial at every return, however short the steps, a first version passed 3,000 seeds, and a later one the faults of `test_faults.py` on CPUs.
 
 **Still open.** A group that owes a check needs its *own* batch computed elsewhere, because that batch may be the bad one. A trial cannot show that. An older group could compute it in place of its own,
 but would then have no result with which to prove itself, and the step would lose two batches if the check failed. That was not built.
