@@ -63,14 +63,14 @@ def test_hidden_state_that_wobbles_beside_noisy_kernels_is_not_taken_for_noise(c
 
 
 @open_bug("checks-a2")
-def test_a_batch_that_crashes_its_host_is_skipped_without_a_spare(cluster: Cluster):
-    """`test_bad_data.py` shows that it is if there is a third group."""
+def test_a_batch_that_is_late_on_every_host_keeps_no_group_out(cluster: Cluster):
     script = SCRIPT.with_name("fatal_batch_script.py")
-    cluster.launch("--groups 2 --min-groups 1 --spares 0", script, "cpu", "crash")
-    crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731
-    cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
-    if not cluster.skipped():
-        raise BugShows("the batch has ended three processes")
+    options = "--groups 2 --min-groups 1 --spares 0 --set timeouts.late_max_s=2"
+    cluster.launch(options, script, "cpu", "late")
+    is_past = lambda: sum(1 in it for it in cluster.commits().values()) > 5  # noqa: E731
+    cluster.until("it was late often", lambda: is_past() or cluster.output().count("g1 is out") > 2)
+    if not is_past():
+        raise BugShows("the group is evicted again and again")
 
 
 @open_bug("samples-d6")
