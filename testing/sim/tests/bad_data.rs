@@ -1439,6 +1439,134 @@ fn a_stop_saves_although_the_new_processes_differ_from_the_log() {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+enum Stopper {
+    Operator,
+    Script,
+    Scheduler,
+}
+
+const STOPPERS: [Stopper; 3] = [Stopper::Operator, Stopper::Script, Stopper::Scheduler];
+
+/// A run that was stopped in the middle of a pass, and has no step to replay.
+fn stopped(mut shape: Shape, sample_share: f64, by: Stopper) -> World {
+    (shape.spec.checks.sample_share, shape.own_exchange) = (sample_share, shape.spec.groups != 2);
+    let mut world = start(shape);
+    assert_eq!(world.run_for(Duration::from_millis(300)), Ok(()));
+    let (hosts, now) = (world.host_nodes(), Duration::ZERO);
+    match by {
+        Stopper::Operator => world.command(Command::Stop),
+        Stopper::Script => hosts.for_each(|it| world.inflict(Fault::StopInScript(it), now)),
+        Stopper::Scheduler => hosts.for_each(|it| world.inflict(Fault::Terminate(it), now)),
+    }
+    let has_ended = |it: &World| it.run_state().is_some_and(|it| it.ending().is_some());
+    assert_eq!(world.run_until(Duration::from_secs(5), has_ended), Ok(true), "{by:?}");
+    let run_state = world.run_state().unwrap();
+    assert_eq!(run_state.replay_start(), run_state.committed(), "{by:?}");
+    world
+}
+
+fn start_next_job(world: &mut World) {
+    world.command(Command::Resume);
+    restart(world, |world, node| world.host_nodes().any(|it| it == node));
+}
+
+#[test]
+fn processes_that_all_differ_from_those_before_a_stop_halt_the_run() {
+    type Hit = fn(&World, Node) -> bool;
+    let hits: [Hit; _] = [
+        |_, _| false,
+        |_, _| true,
+        |it, node| it.leader() == Some(node),
+        |it, node| holder(it, "g0r1") == node,
+    ];
+    for (groups, by) in [1, 2, 3].into_iter().flat_map(|it| STOPPERS.map(|by| (it, by))) {
+        for (nth, hit) in hits.into_iter().enumerate() {
+            let mut world = stopped(all_needed(groups), 1e-6, by);
+            let (step, case) = (world.committed(), format!("{groups} groups, {by:?}, hit {nth}"));
+            world.host_nodes().for_each(|node| world.inflict(Fault::Scale(node, 1), FOR_GOOD));
+            start_next_job(&mut world);
+            let is_retried = |it: &World| it.run_state().is_some_and(|it| it.reviews().retry > 1);
+            assert_eq!(world.run_until(LIMIT, is_retried), Ok(true), "{case}");
+            restart(&mut world, hit);
+            assert_eq!(world.run_until(LIMIT, names_script), Ok(true), "{case}");
+            assert_eq!((world.committed(), caught(&world)), (step, vec![]), "{case}");
+        }
+    }
+}
+
+#[test]
+fn processes_that_agree_with_those_before_a_stop_compute_nothing_twice() {
+    for (groups, by) in [1, 3].into_iter().flat_map(|it| STOPPERS.map(|by| (it, by))) {
+        let mut world = stopped(all_needed(groups), 1e-6, by);
+        let before = world.run_state().unwrap().reviews().clone();
+        assert!(!before.next_passes.is_empty(), "{by:?}");
+        start_next_job(&mut world);
+        commit(&mut world, 2);
+        assert_eq!(world.run_state().unwrap().reviews().counts, before.counts, "{by:?}");
+    }
+}
+
+#[test]
+fn a_machine_that_alone_differs_after_a_stop_is_evicted_before_its_gradient_commits() {
+    for groups in [2, 3] {
+        let mut world = stopped(all_needed(groups), 1e-6, Stopper::Operator);
+        start_next_job(&mut world);
+        let is_at_work = |it: &World| it.run_state().is_some_and(|it| it.phase().is_working());
+        assert_eq!(world.run_until(LIMIT, is_at_work), Ok(true));
+        let node = holder(&world, "g1r0");
+        world.inflict(Fault::Scale(node, 1), FOR_GOOD);
+        commit(&mut world, 3);
+        assert_eq!(caught(&world), [node], "{groups} groups");
+    }
+}
+
+/// The checker allows no scaled gradient in a step, so these runs only show that nothing is logged.
+#[test]
+fn a_stop_commits_its_step_and_logs_no_pass_if_passes_need_not_repeat() {
+    let inexact = Shape { determinism: Determinism::Never, ..all_needed(2) };
+    for (shape, share) in [(inexact, 1e-6), (all_needed(2), 0.0)] {
+        let world = stopped(shape, share, Stopper::Operator);
+        assert_eq!(world.committed(), Step(4));
+        assert_eq!(world.run_state().unwrap().reviews().next_passes, []);
+    }
+}
+
+#[test]
+fn a_stop_saves_and_keeps_the_logged_passes_while_new_processes_differ_from_them() {
+    let mut world = stopped(all_needed(2), 1e-6, Stopper::Operator);
+    world.host_nodes().for_each(|node| world.inflict(Fault::Scale(node, 1), FOR_GOOD));
+    start_next_job(&mut world);
+    let is_retried = |it: &World| it.run_state().is_some_and(|it| it.reviews().retry > 1);
+    assert_eq!(world.run_until(LIMIT, is_retried), Ok(true));
+    world.command(Command::Stop);
+    let ending = |it: &World| it.run_state().and_then(|it| it.ending().cloned());
+    assert_eq!(world.run_until(LIMIT, |it| ending(it).is_some()), Ok(true));
+    assert_eq!(ending(&world), Some(Ending::Stopped(Step(3))));
+    start_next_job(&mut world);
+    assert_eq!(world.run_until(LIMIT, names_script), Ok(true));
+}
+
+/// The second old group ends its pass in the pause, and dies once the first one's successor has the state.
+#[test]
+fn processes_that_have_replaced_all_older_ones_without_a_restore_are_compared_with_the_log() {
+    let mut shape = all_needed(2);
+    shape.spec.checks.sample_share = 1e-6;
+    let mut world = start(shape);
+    spares(&world).iter().for_each(|&it| world.inflict(Fault::Scale(it, 1), FOR_GOOD));
+    assert_eq!(world.run_for(Duration::from_millis(800)), Ok(()));
+    for slot in ["g0r0", "g1r0"] {
+        let node = holder(&world, slot);
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+        for is_working in [false, true] {
+            let is_so = |it: &World| it.run_state().unwrap().phase().is_working() == is_working;
+            assert_eq!(world.run_until(LIMIT, is_so), Ok(true));
+        }
+    }
+    assert_eq!(world.run_until(LIMIT, names_script), Ok(true));
+    assert_eq!((world.committed(), world.run_state().unwrap().restore().0), (Step(3), 0));
+}
+
 /// One of the two machines then goes on with gradients four or eight times too large.
 #[test]
 fn noise_of_a_tenth_does_not_explain_a_gradient_that_is_several_times_too_large() {

@@ -31,6 +31,8 @@ use crate::run_state::{
 const SAMPLE_COST_MAX: f64 = 200.0;
 /// A step that has been held up for longer is not sampled, or one fault could cost over 30 s.
 const SAMPLE_DELAY_MAX: Duration = Duration::from_secs(10);
+/// For this long after a stop has begun, it waits for a pass that the next job can be compared with.
+const NEXT_PASS_WAIT_MAX: Duration = Duration::from_secs(10);
 /// A step whose update has no majority is replayed. The run halts once a host has failed this often
 /// and loses that vote again. By then spares have had their turn.
 const LOST_VOTES_MAX: u32 = 4;
@@ -122,6 +124,7 @@ impl Leader {
                 self.schedule(now, run_state, &suspicions)
             })
             .or_else(|| self.unpause(now, run_state))
+            .or_else(|| review::log_next_passes(self.sessions.view(now, run_state)))
     }
 
     /// Ends a round in which every host has voted: with a commit, or with what must come first.
@@ -159,7 +162,9 @@ impl Leader {
                 let figures = Baseline::of_step(results.norm_range(), self.votes.loss());
                 let usual = view.timing().step.get();
                 let has_time = self.step_began.is_none_or(|at| now < at + usual + SAMPLE_DELAY_MAX);
-                review::skip_spike(view, figures)
+                review::stop_before_commit(run_state)
+                    .or_else(|| review::compare_next_passes(view, results, &digests))
+                    .or_else(|| review::skip_spike(view, figures))
                     .or_else(|| review::compare_with_log(view))
                     .or_else(|| review::sample(view, results, self.sample_cost, has_time))
                     .unwrap_or_else(|| self.commit(now, run_state, digests, results))
@@ -371,8 +376,8 @@ impl Leader {
             it.has_settled_store(cluster)
         });
         let view = self.sessions.view(now, run_state);
-        let began =
-            self.checkpoint_manager.progressed_at().max(*self.stopping_since.get_or_insert(now));
+        let since = *self.stopping_since.get_or_insert(now);
+        let began = self.checkpoint_manager.progressed_at().max(since);
         // Nothing is saved without the vote. So it is waited for like the save if it can still be had,
         // and until a host that hangs or is silent has been given up if a restore could follow.
         let timeout = if !is_settled && view.has_hosts_for_quorum() {
@@ -384,7 +389,12 @@ impl Leader {
         };
         let is_over = is_saved && is_settled && is_retired && is_store_settled
             || now > began + timeout + view.timing().step.get() * 2;
-        is_over.then(|| last_vote::stop(view))
+        if !is_over {
+            return None;
+        }
+        // The save has come first, and a process could not exit before its pass is over anyway.
+        let awaits_pass = now < since + NEXT_PASS_WAIT_MAX && review::awaits_next_pass(view);
+        review::log_next_passes(view).or_else(|| (!awaits_pass).then(|| last_vote::stop(view)))
     }
 
     fn last_vote(&mut self, now: Now, run_state: &RunState) -> Option<DigestCheck> {

@@ -83,6 +83,9 @@ impl RunState {
                 out.extend(change.map(Change::Catalog));
             }
             Entry::EvaluationFailed(host) => self.assignments.note_failed_evaluation(host),
+            Entry::NextPasses(step, passes) if step == self.position.next() => {
+                self.reviews.next_passes.extend(passes)
+            }
             Entry::Drain(host) => self.assignments.drain(host, false),
             Entry::ForceOut(host) => self.assignments.drain(host, true),
             Entry::LastStep(step) => {
@@ -171,6 +174,7 @@ impl RunState {
             | Entry::Recompute(_)
             | Entry::RetryReplay(_)
             | Entry::AwaitSum(_)
+            | Entry::NextPasses(..)
             | Entry::BeginTransfer(_)
             | Entry::Restore { .. } => {}
         }
@@ -277,6 +281,7 @@ impl RunState {
                 out.extend((step == self.committed()).then_some(change));
                 let passes = vote_result.passes;
                 self.reviews.last_passes = (!passes.is_empty()).then_some((step, passes));
+                self.reviews.next_passes.clear();
             }
         }
         let (figures, is_alone) =

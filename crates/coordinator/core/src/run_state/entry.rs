@@ -9,7 +9,7 @@ use spareline_protocol::{
     Summary,
 };
 
-use super::{CatalogChange, CatalogEntry, Fault, Review, SkippedBatch, WrittenSum};
+use super::{CatalogChange, CatalogEntry, Fault, NextPass, Review, SkippedBatch, WrittenSum};
 use crate::placement::Move;
 
 /// One entry of the replicated log. The run state ignores an entry that an earlier one has made
@@ -166,6 +166,9 @@ pub enum Entry {
     /// The host's script has raised between two steps, as in an evaluation, so its machine or
     /// its process may be unable to evaluate. Another group becomes the main one.
     EvaluationFailed(HostId),
+    /// Older processes have computed these batches of this step, and the run has paused before its
+    /// commit. New processes are compared with them, if no older one is left by then.
+    NextPasses(Step, Vec<NextPass>),
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.

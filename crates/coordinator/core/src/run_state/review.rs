@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
-    Check, Generation, GroupId, GroupSet, HostId, Part, PassOutcome, Step, Summary,
+    Check, Digest, Generation, GroupId, GroupSet, HostId, Part, PassOutcome, Step, Summary,
 };
 
 /// The skip budget is a share of the batches of this many steps.
@@ -69,6 +69,19 @@ pub struct Opinion {
     pub ranks: Vec<PassOutcome>,
     /// Whether one of them [is untried](super::Trust::is_untried).
     pub is_new: bool,
+}
+
+/// What a group has made of its batch of a step that has yet to commit.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NextPass {
+    /// The batch.
+    pub part: Part,
+    /// The digests of the group's states, added up. No vote may have checked them.
+    pub state: Digest,
+    /// The step after which its script was to end. A loss may depend on that.
+    pub last_step: Option<Step>,
+    /// The norm of its gradient.
+    pub norm: f64,
 }
 
 /// A batch that is skipped once the group that confirmed its failure has shown that it is sound.
@@ -257,6 +270,9 @@ pub struct Reviews {
     /// Whether new processes have been compared with those since the latest restore.
     #[serde(default)]
     pub has_repeated_passes: bool,
+    /// The passes of the step after that one, as far as a pause has logged them.
+    #[serde(default)]
+    pub next_passes: Vec<NextPass>,
 }
 
 impl Reviews {

@@ -1,4 +1,4 @@
-//! Compares new processes with the log, when a restore has left no older one to compare them with.
+//! Compares new processes with the log, when no older one is left to compare them with.
 //!
 //! A replay that loads its sums computes nothing, so it would not show that the new processes lack a
 //! value outside the run's state. Each group therefore computes its batch of the last committed step
@@ -6,21 +6,28 @@
 //! others are compared with it in the next step. If none does, they try again to measure their noise,
 //! and the run halts if that does not explain the difference.
 //!
+//! After a clean stop no step is replayed, and nobody has the weights of a committed pass. So whenever
+//! the run pauses, it logs what older processes have got from the next step's batches. The first passes
+//! of new processes are compared with those in the same way, which costs nothing if they agree.
+//!
 //! Only exact passes are compared, because no others have promised to repeat. And only their norms are:
 //! another library rounds otherwise, which moves the sum of a gradient's elements, but hardly its norm.
 
-use spareline_protocol::{Check, Ending, GroupSet, Refusal, RefusalKind};
+use spareline_protocol::{
+    Check, Digest, Ending, GroupId, GroupSet, HostPhase, Refusal, RefusalKind,
+};
 
 use super::{
-    compare::MARGIN,
+    compare::{GroupResult, MARGIN},
     dispute::{self, DISPUTES_LOGGED_MAX},
     noise::BACK_OFFS_TO_RULE_OUT_CHANCE,
-    results::{Batch, checked},
-    sampling::is_new,
+    results::{self, Batch, StepResults, checked, own_pass},
+    sampling::{is_new, is_script},
+    verdict::is_on_probation,
 };
 use crate::{
     leader::View,
-    run_state::{Entry, Membership, Review},
+    run_state::{Entry, Membership, NextPass, Opinion, Review, RunState},
 };
 
 /// Begins the comparison, if it is owed. The hosts must have voted for the logged weights.
@@ -35,38 +42,146 @@ pub fn compare_with_log(view: View) -> Option<Entry> {
 
 /// What follows from the comparison, once all of its passes are over.
 pub fn judge(view: View) -> Entry {
-    let (run_state, reviews) = (view.run_state, view.run_state.reviews());
-    let (mut tried, mut differing) = (GroupSet::default(), Vec::new());
-    let passes = run_state.passes_to_repeat().iter();
-    for &(group, logged) in passes.filter(|it| run_state.participants().contains(it.0)) {
-        // The data of a committed step may be gone, so a pass that fails shows nothing.
-        let result = checked(view, Check { of: group, by: group });
-        let Some(result) = result.filter(|it| it.norm().is_some()) else { continue };
-        if result.ranks.iter().filter_map(|it| it.summary()).any(|it| it.may_be_noisy) {
-            continue;
-        }
-        let error = spread(result.norm().into_iter().chain([logged.norm_squared.sqrt()]));
-        let batch = Batch { part: run_state.next_part(group), results: vec![result] };
-        let now = dispute::opinion(view, &batch, batch.own());
-        let repeats = dispute::earlier(view, &batch).filter(|it| it.hosts == now.hosts);
-        let noise = spread(repeats.chain([&now]).filter_map(|it| it.result().norm()));
-        if error <= run_state.spec().checks.tolerance.max(noise.max(reviews.noise) * MARGIN) {
-            tried.extend([group]);
-        } else {
-            differing.push(now);
-        }
+    let passes = view.run_state.passes_to_repeat().iter();
+    let passes = passes.filter(|it| view.run_state.participants().contains(it.0));
+    let results = passes.filter_map(|&(of, logged)| {
+        Some((checked(view, Check { of, by: of })?, logged.norm_squared.sqrt()))
+    });
+    Comparison::of(view, results).entry(view)
+}
+
+/// Whether the step in flight is a new one, and its passes can be compared across processes.
+fn is_next_comparable(run_state: &RunState) -> bool {
+    is_script(run_state)
+        && run_state.position() == run_state.committed()
+        && run_state.must_passes_repeat()
+}
+
+/// A stop throws its step away once the passes are over, so that the next job has the weights from
+/// which they were computed. That takes no longer than to commit it.
+pub fn stop_before_commit(run_state: &RunState) -> Option<Entry> {
+    let step = run_state.position().next();
+    (is_next_comparable(run_state) && run_state.stops_by(step) && !run_state.finishes_by(step))
+        .then_some(Entry::StopAfter(run_state.committed()))
+}
+
+/// Logs what the older groups of a paused run have got from their next batches.
+pub fn log_next_passes(view: View) -> Option<Entry> {
+    let (run_state, limits) = (view.run_state, results::limits(view, &[]).0);
+    if !view.is_paused() || !is_next_comparable(run_state) {
+        return None;
     }
-    let review = if differing.is_empty() || !tried.is_empty() {
-        let [confirmed, inconclusive, noisy] = Default::default();
-        Review::Close { confirmed, inconclusive, noisy, noise: reviews.noise }
-    } else if reviews.back_offs < BACK_OFFS_TO_RULE_OUT_CHANCE {
-        differing.truncate(DISPUTES_LOGGED_MAX);
-        Review::Dispute(differing)
-    } else {
-        return Entry::End(Ending::Failed(refusal(view)));
+    let passes = older_groups(view).filter_map(|group| {
+        let part = run_state.next_part(group);
+        if run_state.reviews().next_passes.iter().any(|it| it.part == part) {
+            return None;
+        }
+        let batch = own_pass(view, (part, group)).filter(|it| limits.is_plausible(it.own()))?;
+        let (state, last_step) = (state_of(view, group)?, run_state.last_step());
+        Some(NextPass { part, state, last_step, norm: exact_norm(batch.own())? })
+    });
+    let passes = Vec::from_iter(passes);
+    (!passes.is_empty()).then(|| Entry::NextPasses(run_state.position().next(), passes))
+}
+
+/// Whether the log has no pass of the next step, and an older process is still at work on one.
+pub fn awaits_next_pass(view: View) -> bool {
+    let is_at_work = |host| {
+        view.is_alive(host)
+            && matches!(view.activity(host).phase, HostPhase::LoadBatch | HostPhase::Compute)
     };
-    let membership = Membership { tried, ..Membership::of(run_state) };
-    Entry::Review { generation: run_state.generation(), review, membership }
+    is_next_comparable(view.run_state)
+        && view.run_state.reviews().next_passes.is_empty()
+        && older_groups(view).any(|it| view.members(it).any(is_at_work))
+}
+
+fn older_groups(view: View) -> impl Iterator<Item = GroupId> {
+    let groups = view.run_state.last_participants().iter();
+    groups.filter(move |&it| {
+        it.0 < view.run_state.spec().groups
+            && view.is_every_rank(it, |_| true)
+            && !is_new(view, it)
+            && !is_on_probation(view, it)
+    })
+}
+
+/// See [`NextPass::state`].
+fn state_of(view: View, group: GroupId) -> Option<Digest> {
+    view.members(group).try_fold(Digest(0), |sum, host| {
+        let held = view.holding(host).filter(|_| view.is_current(host))?;
+        Some(Digest(sum.0.wrapping_add(held.digest.0)))
+    })
+}
+
+/// What must come before the commit of a step that only new processes have computed, if some of their
+/// results differ from those that a pause has logged. The hosts have voted for `digests`.
+pub fn compare_next_passes(view: View, step: &StepResults, digests: &[Digest]) -> Option<Entry> {
+    let (run_state, logged) = (view.run_state, &view.run_state.reviews().next_passes);
+    if logged.is_empty()
+        || !is_next_comparable(run_state)
+        || !run_state.participants().iter().all(|it| is_new(view, it))
+    {
+        return None;
+    }
+    let state = Digest(digests.iter().fold(0, |sum, it| it.0.wrapping_add(sum)));
+    let alike =
+        logged.iter().filter(|it| (it.state, it.last_step) == (state, run_state.last_step()));
+    let results = alike.filter_map(|logged| {
+        let batch = step.batches.iter().find(|it| it.part == logged.part)?;
+        Some((batch.own().clone(), logged.norm))
+    });
+    let comparison = Comparison::of(view, results);
+    (!comparison.differing.is_empty()).then(|| comparison.entry(view))
+}
+
+#[derive(Default)]
+struct Comparison {
+    /// The groups that have got the logged norms.
+    tried: GroupSet,
+    differing: Vec<Opinion>,
+}
+
+impl Comparison {
+    /// Each result is that of a group's own batch, and comes with the logged norm.
+    fn of(view: View, results: impl Iterator<Item = (GroupResult, f64)>) -> Self {
+        let (run_state, mut comparison) = (view.run_state, Self::default());
+        for (result, logged) in results {
+            // The data of a committed step may be gone, so a pass that fails shows nothing.
+            let Some(norm) = exact_norm(&result) else { continue };
+            let batch = Batch { part: run_state.next_part(result.by), results: vec![result] };
+            let now = dispute::opinion(view, &batch, batch.own());
+            let repeats = dispute::earlier(view, &batch).filter(|it| it.hosts == now.hosts);
+            let noise = spread(repeats.chain([&now]).filter_map(|it| it.result().norm()));
+            let noise = noise.max(run_state.reviews().noise);
+            let error = spread([norm, logged].into_iter());
+            if error <= run_state.spec().checks.tolerance.max(noise * MARGIN) {
+                comparison.tried.extend([now.by]);
+            } else {
+                comparison.differing.push(now);
+            }
+        }
+        comparison
+    }
+
+    fn entry(self, view: View) -> Entry {
+        let (Self { tried, mut differing }, run_state) = (self, view.run_state);
+        let review = if differing.is_empty() || !tried.is_empty() {
+            let [confirmed, inconclusive, noisy] = Default::default();
+            Review::Close { confirmed, inconclusive, noisy, noise: run_state.reviews().noise }
+        } else if run_state.reviews().back_offs < BACK_OFFS_TO_RULE_OUT_CHANCE {
+            differing.truncate(DISPUTES_LOGGED_MAX);
+            Review::Dispute(differing)
+        } else {
+            return Entry::End(Ending::Failed(refusal(view)));
+        };
+        let membership = Membership { tried, ..Membership::of(run_state) };
+        Entry::Review { generation: run_state.generation(), review, membership }
+    }
+}
+
+fn exact_norm(result: &GroupResult) -> Option<f64> {
+    let is_exact = result.ranks.iter().filter_map(|it| it.summary()).all(|it| !it.may_be_noisy);
+    result.norm().filter(|_| is_exact)
 }
 
 /// How far apart these norms are, as a share of the largest.
@@ -76,10 +191,11 @@ fn spread(norms: impl Iterator<Item = f64>) -> f64 {
 }
 
 fn refusal(view: View) -> Refusal {
+    let step = view.run_state.position().next();
+    let older = if step > view.run_state.committed() { "had begun" } else { "committed" };
     let cause = format!(
-        "the new processes got different gradients from the batches and weights of step {} than the \
-         ones that committed it, by more than their noise explains",
-        view.run_state.committed()
+        "the new processes got different gradients from the batches and weights of step {step} than \
+         the ones that {older} it, by more than their noise explains"
     );
     let hint = "they have committed nothing. Probably the script keeps a value outside the run's \
         state or depends on LOCAL_RANK, or its data, its libraries or these machines have changed. \

@@ -169,7 +169,7 @@ impl StepResults {
     }
 }
 
-fn own_pass(view: View, (part, by): (Part, GroupId)) -> Option<Batch> {
+pub fn own_pass(view: View, (part, by): (Part, GroupId)) -> Option<Batch> {
     Some(Batch { part, results: vec![result(view, by, |passes| passes.own_outcome(part.group))?] })
 }
 
@@ -236,7 +236,7 @@ fn lopsided(view: View, batches: &[Batch]) -> GroupSet {
 /// Outliers are measured against earlier steps, so that they show even if most groups have them.
 /// The first step has only its own median, which counts if most norms are near it. Also returns
 /// whether they are not.
-fn limits(view: View, batches: &[Batch]) -> (Limits, bool) {
+pub fn limits(view: View, batches: &[Batch]) -> (Limits, bool) {
     let CheckPolicy { outlier_factor: factor, tolerance, .. } = view.run_state.spec().checks;
     let none = Limits { norm_min: 0.0, norm_max: f64::INFINITY, tolerance };
     let around = |(low, high): (f64, f64)| Limits {
