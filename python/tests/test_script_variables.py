@@ -260,6 +260,64 @@ def test_the_loss_of_the_last_accumulated_piece_may_be_reported():
     assert torch.equal(model.weight, reference.weight)
 
 
+def in_nested_loops(model: torch.nn.Module, run: spareline.Run) -> None:
+    for batch in run.batches(ones, steps=5):
+        for half in batch.chunk(2):
+            for piece in half:
+                loss = model(piece).square().mean()
+                loss.backward()
+        run.step(loss)
+
+
+def in_a_while_loop(model: torch.nn.Module, run: spareline.Run) -> None:
+    for batch in run.batches(ones, steps=5):
+        pieces = list(batch)
+        while pieces:
+            loss = model(pieces.pop()).square().mean()
+            loss.backward()
+        run.step(loss)
+
+
+def only_if_it_is_large(model: torch.nn.Module, run: spareline.Run) -> None:
+    for batch in run.batches(ones, steps=5):
+        if len(batch) > 1:
+            for piece in batch:
+                loss = model(piece).square().mean()
+                loss.backward()
+        else:
+            loss = model(batch).square().mean()
+            loss.backward()
+        run.step(loss)
+
+
+def with_a_conversion(model: torch.nn.Module, run: spareline.Run) -> None:
+    for batch in run.batches(ones, steps=5):
+        for piece in batch:
+            loss = model(piece).square().mean()
+            loss.backward()
+        run.step(loss.detach().cpu() * len(batch))
+
+
+@pytest.mark.parametrize(
+    "accumulate", [in_nested_loops, in_a_while_loop, only_if_it_is_large, with_a_conversion]
+)
+def test_that_loss_may_be_reported_however_the_batch_is_split(accumulate):
+    model, run = build()
+    accumulate(model, run)
+    assert run.current_step == 5
+
+
+def test_a_loss_that_only_some_passes_assign_is_refused():
+    (model, run), loss = build(), 0.0
+    with pytest.raises(BadInputError, match="the variable `loss`"):
+        for batch in run.batches(ones, steps=20):
+            model(batch).square().sum().backward()
+            if run.current_step % 4 == 0:
+                for piece in batch:
+                    loss = model(piece).sum().item()
+            run.step(loss)
+
+
 def test_a_divisor_that_an_empty_inner_loop_leaves_as_it_was_is_refused():
     (model, run), tokens = build(), 1
     with pytest.raises(BadInputError, match="the variable `tokens`"):

@@ -27,6 +27,9 @@ _PURE = re.compile(
     r"isinstance|hasattr|getattr|type|len|range|enumerate|zip|int|float|min|max|items|keys|values"
     r"|get|startswith|endswith"
 )
+_CONVERTS = re.compile(r"detach|item|float|double|mean|sum|clone|cpu|to|to_local|len")
+#: It marks a symbol that has been assigned, unless an inner loop had no item.
+_UNLESS_EMPTY = "<unless empty> "
 
 
 @dataclass
@@ -37,8 +40,6 @@ class _Frame:
     rising: set[str] = field(default_factory=lambda: set(_CLOCKS))
     #: What was assigned at each `return` that only some passes take.
     exits: list[set[str]] = field(default_factory=list)
-    #: What an inner loop has assigned, unless it had no item.
-    by_loops: set[str] = field(default_factory=set)
     is_steady: bool = True
 
 
@@ -137,8 +138,7 @@ class Order:
                     frame.fixed |= _variables(target) if is_fixed else set()
                     self._branch(frame, body, inside, is_steady=is_fixed)
                     self._loose |= set() if is_fixed else inside - assigned
-                    frame.by_loops |= inside - assigned if frame.is_steady else set()
-                    assigned |= inside if is_fixed else set()
+                    assigned |= inside if is_fixed else _marks(inside)
                 case _:
                     for each in head_of(node):
                         self._visit(frame, each, assigned)
@@ -147,6 +147,7 @@ class Order:
                         inside = assigned if is_steady else set(assigned)
                         self._branch(frame, block, inside, is_steady=is_steady)
                         self._loose |= inside - assigned
+                        assigned |= _marks(inside) if isinstance(node, ast.While) else set()
                     if isinstance(node, ast.FunctionDef):
                         self._store(frame, ast.Name(node.name), assigned)
                     if isinstance(node, ast.Return) and not frame.is_steady:
@@ -223,6 +224,7 @@ class Order:
                     self._store(frame, each, assigned)
         self._loose |= set() if frame.is_steady else symbols & assigned & self.latched
         assigned |= symbols | contents(symbols)
+        assigned |= {_UNLESS_EMPTY + it for it in symbols | contents(symbols)}
 
     def _visit(
         self, frame: _Frame, node: ast.AST, assigned: set[str], *, is_whole: bool = True
@@ -256,7 +258,8 @@ class Order:
             # The loss is only reported, and a loop over a batch's pieces leaves the last one's.
             is_loss = each.arg == "loss" if isinstance(each, ast.keyword) else nth == 0
             is_reported = is_loss and is_run_step(node) and _only_computes(each)
-            self._visit(frame, each, assigned | frame.by_loops if is_reported else assigned)
+            known = {it.removeprefix(_UNLESS_EMPTY) for it in assigned} if is_reported else assigned
+            self._visit(frame, each, known)
         self._note_use(name)
         if name == "setattr":
             return self._store(frame, node, assigned)
@@ -361,7 +364,11 @@ def _only_computes(node: ast.AST) -> bool:
     """Whether this expression runs no code that could train, and assigns nothing."""
     calls = (it.func for it in ast.walk(node) if isinstance(it, ast.Call))
     names = {getattr(it, "attr", getattr(it, "id", "")) for it in calls}
-    return names <= {"detach", "item", "float", "mean"} and not any(map(_is_store, ast.walk(node)))
+    return all(map(_CONVERTS.fullmatch, names)) and not any(map(_is_store, ast.walk(node)))
+
+
+def _marks(assigned: set[str]) -> set[str]:
+    return {it for it in assigned if it.startswith(_UNLESS_EMPTY)}
 
 
 def _is_store(node: ast.AST) -> bool:
