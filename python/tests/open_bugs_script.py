@@ -86,7 +86,7 @@ def step(inputs: torch.Tensor) -> None:
     commit = run.step(loss)
     if commit and commit.step == 4 and trouble.startswith("file"):
         note.touch()
-    if commit and commit.step == 7 and trouble == "file-stop":
+    if commit and commit.step == 7 and trouble.startswith("file-stop"):
         run.stop()
 
 

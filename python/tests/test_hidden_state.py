@@ -724,6 +724,20 @@ def test_hosts_that_all_lack_state_in_a_file_halt_the_run(cluster: Cluster):
     cluster.finish()
 
 
+def test_hosts_that_all_lack_state_in_a_file_halt_the_run_after_a_stop(cluster: Cluster):
+    options = "--groups 1 --spares 1 --coordinators 1"
+    script = TROUBLES, cluster.out, "file-stop", "12"
+    cluster.launch(options, *script)
+    cluster.finish()
+    cluster.launch(f"{options} --resume", *script)
+    cluster.finish(3)
+    assert "weights of step 8 than the ones that had begun it" in cluster.output()
+    assert max(cluster.commits()) == 7
+
+    cluster.launch(f"{options} --resume --new-settings", *script)
+    cluster.finish()
+
+
 def test_a_spare_with_another_local_rank_trains_nothing_else(cluster: Cluster):
     """The restarted host has the old number. If it gets its slot back, the run can finish."""
     options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 1"

@@ -48,11 +48,12 @@ def test_a_dead_port_is_blamed_on_its_machine_although_that_holds_most_of_the_la
 
 
 @open_bug("newhosts-b1")
-def test_hosts_that_all_lack_state_in_a_file_train_nothing_else_after_a_stop(cluster: Cluster):
+def test_noisy_hosts_that_all_lack_state_in_a_file_train_nothing_else(cluster: Cluster):
+    """`test_hidden_state.py` shows that exact ones halt the run."""
     options = "--groups 1 --spares 1 --coordinators 1"
-    cluster.launch(options, SCRIPT, cluster.out, "file-stop", "12")
+    cluster.launch(options, SCRIPT, cluster.out, "file-stop-noisy", "12")
     cluster.finish()
-    cluster.launch(f"{options} --resume", SCRIPT, cluster.out, "file-stop", "12")
+    cluster.launch(f"{options} --resume", SCRIPT, cluster.out, "file-stop-noisy", "12")
     ends_with_or_refuses(cluster, -4 - 8 / 2)
 
 
