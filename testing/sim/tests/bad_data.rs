@@ -1523,7 +1523,7 @@ fn a_machine_that_alone_differs_after_a_stop_is_evicted_before_its_gradient_comm
 
 /// The checker allows no scaled gradient in a step, so these runs only show that nothing is logged.
 #[test]
-fn a_stop_commits_its_step_and_logs_no_pass_if_passes_need_not_repeat() {
+fn a_stop_logs_no_pass_if_passes_need_not_repeat() {
     let inexact = Shape { determinism: Determinism::Never, ..all_needed(2) };
     for (shape, share) in [(inexact, 1e-6), (all_needed(2), 0.0)] {
         let world = stopped(shape, share, Stopper::Operator);
@@ -1533,7 +1533,22 @@ fn a_stop_commits_its_step_and_logs_no_pass_if_passes_need_not_repeat() {
 }
 
 #[test]
-fn a_stop_saves_and_keeps_the_logged_passes_while_new_processes_differ_from_them() {
+fn a_stop_commits_the_step_in_flight_and_waits_for_a_long_pass_only_after_its_save() {
+    let mut shape = Shape { compute_time: Duration::from_secs(15), ..all_needed(2) };
+    shape.spec.checkpoint_every_steps = 0;
+    let mut world = start(shape);
+    world.command(Command::Stop);
+    commit(&mut world, 1);
+    let is_saved = |it: &World| it.run_state().is_some_and(|it| it.replay_start() == Step(4));
+    assert_eq!(world.run_until(Duration::from_secs(2), is_saved), Ok(true));
+    let ending = |it: &World| it.run_state().and_then(|it| it.ending().cloned());
+    assert_eq!(world.run_until(LIMIT, |it| ending(it).is_some()), Ok(true));
+    assert_eq!(ending(&world), Some(Ending::Stopped(Step(4))));
+    assert_ne!(world.run_state().unwrap().reviews().next_passes, []);
+}
+
+#[test]
+fn a_stop_keeps_the_logged_passes_while_new_processes_differ_from_them() {
     let mut world = stopped(all_needed(2), 1e-6, Stopper::Operator);
     world.host_nodes().for_each(|node| world.inflict(Fault::Scale(node, 1), FOR_GOOD));
     start_next_job(&mut world);
@@ -1542,19 +1557,38 @@ fn a_stop_saves_and_keeps_the_logged_passes_while_new_processes_differ_from_them
     world.command(Command::Stop);
     let ending = |it: &World| it.run_state().and_then(|it| it.ending().cloned());
     assert_eq!(world.run_until(LIMIT, |it| ending(it).is_some()), Ok(true));
-    assert_eq!(ending(&world), Some(Ending::Stopped(Step(3))));
+    assert_eq!(ending(&world), Some(Ending::Stopped(Step(4))));
     start_next_job(&mut world);
     assert_eq!(world.run_until(LIMIT, names_script), Ok(true));
 }
 
-/// The second old group ends its pass in the pause, and dies once the first one's successor has the state.
+/// As when the body of a `for` loop opens a file that was deleted after its step.
+#[test]
+fn a_comparison_with_the_log_that_keeps_ending_its_processes_is_given_up() {
+    for groups in [1, 2] {
+        let mut world = blacked_out(groups, 0, None);
+        for _ in 0..3 {
+            until_repeating(&mut world);
+            restart(&mut world, |world, node| world.host_nodes().any(|it| it == node));
+            assert_eq!(world.run_for(Duration::from_secs(1)), Ok(()));
+        }
+        let is_over = |it: &World| {
+            it.committed() > Step(3) || it.run_state().is_some_and(|it| it.is_repeating_passes())
+        };
+        assert_eq!(world.run_until(LIMIT, is_over), Ok(true));
+        assert_eq!(world.committed(), Step(4), "{groups} groups");
+    }
+}
+
+/// The second old group has ended its pass, and dies once the first one's successor has the state.
 #[test]
 fn processes_that_have_replaced_all_older_ones_without_a_restore_are_compared_with_the_log() {
     let mut shape = all_needed(2);
     shape.spec.checks.sample_share = 1e-6;
     let mut world = start(shape);
     spares(&world).iter().for_each(|&it| world.inflict(Fault::Scale(it, 1), FOR_GOOD));
-    assert_eq!(world.run_for(Duration::from_millis(800)), Ok(()));
+    world.inflict(Fault::Slow(holder(&world, "g0r0"), 5), FOR_GOOD);
+    assert_eq!(world.run_for(Duration::from_millis(1500)), Ok(()));
     for slot in ["g0r0", "g1r0"] {
         let node = holder(&world, slot);
         world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);

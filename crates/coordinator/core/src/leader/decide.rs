@@ -32,7 +32,8 @@ const SAMPLE_COST_MAX: f64 = 200.0;
 /// A step that has been held up for longer is not sampled, or one fault could cost over 30 s.
 const SAMPLE_DELAY_MAX: Duration = Duration::from_secs(10);
 /// For this long after a stop has begun, it waits for a pass that the next job can be compared with.
-const NEXT_PASS_WAIT_MAX: Duration = Duration::from_secs(10);
+/// An operator's stop waits a step longer.
+const NEXT_PASS_WAIT: Duration = Duration::from_secs(10);
 /// A step whose update has no majority is replayed. The run halts once a host has failed this often
 /// and loses that vote again. By then spares have had their turn.
 const LOST_VOTES_MAX: u32 = 4;
@@ -139,6 +140,7 @@ impl Leader {
             {
                 Entry::Finish(step)
             }
+            DigestCheck::Agreed(_) if review::is_in_extra_step(run_state) => Entry::StopAfter(step),
             DigestCheck::Agreed(digests) if must_await_store(run_state, &digests) => {
                 Entry::RetryReplay(step)
             }
@@ -162,8 +164,7 @@ impl Leader {
                 let figures = Baseline::of_step(results.norm_range(), self.votes.loss());
                 let usual = view.timing().step.get();
                 let has_time = self.step_began.is_none_or(|at| now < at + usual + SAMPLE_DELAY_MAX);
-                review::stop_before_commit(run_state)
-                    .or_else(|| review::compare_next_passes(view, results, &digests))
+                review::compare_next_passes(view, results, &digests)
                     .or_else(|| review::skip_spike(view, figures))
                     .or_else(|| review::compare_with_log(view))
                     .or_else(|| review::sample(view, results, self.sample_cost, has_time))
@@ -336,7 +337,8 @@ impl Leader {
             }
             // A paused run will not reach the step that a stop is waiting for, so it stops where it
             // is.
-            return view.is_paused().then_some(stop);
+            let is_due = review::is_in_extra_step(run_state) && review::are_passes_under_way(view);
+            return (view.is_paused() || is_due).then_some(stop);
         }
         let vote = self.last_vote(now, run_state);
         let is_settled = vote.is_some();
@@ -393,7 +395,9 @@ impl Leader {
             return None;
         }
         // The save has come first, and a process could not exit before its pass is over anyway.
-        let awaits_pass = now < since + NEXT_PASS_WAIT_MAX && review::awaits_next_pass(view);
+        let steps = if run_state.is_job_ending() { 0 } else { 1 };
+        let awaits_pass = now < since + NEXT_PASS_WAIT + view.timing().step.get() * steps
+            && review::awaits_next_pass(view);
         review::log_next_passes(view).or_else(|| (!awaits_pass).then(|| last_vote::stop(view)))
     }
 

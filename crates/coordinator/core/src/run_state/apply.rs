@@ -282,6 +282,7 @@ impl RunState {
                 let passes = vote_result.passes;
                 self.reviews.last_passes = (!passes.is_empty()).then_some((step, passes));
                 self.reviews.next_passes.clear();
+                self.reviews.unfinished_repeats = 0;
             }
         }
         let (figures, is_alone) =
@@ -341,6 +342,11 @@ impl RunState {
         let (participants, connected_in) = (self.participants.clone(), self.connected_in);
         self.reviews.has_repeated_passes |=
             self.is_repeating_passes() && matches!(review, Review::Close { .. });
+        if self.is_repeating_passes() {
+            self.reviews.unfinished_repeats = 0;
+        } else if self.loadable_sum().is_some() && matches!(review, Review::Check(_)) {
+            self.reviews.unfinished_repeats += 1;
+        }
         // The leader reviews a round only when all of its checks are over, so none is interrupted.
         self.reviews.checks.clear();
         out.push(Change::Reviewed { step, review: review.clone() });

@@ -30,8 +30,15 @@ impl RunState {
     }
 
     /// The entry that holds the run after this step, or else as soon as no work is lost.
+    ///
+    /// A stop lets one more step begin, if the next job can be compared with its passes. The leader
+    /// ends that step as soon as those are under way.
     pub fn hold_entry(&self, after: Option<Step>, then_stop: bool) -> Entry {
-        let soon = Step(self.committed().0 + u64::from(self.phase() == Phase::Training));
+        let has_extra_step = then_stop
+            && self.are_next_passes_comparable()
+            && !self.stops_by(self.committed().next());
+        let steps = u64::from(self.phase() == Phase::Training) * (1 + u64::from(has_extra_step));
+        let soon = Step(self.committed().0 + steps);
         Entry::Hold { after: after.unwrap_or(soon), then_stop }
     }
 

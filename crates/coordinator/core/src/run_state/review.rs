@@ -270,6 +270,9 @@ pub struct Reviews {
     /// Whether new processes have been compared with those since the latest restore.
     #[serde(default)]
     pub has_repeated_passes: bool,
+    /// How many such comparisons in a row have begun and not ended, in any restore.
+    #[serde(default)]
+    pub unfinished_repeats: u32,
     /// The passes of the step after that one, as far as a pause has logged them.
     #[serde(default)]
     pub next_passes: Vec<NextPass>,

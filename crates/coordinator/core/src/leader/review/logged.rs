@@ -14,7 +14,7 @@
 //! another library rounds otherwise, which moves the sum of a gradient's elements, but hardly its norm.
 
 use spareline_protocol::{
-    Check, Digest, Ending, GroupId, GroupSet, HostPhase, Refusal, RefusalKind,
+    Check, Digest, Ending, GroupId, GroupSet, HostId, HostPhase, Refusal, RefusalKind,
 };
 
 use super::{
@@ -22,7 +22,7 @@ use super::{
     dispute::{self, DISPUTES_LOGGED_MAX},
     noise::BACK_OFFS_TO_RULE_OUT_CHANCE,
     results::{self, Batch, StepResults, checked, own_pass},
-    sampling::{is_new, is_script},
+    sampling::is_new,
     verdict::is_on_probation,
 };
 use crate::{
@@ -30,13 +30,17 @@ use crate::{
     run_state::{Entry, Membership, NextPass, Opinion, Review, RunState},
 };
 
+/// A pass whose data is gone may end its process, and then shows no more than one that raises.
+const UNFINISHED_REPEATS_MAX: u32 = 3;
+
 /// Begins the comparison, if it is owed. The hosts must have voted for the logged weights.
 pub fn compare_with_log(view: View) -> Option<Entry> {
     let (logged, participants) = (view.run_state.passes_to_repeat(), view.run_state.participants());
     let own = logged.iter().map(|&(of, _)| Check { of, by: of });
     let checks = Vec::from_iter(own.filter(|it| participants.contains(it.by)));
     let (generation, membership) = (view.run_state.generation(), Membership::of(view.run_state));
-    (!checks.is_empty() && participants.iter().all(|it| is_new(view, it)))
+    let may_try = view.run_state.reviews().unfinished_repeats < UNFINISHED_REPEATS_MAX;
+    (may_try && !checks.is_empty() && participants.iter().all(|it| is_new(view, it)))
         .then_some(Entry::Review { generation, review: Review::Check(checks), membership })
 }
 
@@ -50,25 +54,28 @@ pub fn judge(view: View) -> Entry {
     Comparison::of(view, results).entry(view)
 }
 
-/// Whether the step in flight is a new one, and its passes can be compared across processes.
-fn is_next_comparable(run_state: &RunState) -> bool {
-    is_script(run_state)
-        && run_state.position() == run_state.committed()
-        && run_state.must_passes_repeat()
+/// Whether the run is in the step that [its stop](RunState::hold_entry) has only for the passes.
+pub fn is_in_extra_step(run_state: &RunState) -> bool {
+    run_state.are_next_passes_comparable() && run_state.stops_by(run_state.position().next())
 }
 
-/// A stop throws its step away once the passes are over, so that the next job has the weights from
-/// which they were computed. That takes no longer than to commit it.
-pub fn stop_before_commit(run_state: &RunState) -> Option<Entry> {
-    let step = run_state.position().next();
-    (is_next_comparable(run_state) && run_state.stops_by(step) && !run_state.finishes_by(step))
-        .then_some(Entry::StopAfter(run_state.committed()))
+/// Whether a pause would no longer keep the older groups from their passes, or need not wait for more.
+pub fn are_passes_under_way(view: View) -> bool {
+    let has_finished = |it| own_pass(view, (view.run_state.next_part(it), it)).is_some();
+    older_groups(view).all(|it| view.members(it).all(|host| is_in_pass(view, host)))
+        || older_groups(view).any(has_finished)
+}
+
+fn is_in_pass(view: View, host: HostId) -> bool {
+    view.is_alive(host)
+        && view.is_current(host)
+        && matches!(view.activity(host).phase, HostPhase::LoadBatch | HostPhase::Compute)
 }
 
 /// Logs what the older groups of a paused run have got from their next batches.
 pub fn log_next_passes(view: View) -> Option<Entry> {
     let (run_state, limits) = (view.run_state, results::limits(view, &[]).0);
-    if !view.is_paused() || !is_next_comparable(run_state) {
+    if !view.is_paused() || !run_state.are_next_passes_comparable() {
         return None;
     }
     let passes = older_groups(view).filter_map(|group| {
@@ -86,13 +93,9 @@ pub fn log_next_passes(view: View) -> Option<Entry> {
 
 /// Whether the log has no pass of the next step, and an older process is still at work on one.
 pub fn awaits_next_pass(view: View) -> bool {
-    let is_at_work = |host| {
-        view.is_alive(host)
-            && matches!(view.activity(host).phase, HostPhase::LoadBatch | HostPhase::Compute)
-    };
-    is_next_comparable(view.run_state)
+    view.run_state.are_next_passes_comparable()
         && view.run_state.reviews().next_passes.is_empty()
-        && older_groups(view).any(|it| view.members(it).any(is_at_work))
+        && older_groups(view).any(|it| view.members(it).any(|host| is_in_pass(view, host)))
 }
 
 fn older_groups(view: View) -> impl Iterator<Item = GroupId> {
@@ -118,7 +121,7 @@ fn state_of(view: View, group: GroupId) -> Option<Digest> {
 pub fn compare_next_passes(view: View, step: &StepResults, digests: &[Digest]) -> Option<Entry> {
     let (run_state, logged) = (view.run_state, &view.run_state.reviews().next_passes);
     if logged.is_empty()
-        || !is_next_comparable(run_state)
+        || !run_state.are_next_passes_comparable()
         || !run_state.participants().iter().all(|it| is_new(view, it))
     {
         return None;
@@ -131,7 +134,14 @@ pub fn compare_next_passes(view: View, step: &StepResults, digests: &[Digest]) -
         Some((batch.own().clone(), logged.norm))
     });
     let comparison = Comparison::of(view, results);
-    (!comparison.differing.is_empty()).then(|| comparison.entry(view))
+    if comparison.differing.is_empty() {
+        None
+    } else if run_state.stops_by(run_state.position().next().next()) {
+        // A stop does not end in a halt. The next job is compared with the same passes.
+        Some(Entry::StopAfter(run_state.committed()))
+    } else {
+        Some(comparison.entry(view))
+    }
 }
 
 #[derive(Default)]

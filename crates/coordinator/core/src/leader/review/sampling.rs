@@ -94,7 +94,7 @@ fn due_in(interval: f64, early_by: u64, since: u64) -> u64 {
 }
 
 /// Only a script has settings. The simulated workload keeps nothing outside the run's state.
-pub fn is_script(run_state: &RunState) -> bool {
+fn is_script(run_state: &RunState) -> bool {
     run_state.settings(Rank(0)).is_some()
 }
 
