@@ -91,10 +91,9 @@ pub fn log_next_passes(view: View) -> Option<Entry> {
     (!passes.is_empty()).then(|| Entry::NextPasses(run_state.position().next(), passes))
 }
 
-/// Whether the log has no pass of the next step, and an older process is still at work on one.
+/// Whether an older process is still at work on a pass that the log could then have.
 pub fn awaits_next_pass(view: View) -> bool {
     view.run_state.are_next_passes_comparable()
-        && view.run_state.reviews().next_passes.is_empty()
         && older_groups(view).any(|it| view.members(it).any(|host| is_in_pass(view, host)))
 }
 
@@ -116,8 +115,8 @@ fn state_of(view: View, group: GroupId) -> Option<Digest> {
     })
 }
 
-/// What must come before the commit of a step that only new processes have computed, if some of their
-/// results differ from those that a pause has logged. The hosts have voted for `digests`.
+/// What must come before the commit of a step that only new processes have computed, unless their
+/// results are those that a pause has logged. The hosts have voted for `digests`.
 pub fn compare_next_passes(view: View, step: &StepResults, digests: &[Digest]) -> Option<Entry> {
     let (run_state, logged) = (view.run_state, &view.run_state.reviews().next_passes);
     if logged.is_empty()
@@ -135,7 +134,9 @@ pub fn compare_next_passes(view: View, step: &StepResults, digests: &[Digest]) -
     });
     let comparison = Comparison::of(view, results);
     if comparison.differing.is_empty() {
-        None
+        // Groups whose passes the log lacks are compared with those that have agreed.
+        let is_partial = (1..run_state.participants().len()).contains(&comparison.tried.len());
+        is_partial.then(|| comparison.entry(view))
     } else if run_state.stops_by(run_state.position().next().next()) {
         // A stop does not end in a halt. The next job is compared with the same passes.
         Some(Entry::StopAfter(run_state.committed()))
