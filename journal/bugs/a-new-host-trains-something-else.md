@@ -37,6 +37,6 @@ Two that were wrong alike still counted as new processes that agree against an o
 Then all processes end, and new ones start without the file. Nothing that Spareline can read differs between the runs: the log, the checkpoints, the sums, and every pass that a new process can compute. So it must do the same in both.
 Going on is wrong in the first, and refusing is wrong in the second, which is every correct script after a stop. A blackout leaves no time to compute a further batch on the old processes, and that batch would only move the example by one step.
 
-If the value changed before the last committed pass and that step is replayed, [the run now halts](a-replay-hides-that-new-processes-differ.md).
+If the value changed before the last committed pass and that step is replayed, [the run now halts](a-replay-hides-that-new-processes-differ.md). So it does [after a clean stop](a-stop-hides-that-new-processes-differ.md).
 
 A hidden value that every pass advances makes each host differ from itself. That has [its own page](hidden-state-is-taken-for-noise.md).

@@ -90,4 +90,5 @@ def step(inputs: torch.Tensor) -> None:
         run.stop()
 
 
-run.train(step, lambda _: torch.ones(4096), steps=steps)
+run.train(step, lambda _: torch.ones(4096), steps=steps or None)
+(out / "last-step").write_text(str(run.current_step))
