@@ -739,10 +739,10 @@ def test_hosts_that_all_lack_state_in_a_file_halt_the_run_after_a_stop(cluster: 
 
 
 def test_the_pass_that_a_stop_throws_away_leaves_no_trace(cluster: Cluster):
-    options = "--groups 1 --spares 1 --coordinators 1"
+    options = "--groups 2 --min-groups 2 --spares 0 --coordinators 1"
     for resume in "", "--resume":
         cluster.launch(f"{options} {resume}", TROUBLES, cluster.out, "none", "0")
-        cluster.train(1, 2)
+        cluster.train(2, 2)
         cluster.stop()
         last = max(cluster.commits())
         assert int((cluster.out / "last-step").read_text()) == last
