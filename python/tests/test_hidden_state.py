@@ -746,7 +746,7 @@ def test_the_pass_that_a_stop_throws_away_leaves_no_trace(cluster: Cluster):
         cluster.stop()
         last = max(cluster.commits())
         assert int((cluster.out / "last-step").read_text()) == last
-        assert cluster.export()["weight"].eq(-last).all()
+    assert cluster.export()["weight"].eq(-last).all()
 
 
 def test_a_spare_with_another_local_rank_trains_nothing_else(cluster: Cluster):
