@@ -89,6 +89,9 @@ impl RunState {
                 out.extend(change.map(Change::Catalog));
             }
             Entry::EvaluationFailed(host) => self.assignments.note_failed_evaluation(host),
+            Entry::NextPasses(step, passes) if step == self.position.next() => {
+                self.reviews.next_passes.extend(passes)
+            }
             Entry::Drain(host) => self.assignments.drain(host, false),
             Entry::ForceOut(host) => self.assignments.drain(host, true),
             Entry::LastStep(step) => {
@@ -177,6 +180,7 @@ impl RunState {
             | Entry::Recompute(_)
             | Entry::RetryReplay(_)
             | Entry::AwaitSum(_)
+            | Entry::NextPasses(..)
             | Entry::BeginTransfer(_)
             | Entry::Restore { .. } => {}
         }
@@ -283,6 +287,8 @@ impl RunState {
                 out.extend((step == self.committed()).then_some(change));
                 let passes = vote_result.passes;
                 self.reviews.last_passes = (!passes.is_empty()).then_some((step, passes));
+                self.reviews.next_passes.clear();
+                self.reviews.unfinished_repeats = 0;
             }
         }
         let (contributors, on_trial) =
@@ -368,6 +374,11 @@ impl RunState {
         let (participants, connected_in) = (self.participants.clone(), self.connected_in);
         self.reviews.has_repeated_passes |=
             self.is_repeating_passes() && matches!(review, Review::Close { .. });
+        if self.is_repeating_passes() {
+            self.reviews.unfinished_repeats = 0;
+        } else if self.loadable_sum().is_some() && matches!(review, Review::Check(_)) {
+            self.reviews.unfinished_repeats += 1;
+        }
         // The leader reviews a round only when all of its checks are over, so none is interrupted.
         self.reviews.checks.clear();
         out.push(Change::Reviewed { step, review: review.clone() });
