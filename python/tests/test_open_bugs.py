@@ -12,8 +12,6 @@ import torch
 
 import spareline
 from cluster import PATIENCE_S, Cluster
-from spareline.gradients.ports import dead_paths
-from spareline.gradients.probe import all_pairs
 from spareline.integrations import records
 from test_from_store import build, read_in_shapes
 from test_launchers import Machines, machines  # noqa: F401
@@ -39,20 +37,13 @@ def ends_with_or_refuses(cluster: Cluster, weight: float) -> None:
         assert "hint:" in cluster.output()
 
 
-@open_bug("stalls2-d7")
-def test_a_dead_port_is_blamed_on_its_machine_although_that_holds_most_of_the_lane():
-    """The other two hosts have a machine each, and reach one another."""
-    rates = {(a, b): 0 if a < 3 <= b else 1e9 for a, b in all_pairs(5)}
-    if (blamed := sorted(dead_paths(rates, 5, inner=set(all_pairs(3))))) != [0, 1, 2]:
-        raise BugShows(f"the ranks {blamed} are blamed")
-
-
 @open_bug("newhosts-b1")
-def test_hosts_that_all_lack_state_in_a_file_train_nothing_else_after_a_stop(cluster: Cluster):
+def test_noisy_hosts_that_all_lack_state_in_a_file_train_nothing_else(cluster: Cluster):
+    """`test_hidden_state.py` shows that exact ones halt the run."""
     options = "--groups 1 --spares 1 --coordinators 1"
-    cluster.launch(options, SCRIPT, cluster.out, "file-stop", "12")
+    cluster.launch(options, SCRIPT, cluster.out, "file-stop-noisy", "12")
     cluster.finish()
-    cluster.launch(f"{options} --resume", SCRIPT, cluster.out, "file-stop", "12")
+    cluster.launch(f"{options} --resume", SCRIPT, cluster.out, "file-stop-noisy", "12")
     ends_with_or_refuses(cluster, -4 - 8 / 2)
 
 
@@ -83,14 +74,14 @@ def test_hidden_state_that_wobbles_beside_noisy_kernels_is_not_taken_for_noise(c
 
 
 @open_bug("checks-a2")
-def test_a_batch_that_crashes_its_host_is_skipped_without_a_spare(cluster: Cluster):
-    """`test_bad_data.py` shows that it is if there is a third group."""
+def test_a_batch_that_is_late_on_every_host_keeps_no_group_out(cluster: Cluster):
     script = SCRIPT.with_name("fatal_batch_script.py")
-    cluster.launch("--groups 2 --min-groups 1 --spares 0", script, "cpu", "crash")
-    crashes = lambda: cluster.output().count("and is restarted")  # noqa: E731
-    cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
-    if not cluster.skipped():
-        raise BugShows("the batch has ended three processes")
+    options = "--groups 2 --min-groups 1 --spares 0 --set timeouts.late_max_s=2"
+    cluster.launch(options, script, "cpu", "late")
+    is_past = lambda: sum(1 in it for it in cluster.commits().values()) > 5  # noqa: E731
+    cluster.until("it was late often", lambda: is_past() or cluster.output().count("g1 is out") > 2)
+    if not is_past():
+        raise BugShows("the group is evicted again and again")
 
 
 @open_bug("samples-d6")

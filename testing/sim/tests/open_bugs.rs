@@ -8,7 +8,8 @@ mod staging;
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Change;
-use spareline_sim::{Disk, Fault, Node, Shape, World};
+use spareline_protocol::Step;
+use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 
 fn crash(node: Node, disk: Disk) -> Fault {
@@ -58,23 +59,12 @@ fn a_dead_nic_is_told_from_its_only_peer_without_a_witness() {
     }
 }
 
-/// The probe begins only when a new communicator has started and has had 8 s to connect.
-#[test]
-#[should_panic(expected = "known-41")]
-fn a_dead_path_on_which_a_connect_hangs_costs_under_30_s_among_48_groups() {
-    let shape = Shape { own_exchange: true, probe_time: secs(2 + 8 + 15), ..Shape::plain(48, 1) };
-    let mut world = at_step(shape, 0, 3);
-    let (node, to) = (holder(&world, "g46r0"), vec![holder(&world, "g47r0")]);
-    world.inflict(Fault::DeadPath { node, to }, FOR_GOOD);
-    // The next communicator takes 2 s to start too, which this simulation leaves out.
-    assert!(commits_within(&mut world, secs(30 - 2)), "known-41");
-}
-
+/// The step has gone on without the doubtful group, and its own batch is checked when it is back.
 #[test]
 #[should_panic(expected = "checks-a1")]
-fn the_return_of_a_group_with_passes_of_35_s_costs_under_30_s() {
-    let mut world = at_step(Shape { compute_time: secs(35), ..Shape::plain(3, 1) }, 0, 3);
-    world.inflict(crash(holder(&world, "g1r0"), Disk::Kept), FOR_GOOD);
+fn the_return_of_a_group_that_owes_a_check_costs_under_30_s_with_passes_of_35_s() {
+    let mut world = at_step(Shape { compute_time: secs(35), ..Shape::plain(4, 1) }, 0, 3);
+    world.inflict(Fault::Nan(holder(&world, "g1r0")), secs(40));
     assert!(is_in_time(&mut world, secs(36)));
     assert!((0..5).all(|_| is_in_time(&mut world, secs(36))), "checks-a1");
 }
@@ -95,20 +85,7 @@ fn gross_errors_that_every_group_makes_and_that_vary_do_not_commit() {
     assert_eq!(verdict, Ok(()));
 }
 
-/// The late step drops its first sum with the new process, and waits for the disk again.
-#[test]
-#[should_panic(expected = "checks-a1")]
-fn a_hang_in_the_step_of_a_return_costs_under_30_s_on_slow_disks() {
-    let mut shape = Shape { compute_time: secs(8), sum_sync_time: secs(13), ..Shape::plain(3, 1) };
-    shape.spec.min_groups = 1;
-    let mut world = at_step(shape, 0, 3);
-    world.inflict(crash(holder(&world, "g2r0"), Disk::Kept), FOR_GOOD);
-    assert!(is_in_time(&mut world, secs(23)));
-    world.inflict(Fault::HangInCollective(holder(&world, "g1r0")), FOR_GOOD);
-    assert!(is_in_time(&mut world, secs(23)), "checks-a1");
-}
-
-/// The sound group is evicted before any exchange has shown the cut.
+/// The cut comes too late for any ping to show it before the sound group is evicted.
 #[test]
 #[should_panic(expected = "stalls2-d5")]
 fn a_group_that_is_cut_off_does_not_train_alone_because_the_other_was_late() {
@@ -124,17 +101,17 @@ fn a_group_that_is_cut_off_does_not_train_alone_because_the_other_was_late() {
     assert_eq!(world.run_state().unwrap().participants().len(), 2, "stalls2-d5");
 }
 
-/// The sum that it must fetch last takes over 100 s.
+/// No exchange has shown the first group that a sum takes over 100 s.
 #[test]
-#[should_panic(expected = "stalls2-d6")]
-fn a_healthy_group_returns_over_a_link_of_80_kbit() {
-    let mut shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..Shape::plain(4, 1) };
-    (shape.link_bytes_per_s, shape.compute_time) = (Some(10_000), secs(2));
-    let mut world = at_step(shape, 0, 1);
-    world.inflict(crash(holder(&world, "g1r0"), Disk::Kept), secs(5));
-    train(&mut world, 1);
-    world.take_changes();
-    train(&mut world, 3);
-    let is_blamed = world.take_changes().iter().any(|it| matches!(it, Change::Fault { .. }));
-    assert!(!is_blamed && world.run_state().unwrap().participants().len() == 4, "stalls2-d6");
+#[should_panic(expected = "stalls-e3")]
+fn a_group_joins_one_that_has_always_been_alone_on_a_narrow_link() {
+    let mut shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..without_spares(2, 1) };
+    (shape.link_bytes_per_s, shape.spec.min_groups) = (Some(10_000), 1);
+    let mut world = World::new(shape, 0, Detail::Nothing);
+    let late = world.host_nodes().last().unwrap();
+    world.inflict(crash(late, Disk::Kept), secs(30));
+    assert_eq!(world.run_for(secs(30)), Ok(()));
+    assert!(world.committed() > Step(0));
+    train(&mut world, 20);
+    assert_eq!(world.run_state().unwrap().participants().len(), 2, "stalls-e3");
 }
