@@ -32,7 +32,8 @@ if (($# < 1)) || [[ ! -f $1/run.toml ]]; then
     exit 2
 fi
 # This script and Slurm use these files before any node has checked them.
-run_dir=$(spareline check-path -- "$1" run.toml initialized{,.new} env logs history coordinators)
+run_dir=$(spareline check-path -- "$1" run.toml initialized{,.new} env credentials logs history \
+    coordinators)
 shift
 resume=(--if-stopped --before-this-job)
 if [[ ${1:-} == --resume ]]; then

@@ -2,6 +2,7 @@
 
 import json
 import os
+import pwd
 import shutil
 import signal
 import socket
@@ -188,3 +189,89 @@ def test_a_run_dir_of_mode_0777_is_refused_to_a_user_who_owns_the_program(sparel
         done = subprocess.run(line, user=user, capture_output=True, text=True, timeout=180)
     assert done.returncode == 2
     assert "every user can replace" in done.stderr
+
+
+OWNER, STRANGER = 4242, 4243
+
+
+@pytest.fixture
+def project(spareline):
+    """A folder that every user can reach, and a way to run the program in it as `OWNER`.
+
+    It is the root of a mount namespace's `/srv`, because stricter rules hold below `/tmp`.
+    """
+    if os.geteuid() != 0 or subprocess.run(["unshare", "--mount", "true"]).returncode:
+        pytest.skip("only root can give a folder to another user, and mount one")
+    with tempfile.TemporaryDirectory() as name:
+        (folder := Path(name)).chmod(0o755)
+        shutil.copy(spareline, folder / "spareline")
+        (run := folder / "run").mkdir()
+        for path in (run / "logs", run / "credentials"):
+            path.mkdir()
+        for path in (run / "run.toml", run / "env"):
+            path.touch()
+        for path in (run, *run.iterdir()):
+            os.chown(path, OWNER, OWNER)
+            path.chmod(0o755)
+
+        def as_owner(*arguments: str) -> subprocess.CompletedProcess[str]:
+            user = f"setpriv --reuid={OWNER} --regid={OWNER} --clear-groups"
+            script = f'mount --bind "$0" /srv && cd /srv && exec {user} ./spareline "$@"'
+            line = ["unshare", "--mount", "sh", "-c", script, name, *arguments]
+            return subprocess.run(line, capture_output=True, text=True, timeout=180)
+
+        yield run, as_owner
+
+
+CHECK = ("check-path", "run", "run.toml", "env", "credentials", "logs")
+
+
+@pytest.mark.parametrize("mode", [0o755, 0o2775])
+@pytest.mark.parametrize("name", ["env", "run.toml", "credentials", "store", "logs/c0.log"])
+def test_a_run_dir_that_was_once_open_keeps_nothing_of_a_stranger(project, name, mode):
+    run, as_owner = project
+    run.chmod(mode)
+    assert as_owner(*CHECK).returncode == 0
+    (run / name).touch()
+    os.chown(run / name, STRANGER, OWNER)
+    assert f"{name} belongs to another user (uid {STRANGER})" in as_owner(*CHECK).stderr
+
+
+def test_a_run_dir_may_hold_the_files_of_a_colleague_who_may_write_to_it(project):
+    run, as_owner = project
+    colleague = pwd.getpwnam("daemon")
+    os.chown(run / "run.toml", colleague.pw_uid, -1)
+    os.chown(run, -1, colleague.pw_gid)
+    run.chmod(0o2775)
+    assert as_owner(*CHECK).returncode == 0
+    run.chmod(0o2755)
+    assert "run.toml belongs to another user" in as_owner(*CHECK).stderr
+
+
+@pytest.mark.parametrize("owner", [0, OWNER])
+@pytest.mark.parametrize("name", [".", "env", "run.toml", "logs"])
+def test_a_job_uses_nothing_that_everyone_may_change(project, name, owner):
+    run, as_owner = project
+    os.chown(run / name, owner, -1)
+    (run / name).chmod(0o777)
+    assert "every user can" in as_owner(*CHECK).stderr
+
+
+@pytest.mark.parametrize(
+    ("owner", "mode", "cause"),
+    [(STRANGER, 0o644, f"uid {STRANGER}"), (OWNER, 0o666, "every user can change")],
+)
+def test_no_node_obeys_a_config_that_a_stranger_may_have_written(project, owner, mode, cause):
+    run, as_owner = project
+    (run / "run.toml").write_text("not a setting")
+    os.chown(run / "run.toml", owner, -1)
+    (run / "run.toml").chmod(mode)
+    line = ["coordinator", "--name", "c0", "--dir", "run/c0", "--config", "run/run.toml"]
+    assert cause in as_owner(*line).stderr
+
+
+def test_no_run_begins_in_a_store_in_which_everyone_may_replace_it(project):
+    run, as_owner = project
+    (run / "logs").chmod(0o777)
+    line = ["run", "--dir", "run/new", "--store", "/srv/run/logs", "--no-python", "false"]
+    assert "every user can replace what is in /srv/run/logs" in as_owner(*line).stderr

@@ -2,10 +2,12 @@
 //!
 //! A name in a folder such as `/var/tmp` belongs to whoever takes it first. So below a folder that
 //! everyone may write to, each folder, link and file on a path must be this user's or root's.
+//! So must those in a folder that only this user may write to, because it may have been open once.
 //! Elsewhere, as in a project's folder on a shared file system, an administrator has chosen the
 //! owners of the parents, and they are trusted.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, DirBuilder, File, Metadata, Permissions},
     io::{self, Read},
     os::{
@@ -13,7 +15,7 @@ use std::{
         unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt},
     },
     path::{self, Component, Path, PathBuf},
-    process,
+    process::{self, Command},
 };
 
 use rustix::{io::Errno, process::geteuid};
@@ -82,8 +84,16 @@ pub fn read_checked(path: &Path) -> io::Result<Vec<u8>> {
         Ok(reached) if reached.metadata()?.uid() == opened.uid() => {}
         // A pipe belongs to the shell that has made it, which under sudo is another user's.
         Err(Failure::Io(_)) if is_descriptor(path) && opened.file_type().is_fifo() => {}
-        Ok(_) | Err(Failure::Io(_)) => check_owner(path, &opened)?,
-        Err(unsafe_path) => return Err(unsafe_path.into()),
+        Ok(_) => check_owner(path, &opened)?,
+        Err(Failure::Io(_)) if is_descriptor(path) || path.starts_with("/proc") => {
+            check_owner(path, &opened)?;
+        }
+        // A link that has gone may have led to a file of root's that holds another user's text.
+        Err(failure) => return Err(failure.into()),
+    }
+    // A file that is open already may have no name by which others could reach it.
+    if !is_volumes(&opened) && opened.nlink() > 0 {
+        check_closed(path, &opened)?;
     }
     file.read_to_end(&mut bytes)?;
     Ok(bytes)
@@ -122,6 +132,82 @@ pub fn check_not_public(folder: &Path) -> Result<(), Refusal> {
         ));
     }
     Ok(())
+}
+
+/// Refuses a folder whose files are used by other programs, such as a shell, unless only trusted
+/// users can have written them. Closing a folder does not remove what was put there while it was
+/// open. So whatever lies in it, or below one of `names`, must belong to a user who may still write
+/// to it. It is no container's volume, so root's gets no exception.
+pub fn check_shared_folder(folder: &Path, names: &[PathBuf]) -> Result<(), Refusal> {
+    let check = || {
+        let metadata = folder.metadata()?;
+        check_closed(folder, &metadata)?;
+        let mut writers = BTreeSet::from([metadata.uid()]);
+        let mut folders = vec![folder.to_owned()];
+        for path in names.iter().map(|name| folder.join(name)) {
+            match resolve(&path, false, 0) {
+                Ok(reached) => check_closed(&reached, &reached.metadata()?)?,
+                Err(Failure::Io(_)) => continue,
+                Err(failure) => return Err(failure),
+            }
+            folders.extend(path.is_dir().then_some(path));
+        }
+        while let Some(parent) = folders.pop() {
+            // A folder that this user cannot list is not theirs, and its owner is judged.
+            for entry in fs::read_dir(&parent).into_iter().flatten() {
+                let path = entry?.path();
+                let Ok(found) = path.symlink_metadata() else { continue };
+                let owner = found.uid();
+                // A link of a trusted user's may lead to a folder that has another owner.
+                if !writers.contains(&owner) && owner != parent.metadata()?.uid() {
+                    if metadata.mode() & GROUP_WRITES == 0 || !is_member(owner, metadata.gid()) {
+                        check_owner(&path, &found).map_err(|_| left_behind(&path, &found))?;
+                    }
+                    writers.insert(owner);
+                }
+                folders.extend((found.is_dir() && parent != folder).then_some(path));
+            }
+        }
+        Ok(())
+    };
+    check().map_err(|failure| failure.at(folder))
+}
+
+/// `id` asks the machine's name service. A user whom that does not know is no member.
+fn is_member(user: u32, group: u32) -> bool {
+    let groups = Command::new("id").args(["-G", &user.to_string()]).output();
+    let groups = groups.map(|it| it.stdout).unwrap_or_default();
+    String::from_utf8_lossy(&groups).split_whitespace().any(|it| it.parse() == Ok(group))
+}
+
+fn left_behind(path: &Path, metadata: &Metadata) -> Failure {
+    Failure::Unsafe(Refusal::new(
+        format!(
+            "{} belongs to another user (uid {}), who is not known to have the right to put it there",
+            path.display(),
+            metadata.uid()
+        ),
+        "it may be left from a time when its folder was open: move it away, or look at what it \
+         holds and put a copy of your own in its place",
+    ))
+}
+
+/// Refuses a file or a folder that every user can reach and write to.
+fn check_closed(path: &Path, metadata: &Metadata) -> Result<(), Failure> {
+    let harm = match metadata.file_type() {
+        _ if metadata.mode() & ALL_WRITE == 0 => return Ok(()),
+        kind if kind.is_dir() && metadata.mode() & STICKY != 0 => "add files to",
+        _ if path.canonicalize().is_ok_and(|it| it.parent().is_some_and(is_hidden)) => {
+            return Ok(());
+        }
+        kind if kind.is_dir() => "replace what is in",
+        kind if kind.is_file() => "change",
+        _ => return Ok(()),
+    };
+    Err(Failure::Unsafe(Refusal::new(
+        format!("every user can {harm} {}", path.display()),
+        "run `chmod o-w` on it, and see that nobody has changed what it holds",
+    )))
 }
 
 /// Like [`check_path`], but it makes the folders that are missing, for this user alone. Returns the
@@ -242,6 +328,8 @@ fn resolve(path: &Path, makes_folders: bool, links: u32) -> Result<PathBuf, Fail
             |folder: &Path| folder.metadata().is_ok_and(|it| it.mode() & ALL_WRITE != 0);
         if reached.ancestors().any(is_public) {
             check_owner(&next, &metadata)?;
+        } else if is_closed_to_others(&reached.metadata()?, &metadata) {
+            check_owner(&next, &metadata).map_err(|_| left_behind(&next, &metadata))?;
         }
         reached = match metadata.is_symlink() {
             true if links == LINKS_MAX => return Err(io::Error::from(Errno::LOOP).into()),
@@ -256,15 +344,33 @@ fn resolve(path: &Path, makes_folders: bool, links: u32) -> Result<PathBuf, Fail
     Ok(reached)
 }
 
+/// Whether only this user can have put an entry into a folder, as its mode is now. Root gives
+/// folders to other users, and so does a mount.
+fn is_closed_to_others(folder: &Metadata, entry: &Metadata) -> bool {
+    folder.uid() == geteuid().as_raw()
+        && folder.uid() != 0
+        && folder.mode() & GROUP_WRITES == 0
+        && folder.dev() == entry.dev()
+}
+
+/// Whether only its owner can reach what is in a folder.
+fn is_hidden(folder: &Path) -> bool {
+    folder.ancestors().any(|it| it.metadata().is_ok_and(|it| it.mode() & 0o011 == 0))
+}
+
+/// Containers get their volumes as root's, with any mode. This user often owns the program too, and
+/// that makes no volume of their folder.
+fn is_volumes(metadata: &Metadata) -> bool {
+    may_be_roots(metadata) && (metadata.uid() == 0 || metadata.uid() != geteuid().as_raw())
+}
+
 /// Without the sticky bit, whoever may write to a folder can swap what is in it. Root's pass,
 /// because that is how containers get their volumes.
 fn check_parent(folder: &Path) -> Result<(), Failure> {
     let metadata = folder.metadata()?;
-    let is_hidden = |folder: &Path| folder.metadata().is_ok_and(|it| it.mode() & 0o011 == 0);
     if metadata.mode() & (ALL_WRITE | STICKY) != ALL_WRITE
-        // This user often owns the program too, and that makes no volume of their folder.
-        || may_be_roots(&metadata) && (metadata.uid() == 0 || metadata.uid() != geteuid().as_raw())
-        || folder.ancestors().any(is_hidden)
+        || is_volumes(&metadata)
+        || is_hidden(folder)
     {
         return Ok(());
     }
@@ -395,6 +501,30 @@ mod tests {
         if std::os::unix::fs::fchown(&file, Some(4242), None).is_ok() {
             assert!(read_checked(&path).unwrap_err().to_string().contains("uid 4242"));
         }
+    }
+
+    /// The pipe holds the reader between its open and its check, while the link goes.
+    #[test]
+    fn a_file_is_not_read_through_a_link_that_has_gone() {
+        let temp = tempfile::tempdir().unwrap();
+        let (link, pipe) = (temp.path().join("link"), temp.path().join("pipe"));
+        assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        symlink(&pipe, &link).unwrap();
+        let (sender, thread_folder) = std::sync::mpsc::channel();
+        let reader = std::thread::spawn(move || {
+            sender.send(Path::new("/proc/thread-self").canonicalize().unwrap()).unwrap();
+            read_checked(&link)
+        });
+        let stat = thread_folder.recv().unwrap().join("stat");
+        let mut sleeps = 0;
+        while sleeps < 20 {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+            sleeps =
+                if fs::read_to_string(&stat).unwrap().contains(") S ") { sleeps + 1 } else { 0 };
+        }
+        fs::remove_file(temp.path().join("link")).unwrap();
+        drop(File::options().write(true).open(pipe).unwrap());
+        assert_eq!(reader.join().unwrap().unwrap_err().kind(), io::ErrorKind::NotFound);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::{
     path::PathBuf,
 };
 
-use spareline_node::{check_not_public, check_path, existing_path};
+use spareline_node::{check_shared_folder, existing_path};
 use spareline_protocol::Refusal;
 
 use crate::exit::Exit;
@@ -24,13 +24,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         let cause = format!("cannot use {}: {error}", args.dir.display());
         Refusal::new(cause, "choose a folder of your own")
     })?;
-    check_not_public(&dir)?;
-    for path in args.names.iter().map(|name| dir.join(name)) {
-        check_path(&path)?;
-        if path.is_dir() {
-            check_not_public(&path.canonicalize()?)?;
-        }
-    }
+    check_shared_folder(&dir, &args.names)?;
     io::stdout().write_all(&[dir.as_os_str().as_bytes(), b"\n"].concat())?;
     Ok(Exit::Success)
 }

@@ -22,6 +22,11 @@ use super::Store;
 
 const HINT: &str = "give a folder that all hosts share, or a URL such as s3://bucket/prefix";
 
+/// The path to a run's checkpoints leads through the store, so its own mode counts too.
+fn check_store(folder: &std::path::Path) -> Result<(), Refusal> {
+    spareline_node::check_path(&folder.join("any-run"))
+}
+
 impl Store {
     /// Opens a folder, or `s3://bucket/prefix` with the settings of the `AWS_` variables.
     pub fn open(location: &str) -> Result<Self, Refusal> {
@@ -32,7 +37,7 @@ impl Store {
     /// the parent folder is not empty. An unmounted volume looks like an empty or missing folder,
     /// and may hold this run's checkpoints.
     pub fn open_for_new_run(location: &str) -> Result<Self, Refusal> {
-        folder_of(location).map(spareline_node::check_path).transpose()?;
+        folder_of(location).map(check_store).transpose()?;
         let missing = folder_of(location).filter(|folder| folder.symlink_metadata().is_err());
         if let Some(folder) = missing {
             let folder = std::path::absolute(folder).map_err(|error| refuse(location, &error))?;
@@ -57,6 +62,7 @@ impl Store {
     /// without that, because they may be given a colleague's store.
     pub fn open_for_uploads(location: &str) -> Result<Self, Refusal> {
         let store = Self::open(location)?;
+        folder_of(location).map(check_store).transpose()?;
         let checked = folder_of(location).map(spareline_node::existing_path).transpose();
         if checked.map_err(|error| refuse(location, &error))? != store.folder {
             return Err(refuse(location, &"it has just been moved"));

@@ -209,7 +209,7 @@ impl Store {
         rate_limit: &RateLimit,
     ) -> Result<(), E> {
         // Another user may have made the folder again, after a cleaner has removed it.
-        let before = self.checked_folder().await?;
+        let before = self.checked_folder(run).await?;
         let (path, size_bytes) = (object(run, shard), shard.size_bytes);
         if self.folder.is_none() && size_bytes <= self.part_bytes() {
             rate_limit.admit(&(0..size_bytes)).await;
@@ -222,7 +222,7 @@ impl Store {
         let mut unfinished = AbortOnDrop(Some(upload));
         // In a folder, the file is open now and still empty. It gets bytes only if it lies in the
         // folder that was checked.
-        let after = self.checked_folder().await?;
+        let after = self.checked_folder(run).await?;
         if before.map(|it| it.identity) != after.as_ref().map(|it| it.identity) {
             return Err(unavailable("its folder has just been replaced").into());
         }
@@ -245,9 +245,16 @@ impl Store {
         Ok(())
     }
 
-    async fn checked_folder(&self) -> Result<Option<OpenFolder>, StoreError> {
+    /// Opens the run's own folder, because others may have the right to add folders to the store.
+    async fn checked_folder(&self, run: RunId) -> Result<Option<OpenFolder>, StoreError> {
         let Some(folder) = self.folder.clone() else { return Ok(None) };
         let open = move || {
+            let folder = spareline_node::existing_path(&folder)?.join(run.to_string());
+            // Its mode is the umask's, as for all in a store.
+            match std::fs::create_dir(&folder) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                made => made.and_then(|()| File::open(folder.join(".."))?.sync_all())?,
+            }
             let open = File::open(spareline_node::existing_path(&folder)?)?;
             let identity = open.metadata().map(|it| (it.dev(), it.ino()))?;
             Ok::<_, io::Error>(Some(OpenFolder { identity, _open: open }))

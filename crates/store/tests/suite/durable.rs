@@ -228,6 +228,23 @@ async fn no_shard_goes_to_a_folder_that_another_user_has_made_again() {
     assert!(Store::open(location).is_ok(), "a colleague's store can be read");
 }
 
+#[tokio::test]
+async fn no_shard_goes_to_another_users_folder_in_a_store_that_all_share() {
+    use std::os::unix::fs::{PermissionsExt, chown};
+    let public = tempdir().unwrap();
+    fs::set_permissions(public.path(), fs::Permissions::from_mode(0o1777)).unwrap();
+    let store = Store::open_for_uploads(public.path().to_str().unwrap()).unwrap();
+    let folder = public.path().join(RUN.to_string());
+    fs::create_dir(&folder).unwrap();
+    if chown(&folder, Some(4242), None).is_err() {
+        return;
+    }
+    let (shard, snapshot) = shard(1, 1000);
+    let sent = store.upload(RUN, &shard, ranges_of(snapshot.bytes), &RateLimit::unlimited()).await;
+    assert!(matches!(sent, Err(StoreError::Unavailable(why)) if why.contains("uid 4242")));
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+}
+
 /// The folder is replaced at each of the points at which an upload waits.
 #[tokio::test]
 async fn no_shard_goes_to_a_folder_that_is_replaced_during_its_upload() {
