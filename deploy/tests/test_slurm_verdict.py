@@ -273,5 +273,5 @@ def test_no_node_obeys_a_config_that_a_stranger_may_have_written(project, owner,
 def test_no_run_begins_in_a_store_in_which_everyone_may_replace_it(project):
     run, as_owner = project
     (run / "logs").chmod(0o777)
-    line = ["run", "--dir", "run/new", "--store", "/srv/run/logs", "--no-python", "false"]
+    line = ["run", "--dir", "run/new", "--store", "/srv/run/logs", "--python", "false", "run/env"]
     assert "every user can replace what is in /srv/run/logs" in as_owner(*line).stderr

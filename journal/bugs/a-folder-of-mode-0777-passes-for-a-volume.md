@@ -16,4 +16,6 @@ And `cat run.toml | sudo spareline coordinator --config /dev/stdin` was refused,
 **Cost.** A path through a user's own folder of mode 0777 is now refused whoever owns the program, as SECURITY.md has always said, unless a folder above it is closed to group and others. That includes folders made under umask 000 in an open home, and a mount that shows every folder as the user's with mode 0777.
 A history that is a link to a missing file is refused. Each upload to a folder checks its path twice.
 
-**Attack.** Only by its author, who reran the planted `env` with two users: the script now refuses the folder.
+**Attack.** Its author reran the planted `env` with two users: the script now refuses the folder.
+A second reader **broke it**. The remedy that the refusal names, `chmod o-w`, left the planted `env` in place, and it ran. A `RUN_DIR` of root's with mode 0777 still passed (both paths-d1), and the upload's check stopped at the store, above the run's own folder (paths-d2).
+See [a closed folder keeps what was planted](a-closed-folder-keeps-what-was-planted.md). Reading found no way around `claim_file` (paths-d3) or the exception for pipes (paths-d4), and a `--config` from a pipe still works.

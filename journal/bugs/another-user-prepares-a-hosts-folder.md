@@ -20,3 +20,7 @@ Ids: security-3.
 **Third attack.** In [a rootless container](a-rootless-container-takes-a-stranger-for-root.md) another user's module ran, which is fixed.
 
 **Fourth attack.** [Some paths were used unchecked](paths-are-used-before-they-are-checked.md), which is fixed. That page lists every path.
+
+**Fifth attack.** [A folder of mode 0777 passed for a volume](a-folder-of-mode-0777-passes-for-a-volume.md), which is fixed.
+
+**Sixth attack.** Both original cases pass, and no way into the hosts' local folders was found. But [a closed folder kept what was planted](a-closed-folder-keeps-what-was-planted.md), and another user's command ran, which is fixed. No attack on this fix has failed yet.

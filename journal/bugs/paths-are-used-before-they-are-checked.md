@@ -20,7 +20,7 @@ A check passed a path that was missing, so another user could put it there betwe
 | A node's `--history` | `check_path`, `make_folder`, `claim_file` |
 | Credentials; `--config` of a coordinator, a host or a launcher | `read_checked`, which judges the file that it has opened |
 | The store | `check_path` when a run begins; `existing_path` when a host opens it, and before and after each upload makes its file |
-| `RUN_DIR`, with `run.toml`, `initialized`, `env`, `logs`, `history` and `coordinators` | `spareline check-path`, a hidden command; the script then makes nothing that everyone may write to |
+| `RUN_DIR`, with `run.toml`, `initialized`, `env`, `credentials`, `logs`, `history` and `coordinators` | `check_shared_folder`, through the hidden command `spareline check-path`; the script then makes nothing that everyone may write to |
 | `--dir` of `drill` and `demo`; that of `bench` | `remake_folder`; `existing_path` |
 | Temporary folders of drills and benchmarks | Random names, made exclusively |
 | The torchtitan example's tokenizer in `/tmp` | Mode 0700, and its owner |
