@@ -113,7 +113,8 @@ done
 SPARELINE_COORDINATORS=$(IFS=, && echo "${addresses[*]}")
 export SPARELINE_COORDINATORS SPARELINE_HTTP_PORT run_dir local_dir
 export -f supervise coordinator machine
-# For operators: `source RUN_DIR/env`, then `spareline status`.
+# For operators: `source RUN_DIR/env`, then `spareline status`. Somebody may hold the old file open.
+rm -f "$run_dir/env"
 printf 'export SPARELINE_%s=%q\n' COORDINATORS "$SPARELINE_COORDINATORS" \
     CREDENTIALS "$SPARELINE_CREDENTIALS" >"$run_dir/env"
 

@@ -214,8 +214,8 @@ def project(spareline):
             os.chown(path, OWNER, OWNER)
             path.chmod(0o755)
 
-        def as_owner(*arguments: str) -> subprocess.CompletedProcess[str]:
-            user = f"setpriv --reuid={OWNER} --regid={OWNER} --clear-groups"
+        def as_owner(*arguments: str, group: int = OWNER) -> subprocess.CompletedProcess[str]:
+            user = f"setpriv --reuid={OWNER} --regid={OWNER} --groups={group}"
             script = f'mount --bind "$0" /srv && cd /srv && exec {user} ./spareline "$@"'
             line = ["unshare", "--mount", "sh", "-c", script, name, *arguments]
             return subprocess.run(line, capture_output=True, text=True, timeout=180)
@@ -275,3 +275,59 @@ def test_no_run_begins_in_a_store_in_which_everyone_may_replace_it(project):
     (run / "logs").chmod(0o777)
     line = ["run", "--dir", "run/new", "--store", "/srv/run/logs", "--python", "false", "run/env"]
     assert "every user can replace what is in /srv/run/logs" in as_owner(*line).stderr
+
+
+@pytest.mark.parametrize("parents_owner", [OWNER, pwd.getpwnam("bin").pw_uid])
+@pytest.mark.parametrize("planter", [STRANGER, pwd.getpwnam("nobody").pw_uid])
+def test_a_folder_that_was_planted_whole_is_refused_after_the_remedy(
+    project, parents_owner, planter
+):
+    run, as_owner = project
+    colleague = pwd.getpwnam("daemon")
+    (planted := run / "gpt").mkdir()
+    os.chown(planted, planter, -1)
+    os.chown(run, parents_owner, colleague.pw_gid)
+
+    def refusal(*line: str) -> str:
+        return as_owner(*line, group=colleague.pw_gid).stderr
+
+    run.chmod(0o2777)
+    assert "every user can replace" in refusal("check-path", "run/gpt")
+    run.chmod(0o2775)
+    cause = f"gpt belongs to another user (uid {planter})"
+    assert cause in refusal("check-path", "run/gpt")
+    line = ["run", "--dir", "run/new", "--store", "/srv/run/gpt", "--python", "false", "run/env"]
+    assert cause in refusal(*line)
+    os.chown(planted, colleague.pw_uid, -1)
+    assert refusal("check-path", "run/gpt") == ""
+
+
+@pytest.mark.parametrize(
+    ("parents_owner", "group"),
+    [(0, OWNER), (pwd.getpwnam("bin").pw_uid, 0), (4244, OWNER)],
+    ids=["root", "an administrator", "a colleague outside the container"],
+)
+def test_a_path_may_lead_through_folders_that_others_have_given_out(project, parents_owner, group):
+    run, as_owner = project
+    (run / "lab").mkdir()
+    os.chown(run / "lab", STRANGER, -1)
+    os.chown(run, parents_owner, group)
+    run.chmod(0o2775)
+    assert as_owner("check-path", "run/lab").returncode == 0
+
+
+def test_no_remedy_leaves_a_stranger_a_way_in(project):
+    """A descriptor outlasts `chmod`, and a plain `mkdir` lets everyone read a store."""
+    run, as_owner = project
+    (run / "run.toml").chmod(0o666)
+    assert "install -m 600" in as_owner(*CHECK).stderr
+    store = "/srv/run/logs/store"
+    line = ["run", "--dir", "run/new", "--store", store, "--python", "false", "run/env"]
+    assert "mkdir -p -m 700" in as_owner(*line).stderr
+
+
+def test_whoever_holds_an_old_env_open_cannot_add_to_the_new_one(job, tmp_path):
+    with (env := tmp_path / "run/env").open("a") as held:
+        assert job(f"{HOST} --steps 1") == 0
+        held.write("planted")
+    assert "planted" not in env.read_text()

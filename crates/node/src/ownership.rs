@@ -2,12 +2,13 @@
 //!
 //! A name in a folder such as `/var/tmp` belongs to whoever takes it first. So below a folder that
 //! everyone may write to, each folder, link and file on a path must be this user's or root's.
-//! So must those in a folder that only this user may write to, because it may have been open once.
+//! A folder of this user's or of their team's may have been open once, so what lies in it must
+//! belong to somebody who may still write there.
 //! Elsewhere, as in a project's folder on a shared file system, an administrator has chosen the
 //! owners of the parents, and they are trusted.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, DirBuilder, File, Metadata, Permissions},
     io::{self, Read},
     os::{
@@ -16,9 +17,13 @@ use std::{
     },
     path::{self, Component, Path, PathBuf},
     process::{self, Command},
+    sync::Mutex,
 };
 
-use rustix::{io::Errno, process::geteuid};
+use rustix::{
+    io::Errno,
+    process::{getegid, geteuid, getgroups},
+};
 use spareline_protocol::Refusal;
 
 const PRIVATE: u32 = 0o700;
@@ -160,7 +165,7 @@ pub fn check_shared_folder(folder: &Path, names: &[PathBuf]) -> Result<(), Refus
                 let owner = found.uid();
                 // A link of a trusted user's may lead to a folder that has another owner.
                 if !writers.contains(&owner) && owner != parent.metadata()?.uid() {
-                    if metadata.mode() & GROUP_WRITES == 0 || !is_member(owner, metadata.gid()) {
+                    if !writes_as_member(owner, &metadata) {
                         check_owner(&path, &found).map_err(|_| left_behind(&path, &found))?;
                     }
                     writers.insert(owner);
@@ -173,11 +178,27 @@ pub fn check_shared_folder(folder: &Path, names: &[PathBuf]) -> Result<(), Refus
     check().map_err(|failure| failure.at(folder))
 }
 
-/// `id` asks the machine's name service. A user whom that does not know is no member.
-fn is_member(user: u32, group: u32) -> bool {
-    let groups = Command::new("id").args(["-G", &user.to_string()]).output();
-    let groups = groups.map(|it| it.stdout).unwrap_or_default();
-    String::from_utf8_lossy(&groups).split_whitespace().any(|it| it.parse() == Ok(group))
+/// A user whom the name service does not know is no member.
+fn writes_as_member(user: u32, folder: &Metadata) -> bool {
+    folder.mode() & GROUP_WRITES != 0 && groups_of(user).contains(&folder.gid())
+}
+
+/// `id` asks the machine's name service, and names no group for a user whom that does not know. An
+/// answer is kept, so that a running node depends on the service no more.
+fn groups_of(user: u32) -> Vec<u32> {
+    static KNOWN: Mutex<BTreeMap<u32, Vec<u32>>> = Mutex::new(BTreeMap::new());
+    let known = || KNOWN.lock().expect("nothing panics under this lock");
+    if let Some(groups) = known().get(&user) {
+        return groups.clone();
+    }
+    let printed = Command::new("id").args(["-G", &user.to_string()]).output();
+    let printed = printed.map(|it| it.stdout).unwrap_or_default();
+    let printed = String::from_utf8_lossy(&printed);
+    let groups: Vec<_> = printed.split_whitespace().filter_map(|it| it.parse().ok()).collect();
+    if !groups.is_empty() {
+        known().insert(user, groups.clone());
+    }
+    groups
 }
 
 fn left_behind(path: &Path, metadata: &Metadata) -> Failure {
@@ -204,10 +225,13 @@ fn check_closed(path: &Path, metadata: &Metadata) -> Result<(), Failure> {
         kind if kind.is_file() => "change",
         _ => return Ok(()),
     };
-    Err(Failure::Unsafe(Refusal::new(
-        format!("every user can {harm} {}", path.display()),
-        "run `chmod o-w` on it, and see that nobody has changed what it holds",
-    )))
+    let hint = if metadata.is_dir() {
+        "run `chmod o-w` on it, and see that nobody has changed what it holds"
+    } else {
+        "whoever has it open can change it even after a `chmod`: copy it with `install -m 600`, see \
+         that nobody has changed what the copy holds, and move that into its place"
+    };
+    Err(Failure::Unsafe(Refusal::new(format!("every user can {harm} {}", path.display()), hint)))
 }
 
 /// Like [`check_path`], but it makes the folders that are missing, for this user alone. Returns the
@@ -328,7 +352,7 @@ fn resolve(path: &Path, makes_folders: bool, links: u32) -> Result<PathBuf, Fail
             |folder: &Path| folder.metadata().is_ok_and(|it| it.mode() & ALL_WRITE != 0);
         if reached.ancestors().any(is_public) {
             check_owner(&next, &metadata)?;
-        } else if is_closed_to_others(&reached.metadata()?, &metadata) {
+        } else if is_out_of_place(&reached.metadata()?, &metadata) {
             check_owner(&next, &metadata).map_err(|_| left_behind(&next, &metadata))?;
         }
         reached = match metadata.is_symlink() {
@@ -344,13 +368,30 @@ fn resolve(path: &Path, makes_folders: bool, links: u32) -> Result<PathBuf, Fail
     Ok(reached)
 }
 
-/// Whether only this user can have put an entry into a folder, as its mode is now. Root gives
-/// folders to other users, and so does a mount.
-fn is_closed_to_others(folder: &Metadata, entry: &Metadata) -> bool {
-    folder.uid() == geteuid().as_raw()
-        && folder.uid() != 0
-        && folder.mode() & GROUP_WRITES == 0
-        && folder.dev() == entry.dev()
+/// Whether an entry's owner cannot have put it into a folder, as its mode is now. Root gives folders
+/// to other users, and so does a mount. `chmod o-w` leaves a folder open to its group.
+fn is_out_of_place(folder: &Metadata, entry: &Metadata) -> bool {
+    let user = geteuid().as_raw();
+    if [0, user, folder.uid()].contains(&entry.uid())
+        || folder.dev() != entry.dev()
+        || !is_teams(folder)
+    {
+        return false;
+    }
+    // Inside a container, the name service knows no colleague.
+    !writes_as_member(entry.uid(), folder)
+        && (folder.uid() == user || !groups_of(folder.uid()).is_empty())
+}
+
+/// Whether a folder is this user's, or a colleague's that this user may write to through its group.
+/// The owner of any other counts as an administrator.
+fn is_teams(folder: &Metadata) -> bool {
+    let is_member = || {
+        let others = getgroups().unwrap_or_default();
+        others.into_iter().chain([getegid()]).any(|it| it.as_raw() == folder.gid())
+    };
+    folder.uid() != 0
+        && (folder.uid() == geteuid().as_raw() || folder.mode() & GROUP_WRITES != 0 && is_member())
 }
 
 /// Whether only its owner can reach what is in a folder.
@@ -374,10 +415,15 @@ fn check_parent(folder: &Path) -> Result<(), Failure> {
     {
         return Ok(());
     }
-    Err(Failure::Unsafe(Refusal::new(
-        format!("every user can replace what is in {}", folder.display()),
-        "run `chmod o-w` or `chmod +t` on that folder, or choose another",
-    )))
+    // Once an administrator's folder is closed, all that lies in it is trusted.
+    let hint = if is_teams(&metadata) {
+        "run `chmod o-w` or `chmod +t` on that folder, or choose another; if its file system has no \
+         modes, mount it closed to other users"
+    } else {
+        "have its owner run `chmod +t` on that folder, or choose another"
+    };
+    let cause = format!("every user can replace what is in {}", folder.display());
+    Err(Failure::Unsafe(Refusal::new(cause, hint)))
 }
 
 fn check_owner(path: &Path, metadata: &Metadata) -> Result<(), Failure> {

@@ -47,7 +47,8 @@ impl Store {
                     format!(
                         "the store {location} is absent: the folder above it is empty or missing"
                     ),
-                    "mount the store's volume; if the store is new, make its folder",
+                    "mount the store's volume; if the store is new, make its folder with \
+                     `mkdir -p -m 700`, so that no other user can read it",
                 ));
             }
             spareline_node::make_folder(&folder)?;

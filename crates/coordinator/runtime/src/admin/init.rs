@@ -113,7 +113,8 @@ impl Client {
             (StoreCheck::Unreadable(Error::Refused(why)), Some((host, run))) => {
                 return Err(Error::Refused(Refusal::unavailable(
                     format!("{}, and host {host} has taken part in run {run}", why.cause),
-                    "mount the store, which may have that run; if the store is new, make its folder",
+                    "mount the store, which may have that run; if the store is new, make its folder \
+                     with `mkdir -p -m 700`, so that no other user can read it",
                 )));
             }
             (StoreCheck::Unreadable(error), _) => return Err(error),
