@@ -17,7 +17,10 @@ Issue 31 asks that every sentence of [SECURITY.md](../docs/SECURITY.md) is check
 | Credentials can be replaced | A stop, and a start on the same folders with a new set | The run goes on from its step, and the old set is refused. |
 | Shards are not encrypted; a password in `store` is refused | A shard was read, and such a URL was given. | Both hold. |
 | A host can claim another's name | A second process took the name of a live host, with the same certificate. | It was not refused, and the run went on undisturbed for the 4 s that were watched. Whether it can push the live host out was not tried. |
+| Whoever is on torch.distributed's network can forge its traffic | Two ranks had credentials and `--trusted-network`. A program on the path between them rewrote the bytes of a `broadcast`. | One rank sent 1234.5 and the other got -7. Nothing noticed. |
+| They can run code through an object collective | The same program put another pickle into a `broadcast_object_list`. | The receiver ran it, and the run went on to its end. |
+| A host can send false gradients, and halt the run | One of two hosts negated its gradients. | From step 13 on, the run committed them and ended with other weights than an honest one. From the start, the check in the warm-up halted the run. |
 
 None was untrue. The section on other users had left out the paths that are not checked, and [now names them](bugs/paths-are-used-before-they-are-checked.md).
 
-Three admitted weaknesses were not staged here: forging torch.distributed's traffic, a pickle in an object collective, and a host that lies on purpose. They warn of harm and promise nothing.
+The last three rows are weaknesses that the page admits. The forger was on the network's path; one who can only connect to a port was not staged, and neither was a report that is forged by hand.

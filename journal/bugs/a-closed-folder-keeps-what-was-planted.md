@@ -18,8 +18,11 @@ Settings, credentials and the script's files must not be writable by everyone. T
 
 **Cost.** A `RUN_DIR` is refused if it holds a file of a colleague who has left its group, who may write only by an access control list, or whom the node's name service does not know. The refusal names the file.
 So is a path through another user's folder that an administrator has put into a closed one of yours. A run whose store has mode 0777 and is not root's uploads nothing until that is changed.
-A change that a stranger has made inside a file of the owner's cannot be seen afterwards. Nor are single checkpoints checked, or a `RUN_DIR` that was planted whole in a folder that is still open to its group.
+A change that a stranger has made inside a file of the owner's cannot be seen afterwards. Nor are single checkpoints checked.
 
-**Attack.** Only by its author, with the real script and three users who are not root. The planted command ran and the shard was read before the fix, and both jobs are refused after it.
+**Attack.** First by its author, with the real script and three users who are not root. The planted command ran and the shard was read before the fix, and both jobs are refused after it.
 These trained before and after: a colleague's project folder of mode 2775 with their `run.toml`, one's own with a colleague's store, a folder below a sticky public one, a link from the home to scratch, a closed home under umask 000, and stores on volumes of root's with modes 0777, 2775 and 3777.
 A coordinator took its `--config` from a pipe, and from an imitation of a ConfigMap with an `fsGroup`. NFS with root squash was only read: the new checks of owners ask whom a new file gets, as the old ones do. No real Kubernetes was tried.
+
+A second reader **broke it**. `chmod o-w` turns mode 0777 into 0775, so the rule for folders that only this user may write to did not apply after it, and a `RUN_DIR` that was planted whole ran a stranger's command.
+See [a remedy leaves a stranger a way in](a-remedy-leaves-a-stranger-a-way-in.md), which also lists the ordinary set-ups that were tried. Reading found no way around the check of the entries in `RUN_DIR`, or around the fix of sec-e4.

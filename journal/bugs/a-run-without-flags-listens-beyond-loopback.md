@@ -12,4 +12,4 @@ Ids: security-6, security-13.
 
 **Cost.** One more patch of PyTorch. A group that is made before `spareline` is imported is not covered. The variable for NCCL has not run on real GPUs.
 
-**Attack.** Both original cases pass. `spareline launch --listen 127.0.0.1:0` did not name loopback for Gloo (security-a4), and now does: `test_a_launcher_that_is_told_to_listen_on_loopback_keeps_gloo_there`. [A group before the import](a-group-before-the-import-listens-everywhere.md) is open.
+**Attack.** Both original cases pass. `spareline launch --listen 127.0.0.1:0` did not name loopback for Gloo (security-a4), and now does: `test_a_launcher_that_is_told_to_listen_on_loopback_keeps_gloo_there`. [A group before the import](a-group-before-the-import-listens-everywhere.md) still listened everywhere, which is fixed.

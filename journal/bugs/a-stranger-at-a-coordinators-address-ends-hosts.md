@@ -12,4 +12,4 @@ Ids: security-4.
 
 **Cost.** A host that is started by hand on its old folder with the wrong credentials, or with credentials and the wrong release, warns and keeps trying.
 
-**Attack.** The original case passes. [Another run's leader](another-runs-leader-ends-a-host.md) still ended hosts, without credentials or with shared ones. That is fixed for hosts that have been in the run, and open for new ones.
+**Attack.** The original case passes. [Another run's leader](another-runs-leader-ends-a-host.md) still ended hosts, without credentials or with shared ones. That is fixed, for new hosts too, and so is [the same at an address that a host had learnt](another-run-at-a-learnt-address-ends-hosts.md).

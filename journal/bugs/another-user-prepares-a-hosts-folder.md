@@ -23,4 +23,6 @@ Ids: security-3.
 
 **Fifth attack.** [A folder of mode 0777 passed for a volume](a-folder-of-mode-0777-passes-for-a-volume.md), which is fixed.
 
-**Sixth attack.** Both original cases pass, and no way into the hosts' local folders was found. But [a closed folder kept what was planted](a-closed-folder-keeps-what-was-planted.md), and another user's command ran, which is fixed. No attack on this fix has failed yet.
+**Sixth attack.** Both original cases pass, and no way into the hosts' local folders was found. But [a closed folder kept what was planted](a-closed-folder-keeps-what-was-planted.md), and another user's command ran, which is fixed.
+
+**Seventh attack.** [A folder that was planted whole passed, and two remedies were unsafe](a-remedy-leaves-a-stranger-a-way-in.md). Another user's command ran and they read a shard, which is fixed. No attack on this fix has failed yet.

@@ -4,7 +4,7 @@ use std::{
     path::PathBuf,
 };
 
-use spareline_node::{check_shared_folder, existing_path};
+use spareline_node::{check_path, check_shared_folder, existing_path};
 use spareline_protocol::Refusal;
 
 use crate::exit::Exit;
@@ -20,6 +20,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
+    check_path(&args.dir)?;
     let dir = existing_path(&args.dir).map_err(|error| {
         let cause = format!("cannot use {}: {error}", args.dir.display());
         Refusal::new(cause, "choose a folder of your own")
