@@ -26,6 +26,18 @@ set -euo pipefail
 # On each node's own disk, for its checkpoint shards.
 : "${SPARELINE_LOCAL_DIR:=/var/tmp/spareline-$USER}"
 
+# On a node that lacks the job's working folder, Slurm goes to /tmp instead. Any user can have put a
+# script there, under the same relative name.
+refuse_tmp() {
+    if [[ . -ef /tmp ]]; then
+        printf 'error: %s\n\nhint: %s\n' \
+            "on $HOSTNAME the job's working folder is /tmp, where any user can put a script" \
+            "submit the job from a folder of your own, and see that every node has it mounted" >&2
+        exit 2
+    fi
+}
+refuse_tmp
+
 if (($# < 1)) || [[ ! -f $1/run.toml ]]; then
     printf 'error: %s\n\nhint: %s\n' "a folder with run.toml is needed" \
         "sbatch --nodes N spareline.sbatch RUN_DIR train.py" >&2
@@ -63,6 +75,8 @@ supervise() {
 }
 
 coordinator() {
+    # It needs no working folder, and an empty entry of PYTHONPATH would name this one.
+    [[ ! . -ef /tmp ]] || cd /
     local name=c$SLURM_PROCID addresses
     IFS=, read -ra addresses <<<"$SPARELINE_COORDINATORS"
     local ip
@@ -72,6 +86,7 @@ coordinator() {
 }
 
 machine() {
+    refuse_tmp
     # With topology.conf this reads spine.leaf.node, and the leaf switch is the failure domain.
     local path=${SLURM_TOPOLOGY_ADDR:-$SLURMD_NODENAME}
     local switches=${path%."$SLURMD_NODENAME"}
@@ -112,7 +127,7 @@ for node in "${nodes[@]}"; do
 done
 SPARELINE_COORDINATORS=$(IFS=, && echo "${addresses[*]}")
 export SPARELINE_COORDINATORS SPARELINE_HTTP_PORT run_dir local_dir
-export -f supervise coordinator machine
+export -f refuse_tmp supervise coordinator machine
 # For operators: `source RUN_DIR/env`, then `spareline status`. Somebody may hold the old file open.
 rm -f "$run_dir/env"
 printf 'export SPARELINE_%s=%q\n' COORDINATORS "$SPARELINE_COORDINATORS" \

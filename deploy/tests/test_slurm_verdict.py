@@ -331,3 +331,46 @@ def test_whoever_holds_an_old_env_open_cannot_add_to_the_new_one(job, tmp_path):
         assert job(f"{HOST} --steps 1") == 0
         held.write("planted")
     assert "planted" not in env.read_text()
+
+
+def test_a_path_that_has_passed_asks_the_name_service_no_more(project, monkeypatch):
+    """A host checks its paths before each upload, and a service that is down answers slowly."""
+    run, as_owner = project
+    (run / "lab").mkdir()
+    os.chown(run / "lab", STRANGER, -1)
+    os.chown(run, 4244, OWNER)
+    run.chmod(0o2775)
+    (run.parent / "id").write_text("#!/bin/sh\necho $2 >>/srv/run/env\n")
+    (run.parent / "id").chmod(0o755)
+    monkeypatch.setenv("PATH", f"/srv:{os.environ['PATH']}")
+    assert as_owner("check-path", "run/lab", "logs", "history").returncode == 0
+    assert (run / "env").read_text() == "4244\n"
+
+
+def test_no_remedy_keeps_what_a_stranger_knows_or_can_read(project):
+    run, as_owner = project
+    (run / "logs").chmod(0o777)
+    line = ["run", "--dir", "run/new", "--store", "/srv/run/logs", "--python", "false", "run/env"]
+    assert "chmod 700" in as_owner(*line).stderr
+    os.chown(run / "credentials", STRANGER, -1)
+    assert "make credentials anew" in as_owner(*CHECK).stderr
+
+
+def test_a_node_that_lacks_the_working_folder_runs_nothing_from_tmp(job, tmp_path, capfd):
+    """Slurm starts a task in /tmp then, where anybody can have put a script of the same name."""
+    (tmp_path / "srun").write_text(f"#!/bin/bash\ncd /tmp\n{SRUN}")
+    (tmp_path / "spareline").write_text(
+        '#!/bin/bash\n[ "$1" != launch ] || exit 1\nPATH=${PATH#*:} exec spareline "$@"\n'
+    )
+    (tmp_path / "spareline").chmod(0o755)
+    (tmp_path / "run/ran").touch()
+    assert job("true") == 1
+    assert "working folder is /tmp" in capfd.readouterr().err
+
+
+def test_a_job_does_not_begin_in_tmp(tmp_path):
+    line = ["bash", SCRIPT, tmp_path]
+    env = os.environ | {"USER": "user"}
+    done = subprocess.run(line, env=env, cwd="/tmp", capture_output=True, text=True, timeout=180)
+    assert done.returncode == 2
+    assert "working folder is /tmp" in done.stderr

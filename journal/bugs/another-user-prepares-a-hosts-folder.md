@@ -25,4 +25,6 @@ Ids: security-3.
 
 **Sixth attack.** Both original cases pass, and no way into the hosts' local folders was found. But [a closed folder kept what was planted](a-closed-folder-keeps-what-was-planted.md), and another user's command ran, which is fixed.
 
-**Seventh attack.** [A folder that was planted whole passed, and two remedies were unsafe](a-remedy-leaves-a-stranger-a-way-in.md). Another user's command ran and they read a shard, which is fixed. No attack on this fix has failed yet.
+**Seventh attack.** [A folder that was planted whole passed, and two remedies were unsafe](a-remedy-leaves-a-stranger-a-way-in.md). Another user's command ran and they read a shard, which is fixed.
+
+**Eighth attack.** [A node without the working folder ran a stranger's script](a-node-without-the-working-folder-runs-a-strangers-script.md), and [a store that all share showed the weights](a-store-that-all-share-shows-the-weights.md). Both are fixed. No attack on this fix has failed yet.

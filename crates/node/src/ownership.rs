@@ -147,7 +147,7 @@ pub fn check_shared_folder(folder: &Path, names: &[PathBuf]) -> Result<(), Refus
     let check = || {
         let metadata = folder.metadata()?;
         check_closed(folder, &metadata)?;
-        let mut writers = BTreeSet::from([metadata.uid()]);
+        let mut writers = BTreeSet::from([metadata.uid(), geteuid().as_raw()]);
         let mut folders = vec![folder.to_owned()];
         for path in names.iter().map(|name| folder.join(name)) {
             match resolve(&path, false, 0) {
@@ -209,7 +209,7 @@ fn left_behind(path: &Path, metadata: &Metadata) -> Failure {
             metadata.uid()
         ),
         "it may be left from a time when its folder was open: move it away, or look at what it \
-         holds and put a copy of your own in its place",
+         holds and put a copy of your own in its place; but make credentials anew",
     ))
 }
 
@@ -229,7 +229,8 @@ fn check_closed(path: &Path, metadata: &Metadata) -> Result<(), Failure> {
         "run `chmod o-w` on it, and see that nobody has changed what it holds"
     } else {
         "whoever has it open can change it even after a `chmod`: copy it with `install -m 600`, see \
-         that nobody has changed what the copy holds, and move that into its place"
+         that nobody has changed what the copy holds, and move that into its place; but make \
+         credentials anew"
     };
     Err(Failure::Unsafe(Refusal::new(format!("every user can {harm} {}", path.display()), hint)))
 }
@@ -378,9 +379,20 @@ fn is_out_of_place(folder: &Metadata, entry: &Metadata) -> bool {
     {
         return false;
     }
-    // Inside a container, the name service knows no colleague.
-    !writes_as_member(entry.uid(), folder)
-        && (folder.uid() == user || !groups_of(folder.uid()).is_empty())
+    (folder.uid() == user || !is_unknown(folder.uid())) && !writes_as_member(entry.uid(), folder)
+}
+
+/// Inside a container, the name service knows no colleague. That is kept too, so that no path that
+/// has passed waits for the service again, or is refused later because one answer is missing.
+fn is_unknown(user: u32) -> bool {
+    static UNKNOWN: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
+    let unknown = || UNKNOWN.lock().expect("nothing panics under this lock");
+    if unknown().contains(&user) {
+        return true;
+    }
+    let is_unknown = groups_of(user).is_empty();
+    unknown().extend(is_unknown.then_some(user));
+    is_unknown
 }
 
 /// Whether a folder is this user's, or a colleague's that this user may write to through its group.

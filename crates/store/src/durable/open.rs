@@ -24,7 +24,11 @@ const HINT: &str = "give a folder that all hosts share, or a URL such as s3://bu
 
 /// The path to a run's checkpoints leads through the store, so its own mode counts too.
 fn check_store(folder: &std::path::Path) -> Result<(), Refusal> {
-    spareline_node::check_path(&folder.join("any-run"))
+    spareline_node::check_path(folder)?;
+    spareline_node::check_path(&folder.join("any-run")).map_err(|refusal| {
+        let hint = format!("{}; only `chmod 700` keeps others from reading it", refusal.hint);
+        Refusal::new(refusal.cause, hint)
+    })
 }
 
 impl Store {

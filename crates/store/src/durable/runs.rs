@@ -1,6 +1,11 @@
 //! What the store knows of whole runs. Coordinators check their logs against it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{DirBuilder, File},
+    io,
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+};
 
 use object_store::{ObjectStoreExt, path::Path};
 use spareline_protocol::{LogId, RunId, RunRecord, Step};
@@ -106,18 +111,30 @@ impl Store {
 
     /// Writes a run's record. The caller must know that this is the run's store.
     pub async fn write_record(&self, record: &RunRecord) -> Result<(), StoreError> {
-        // A write would recreate the folder if it has disappeared, as on an unmounted volume.
-        if let Some(folder) = self.folder.clone()
-            && !blocking(move || folder.is_dir()).await
-        {
-            return Err(unavailable("its folder does not exist; is it mounted?"));
+        let objects = self.client()?;
+        if let Some(folder) = self.folder.clone() {
+            let run = record.run;
+            blocking(move || make_run_folder(&folder, run)).await?;
         }
         let json = serde_json::to_vec(record).expect("a record has only strings as keys");
-        self.client()?
+        objects
             .put(&record_path(record), with_checksum(&json).into())
             .await
             .map_err(unavailable)?;
         Ok(())
+    }
+}
+
+/// A store's own mode says who may read it, except in one that all users share, as they do `/tmp`.
+fn make_run_folder(store: &std::path::Path, run: RunId) -> Result<(), StoreError> {
+    const SHARED_BY_ALL: u32 = 0o1002;
+    // A write would recreate the folder if it has disappeared, as on an unmounted volume.
+    let found = store.metadata().ok().filter(|it| it.is_dir());
+    let found = found.ok_or_else(|| unavailable("its folder does not exist; is it mounted?"))?;
+    let mode = if found.mode() & SHARED_BY_ALL == SHARED_BY_ALL { 0o700 } else { 0o777 };
+    match DirBuilder::new().mode(mode).create(store.join(run.to_string())) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        made => made.and_then(|()| File::open(store)?.sync_all()).map_err(unavailable),
     }
 }
 

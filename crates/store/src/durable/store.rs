@@ -246,20 +246,18 @@ impl Store {
     }
 
     /// Opens the run's own folder, because others may have the right to add folders to the store.
+    /// That is made with the run's record, so a store without it is absent.
     async fn checked_folder(&self, run: RunId) -> Result<Option<OpenFolder>, StoreError> {
         let Some(folder) = self.folder.clone() else { return Ok(None) };
         let open = move || {
-            let folder = spareline_node::existing_path(&folder)?.join(run.to_string());
-            // Its mode is the umask's, as for all in a store.
-            match std::fs::create_dir(&folder) {
-                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-                made => made.and_then(|()| File::open(folder.join(".."))?.sync_all())?,
-            }
-            let open = File::open(spareline_node::existing_path(&folder)?)?;
+            let open = File::open(spareline_node::existing_path(&folder.join(run.to_string()))?)?;
             let identity = open.metadata().map(|it| (it.dev(), it.ino()))?;
             Ok::<_, io::Error>(Some(OpenFolder { identity, _open: open }))
         };
-        blocking(open).await.map_err(unavailable)
+        blocking(open).await.map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => unavailable("it lacks this run's folder; is it mounted?"),
+            _ => unavailable(error),
+        })
     }
 
     /// Downloads a shard and verifies its checksum.

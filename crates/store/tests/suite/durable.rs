@@ -127,6 +127,7 @@ fn a_folder_is_a_store_and_a_run_can_start_from_it() {
 async fn a_transfer_is_never_faster_than_its_pace() {
     let dir = tempdir().unwrap();
     let store = Store::open(dir.path().to_str().unwrap()).unwrap();
+    fs::create_dir(dir.path().join(RUN.to_string())).unwrap();
     let ((shard, snapshot), began) = (shard(1, 20_000_000), Instant::now());
     store.upload(RUN, &shard, ranges_of(snapshot.bytes), &RateLimit::at(40_000_000)).await.unwrap();
     store.download(RUN, &shard, &RateLimit::at(40_000_000)).await.unwrap();
@@ -245,6 +246,32 @@ async fn no_shard_goes_to_another_users_folder_in_a_store_that_all_share() {
     assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
 }
 
+#[tokio::test]
+async fn a_runs_folder_is_private_in_a_store_that_all_share() {
+    use std::os::unix::fs::PermissionsExt;
+    let mode = |path: std::path::PathBuf| path.metadata().unwrap().permissions().mode() & 0o777;
+    for store_mode in [0o1777, 0o2775] {
+        let dir = tempdir().unwrap();
+        fs::set_permissions(dir.path(), fs::Permissions::from_mode(store_mode)).unwrap();
+        let store = Store::open(dir.path().to_str().unwrap()).unwrap();
+        store.write_record(&crate::record()).await.unwrap();
+        fs::create_dir(dir.path().join("plain")).unwrap();
+        let expected = if store_mode == 0o1777 { 0o700 } else { mode(dir.path().join("plain")) };
+        assert_eq!(mode(dir.path().join(RUN.to_string())), expected);
+    }
+}
+
+/// The volume has been unmounted just after a host has found the store present.
+#[tokio::test]
+async fn an_upload_leaves_a_bare_mount_point_empty() {
+    let dir = tempdir().unwrap();
+    let store = Store::open_for_uploads(dir.path().to_str().unwrap()).unwrap();
+    let (shard, snapshot) = shard(1, 1000);
+    let sent = store.upload(RUN, &shard, ranges_of(snapshot.bytes), &RateLimit::unlimited()).await;
+    assert!(matches!(sent, Err(StoreError::Unavailable(why)) if why.contains("is it mounted?")));
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+}
+
 /// The folder is replaced at each of the points at which an upload waits.
 #[tokio::test]
 async fn no_shard_goes_to_a_folder_that_is_replaced_during_its_upload() {
@@ -253,7 +280,9 @@ async fn no_shard_goes_to_a_folder_that_is_replaced_during_its_upload() {
         let public = tempdir().unwrap();
         fs::set_permissions(public.path(), fs::Permissions::from_mode(0o1777)).unwrap();
         let [folder, theirs, old] = ["store", "theirs", "old"].map(|it| public.path().join(it));
-        [&folder, &theirs].into_iter().for_each(|it| fs::create_dir(it).unwrap());
+        for store in [&folder, &theirs] {
+            fs::create_dir_all(store.join(RUN.to_string())).unwrap();
+        }
         if chown(&theirs, Some(4242), None).is_err() {
             return;
         }
@@ -277,6 +306,7 @@ async fn no_shard_goes_to_a_folder_that_is_replaced_during_its_upload() {
 async fn a_later_manifest_does_not_hide_the_log_id_of_a_lost_one() {
     let dir = tempdir().unwrap();
     let store = Store::open(dir.path().to_str().unwrap()).unwrap();
+    fs::create_dir(dir.path().join(RUN.to_string())).unwrap();
     // The log went back from the first log ID, and went on in a new term while the store was
     // absent.
     let log_ids = [LogId { term: 1, index: 90 }, LogId { term: 2, index: 40 }];
