@@ -374,3 +374,37 @@ def test_a_job_does_not_begin_in_tmp(tmp_path):
     done = subprocess.run(line, env=env, cwd="/tmp", capture_output=True, text=True, timeout=180)
     assert done.returncode == 2
     assert "working folder is /tmp" in done.stderr
+
+
+def test_a_strangers_run_in_a_store_that_all_share_is_not_taken_for_ones_own(
+    job, spareline, tmp_path
+):
+    if os.geteuid() != 0:
+        pytest.skip("only root can give a folder to another user")
+    (store := tmp_path / "run/store").mkdir()
+    store.chmod(0o1777)
+    assert job(f"{HOST} --steps 5") == 0
+    (planted,) = store.iterdir()
+    os.chown(planted, STRANGER, -1)
+
+    def export(*flags: str) -> subprocess.CompletedProcess[str]:
+        line = [spareline, "checkpoint", "export", "--store", store, *flags, tmp_path / "weights"]
+        return subprocess.run(line, capture_output=True, text=True, timeout=180)
+
+    assert "no complete checkpoint" in export().stderr
+    assert export("--run", planted.name).returncode == 0
+    shutil.rmtree(tmp_path / "local")
+    shutil.rmtree(tmp_path / "run/coordinators")
+    (tmp_path / "run/initialized").unlink()
+    assert job(f"{HOST} --steps 3") == 0
+
+
+def test_a_closed_run_of_another_user_keeps_nobody_from_a_store_that_all_share(project):
+    run, as_owner = project
+    (run.parent / "store").mkdir()
+    (run.parent / "store").chmod(0o1777)
+    (theirs := run.parent / "store/00000000000000ab").mkdir(mode=0o700)
+    (run.parent / "store/loop").symlink_to("loop")
+    for user in (STRANGER, 0):
+        os.chown(theirs, user, -1)
+        assert as_owner("checkpoint", "list", "--store", "store").returncode == 0

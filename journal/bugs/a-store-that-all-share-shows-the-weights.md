@@ -17,5 +17,12 @@ Three older tests uploaded to a store without a record, and now make the run's f
 
 **Cost.** Colleagues cannot read a new run in a store of mode 1777 until its owner opens the run's folder. The folder of a run that has begun already keeps its mode.
 
-**Attack.** Only by its author, with the real script and two users who are not root. The stranger read the shard before the fix and not after it, and the job above ran `id` 12 times.
+**Attack.** First by its author, with the real script and two users who are not root. The stranger read the shard before the fix and not after it, and the job above ran `id` 12 times.
 By reading, a volume that goes between an upload's check and its open can still get empty folders, but no byte of a shard. `id` has no time limit, so a slow name service delays a start or a host's first upload.
+
+A second reader **broke sec-e9**: the closed folder [kept every other user from the store, and a store that was copied there stayed open](a-strangers-run-passes-for-ones-own.md).
+sec-e11 held. Under the real script, checkpoints reached a store that was moved, one that was emptied and forgotten, that of a copied run, and one that was made only after `init --skip-store-check`, in a run `--from-store`.
+By reading, no other path can lack the folder, not even that of a run from an older release: each upload follows `check_present`, which needs a record or a manifest inside it.
+The three changed tests are as strict as before. The stranger's store in the second has the run's folder too, so an upload there is stopped by the checks of owner and identity, and not by a missing folder.
+The hints (sec-e10) and `id` (sec-e12) were only read. An `id` that hangs holds up the start of a node or a launcher, or a host's uploads, as a mount that hangs does. Those have threads of their own, so heartbeats and saves to the disk go on.
+`id` still runs at each check for an owner whom it does not know and who passes for another reason, such as the program's owner.

@@ -27,4 +27,7 @@ Ids: security-3.
 
 **Seventh attack.** [A folder that was planted whole passed, and two remedies were unsafe](a-remedy-leaves-a-stranger-a-way-in.md). Another user's command ran and they read a shard, which is fixed.
 
-**Eighth attack.** [A node without the working folder ran a stranger's script](a-node-without-the-working-folder-runs-a-strangers-script.md), and [a store that all share showed the weights](a-store-that-all-share-shows-the-weights.md). Both are fixed. No attack on this fix has failed yet.
+**Eighth attack.** [A node without the working folder ran a stranger's script](a-node-without-the-working-folder-runs-a-strangers-script.md), and [a store that all share showed the weights](a-store-that-all-share-shows-the-weights.md). Both are fixed.
+
+**Ninth attack.** No way to run code as the owner was found. With the store in a private folder, as DEPLOYMENT.md has it, no way to the weights was found either.
+But [in a store that all share, a stranger's run passed for the owner's, and a store that was copied there could be read](a-strangers-run-passes-for-ones-own.md). Both are fixed. No attack on this fix has failed in full yet.

@@ -463,7 +463,8 @@ fn may_be_roots(metadata: &Metadata) -> bool {
     metadata.uid() == 0 || has_same_owner("/") || has_same_owner("/proc/self/exe")
 }
 
-fn is_ours(path: &Path, metadata: &Metadata) -> bool {
+/// Whether this user has made what is at `path`, which `metadata` describes.
+pub fn is_ours(path: &Path, metadata: &Metadata) -> bool {
     // NFS and FUSE may give this user's files another owner, which a new file shows.
     let owner_of_new_file = || {
         let folder = if metadata.is_dir() { path } else { path.parent()? };

@@ -205,7 +205,10 @@ fn shares_a_store(folder: &Path, original: &Path, store: &str) -> Refusal {
 fn lacks_the_run(before: &str, wanted: &str, why: &str) -> Refusal {
     Refusal::new(
         format!("the run's store was {before}, and cannot move to {wanted}: {why}"),
-        format!("copy the contents of {before} there first, or give the store's present location"),
+        format!(
+            "copy the contents of {before} there first, under `umask 077` unless others are to read \
+             them, or give the store's present location"
+        ),
     )
 }
 

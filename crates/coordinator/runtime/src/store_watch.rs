@@ -142,6 +142,9 @@ impl Watcher {
     ) -> Result<(Vec<StoredRun>, Option<StoreError>), StoreError> {
         let (mut runs, mut failure) = (Vec::new(), None);
         for run in store.runs().await? {
+            if store.is_foreign(run).await? {
+                continue;
+            }
             match self.index.read(store, run).await {
                 Ok(run) => runs.extend(run),
                 Err(error) => failure = Some(error),

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{DirBuilder, File},
+    fs::{DirBuilder, File, Metadata},
     io,
     os::unix::fs::{DirBuilderExt, MetadataExt},
 };
@@ -88,6 +88,23 @@ impl RunIndex {
 }
 
 impl Store {
+    /// Whether all users share this store, and the run's folder is not this user's. Anybody can have
+    /// put it there, under any run's name, and it may be closed. So a search must pass over it.
+    pub async fn is_foreign(&self, run: RunId) -> Result<bool, StoreError> {
+        let Some(store) = self.folder.clone() else { return Ok(false) };
+        let look = move || {
+            if !is_shared_by_all(&store.metadata()?) {
+                return Ok(false);
+            }
+            let folder = store.join(run.to_string());
+            match folder.symlink_metadata() {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
+                found => found.map(|it| !spareline_node::is_ours(&folder, &it)),
+            }
+        };
+        blocking(look).await.map_err(unavailable)
+    }
+
     /// The run's record, if the store has one.
     pub async fn record(&self, run: RunId) -> Result<Option<RunRecord>, StoreError> {
         let Some(path) = self.latest_record(run).await? else { return Ok(None) };
@@ -125,13 +142,19 @@ impl Store {
     }
 }
 
+pub(super) fn is_shared_by_all(store: &Metadata) -> bool {
+    const STICKY_AND_ALL_WRITE: u32 = 0o1002;
+    store.mode() & STICKY_AND_ALL_WRITE == STICKY_AND_ALL_WRITE
+}
+
 /// A store's own mode says who may read it, except in one that all users share, as they do `/tmp`.
+/// A run in a private store gets a private folder too, which stays so when it is copied elsewhere.
 fn make_run_folder(store: &std::path::Path, run: RunId) -> Result<(), StoreError> {
-    const SHARED_BY_ALL: u32 = 0o1002;
     // A write would recreate the folder if it has disappeared, as on an unmounted volume.
     let found = store.metadata().ok().filter(|it| it.is_dir());
     let found = found.ok_or_else(|| unavailable("its folder does not exist; is it mounted?"))?;
-    let mode = if found.mode() & SHARED_BY_ALL == SHARED_BY_ALL { 0o700 } else { 0o777 };
+    let is_private = found.mode() & 0o077 == 0;
+    let mode = if is_private || is_shared_by_all(&found) { 0o700 } else { 0o777 };
     match DirBuilder::new().mode(mode).create(store.join(run.to_string())) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
         made => made.and_then(|()| File::open(store)?.sync_all()).map_err(unavailable),

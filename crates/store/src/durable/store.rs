@@ -16,7 +16,7 @@ use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
 use spareline_node::Hooks;
 use spareline_protocol::{CheckpointId, LogId, Manifest, RunId, STORE_PART_BYTES, Shard, Step};
 
-use super::{manifest, rate_limit::RateLimit};
+use super::{manifest, rate_limit::RateLimit, runs::is_shared_by_all};
 use crate::{
     blocking::blocking,
     shard_bytes::{buffer_for, is_sound},
@@ -143,7 +143,23 @@ impl Store {
 
     /// The runs that have anything here.
     pub async fn runs(&self) -> Result<Vec<RunId>, StoreError> {
-        self.folders(None, |name| manifest::hex(name).map(RunId)).await
+        let run_of = |name: &str| manifest::hex(name).map(RunId);
+        self.client()?;
+        // Anybody can add a name to a store that all share, and one odd name fails the usual listing.
+        let folder = self.folder.clone();
+        let list_shared = move || {
+            let shared = folder.filter(|it| it.metadata().is_ok_and(|it| is_shared_by_all(&it)));
+            let Some(shared) = shared else { return Ok(None) };
+            let mut runs = BTreeSet::new();
+            for entry in shared.read_dir()? {
+                runs.extend(entry?.file_name().to_str().and_then(run_of));
+            }
+            Ok::<_, io::Error>(Some(runs))
+        };
+        match blocking(list_shared).await.map_err(unavailable)? {
+            Some(runs) => Ok(runs.into_iter().collect()),
+            None => self.folders(None, run_of).await,
+        }
     }
 
     /// The steps for which a run has any object here, oldest first. Unfinished uploads are

@@ -261,6 +261,18 @@ async fn a_runs_folder_is_private_in_a_store_that_all_share() {
     }
 }
 
+/// A refusal says to copy the contents of a store, and the new one may be open to all.
+#[tokio::test]
+async fn a_run_of_a_private_store_is_private_wherever_it_is_copied() {
+    use std::os::unix::fs::PermissionsExt;
+    let dir = tempdir().unwrap();
+    fs::set_permissions(dir.path(), fs::Permissions::from_mode(0o700)).unwrap();
+    let store = Store::open(dir.path().to_str().unwrap()).unwrap();
+    store.write_record(&crate::record()).await.unwrap();
+    let folder = dir.path().join(RUN.to_string()).metadata().unwrap();
+    assert_eq!(folder.permissions().mode() & 0o777, 0o700);
+}
+
 /// The volume has been unmounted just after a host has found the store present.
 #[tokio::test]
 async fn an_upload_leaves_a_bare_mount_point_empty() {

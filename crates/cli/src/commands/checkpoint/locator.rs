@@ -89,7 +89,7 @@ impl Location {
 
     pub async fn search(&self) -> anyhow::Result<Locator> {
         let mut locator = match &self.store {
-            Some(location) => Locator::of_store(location).await?,
+            Some(location) => Locator::of_store(location, self.run.as_deref()).await?,
             None if self.cluster.config.is_none() && self.cluster.coordinators.is_empty() => {
                 let hint =
                     "pass --store URL, or --config FILE or --coordinators A,B,C for a live run";
@@ -114,7 +114,7 @@ impl Location {
             }
             (Err(error), Some(location)) if error.downcast_ref::<Refusal>().is_none() => {
                 eprintln!("the run does not answer: reading only its store, {location}");
-                let mut locator = Locator::of_store(location).await?;
+                let mut locator = Locator::of_store(location, self.run.as_deref()).await?;
                 locator.keep_run(spec.as_ref().map(|spec| spec.name.as_str()));
                 locator.keep_run(run_id.as_deref());
                 Ok(locator)
@@ -125,10 +125,19 @@ impl Location {
 }
 
 impl Locator {
-    pub async fn of_store(location: &str) -> anyhow::Result<Self> {
+    /// In a store that all users share, another user's run counts only if its id has been `chosen`.
+    pub async fn of_store(location: &str, chosen: Option<&str>) -> anyhow::Result<Self> {
         let (store, mut locator) = (Store::open(location)?, Self::default());
         let context = || format!("cannot read the store {location}");
         for run in store.runs().await.with_context(context)? {
+            if chosen != Some(run.to_string().as_str())
+                && store.is_foreign(run).await.with_context(context)?
+            {
+                eprintln!(
+                    "passing over the run {run}: it is another user's, and only its id selects it"
+                );
+                continue;
+            }
             let mut errors = Vec::new();
             let record = store.record(run).await.unwrap_or_else(|error| {
                 errors.push((None, error));

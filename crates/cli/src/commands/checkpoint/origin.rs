@@ -90,7 +90,7 @@ impl FromStore {
 
     async fn find(&self, location: &str) -> anyhow::Result<Origin> {
         let store = resolve_store(location, Path::new(""))?;
-        let mut locator = Locator::of_store(&store).await?;
+        let mut locator = Locator::of_store(&store, self.from_run.as_deref()).await?;
         locator.keep_run(self.from_run.as_deref());
         let found = locator.pick(self.from_step, "--from-run")?;
         let origin = Origin { store, run: found.run, step: found.step };

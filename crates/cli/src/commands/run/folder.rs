@@ -236,7 +236,8 @@ async fn check_new_store(before: &RunSpec, now: &RunSpec, id: Option<&str>) -> a
         Ok(store) if store.runs().await?.iter().any(is_it) => Ok(()),
         _ => Err(Refusal::new(
             format!("--store is {now}, but the run in this folder has {before}"),
-            "leave it out to resume that run, copy the store there first, or pass a new folder as --dir",
+            "leave it out to resume that run, copy the store there first (under `umask 077`, unless \
+             others are to read it), or pass a new folder as --dir",
         )
         .into()),
     }
