@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{DirBuilder, File, Metadata},
+    fs::{DirBuilder, File},
     io,
     os::unix::fs::{DirBuilderExt, MetadataExt},
 };
@@ -12,7 +12,7 @@ use spareline_protocol::{LogId, RunId, RunRecord, Step};
 
 use super::{
     manifest::{check_checksum, with_checksum},
-    store::{Store, StoreError, unavailable},
+    store::{Store, StoreError, is_shared_by_all, unavailable},
 };
 use crate::blocking::blocking;
 
@@ -140,11 +140,6 @@ impl Store {
             .map_err(unavailable)?;
         Ok(())
     }
-}
-
-pub(super) fn is_shared_by_all(store: &Metadata) -> bool {
-    const STICKY_AND_ALL_WRITE: u32 = 0o1002;
-    store.mode() & STICKY_AND_ALL_WRITE == STICKY_AND_ALL_WRITE
 }
 
 /// A store's own mode says who may read it, except in one that all users share, as they do `/tmp`.

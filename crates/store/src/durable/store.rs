@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::File,
+    fs::{File, Metadata},
     io,
     ops::Range,
     os::unix::fs::MetadataExt,
@@ -16,7 +16,7 @@ use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
 use spareline_node::Hooks;
 use spareline_protocol::{CheckpointId, LogId, Manifest, RunId, STORE_PART_BYTES, Shard, Step};
 
-use super::{manifest, rate_limit::RateLimit, runs::is_shared_by_all};
+use super::{manifest, rate_limit::RateLimit};
 use crate::{
     blocking::blocking,
     shard_bytes::{buffer_for, is_sound},
@@ -425,6 +425,11 @@ impl Store {
         let paths = stream::iter(paths).map(Ok).boxed();
         objects.delete_stream(paths).map_ok(drop).try_collect().await.map_err(unavailable)
     }
+}
+
+pub(super) fn is_shared_by_all(store: &Metadata) -> bool {
+    const STICKY_AND_ALL_WRITE: u32 = 0o1002;
+    store.mode() & STICKY_AND_ALL_WRITE == STICKY_AND_ALL_WRITE
 }
 
 struct OpenFolder {
