@@ -57,7 +57,7 @@ def test_hosts_that_all_lack_state_in_a_file_train_nothing_else_after_a_stop(clu
 
 
 @open_bug("known-16")
-def test_a_hang_in_a_trainers_evaluation_is_left_behind(tmp_path):
+def test_a_hang_in_a_trainers_save_is_left_behind(tmp_path):
     """`test_hangs.py` shows that a block is waited for as long as it has declared."""
     run, keeper = Mock(evaluating_s=0.0), Mock(save_records=dict)
     records.Records(run, {}, str(tmp_path), torch.device("cpu"), keeper)

@@ -1,5 +1,6 @@
 """A trainer's best model and records, through rewinds and through faults around a save."""
 
+import json
 import os
 import shutil
 from copy import copy
@@ -19,6 +20,7 @@ from torch.utils.data import DataLoader
 
 import spareline
 import trainer_faults
+from cluster import Cluster
 from spareline.integrations import huggingface
 from spareline.integrations.lightning import SparelineStrategy
 from spareline.integrations.records import Records, _Moves
@@ -55,11 +57,15 @@ class Climb(NamedTuple):
     while_saving: object = lambda step: None
     url: str | None = None
     save_last: object = None
+    while_evaluating: object = lambda step, is_main: None
 
     def huggingface(self, library=huggingface) -> Result:
         class Model(torch.nn.Linear):
             def forward(model, labels):
                 weight = model.weight.sum()
+                if not model.training:
+                    state = trainer.state
+                    self.while_evaluating(state.global_step, state.is_world_process_zero)
                 return {"loss": -weight * self.push if model.training else abs(weight - self.aim)}
 
         class Trainer(library.Trainer):
@@ -99,6 +105,7 @@ class Climb(NamedTuple):
                 return -model.weight * self.push
 
             def validation_step(model, *_):
+                self.while_evaluating(trainer.global_step, trainer.is_global_zero)
                 model.log("distance", abs(model.weight - self.aim))
 
             def configure_optimizers(model):
@@ -217,10 +224,44 @@ def test_a_kill_at_any_moment_of_a_save(stub, monkeypatch, tmp_path, train, step
         shutil.rmtree(folder)
         left.rename(folder)
         vars(stub).update(vars(killed))
+        has_begun = any(folder.glob("_spareline-*/note"))
         result = train(steps, aim=4)
         found.add((result.best_score, result.best_weight))
-    # A save that had not taken effect is made up for only in the last step.
+        assert result.best_weight == 4 or not has_begun
+    # A save whose evaluation had not begun is made up for only in the last step.
     assert found == ({(0, 4)} if steps == 4 else {(0, 4), (2, 2)})
+
+
+@pytest.mark.parametrize(("aim", "patience"), [(4, 2), (2, 2), (2, 1)])
+def test_the_next_main_process_finishes_an_evaluation(
+    stub, monkeypatch, tmp_path, train, aim: int, patience: int
+):
+    """A stop comes one step late if it is due in that evaluation, since that step has committed."""
+    folder, left = tmp_path / "out", tmp_path / "left"
+
+    def hang(step: int, _) -> None:
+        if step == 4:
+            shutil.copytree(folder, left)
+
+    with trainer_faults.stopping_after(monkeypatch, stub, 4):
+        train(20, aim=aim, while_evaluating=hang, patience=9)
+    shutil.rmtree(folder)
+    left.rename(folder)
+    assert train(20, aim=aim, patience=patience)[:3] == (max(5, aim + 2 * patience), 0, aim)
+
+
+@pytest.mark.parametrize(
+    ("library", "silent"), [("huggingface", "main"), ("lightning", "main"), ("lightning", "other")]
+)
+def test_a_silent_evaluation_is_left_behind_and_costs_no_save(
+    cluster: Cluster, library: str, silent: str
+):
+    options = "--groups 2 --min-groups 1 --spares 0 --coordinators 1 --set timeouts.late_max_s=3"
+    script = Path(__file__).with_name("silent_evaluation_script.py")
+    cluster.launch(options, script, cluster.out, library, silent)
+    cluster.finish()
+    assert (cluster.out / "woke").exists()
+    assert json.loads((cluster.out / "result").read_text())[:3] == [10, 0, 4]
 
 
 @pytest.mark.parametrize("save_last", [True, "link"])

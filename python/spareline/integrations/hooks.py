@@ -150,11 +150,11 @@ class EpochStarts:
 
     def __init__(self, checks: HookChecks, begin: Callable[[int], None], *, latest: int) -> None:
         self._checks, self._begin, self._latest = checks, begin, latest
-        self._have_changed_the_model = False
+        self.have_changed_the_model = False
 
     def reach(self, epoch: int) -> None:
         if epoch < self._latest:
-            if self._have_changed_the_model:
+            if self.have_changed_the_model:
                 raise RestartRequired("the run went back to an epoch whose hooks it cannot undo")
             self._latest = epoch - 1
         while self._latest < epoch:
@@ -163,7 +163,7 @@ class EpochStarts:
             changed: list[str] = []
             with self._checks.on_every_host(changed):
                 self._begin(self._latest)
-            self._have_changed_the_model |= bool(changed or self._checks.changed_attributes())
+            self.have_changed_the_model |= bool(changed or self._checks.changed_attributes())
             self._checks.accept_changes()
             if self._latest == epoch:
                 self._checks.check("a hook at the start of an epoch", thorough=True)

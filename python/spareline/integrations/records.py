@@ -14,6 +14,9 @@ The trainer's files change only by a replacement of that file, and only its owne
   to the present weights apply, and the files of the other steps are set aside.
 - They have the digest of their step's state. If `accept-loss` or `accept_divergence` gives that
   step another, it and all later ones count as abandoned too. So do the steps after the run's end.
+- Before an evaluation, the owner leaves a *note* with the records as they are, until that step's
+  work is over. If it is left behind or killed, the next main group finds the note while it still
+  has that step's weights. It evaluates and saves in the owner's place, and is waited for.
 """
 
 import json
@@ -21,8 +24,8 @@ import logging
 import math
 import os
 import shutil
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from copy import deepcopy
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
@@ -61,6 +64,9 @@ class Keeper(Protocol):
         """An early stop is in the run's log before the records have what led to it."""
 
     def resign(self) -> None: ...
+
+    def resume(self, records: dict[str, Any], place: dict[str, Any]) -> None:
+        """Goes on from `Records.note_evaluation`, where another process had these records."""
 
 
 class _File(NamedTuple):
@@ -109,6 +115,8 @@ class Records:
         self._counters, self._keeper = counters, keeper
         # A process that is left behind loses the records to the next main one, and so its save.
         run.evaluating_s = math.inf
+        run._before_main_update = self._resume_evaluation
+        self._has_note = self._is_resuming = False
         #: The latest step that this process computed, by its number in the log and by its updates.
         self._latest = self._updates = 0
         self._branch = Branch([])
@@ -174,6 +182,44 @@ class Records:
                 return
         raise RuntimeError(f"another process keeps taking {self._path}, so the last save is lost")
 
+    @contextmanager
+    def observing(self) -> Iterator[None]:
+        """For all that follows a commit. An exception would end the next main process too."""
+        try:
+            yield
+        finally:
+            if self._has_note:
+                self._has_note = False
+                self._remove_note()
+
+    def note_evaluation(self, place: dict[str, Any]) -> None:
+        """All ranks call it. `place` tells `Keeper.resume` how far the step has got."""
+
+        def write() -> bytes:
+            with suppress(FileNotFoundError):
+                if self._owns():
+                    values = {"records": self._keeper.save_records(), "place": place}
+                    header = {"step": self._latest, "digest": self._digest}
+                    self._replace(self._note, values, header)
+                    return b"written"
+            return b""
+
+        if self._run.is_main_group and not self._is_resuming:
+            self._has_note = bool(self._from_rank_0(write))
+
+    @contextmanager
+    def repeatable(self) -> Iterator[None]:
+        """For an evaluation's batches. After `note_evaluation`, they are left behind if silent."""
+        if not self._has_note:
+            yield
+            return
+        with self._run._waited_for_only_at_work():
+            yield
+        # The hooks that follow must not log and save in two processes.
+        if not self._from_rank_0(lambda: b"ours" * self._owns()):
+            self._is_superseded = True
+            self._keeper.resign()
+
     def has(self, path: str, *, of_this_step: bool = False) -> bool:
         """Whether the trainer has saved this on the way to the present weights."""
         return any(
@@ -223,6 +269,43 @@ class Records:
                 in_place()
         elif scratch := self._make_scratch(path).decode():
             self._commit(_Moves([(path, os.path.join(scratch, "removed"))], scratch))
+
+    def _resume_evaluation(self, step: int) -> None:
+        """This step has committed, but the weights are still those of the one before."""
+
+        def find() -> bytes:
+            header, ours = self._header(self._note), (step - 1, self._run._trainer.digest)
+            return b"due" * all(
+                header.get(key) == json.dumps(value)
+                for key, value in zip(("step", "digest"), ours, strict=True)
+            )
+
+        def take() -> bytes:
+            with suppress(FileNotFoundError):
+                content = self._note.read_bytes()
+                # A second attempt could cost a third group, if the evaluation ends its process.
+                self._remove_note()
+                return content
+            return b""
+
+        was_main = self._has_claimed and not self._is_superseded and step == self._latest + 1
+        if was_main or not self._from_rank_0(find):
+            return
+        with self._run._after_previous_step():
+            self._note_step(step - 1)
+            self._read(warn=False)
+            if self._has_claimed and (content := self._from_rank_0(take)):
+                _log.warning("this group finishes the evaluation of step %d", self._updates)
+                self._is_resuming = True
+                try:
+                    self._keeper.resume(**self._decode(content)[1])
+                finally:
+                    self._is_resuming = False
+
+    def _remove_note(self) -> None:
+        if self._claim is not None:
+            with suppress(FileNotFoundError):  # The note is the next owner's.
+                self._note.replace(self._claim / "note")
 
     def _note_step(self, log_step: int) -> None:
         self._latest, self._updates = log_step, self._counters["step"]
@@ -399,6 +482,10 @@ class Records:
     def _own_folder(self) -> Path:
         """An upload to the Hugging Face Hub leaves out names that begin with an underscore."""
         return self._folder / f"_spareline-{self._run.id}"
+
+    @property
+    def _note(self) -> Path:
+        return self._own_folder / "note"
 
     def _header(self, path: Path | None = None) -> dict[str, str]:
         with suppress(FileNotFoundError), (path or self._path).open("rb") as file:

@@ -11,6 +11,7 @@ import os
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
+from copy import copy
 from functools import partial
 from operator import attrgetter
 from typing import Any
@@ -44,6 +45,7 @@ _MAY_RUN_AT_COMMIT = ("on_step_end", "on_epoch_end", "on_epoch_begin")
 # These need the averaged gradient, which exists only inside the commit.
 _OPTIMIZER_HOOKS = ("on_pre_optimizer_step", "on_optimizer_step")
 _BEST = ("best_metric", "best_global_step", "best_model_checkpoint")
+_REQUESTS = ("should_evaluate", "should_save", "should_training_stop")
 _RECORDED_TRAINER = ("_total_loss_scalar", "_globalstep_last_logged")
 # The script's code in these can reach the gradient, so the variables that it reads are watched.
 _IN_A_PASS = ("on_step_begin", "get_batch_samples", "training_step", "compute_loss")
@@ -101,6 +103,8 @@ class Loop:
         self._logged_totals: list[tuple[int, float]] = []
         #: The step with which a hook at the start of an epoch has asked to end.
         self._stops_at = 1 if trainer.control.should_training_stop else 0
+        #: What the coming evaluation notes for a process that may have to resume it.
+        self._place: dict[str, bool] | None = None
         self.is_running = False
 
         self._call_at_commit("on_epoch_begin")
@@ -155,8 +159,27 @@ class Loop:
     def evaluating(self) -> Iterator[None]:
         self._checks.check("the code before an evaluation", thorough=True)
         with self.run.evaluating(), self._inputs.loading():
-            yield
+            place, self._place = self._place, None
+            if place is not None:
+                requests = {name: getattr(self._trainer.control, name) for name in _REQUESTS}
+                self.records.note_evaluation(place | requests)
+            with self.records.repeatable():
+                yield
         self._checks.accept_changes()
+
+    def resume(self, records: dict[str, Any], place: dict[str, Any]) -> None:
+        trainer, step = self._trainer, self._totals["step"]
+        of_next_step = copy(trainer.control)
+        self.load_records(records)
+        self.forget_after(step)  # The former owner may have got as far as to remove the best one.
+        self._seek(step)
+        with self._inputs.unchanged():
+            self._elect(self.run.is_main)
+            self._checks.accept_changes()
+            vars(trainer.control).update({it: place[it] for it in _REQUESTS}, should_log=False)
+            commit = Commit(step, groups=0, loss=math.nan, grad_norm=None)
+            self._record(commit, has_news=True, has_ended_epoch=place["has_ended_epoch"])
+        trainer.control = of_next_step
 
     def _step(self, batches: list[Any]) -> None:
         with self._inputs.unchanged():
@@ -249,25 +272,30 @@ class Loop:
                     self._call_at_commit("on_epoch_begin")
 
     def _observe(self, commit: Commit) -> None:
-        trainer = self._trainer
         self._seek(commit.step)
         is_first_record = self._elect(self.run.is_main)
         self._checks.accept_changes()
         self._call("on_step_end")
         self._steps_observed += 1
         self._checks.check("on_step_end", thorough=self._steps_observed <= _THOROUGH_STEPS)
+        with self.records.observing():
+            self._record(commit, has_news=is_first_record)
+
+    def _record(self, commit: Commit, *, has_news: bool, has_ended_epoch: bool = False) -> None:
+        trainer = self._trainer
         is_milestone = trainer.control.should_evaluate or trainer.control.should_save
-        has_news = self._log_evaluate_save(commit) or is_first_record
+        has_news |= self._log_evaluate_save(commit, has_ended_epoch=has_ended_epoch)
         if trainer.control.should_epoch_stop:
             raise refusal(
                 "a callback set should_epoch_stop, but every epoch has the same number of steps",
                 "use should_training_stop, or a smaller dataset",
             )
-        if commit.step % self._steps_per_epoch == 0 or trainer.control.should_training_stop:
+        ends_epoch = commit.step % self._steps_per_epoch == 0
+        if (ends_epoch or trainer.control.should_training_stop) and not has_ended_epoch:
             with self.run.evaluating():
                 self._call("on_epoch_end")
                 self._checks.check("on_epoch_end", thorough=True)
-            self._log_evaluate_save(commit)
+            self._log_evaluate_save(commit, has_ended_epoch=True)
             has_news = is_milestone = True
         self.stop_if_asked()
         if self.run.is_main_group:
@@ -276,7 +304,7 @@ class Loop:
             with self.run.evaluating():
                 self.records.write(keep=is_milestone)
 
-    def _log_evaluate_save(self, commit: Commit) -> bool:
+    def _log_evaluate_save(self, commit: Commit, *, has_ended_epoch: bool) -> bool:
         trainer, options, control = self._trainer, self._options, self._trainer.control
         is_slow = control.should_evaluate or control.should_save
         if not (self.run.is_main_group and (is_slow or control.should_log)):
@@ -292,7 +320,15 @@ class Loop:
                 self.records.write()
             return on_log(args, state, control, logs, **options)
 
-        with self.run.evaluating(), replaced(self._handler, "on_log", record_and_log):
+        # The next main group will have run the hooks that begin the next epoch.
+        would_differ = commit.step % self._steps_per_epoch == 0
+        would_differ &= self._epochs.have_changed_the_model
+        can_repeat = control.should_evaluate and not would_differ
+        with (
+            self.run.evaluating(),
+            replaced(self._handler, "on_log", record_and_log),
+            replaced(self, "_place", {"has_ended_epoch": has_ended_epoch} if can_repeat else None),
+        ):
             trainer._maybe_log_save_evaluate(
                 trainer._tr_loss,
                 commit.grad_norm,

@@ -93,6 +93,11 @@ class HeldLogs:
         for call in self._held:
             self._pass_on(call)
         self._results.batch, self._of_pass, self._held = batch, [], []
+        with self.passing_on():
+            yield
+
+    @contextmanager
+    def passing_on(self) -> Iterator[None]:
         self._is_holding = False
         try:
             yield

@@ -123,6 +123,8 @@ class Loop:
         #: Whether this process has missed a step since its latest validation.
         self._may_lack_metrics = False
         self._loaded_metrics: dict[str, Any] = {}
+        #: The latest step that this process has validated, and the metrics after it.
+        self._own_metrics: dict[int, dict[str, Any]] = {}
         self.is_running = False
 
         device = trainer.strategy.root_device
@@ -219,8 +221,37 @@ class Loop:
                     callback.on_train_batch_end(
                         trainer, self._module, None, None, self._fit.batch_idx
                     )
-            self._observe(step, fetcher)
+            with self.records.observing():
+                self._observe(step, fetcher)
         self.is_running = False
+
+    def resume(self, records: dict[str, Any], place: dict[str, Any]) -> None:
+        """It runs in the middle of the next step's last batch."""
+        trainer, loop, step = self._trainer, self._fit.epoch_loop, self._progress["step"]
+        connector, checkpointers = trainer._logger_connector, self._checkpointers()
+        # The former owner may have got as far as to change the files.
+        records["callbacks"] |= {it.state_key: it.state_dict() for it in checkpointers}
+        records["latest_files"] |= self.save_records()["latest_files"]
+        self.load_records(records)
+        # The means of an epoch are complete only after its validation.
+        connector._callback_metrics.update(self._own_metrics.get(step, {}))
+        trainer.should_stop |= place["should_stop"]
+        for callback in trainer.checkpoint_callbacks:
+            callback._last_global_step_saved = step - 1
+        self._position.after_batch(step)
+        with (
+            self._inputs.unchanged(),
+            self._logs.passing_on(),
+            self._tolerating_missing_metrics(),
+            replaced(loop, "_should_check_val_fx", lambda _: True),
+            replaced(connector, "_first_loop_iter", connector._first_loop_iter),
+        ):
+            self._elect(self.run.is_main)
+            self._checks.accept_changes()
+            self._observe(step, _MicroBatches([], ends_epoch=self._position.ends_epoch(step)))
+        for callback in trainer.checkpoint_callbacks:
+            callback._last_global_step_saved = step
+        self.stop_if_asked()
 
     @contextmanager
     def _tolerating_missing_metrics(self) -> Iterator[None]:
@@ -325,7 +356,7 @@ class Loop:
         self._losses = []
         fetcher = _MicroBatches(batches, ends_epoch=self._position.ends_epoch(step))
         try:
-            with self._after_commit:
+            with self._after_commit, self.records.observing():
                 for _ in batches:
                     self._fit.epoch_loop.advance(fetcher)
                 self._observe(step, fetcher)
@@ -358,6 +389,8 @@ class Loop:
             with self.run.evaluating(), lenient():
                 self._fit.on_advance_end()
                 self._checks.check("on_train_epoch_end", thorough=True)
+        if validates:
+            self._own_metrics = {step: dict(trainer._logger_connector._callback_metrics)}
         if self.run.is_main_group and ends_epoch:
             self._observed = step
         if self.run.is_main:
@@ -372,11 +405,22 @@ class Loop:
         trainer, loop = self._trainer, self._fit.epoch_loop
         self._is_validation_checked = False
         try:
-            with self.run.evaluating(), ExitStack() as marked:
+            with self.run.evaluating(), ExitStack() as marked, ExitStack() as batches:
                 # The validation loads batches, except in its hooks before and after them.
                 for name in "run", "on_run_start", "on_run_end":
                     call = self._inputs.loading(name == "run")(getattr(loop.val_loop, name))
                     marked.enter_context(replaced(loop.val_loop, name, call))
+                on_run_end = loop.val_loop.on_run_end
+
+                def end_batches() -> Any:
+                    batches.close()
+                    return on_run_end()
+
+                marked.enter_context(replaced(loop.val_loop, "on_run_end", end_batches))
+                # The next main group will have run the hooks that begin the next epoch.
+                if not (fetcher.done and self._epochs.have_changed_the_model):
+                    self.records.note_evaluation({"should_stop": trainer.should_stop})
+                batches.enter_context(self.records.repeatable())
                 loop.on_advance_end(fetcher)
         finally:
             if trainer.validating:  # A rank was lost, and this process goes on without it.
