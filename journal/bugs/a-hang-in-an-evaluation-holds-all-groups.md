@@ -9,10 +9,9 @@ Ids: known-16, known-17, and half of promises-11.
 **Fix.** A thread watches the evaluating one for signs of life, and each restarts the clock that the leader sees. `run.evaluating(seconds=...)` puts that clock's start off.
 After `late_max_s` of silence the group is left behind, and its process goes on. A sharded group keeps its collectives and its slots meanwhile: our first version aborted them, which lost the evaluation. A checker gets `late_max_s` beyond the other checkers' loaders, if the quorum can do without it.
 
-**Still open.** Hugging Face and Lightning declare `user_code_s`. Their records have one owner. The next main process takes them at its first step, and
-the former one's save and best metric are then dropped. So leaving a slow, silent callback behind would lose a checkpoint that is written today. We chose the checkpoint, and did not try to merge records.
+**Still open.** Under Hugging Face and Lightning the main group declares `user_code_s` for its saves and its hooks. Their evaluations have [a fix of their own](a-trainers-evaluation-holds-all-groups.md).
 
-**Tests.** `python/tests/test_hangs.py`, the detector's `a_checker_that_the_step_can_do_without_gets_little_time_to_load`, and for what is open `test_a_hang_in_a_trainers_evaluation_is_left_behind`.
+**Tests.** `python/tests/test_hangs.py`, the detector's `a_checker_that_the_step_can_do_without_gets_little_time_to_load`, and for what is open `test_a_hang_in_a_trainers_save_is_left_behind`.
 
 **Cost.** An evaluation that waits for another process for over 20 s, and has not declared that, costs its group a resync. If the run ends before it does, it is killed after a minute without work.
 One that hangs in a loop which prints or keeps the CPU busy may look alive, and is then waited for as before.

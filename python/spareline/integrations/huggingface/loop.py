@@ -161,7 +161,7 @@ class Loop:
         with self.run.evaluating(), self._inputs.loading():
             place, self._place = self._place, None
             if place is not None:
-                requests = {name: getattr(self._trainer.control, name) for name in _REQUESTS}
+                requests = {it: bool(getattr(self._trainer.control, it)) for it in _REQUESTS}
                 self.records.note_evaluation(place | requests)
             with self.records.repeatable():
                 yield

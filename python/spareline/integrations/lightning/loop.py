@@ -419,7 +419,7 @@ class Loop:
                 marked.enter_context(replaced(loop.val_loop, "on_run_end", end_batches))
                 # The next main group will have run the hooks that begin the next epoch.
                 if not (fetcher.done and self._epochs.have_changed_the_model):
-                    self.records.note_evaluation({"should_stop": trainer.should_stop})
+                    self.records.note_evaluation({"should_stop": bool(trainer.should_stop)})
                 batches.enter_context(self.records.repeatable())
                 loop.on_advance_end(fetcher)
         finally:

@@ -1,0 +1,24 @@
+# A trainer's evaluation holds all groups
+
+Ids: known-16. It stays open for saves, and for the hooks after an evaluation.
+
+**How it showed.** Under Hugging Face and Lightning, one group slept in an evaluation's batch, and nothing committed for 30 minutes. Under Lightning every group validates, so any of them could do that.
+
+**Cause.** The trainers declared `user_code_s` for all their blocks. A main process that was left behind would have lost its save, its best metric and its early stop to the next owner of the records.
+
+**Fix.** Only the main group declares that time, since no other has anything to lose. Before an evaluation it leaves a note with the records as they are, and takes the declaration back for the batches.
+A group hears that it is the main one with the commit of the next step, when it still has the evaluated weights. If it finds the note, it takes the records, and evaluates and saves before it applies that step.
+It starts from the note's records, so nothing counts twice if the former owner had got further. A former owner that wakes resigns before its hooks run.
+
+**Still open.** We did not give saves and the hooks after an evaluation the same treatment. A save is often silent, as in one large write or an upload, and a hook writes where it likes, so two live processes would write one file.
+The last step has no next commit. The repeat itself is waited for, or an evaluation that is always silent would never count.
+
+**Tests.** `test_a_silent_evaluation_is_left_behind_and_costs_no_save` and `test_the_next_main_process_finishes_an_evaluation`. `test_a_kill_at_any_moment_of_a_save` has one more assertion, and all its former ones.
+For what is open, `test_a_hang_in_a_trainers_save_is_left_behind` is the former expected failure under another name.
+
+**Cost.** Each evaluation writes one more file with an fsync, and each change of the main group reads a header. An evaluation that is silent for 20 s without declaring it runs twice, and costs its group a resync.
+A kill in an evaluation is made up for too, for which the run waits. So an evaluation that crashes its process now ends two, and with only two groups that forces a restore. An exception removes the note, and costs one as before.
+[The guide](../../docs/TRAINERS.md#an-evaluation-that-hangs) lists what differs in a repeat. The repeat would see what a hook at the start of the next epoch has changed. Such a change is noticed only once it has happened, so the first is not guarded against.
+
+**Attack.** Only by its author. These ran with real processes: Hugging Face with FSDP2, whose log and weights then equalled the plain trainer's, and Lightning at the end of an epoch, with an EMA and with FSDP2.
+A rank that is lost during the repeat was only read. It has not run on a GPU.
