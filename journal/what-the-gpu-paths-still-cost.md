@@ -93,3 +93,21 @@ Streams, communicators and device memory never grew.
 - With plain data parallelism, FSDP2 and expert parallelism all six passed. One first failed, because it pinned two more blocks for its small sums. The warm-up now reserves those.
 - With tensor or pipeline parallelism all four failed. The survivor had one to three more files at the end, of about 90, and up to two more threads, of 56.
   Its resident memory rose by 2 to 3%, and steadily. We have not traced that.
+
+## After the fixes
+
+We had four cores for 70 minutes, and two more for the last 25. That was enough for a small part of both suites.
+
+- The soak with a pipeline and one hardware queue passed on 1a5f0eb8, in 65 minutes. It had 1,307 steps, and ended with the weights of its reference.
+  The survivor had 62 threads and 92 files both early and late. Its resident memory rose by 3.2%, which we still have not traced.
+- We ended the soak with tensor parallelism after about seven faults. With both on four cores, the pipeline's hosts waited for a CPU 10 to 15 times as long as they ran. The other eight did not run.
+
+We listed the first soak's threads and sockets every 5 s. The host's pool of disk threads grew from one to its limit of three in about the first ten faults, and stayed there.
+The least number of connections to and from other hosts went up and down by up to three of each kind from one tenth of the run to the next, with no trend.
+Those are the sizes of the growth in known-36. So a pool that fills late, or chance, may fail that test without any leak. We have not shown that, and the test and its expected failure are unchanged.
+
+Of the 96 cases of `make test-fakegpu-full`, 15 ran, and 14 passed. Eleven of those had plain data parallelism, and two had faults inside a group under FSDP2.
+The other was the hanging connect before the loop with a pipeline, which had shown a defect above.
+
+The faults between groups under FSDP2 with eight queues failed before the first fault. That case shared two cores with another. Its first group was ready after 155 s of the 180 s that it has for five steps.
+Alone on those cores, all its groups were ready after 86 s and trained. We ended that run after about 25 steps, for lack of time, so the case has no result.

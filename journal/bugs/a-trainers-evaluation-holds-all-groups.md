@@ -21,4 +21,4 @@ A kill in an evaluation is made up for too, for which the run waits. So an evalu
 [The guide](../../docs/TRAINERS.md#an-evaluation-that-hangs) lists what differs in a repeat. The repeat would see what a hook at the start of the next epoch has changed. Such a change is noticed only once it has happened, so the first is not guarded against.
 
 **Attack.** Only by its author. These ran with real processes: Hugging Face with FSDP2, whose log and weights then equalled the plain trainer's, and Lightning at the end of an epoch, with an EMA and with FSDP2.
-A rank that is lost during the repeat was only read. It has not run on a GPU.
+Among three groups, a repeat that was silent for ten times `late_max_s` was waited for. A rank that is lost during the repeat was only read. It has not run on a GPU.

@@ -8,8 +8,9 @@ Ids: known-36. It stays open until the soaks have passed.
 
 **Fix.** A waiting thread ends after 2 s without work. All clients of a host are dropped when it leaves the lane or the group. The test is unchanged.
 
-**Tests.** `test_the_threads_that_many_waits_have_needed_end_when_they_are_idle` and `test_no_client_of_a_host_that_has_left_the_lane_is_kept`. We ended the only soak since then after 11 of its faults, for lack of time.
+**Tests.** `test_the_threads_that_many_waits_have_needed_end_when_they_are_idle` and `test_no_client_of_a_host_that_has_left_the_lane_is_kept`. We ended the first soak since then after 11 of its faults, for lack of time.
 Its survivor had gained four threads and up to eight files by then, in the part that the test leaves out.
+[A later one](../what-the-gpu-paths-still-cost.md#after-the-fixes), with a pipeline, passed.
 
 **Cost.** Over Gloo, a wait after 2 s without any starts a thread.
 
