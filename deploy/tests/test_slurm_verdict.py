@@ -2,6 +2,7 @@
 
 import json
 import os
+import pwd
 import shutil
 import signal
 import socket
@@ -188,3 +189,188 @@ def test_a_run_dir_of_mode_0777_is_refused_to_a_user_who_owns_the_program(sparel
         done = subprocess.run(line, user=user, capture_output=True, text=True, timeout=180)
     assert done.returncode == 2
     assert "every user can replace" in done.stderr
+
+
+OWNER, STRANGER = 4242, 4243
+
+
+@pytest.fixture
+def project(spareline):
+    """A folder that every user can reach, and a way to run the program in it as `OWNER`.
+
+    It is the root of a mount namespace's `/srv`, because stricter rules hold below `/tmp`.
+    """
+    if os.geteuid() != 0 or subprocess.run(["unshare", "--mount", "true"]).returncode:
+        pytest.skip("only root can give a folder to another user, and mount one")
+    with tempfile.TemporaryDirectory() as name:
+        (folder := Path(name)).chmod(0o755)
+        shutil.copy(spareline, folder / "spareline")
+        (run := folder / "run").mkdir()
+        for path in (run / "logs", run / "credentials"):
+            path.mkdir()
+        for path in (run / "run.toml", run / "env"):
+            path.touch()
+        for path in (run, *run.iterdir()):
+            os.chown(path, OWNER, OWNER)
+            path.chmod(0o755)
+
+        def as_owner(*arguments: str, group: int = OWNER) -> subprocess.CompletedProcess[str]:
+            user = f"setpriv --reuid={OWNER} --regid={OWNER} --groups={group}"
+            script = f'mount --bind "$0" /srv && cd /srv && exec {user} ./spareline "$@"'
+            line = ["unshare", "--mount", "sh", "-c", script, name, *arguments]
+            return subprocess.run(line, capture_output=True, text=True, timeout=180)
+
+        yield run, as_owner
+
+
+CHECK = ("check-path", "run", "run.toml", "env", "credentials", "logs")
+
+
+@pytest.mark.parametrize("mode", [0o755, 0o2775])
+@pytest.mark.parametrize("name", ["env", "run.toml", "credentials", "store", "logs/c0.log"])
+def test_a_run_dir_that_was_once_open_keeps_nothing_of_a_stranger(project, name, mode):
+    run, as_owner = project
+    run.chmod(mode)
+    assert as_owner(*CHECK).returncode == 0
+    (run / name).touch()
+    os.chown(run / name, STRANGER, OWNER)
+    assert f"{name} belongs to another user (uid {STRANGER})" in as_owner(*CHECK).stderr
+
+
+def test_a_run_dir_may_hold_the_files_of_a_colleague_who_may_write_to_it(project):
+    run, as_owner = project
+    colleague = pwd.getpwnam("daemon")
+    os.chown(run / "run.toml", colleague.pw_uid, -1)
+    os.chown(run, -1, colleague.pw_gid)
+    run.chmod(0o2775)
+    assert as_owner(*CHECK).returncode == 0
+    run.chmod(0o2755)
+    assert "run.toml belongs to another user" in as_owner(*CHECK).stderr
+
+
+@pytest.mark.parametrize("owner", [0, OWNER])
+@pytest.mark.parametrize("name", [".", "env", "run.toml", "logs"])
+def test_a_job_uses_nothing_that_everyone_may_change(project, name, owner):
+    run, as_owner = project
+    os.chown(run / name, owner, -1)
+    (run / name).chmod(0o777)
+    assert "every user can" in as_owner(*CHECK).stderr
+
+
+@pytest.mark.parametrize(
+    ("owner", "mode", "cause"),
+    [(STRANGER, 0o644, f"uid {STRANGER}"), (OWNER, 0o666, "every user can change")],
+)
+def test_no_node_obeys_a_config_that_a_stranger_may_have_written(project, owner, mode, cause):
+    run, as_owner = project
+    (run / "run.toml").write_text("not a setting")
+    os.chown(run / "run.toml", owner, -1)
+    (run / "run.toml").chmod(mode)
+    line = ["coordinator", "--name", "c0", "--dir", "run/c0", "--config", "run/run.toml"]
+    assert cause in as_owner(*line).stderr
+
+
+def test_no_run_begins_in_a_store_in_which_everyone_may_replace_it(project):
+    run, as_owner = project
+    (run / "logs").chmod(0o777)
+    line = ["run", "--dir", "run/new", "--store", "/srv/run/logs", "--python", "false", "run/env"]
+    assert "every user can replace what is in /srv/run/logs" in as_owner(*line).stderr
+
+
+@pytest.mark.parametrize("parents_owner", [OWNER, pwd.getpwnam("bin").pw_uid])
+@pytest.mark.parametrize("planter", [STRANGER, pwd.getpwnam("nobody").pw_uid])
+def test_a_folder_that_was_planted_whole_is_refused_after_the_remedy(
+    project, parents_owner, planter
+):
+    run, as_owner = project
+    colleague = pwd.getpwnam("daemon")
+    (planted := run / "gpt").mkdir()
+    os.chown(planted, planter, -1)
+    os.chown(run, parents_owner, colleague.pw_gid)
+
+    def refusal(*line: str) -> str:
+        return as_owner(*line, group=colleague.pw_gid).stderr
+
+    run.chmod(0o2777)
+    assert "every user can replace" in refusal("check-path", "run/gpt")
+    run.chmod(0o2775)
+    cause = f"gpt belongs to another user (uid {planter})"
+    assert cause in refusal("check-path", "run/gpt")
+    line = ["run", "--dir", "run/new", "--store", "/srv/run/gpt", "--python", "false", "run/env"]
+    assert cause in refusal(*line)
+    os.chown(planted, colleague.pw_uid, -1)
+    assert refusal("check-path", "run/gpt") == ""
+
+
+@pytest.mark.parametrize(
+    ("parents_owner", "group"),
+    [(0, OWNER), (pwd.getpwnam("bin").pw_uid, 0), (4244, OWNER)],
+    ids=["root", "an administrator", "a colleague outside the container"],
+)
+def test_a_path_may_lead_through_folders_that_others_have_given_out(project, parents_owner, group):
+    run, as_owner = project
+    (run / "lab").mkdir()
+    os.chown(run / "lab", STRANGER, -1)
+    os.chown(run, parents_owner, group)
+    run.chmod(0o2775)
+    assert as_owner("check-path", "run/lab").returncode == 0
+
+
+def test_no_remedy_leaves_a_stranger_a_way_in(project):
+    """A descriptor outlasts `chmod`, and a plain `mkdir` lets everyone read a store."""
+    run, as_owner = project
+    (run / "run.toml").chmod(0o666)
+    assert "install -m 600" in as_owner(*CHECK).stderr
+    store = "/srv/run/logs/store"
+    line = ["run", "--dir", "run/new", "--store", store, "--python", "false", "run/env"]
+    assert "mkdir -p -m 700" in as_owner(*line).stderr
+
+
+def test_whoever_holds_an_old_env_open_cannot_add_to_the_new_one(job, tmp_path):
+    with (env := tmp_path / "run/env").open("a") as held:
+        assert job(f"{HOST} --steps 1") == 0
+        held.write("planted")
+    assert "planted" not in env.read_text()
+
+
+def test_a_path_that_has_passed_asks_the_name_service_no_more(project, monkeypatch):
+    """A host checks its paths before each upload, and a service that is down answers slowly."""
+    run, as_owner = project
+    (run / "lab").mkdir()
+    os.chown(run / "lab", STRANGER, -1)
+    os.chown(run, 4244, OWNER)
+    run.chmod(0o2775)
+    (run.parent / "id").write_text("#!/bin/sh\necho $2 >>/srv/run/env\n")
+    (run.parent / "id").chmod(0o755)
+    monkeypatch.setenv("PATH", f"/srv:{os.environ['PATH']}")
+    assert as_owner("check-path", "run/lab", "logs", "history").returncode == 0
+    assert (run / "env").read_text() == "4244\n"
+
+
+def test_no_remedy_keeps_what_a_stranger_knows_or_can_read(project):
+    run, as_owner = project
+    (run / "logs").chmod(0o777)
+    line = ["run", "--dir", "run/new", "--store", "/srv/run/logs", "--python", "false", "run/env"]
+    assert "chmod 700" in as_owner(*line).stderr
+    os.chown(run / "credentials", STRANGER, -1)
+    assert "make credentials anew" in as_owner(*CHECK).stderr
+
+
+def test_a_node_that_lacks_the_working_folder_runs_nothing_from_tmp(job, tmp_path, capfd):
+    """Slurm starts a task in /tmp then, where anybody can have put a script of the same name."""
+    (tmp_path / "srun").write_text(f"#!/bin/bash\ncd /tmp\n{SRUN}")
+    (tmp_path / "spareline").write_text(
+        '#!/bin/bash\n[ "$1" != launch ] || exit 1\nPATH=${PATH#*:} exec spareline "$@"\n'
+    )
+    (tmp_path / "spareline").chmod(0o755)
+    (tmp_path / "run/ran").touch()
+    assert job("true") == 1
+    assert "working folder is /tmp" in capfd.readouterr().err
+
+
+def test_a_job_does_not_begin_in_tmp(tmp_path):
+    line = ["bash", SCRIPT, tmp_path]
+    env = os.environ | {"USER": "user"}
+    done = subprocess.run(line, env=env, cwd="/tmp", capture_output=True, text=True, timeout=180)
+    assert done.returncode == 2
+    assert "working folder is /tmp" in done.stderr

@@ -49,7 +49,8 @@ timeouts! {
     /// A host may always take this much longer over a phase of a step than its peers did.
     late_min, "late_min_s" = 100;
     /// Once half of the groups have finished, no host may take more than this beyond its peers.
-    /// A lone group waits no longer than this in one step for a standby that is catching up.
+    /// A lone group waits this long in one step for a standby that is catching up, or longer if its
+    /// exchanges were slow.
     late_max, "late_max_s" = 20_000;
     /// The time that a late host gets on top of ten steps if no whole group has finished the step,
     /// or if the run cannot go on without it.
@@ -121,6 +122,12 @@ impl Timeouts {
     /// How often a launcher asks for the status. Thousands of them must not keep the leader busy.
     pub fn launcher_poll(slots: usize) -> Duration {
         Duration::from_millis(2 * slots as u64).max(Duration::from_secs(1))
+    }
+
+    /// The longest that a stop waits for a host that is away. It gives up after `final_save`, and must
+    /// have had time to save without that host.
+    pub fn absence_in_stop(&self) -> Duration {
+        Self::HOST_GONE.min(self.final_save / 2)
     }
 
     /// When a host returns from an outage, the others get this long to follow before any is

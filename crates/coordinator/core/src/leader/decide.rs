@@ -19,7 +19,7 @@ use super::{
     response::{evict, evict_stragglers, ready_replacements, respond},
     review::{self, Need, StepResults},
     scheduling::Scheduler,
-    stored_sums::{check_replay_is_verifiable, must_await_store},
+    stored_sums::{check_replay_is_verifiable, end_replay, must_await_store},
     votes::DigestCheck,
 };
 use crate::run_state::{
@@ -31,12 +31,24 @@ use crate::run_state::{
 const SAMPLE_COST_MAX: f64 = 200.0;
 /// A step that has been held up for longer is not sampled, or one fault could cost over 30 s.
 const SAMPLE_DELAY_MAX: Duration = Duration::from_secs(10);
+/// For this long after a stop has begun, it waits for a pass that the next job can be compared with.
+/// An operator's stop waits a step longer.
+const NEXT_PASS_WAIT: Duration = Duration::from_secs(10);
 /// A step whose update has no majority is replayed. The run halts once a host has failed this often
 /// and loses that vote again. By then spares have had their turn.
 const LOST_VOTES_MAX: u32 = 4;
 
 impl Leader {
     pub(super) fn decide(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
+        let entry = self.most_urgent(now, run_state)?;
+        // A stop ends like this only if it gives up its replay.
+        if matches!(entry, Entry::End(Ending::Stopped(_))) {
+            self.checkpoint_manager.stop_without_a_look();
+        }
+        Some(entry)
+    }
+
+    fn most_urgent(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
         if self.has_unlogged_loss(run_state) {
             return Some(Entry::LossAccepted);
         }
@@ -47,7 +59,9 @@ impl Leader {
         if let Some(ending) = run_state.ending() {
             return self.reopen(run_state, ending);
         }
-        if let Some(entry) = self.halt_after_hangs(run_state) {
+        if let Some(entry) =
+            self.halt_after_hangs(run_state).or_else(|| self.fatal_batches.halt(now, run_state))
+        {
             return Some(entry);
         }
         if let Some(failed) = self.failed_update.take().filter(|it| run_state.is_new_failure(it)) {
@@ -66,7 +80,7 @@ impl Leader {
             }
         } else if let Some(results) = StepResults::gather(view) {
             match review::review(view, &results) {
-                Need::Entry(entry) => return Some(*entry),
+                Need::Entry(entry) => return Some(self.fatal_batches.after_trials(view, *entry)),
                 Need::Nothing if self.votes.is_complete() && self.sums.delays_commit(view) => {
                     if let Some(entry) = self.sample_beside_sync(view, &results) {
                         return Some(entry);
@@ -122,6 +136,7 @@ impl Leader {
                 self.schedule(now, run_state, &suspicions)
             })
             .or_else(|| self.unpause(now, run_state))
+            .or_else(|| review::log_next_passes(self.sessions.view(now, run_state)))
     }
 
     /// Ends a round in which every host has voted: with a commit, or with what must come first.
@@ -136,6 +151,7 @@ impl Leader {
             {
                 Entry::Finish(step)
             }
+            DigestCheck::Agreed(_) if review::is_in_extra_step(run_state) => Entry::StopAfter(step),
             DigestCheck::Agreed(digests) if must_await_store(run_state, &digests) => {
                 Entry::RetryReplay(step)
             }
@@ -147,7 +163,7 @@ impl Leader {
                 Entry::Recompute(step.next())
             }
             DigestCheck::Agreed(_) if let Err(refusal) = check_replay_is_verifiable(run_state) => {
-                Entry::End(Ending::Failed(refusal))
+                end_replay(self.sessions.view(now, run_state), step.next(), refusal)
             }
             DigestCheck::Agreed(digests) => {
                 let view = self.sessions.view(now, run_state);
@@ -159,7 +175,8 @@ impl Leader {
                 let figures = Baseline::of_step(results.norm_range(), self.votes.loss());
                 let usual = view.timing().step.get();
                 let has_time = self.step_began.is_none_or(|at| now < at + usual + SAMPLE_DELAY_MAX);
-                review::skip_spike(view, figures)
+                review::compare_next_passes(view, results, &digests)
+                    .or_else(|| review::skip_spike(view, figures))
                     .or_else(|| review::compare_with_log(view))
                     .or_else(|| review::sample(view, results, self.sample_cost, has_time))
                     .unwrap_or_else(|| self.commit(now, run_state, digests, results))
@@ -209,7 +226,7 @@ impl Leader {
                 self.sample_cost = (took.div_duration_f64(usual) - 1.0).clamp(1.0, SAMPLE_COST_MAX);
             }
             self.sessions.timing.end_exchange(run_state.participants());
-            self.sessions.timing.end_step(took);
+            self.sessions.timing.end_step(took, run_state.participants());
         }
         self.stragglers.record(run_state, &self.votes, &mut self.sessions.timing);
         let view = self.sessions.view(now, run_state);
@@ -241,6 +258,8 @@ impl Leader {
             }
         }
         self.scheduler(view, &[]).hand_over_in_a_pause(&self.unreplaced, &mut membership);
+        membership.trials =
+            review::trials(view, results, &membership, &self.fatal_batches.groups(run_state));
 
         let vote_result = VoteResult {
             generation: run_state.generation(),
@@ -313,25 +332,27 @@ impl Leader {
         let view = self.sessions.view(now, run_state);
         let step = run_state.position();
         let stop = Entry::StopAfter(run_state.committed());
-        let is_asked_to_stop = run_state.hold().is_some_and(|hold| hold.then_stop);
-        self.last_replay.take_if(|_| !is_asked_to_stop);
+        let is_asked_to_stop = view.is_asked_to_stop();
+        if !is_asked_to_stop {
+            (self.last_replay, self.starting_hosts.awaited_since) = (None, None);
+        }
         if !run_state.is_held() {
             self.stopping_since = None;
             if !is_asked_to_stop {
                 return self.is_job_ending(now, run_state).then_some(stop);
             }
             if step < run_state.committed() {
-                let end = Entry::End(Ending::Stopped(run_state.committed()));
                 let lacks_sum = self.sums.holds_up_replay(view);
-                if LastReplay::is_awaited(&mut self.last_replay, view, lacks_sum) {
-                    return None;
-                }
-                self.checkpoint_manager.stop_without_a_look();
-                return Some(end);
+                let is_late = |(by, until)| run_state.ended_by() == Some(by) && now > until;
+                let is_awaited = !self.inherited_stop.is_some_and(is_late)
+                    && LastReplay::is_awaited(&mut self.last_replay, view, lacks_sum)
+                    || self.starting_hosts.are_awaited(view);
+                return (!is_awaited).then(|| Entry::End(Ending::Stopped(run_state.committed())));
             }
             // A paused run will not reach the step that a stop is waiting for, so it stops where it
             // is.
-            return view.is_paused().then_some(stop);
+            let is_due = review::is_in_extra_step(run_state) && review::are_passes_under_way(view);
+            return (view.is_paused() || is_due).then_some(stop);
         }
         let vote = self.last_vote(now, run_state);
         let is_settled = vote.is_some();
@@ -371,8 +392,8 @@ impl Leader {
             it.has_settled_store(cluster)
         });
         let view = self.sessions.view(now, run_state);
-        let began =
-            self.checkpoint_manager.progressed_at().max(*self.stopping_since.get_or_insert(now));
+        let since = *self.stopping_since.get_or_insert(now);
+        let began = self.checkpoint_manager.progressed_at().max(since);
         // Nothing is saved without the vote. So it is waited for like the save if it can still be had,
         // and until a host that hangs or is silent has been given up if a restore could follow.
         let timeout = if !is_settled && view.has_hosts_for_quorum() {
@@ -383,8 +404,16 @@ impl Leader {
             view.heartbeat_timeout * 2
         };
         let is_over = is_saved && is_settled && is_retired && is_store_settled
-            || now > began + timeout + view.timing().step.get() * 2;
-        is_over.then(|| last_vote::stop(view))
+            || now > began + timeout + view.timing().step.get() * 2
+                && (is_settled || !self.starting_hosts.are_awaited(view));
+        if !is_over {
+            return None;
+        }
+        // The save has come first, and a process could not exit before its pass is over anyway.
+        let steps = if run_state.is_job_ending() { 0 } else { 1 };
+        let awaits_pass = now < since + NEXT_PASS_WAIT + view.timing().step.get() * steps
+            && review::awaits_next_pass(view);
+        review::log_next_passes(view).or_else(|| (!awaits_pass).then(|| last_vote::stop(view)))
     }
 
     fn last_vote(&mut self, now: Now, run_state: &RunState) -> Option<DigestCheck> {
@@ -467,7 +496,10 @@ impl Leader {
             self.wake_now();
             return None;
         }
-        Some(reconfigure(run_state, Membership { participants, ..Membership::default() }))
+        let (view, may_die) =
+            (self.sessions.view(now, run_state), self.fatal_batches.groups(run_state));
+        let trials = review::trials_after_pause(view, &participants, &may_die);
+        Some(reconfigure(run_state, Membership { participants, trials, ..Membership::default() }))
     }
 
     /// What follows from the vote on a state from which no step is computed. Returns `None` if every

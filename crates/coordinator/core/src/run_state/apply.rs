@@ -36,16 +36,22 @@ impl RunState {
                 self.size_machine_blocks();
                 hosts.into_iter().for_each(|identity| self.join(identity, out));
             }
-            Entry::Reconfigure { generation, membership } if generation == self.generation => {
-                self.change_membership(membership, out)
+            Entry::Reconfigure { generation, mut membership } if generation == self.generation => {
+                let (trials, tried) =
+                    (std::mem::take(&mut membership.trials), std::mem::take(&mut membership.tried));
+                self.change_membership(membership, out);
+                tried.iter().for_each(|group| self.assignments.set_group_untried(group, false));
+                self.begin_trials(trials, out);
             }
-            Entry::Commit { vote_result, membership } if self.may_commit(&vote_result) => {
+            Entry::Commit { vote_result, mut membership } if self.may_commit(&vote_result) => {
+                let trials = std::mem::take(&mut membership.trials);
                 let is_new = vote_result.step > self.committed();
                 self.advance_transfer(vote_result.transfer, out);
                 self.apply_commit(vote_result, out);
                 self.change_membership(membership, out);
                 if is_new {
                     self.resize_if_wanted(out);
+                    self.begin_trials(trials, out);
                 }
             }
             Entry::Review { generation, review, membership } if generation == self.generation => {
@@ -83,6 +89,9 @@ impl RunState {
                 out.extend(change.map(Change::Catalog));
             }
             Entry::EvaluationFailed(host) => self.assignments.note_failed_evaluation(host),
+            Entry::NextPasses(step, passes) if step == self.position.next() => {
+                self.reviews.next_passes.extend(passes)
+            }
             Entry::Drain(host) => self.assignments.drain(host, false),
             Entry::ForceOut(host) => self.assignments.drain(host, true),
             Entry::LastStep(step) => {
@@ -171,6 +180,7 @@ impl RunState {
             | Entry::Recompute(_)
             | Entry::RetryReplay(_)
             | Entry::AwaitSum(_)
+            | Entry::NextPasses(..)
             | Entry::BeginTransfer(_)
             | Entry::Restore { .. } => {}
         }
@@ -277,10 +287,13 @@ impl RunState {
                 out.extend((step == self.committed()).then_some(change));
                 let passes = vote_result.passes;
                 self.reviews.last_passes = (!passes.is_empty()).then_some((step, passes));
+                self.reviews.next_passes.clear();
+                self.reviews.unfinished_repeats = 0;
             }
         }
-        let (figures, is_alone) =
-            (Baseline::of_step(batch_norms, loss), self.participants.len() < 2);
+        let (contributors, on_trial) =
+            (self.contributors(), std::mem::take(&mut self.reviews.on_trial));
+        let (figures, is_alone) = (Baseline::of_step(batch_norms, loss), contributors.len() < 2);
         self.reviews.baseline.update(figures, self.spec.checks.outlier_factor, is_alone);
         self.reviews.opinions.clear();
         (self.reviews.retry, self.reviews.back_offs) = (0, 0);
@@ -292,12 +305,12 @@ impl RunState {
             out.push(Change::Replayed { step });
             logged.clone()
         } else {
-            self.steps.append(step, &participants);
-            for group in self.spec.group_ids() {
+            self.steps.append(step, &contributors);
+            for group in self.spec.group_ids().filter(|&it| !on_trial.contains(it)) {
                 self.assignments.set_group_untried(group, !participants.contains(group));
             }
-            out.push(Change::Committed { step, groups: participants.clone(), loss });
-            participants.clone()
+            out.push(Change::Committed { step, groups: contributors.clone(), loss });
+            contributors.clone()
         };
         for (group, absences) in (0..).map(GroupId).zip(&mut self.absences) {
             *absences += u64::from(!groups.contains(group));
@@ -308,7 +321,7 @@ impl RunState {
             self.recent.pop_front();
         }
         let restore = self.restore;
-        let main_group = participants.iter().min_by_key(|&it| self.assignments.precedence(it));
+        let main_group = contributors.iter().min_by_key(|&it| self.assignments.precedence(it));
         let record = StepRecord {
             main_group,
             restore,
@@ -328,6 +341,31 @@ impl RunState {
         proven.into_iter().for_each(|it| self.skip_next_batch(it.check.of, it.reason, out));
     }
 
+    /// The entry may have led to a hold or a resize, and so to other participants than were meant.
+    fn begin_trials(&mut self, trials: Vec<Check>, out: &mut Vec<Change>) {
+        let on_trial = GroupSet::from_iter(trials.iter().map(|it| it.by));
+        let others = self.participants.without(&on_trial);
+        let fits = |it: &Check| self.participants.contains(it.by) && others.contains(it.of);
+        if trials.is_empty() || !trials.iter().all(fits) {
+            return;
+        }
+        if !out.iter().any(|it| matches!(it, Change::Participants { .. })) {
+            self.set_participants(self.participants.clone(), true, out);
+        }
+        self.reviews.counts.recomputed += trials.len() as u64;
+        (self.reviews.on_trial, self.reviews.checks) = (on_trial, trials);
+    }
+
+    /// Gives the groups on trial their own batches if the quorum needs those. While checks go on, that
+    /// waits for their review, because the ranks of a group must take their passes in one order.
+    fn end_trials_for_quorum(&mut self, participants: &GroupSet) -> bool {
+        let is_short =
+            participants.without(&self.reviews.on_trial).len() < self.spec.min_groups as usize;
+        is_short
+            && self.reviews.checks.is_empty()
+            && !std::mem::take(&mut self.reviews.on_trial).is_empty()
+    }
+
     fn apply_review(&mut self, review: Review, membership: Membership, out: &mut Vec<Change>) {
         let step = self.position.next();
         // A sample follows every host's vote, and a round of checks exchanges nothing.
@@ -336,9 +374,25 @@ impl RunState {
         let (participants, connected_in) = (self.participants.clone(), self.connected_in);
         self.reviews.has_repeated_passes |=
             self.is_repeating_passes() && matches!(review, Review::Close { .. });
+        if self.is_repeating_passes() {
+            self.reviews.unfinished_repeats = 0;
+        } else if self.loadable_sum().is_some() && matches!(review, Review::Check(_)) {
+            self.reviews.unfinished_repeats += 1;
+        }
         // The leader reviews a round only when all of its checks are over, so none is interrupted.
         self.reviews.checks.clear();
         out.push(Change::Reviewed { step, review: review.clone() });
+        let ends_trials = match &review {
+            Review::Check(checks) | Review::Sample { checks, .. } => {
+                checks.iter().any(|it| self.reviews.on_trial.contains(it.of))
+            }
+            // Every pass is made again, and any group may be needed as a witness.
+            Review::Retry | Review::Dispute(_) => true,
+            _ => false,
+        };
+        if ends_trials || membership.ends_trials {
+            self.reviews.on_trial = GroupSet::default();
+        }
         match &review {
             Review::Check(_) => {}
             Review::Sample { early_by, .. } => {
@@ -448,6 +502,8 @@ impl RunState {
             replacements,
             dismissed,
             tried,
+            trials: _,
+            ends_trials: _,
         } = membership;
         tried.iter().for_each(|group| self.assignments.set_group_untried(group, false));
         let index = self.log_id.index;
@@ -528,6 +584,7 @@ impl RunState {
     }
 
     pub(super) fn release(&mut self, host: HostId, out: &mut Vec<Change>) {
+        self.assignments.note_leaving(host, self.restore, self.position);
         self.assignments.set_role(host, Role::Spare, self.log_id.index);
         out.push(Change::Assigned { host, slot: None });
     }
@@ -547,7 +604,8 @@ impl RunState {
         {
             participants = GroupSet::default();
         }
-        if participants == self.participants && !redo {
+        if participants == self.participants && !redo && !self.end_trials_for_quorum(&participants)
+        {
             return;
         }
         let (left, entered) =
@@ -560,10 +618,18 @@ impl RunState {
         // loses its own gradient. A check therefore goes on for as long as its checker does, even if
         // nobody needs the result, except in a replay, which deals the batches anew.
         let is_replay = self.position < self.committed();
-        let ends = |check: &mut Check| is_replay || !participants.contains(check.by);
+        // A trial that can show nothing any more must not hold up the group's own pass either.
+        let on_trial = &self.reviews.on_trial;
+        let is_short = participants.without(on_trial).len() < self.spec.min_groups as usize;
+        let ends = |&mut Check { of, by }: &mut Check| {
+            let is_in_the_way = is_short && on_trial.contains(by) && !participants.contains(of);
+            is_replay || is_in_the_way || !participants.contains(by)
+        };
         for check in self.reviews.checks.extract_if(.., ends) {
             self.assignments.bump_group_version(check.by, self.log_id.index);
         }
+        self.reviews.on_trial = self.reviews.on_trial.without(&left);
+        self.end_trials_for_quorum(&participants);
         // Groups keep their gradients through a pause. Once the run goes on without a group, that
         // group gets a new version, which makes its hosts abort their work.
         if !participants.is_empty() {

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
-    Digest, Ending, Generation, GroupId, GroupSet, HostId, Identity, IssuedCommand, Model,
+    Check, Digest, Ending, Generation, GroupId, GroupSet, HostId, Identity, IssuedCommand, Model,
     PlanChange, PlanEvent, Rank, Refusal, RestoreId, RunId, RunSpec, Script, Settings, Slot, Step,
     Summary,
 };
 
-use super::{CatalogChange, CatalogEntry, Fault, Review, SkippedBatch, WrittenSum};
+use super::{CatalogChange, CatalogEntry, Fault, NextPass, Review, SkippedBatch, WrittenSum};
 use crate::placement::Move;
 
 /// One entry of the replicated log. The run state ignores an entry that an earlier one has made
@@ -166,6 +166,9 @@ pub enum Entry {
     /// The host's script has raised between two steps, as in an evaluation, so its machine or
     /// its process may be unable to evaluate. Another group becomes the main one.
     EvaluationFailed(HostId),
+    /// Older processes have computed these batches of this step, and the run has paused before its
+    /// commit. New processes are compared with them, if no older one is left by then.
+    NextPasses(Step, Vec<NextPass>),
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.
@@ -255,8 +258,16 @@ pub struct Membership {
     /// Drained hosts that may now leave.
     pub dismissed: Vec<HostId>,
     /// Groups with new processes that have got the same gradient from a batch as older ones.
+    /// In a trade of slots, they are named by the slots that they take.
     #[serde(default)]
     pub tried: GroupSet,
+    /// In a commit or at the end of a pause, the checks with which the next round begins. Their checkers are
+    /// [on trial](super::Reviews::on_trial).
+    #[serde(default)]
+    pub trials: Vec<Check>,
+    /// In a review, whether the groups on trial get their own batches after all.
+    #[serde(default)]
+    pub ends_trials: bool,
 }
 
 /// A consequence of applying an entry. The leader reacts to these, and operators are shown them.

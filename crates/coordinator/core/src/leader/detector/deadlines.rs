@@ -11,7 +11,9 @@ use spareline_protocol::{
 
 use super::{
     Severity, Suspicion,
-    limits::{Limit, PEER_FACTOR, StepProgress, backed_off, lane, margin, time_alone},
+    limits::{
+        Limit, PEER_FACTOR, StepProgress, backed_off, lane, margin, time_alone, time_for_last_sum,
+    },
 };
 use crate::{
     leader::{View, copies::Copies, timing::median},
@@ -46,9 +48,11 @@ impl Deadline {
             activity.elapsed = activity.elapsed.min(watched);
         }
         // A resync that makes progress must still not hold up a step without end.
-        let is_catching_up = activity.phase == HostPhase::Resync && round_began_at.is_some();
-        if is_catching_up && watched > limit + view.timeouts().catch_up {
-            (activity.elapsed, limit) = (watched, limit + view.timeouts().catch_up);
+        if activity.phase == HostPhase::Resync && round_began_at.is_some() {
+            let whole = limit.max(time_for_last_sum(view, compute)) + view.timeouts().catch_up;
+            if watched > whole {
+                (activity.elapsed, limit) = (watched, whole);
+            }
         }
         Self { host, activity, limit, peers_took }
     }
@@ -86,8 +90,11 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
     // with.
     let round = run_state.round();
     let is_load = round.sum.is_load();
-    let working: GroupSet =
+    let mut working: GroupSet =
         if is_load { round.participants } else { round.parts().map(|(_, by)| by).collect() };
+    working.extend(
+        round.checks.iter().map(|it| it.1).filter(|&it| run_state.reviews().on_trial.contains(it)),
+    );
     let time = |host| {
         // Nobody computes for a stored sum, and hosts then get as long as for a usual step.
         let took = view.activity(host).times.get(HostPhase::Compute);

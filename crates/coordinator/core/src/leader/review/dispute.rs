@@ -87,7 +87,7 @@ pub fn rule(view: View, step: &StepResults, batch: &Batch, noise: f64) -> Ruling
     let may_be_noise = step.limits.is_plausible(&own.result()) || !all.iter().any(is_gross);
     let is_noise = |it: &Opinion| {
         own.error(it).min(it.error(own)) <= noise * MARGIN
-            && is_within_reach(view, &own.result(), &it.result())
+            && is_within_reach(view, &own.result(), &it.result(), noise)
     };
     if others().next().is_none() {
         return Ruling::Uncontested;
@@ -169,6 +169,19 @@ pub fn is_older<'a>(old: &Opinion, new: impl IntoIterator<Item = &'a Opinion>) -
     !old.is_new && new.into_iter().all(|it| it.is_new)
 }
 
+/// Whether only new processes are left of a dispute with an older one, which has taken its batch along
+/// and has not computed this one. That is so if it leaves after a failed trial.
+pub fn has_outlasted_older(view: View, step: &StepResults, batch: &Batch) -> bool {
+    let (run_state, logged) = (view.run_state, &view.run_state.reviews().opinions);
+    let has_left = |old: &Opinion| {
+        step.batches.iter().all(|it| it.part != old.part)
+            && logged.iter().any(|it| it.part == old.part && it.is_new)
+    };
+    logged.iter().any(|it| !it.is_new && has_left(it))
+        && earlier(view, batch).all(|it| it.is_new)
+        && run_state.participants().iter().all(|it| is_new(view, it))
+}
+
 /// Whether new processes on other hosts than these have differed from older ones, and no replacement
 /// of theirs has done better since.
 pub fn has_precedent(view: View, hosts: &[HostId]) -> bool {
@@ -196,9 +209,10 @@ pub fn size_max(view: View) -> f64 {
 }
 
 /// Whether any noise could put two results this far apart. An error is a share of the larger gradient,
-/// so ten times a noise of a tenth would otherwise explain every difference in size.
-fn is_within_reach(view: View, a: &GroupResult, b: &GroupResult) -> bool {
-    size_max(view) > NOISE_MAX || a.is_near(b)
+/// so ten times a noise of a tenth would otherwise explain every difference in size. One rank can be
+/// noisier than any whole gradient, and if `noise` shows that, only the whole is bounded.
+pub fn is_within_reach(view: View, a: &GroupResult, b: &GroupResult, noise: f64) -> bool {
+    size_max(view) > NOISE_MAX || a.is_near(b) && (noise > NOISE_MAX || a.is_near_in_every_rank(b))
 }
 
 /// The result of a spare that has just taken over may settle the dispute.
