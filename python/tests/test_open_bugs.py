@@ -58,7 +58,7 @@ def test_clipping_that_begins_at_a_later_step_is_refused_before_that_step(cluste
 
 
 @open_bug("known-16")
-def test_a_hang_in_a_trainers_evaluation_is_left_behind(tmp_path):
+def test_a_hang_in_a_trainers_save_is_left_behind(tmp_path):
     """`test_hangs.py` shows that a block is waited for as long as it has declared."""
     run, keeper = Mock(evaluating_s=0.0), Mock(save_records=dict)
     records.Records(run, {}, str(tmp_path), torch.device("cpu"), keeper)
