@@ -314,13 +314,16 @@ def test_a_function_repeats_nothing_in_another_shape(shapes, function, is_withou
         points = [ResumePoints() for _ in range(ranks)]
         for rank, own in enumerate(points):
             (source := BatchFunction(function, own)).probe(BatchId(0, 0, rank, 1, ranks, 0))
+            if earlier is not None and not is_without_gap:
+                with pytest.raises(spareline.BadInputError, match="would pass over"):
+                    begin_after(earlier, source, own, BatchId(0, 0, rank, groups, ranks, 0))
+                return
             if earlier is not None:
                 begin_after(earlier, source, own, BatchId(0, 0, rank, groups, ranks, 0))
             for group, batch in product(range(groups), range(6)):
                 seen.append(source(source.place(BatchId(group, batch, rank, groups, ranks, 0))))
         earlier = EarlierData(0, [6] * groups, {}, points)
-    assert len(set(seen)) == len(seen)
-    assert not is_without_gap or sorted(it for it, _ in seen) == list(range(len(seen)))
+    assert sorted(it for it, _ in seen) == list(range(len(seen)))
 
 
 def read_in_shapes(runs) -> list[int]:
@@ -351,13 +354,51 @@ def test_the_batches_that_absent_groups_had_left_come_first_in_another_shape(siz
     assert sorted(seen) == list(range(len(seen)))
 
 
-@pytest.mark.parametrize("counts", [[3, 3], [3, 1]], ids=["even", "uneven"])
-def test_a_function_that_deals_by_hand_passes_over_nothing_silently(stub, caplog, counts):
+def test_a_function_that_deals_by_hand_loses_no_sample_in_another_shape(stub, monkeypatch):
     def by_hand(it: BatchId) -> list[int]:
         return [(it.batch * it.groups + it.group) * it.ranks + it.rank]
 
-    seen = read_in_shapes([(by_hand, 1, counts), (by_hand, 1, [9])])
-    assert ("passes over" in caplog.text) == (sorted(seen) != list(range(len(seen))))
+    def by_indices(it: BatchId) -> list[int]:
+        return it.indices(1, 99, shuffle=False)
+
+    assert sorted(read_in_shapes([(by_hand, 1, [3, 3]), (by_hand, 1, [9])])) == [*range(15)]
+    with pytest.raises(spareline.BadInputError, match=r"(?s)pass over.*indices.*new-samples"):
+        read_in_shapes([(by_hand, 1, [3, 1]), (by_hand, 1, [9])])
+    assert sorted(read_in_shapes([(by_hand, 1, [3, 1]), (by_indices, 1, [9])])) == [*range(13)]
+    spareline.skip_checks("new-samples")
+    assert read_in_shapes([(by_hand, 1, [3, 1]), (by_hand, 1, [2])])[4:] == [0, 1]
+
+
+@pytest.mark.parametrize(
+    "draw",
+    [
+        lambda _: [random.random()],
+        lambda it: [random.Random(it.seed).random()],
+        lambda it: [random.random() for _ in range(12 // (it.groups * it.ranks))],
+    ],
+)
+def test_a_function_that_draws_at_random_goes_on_in_any_shape(draw):
+    seen = read_in_shapes((draw, *run) for run in UNEVEN_RUNS)
+    assert len(set(seen)) == len(seen)
+
+
+def test_a_function_that_divides_its_groups_indices_is_not_dealt_by_the_shard(stub):
+    def divided(it: BatchId) -> list[int]:
+        of_group = replace(it, rank=0, ranks=1).indices(2 * it.ranks, 999, shuffle=False)
+        return of_group[it.rank :: it.ranks]
+
+    with suppress(spareline.BadInputError):
+        seen = read_in_shapes([(divided, 2, [3, 1]), (divided, 2, [9])])
+        assert sorted(seen) == list(range(len(seen)))
+
+
+def test_a_function_that_looks_at_all_groups_batches_goes_on_in_another_shape():
+    def with_count(it: BatchId) -> list[int]:
+        each = [replace(it, group=k).indices(2, 999, shuffle=False) for k in range(it.groups)]
+        return each[it.group]
+
+    seen = read_in_shapes((with_count, *run) for run in UNEVEN_RUNS)
+    assert sorted(seen) == list(range(len(seen)))
 
 
 def test_a_function_with_a_fixed_global_batch_goes_on_in_another_shape():
@@ -374,6 +415,16 @@ def test_steps_that_share_a_batch_go_on_in_another_shape(stub):
 
     seen = read_in_shapes([(shared, 1, [6, 6]), (shared, 1, [6]), (shared, 2, [4])])
     assert {seen.count(it) for it in seen} == {2}
+
+
+@pytest.mark.parametrize("turns", [2, 3])
+def test_steps_that_share_a_batch_lose_no_sample_in_another_shape(turns: int):
+    def shared(it: BatchId) -> list[int]:
+        return replace(it, batch=it.batch // turns).indices(2, 999, shuffle=False)
+
+    runs = ((shared, ranks, [turns * it for it in counts]) for ranks, counts in UNEVEN_RUNS)
+    seen = read_in_shapes(runs)
+    assert sorted(seen) == [it // turns for it in range(len(seen))]
 
 
 def test_a_larger_batch_gets_no_seed_of_the_earlier_run():
@@ -460,6 +511,91 @@ def test_a_curriculum_by_the_step_goes_on(stub, monkeypatch, choose):
     assert len({*seen, *read_by_step(choose, 3)}) == 6
 
 
+SAMPLES = torch.rand(99, 3, 2, generator=torch.Generator().manual_seed(0))
+
+
+def train_body(body, source=lambda it: SAMPLES[it.batch]) -> None:
+    model = build("a", "b")
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+
+    def step(batch) -> None:
+        body(model, batch, run.current_step).square().sum().backward()
+        run.step()
+
+    run.train(step, source, steps=3)
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        lambda model, _, step: model.a(SAMPLES[step]),
+        lambda model, _, step: model.a(torch.full((2,), 1.0 * step)),
+        lambda model, _, step: model.a(SAMPLES[step] * torch.rand(2)),
+        lambda model, _, step: model.a(SAMPLES[step, :step]),
+        lambda model, _, step: model.a.weight * SAMPLES[step, 0],
+        lambda model, batch, step: model.a(batch + step),
+        lambda model, batch, step: model.a(torch.cat([batch, SAMPLES[step]])),
+        lambda model, batch, step: model.a(batch) + model.b(SAMPLES[step]),
+    ],
+)
+@pytest.mark.parametrize("source", [lambda _: torch.rand(3, 2), lambda it: SAMPLES[it.batch]])
+def test_a_body_that_samples_by_the_step_is_refused(stub, monkeypatch, body, source):
+    train_body(body, source)
+    start_from_store(monkeypatch, stub)
+    with pytest.raises(spareline.BadInputError, match=r"(?s)by the step.*step-samples"):
+        train_body(body, source)
+    assert stub.step == 0
+    spareline.skip_checks("step-samples")
+    train_body(body, source)
+
+
+def in_turns(model, batch, step: int):
+    made = model.a(torch.randn(3, 2))
+    return model.b(batch) - model.b(made.detach()) if step % 2 else model.b(made)
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        lambda model, batch, step: model.a(batch) / step,
+        lambda model, batch, step: model.a.weight * batch[0] / step,
+        lambda model, batch, step: model.a(batch.lerp(batch.flip(0), 1 / step)),
+        lambda model, batch, step: model.a(batch + torch.randn(3, 2) / step),
+        lambda model, batch, step: model.a(batch[:step]),
+        lambda model, batch, step: model.a(batch) * model.b(torch.full((2,), 1 / step)),
+        lambda model, _, step: model.a(torch.rand(3, 2)) / step,
+        in_turns,
+    ],
+)
+@pytest.mark.parametrize("source", [lambda _: torch.rand(3, 2), lambda it: SAMPLES[it.batch]])
+def test_a_body_with_a_schedule_by_the_step_trains_as_without_the_check(
+    stub, monkeypatch, body, source
+):
+    train_body(body, source)
+    start_from_store(monkeypatch, stub)
+    train_body(body, source)
+    checked, stub.step, stub.shards, stub.digest = stub.digest, 0, [], None
+    spareline.skip_checks("step-samples")
+    train_body(body, source)
+    assert stub.digest == checked
+
+
+def test_the_first_step_never_trains_with_what_the_second_sets(stub, monkeypatch):
+    def train() -> None:
+        model, weight = build("a"), 1.0
+        run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+        for batch in run.batches(lambda it: SAMPLES[it.batch], steps=3):
+            if run.current_step >= 2:
+                weight = 0.5
+            (model.a(batch).sum() * weight).backward()
+            run.step()
+
+    train()
+    start_from_store(monkeypatch, stub)
+    with pytest.raises(spareline.BadInputError, match=r"(?s)step 1 would now.*step-samples"):
+        train()
+
+
 # Each rank notes the samples of its committed steps. Its arguments are a folder and a step.
 READING = """
 import sys, torch, spareline
@@ -537,6 +673,41 @@ def test_a_run_from_the_store_of_a_resized_run_loses_no_sample(cluster: Cluster,
         new.launch(options, script, new.out, "1")
         new.finish()
     assert int((new.out / "samples").read_text()) == used
+
+
+# Each rank is a stage with a layer of its own. Its argument says what only the last one keeps.
+STAGES = """
+import sys, torch, spareline
+spareline.init_process_group()
+torch.manual_seed(0)
+rank, kept = torch.distributed.get_rank(), sys.argv[1]
+model = torch.nn.ModuleDict({f"stage{rank}": torch.nn.Linear(2, 2)})
+if rank and "buffer" in kept:
+    model.stage1.register_buffer("mean", torch.ones(2))
+run = spareline.Run(model, torch.optim.SGD(model.parameters()))
+for batch in run.batches(lambda it: torch.rand(2), steps=2):
+    model[f"stage{rank}"](SAMPLE).sum().backward()
+    run.step()
+"""
+
+
+def test_a_pipeline_is_refused_for_a_lost_buffer_or_samples_by_the_step(
+    cluster: Cluster, tmp_path_factory
+):
+    script, shape = cluster.out / "stages.py", "--groups 1 --hosts-per-group 2 --spares 0"
+    script.write_text(STAGES.replace("SAMPLE", "batch / run.current_step"))
+    cluster.launch(f"{shape} --coordinators 1", script, "buffer")
+    cluster.finish()
+    for kept, sample, cause in (
+        ("buffer", "batch / run.current_step", ""),
+        ("nothing", "batch", "this script lacks `stage1.mean`"),
+        ("buffer", "batch if rank else torch.eye(3, 2)[run.current_step]", "samples by the step"),
+    ):
+        script.write_text(STAGES.replace("SAMPLE", sample))
+        with closing(Cluster(tmp_path_factory.mktemp("new"))) as new:
+            new.launch(f"{shape} --coordinators 1 --from-store {cluster.dir}/store", script, kept)
+            new.finish(1 if cause else 0)
+            assert cause in new.output()
 
 
 # Each rank counts in its own way. Its argument is a folder.

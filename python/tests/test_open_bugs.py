@@ -10,14 +10,11 @@ from unittest.mock import Mock
 import pytest
 import torch
 
-import spareline
 from cluster import PATIENCE_S, Cluster
 from spareline.gradients.ports import dead_paths
 from spareline.gradients.probe import all_pairs
 from spareline.integrations import records
-from test_from_store import build, read_in_shapes
 from test_launchers import Machines, machines  # noqa: F401
-from trainer_faults import start_from_store, use_stub
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
@@ -81,39 +78,3 @@ def test_a_batch_that_crashes_its_host_is_skipped_without_a_spare(cluster: Clust
     cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
     if not cluster.skipped():
         raise BugShows("the batch has ended three processes")
-
-
-@open_bug("samples-d6")
-def test_a_function_that_deals_by_hand_loses_no_sample_in_another_shape(monkeypatch, tmp_path):
-    def by_hand(it: spareline.BatchId) -> list[int]:
-        return [it.batch * it.groups + it.group]
-
-    use_stub(monkeypatch, tmp_path)
-    try:
-        seen = read_in_shapes([(by_hand, 1, [3, 1]), (by_hand, 1, [9])])
-    except spareline.BadInputError:
-        return
-    if sorted(seen) != list(range(len(seen))):
-        raise BugShows(f"the two runs had the samples {sorted(seen)}")
-
-
-@open_bug("samples-d7")
-def test_a_body_that_samples_by_the_step_repeats_nothing_from_the_store(monkeypatch, tmp_path):
-    def train() -> list[int]:
-        model, seen = build("a"), []
-        run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
-        for noise in run.batches(lambda _: torch.rand(2), steps=3):
-            sample = run.current_step
-            model.a(noise + sample).sum().backward()
-            seen += [sample] if run.step() else []
-        return seen
-
-    stub = use_stub(monkeypatch, tmp_path)
-    earlier = train()
-    start_from_store(monkeypatch, stub)
-    try:
-        later = train()
-    except spareline.BadInputError:
-        return
-    if repeated := set(earlier) & set(later):
-        raise BugShows(f"the samples {repeated} came twice")

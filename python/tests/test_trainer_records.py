@@ -219,6 +219,7 @@ def test_a_kill_at_any_moment_of_a_save(stub, monkeypatch, tmp_path, train, step
         vars(stub).update(vars(killed))
         result = train(steps, aim=4)
         found.add((result.best_score, result.best_weight))
+        assert result.weights == [result.best_weight]
     # A save that had not taken effect is made up for only in the last step.
     assert found == ({(0, 4)} if steps == 4 else {(0, 4), (2, 2)})
 

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from spareline.data.batch import BatchId, Redealing
-from spareline.data.loader import BatchFunction, BatchLoader
+from spareline.data.loader import BatchFunction, BatchLoader, Indexing
 from spareline.data.resume_points import Continuation, Reading, ResumePoints
 from spareline.data.source import Source
 from spareline.data.stream_source import StreamSource
@@ -26,6 +26,8 @@ class EarlierData(NamedTuple):
     points: Sequence[ResumePoints]
     #: If it was resized, the batches that each group used before the first resize and after each.
     used_batches: Sequence[Sequence[int]] = ()
+    #: How many of its steps shared a batch. The methods count such a batch once.
+    turns: int = 1
 
     def next_in_shards(self) -> list[int]:
         """For each shard, the first batch that neither that run nor its own origins came to."""
@@ -52,7 +54,7 @@ class EarlierData(NamedTuple):
     def _in_shards(self, batches: Sequence[int]) -> list[int]:
         ranks = {it.reading.rank: it for it in self.points if it.reading}
         return [
-            ranks[rank].first_batch(group) + batch
+            -(-(ranks[rank].first_batch(group) + batch) // self.turns)
             for group, batch in enumerate(batches)
             for rank in sorted(ranks)
         ]
@@ -122,9 +124,15 @@ def _go_on_in_function(
     reached = BatchId(group, theirs[last], rank, groups, first.ranks, own.run_seed)
     if source.is_used_up_at(reached):
         return _warn("that run has used up the function's batches")
-    asked = source.sizes_of_indices(groups, first.ranks)
-    if asked:
-        return _go_on_in_indices(earlier, asked, source, points, own)
+    asked = source.use_of_indices(groups, first.ranks)
+    ours = source.use_of_indices(own.groups, own.ranks)
+    is_same_shape = (groups, first.ranks) == (own.groups, own.ranks)
+    # A resize deals out batches whatever their turn.
+    if asked and ours and asked.turns == ours.turns and (ours.turns == 1 or not earlier.has_gaps):
+        if is_same_shape and ours.turns > 1:  # Each shard goes on with its own turn.
+            points.continuation = _after(earlier, own, None, None)
+            return None
+        return _go_on_in_indices(earlier, asked, ours, points, own)
     # It goes by the numbers alone.
     points.continuation = _after(earlier._replace(used_batches=()), own, None, None)
     points.continuation = points.continuation._replace(redealings=())
@@ -132,7 +140,7 @@ def _go_on_in_function(
         _warn("choose the samples by the BatchId, and not by run.current_step, which begins anew")
         return None
     begin, shards = max(points.continuation.first_batches), own.groups * own.ranks
-    if (groups, first.ranks) == (own.groups, own.ranks):
+    if is_same_shape:
         passes_over = False
     elif source.deals_in_turn():
         passes_over = len(theirs) != shards and sum(theirs) != begin * shards
@@ -140,29 +148,28 @@ def _go_on_in_function(
         # A shard may have data of its own, or stride through its group's.
         begin, passes_over = max(begin, max(theirs) * math.ceil(first.ranks / own.ranks)), True
         points.continuation = points.continuation._replace(first_batches=[begin] * own.groups)
-    if passes_over or earlier.has_gaps:
-        Check.NEW_SAMPLES.warn(
-            "the run that --from-store names had another shape, and the batch function deals the "
-            "samples itself, so this run begins after the furthest shard and passes over the rest",
-            "choose the samples by indices() of the unchanged BatchId, which deals out the rest",
+    if (passes_over or earlier.has_gaps) and not source.only_draws(max(theirs)):
+        Check.NEW_SAMPLES.refuse(
+            "the run that --from-store names had another shape or was resized, and the batch "
+            "function deals the samples itself, so this run would pass over some that are unused",
+            "choose the samples by indices() of the unchanged BatchId, which deals out the rest, "
+            "or keep that run's shape; without this check the data begins anew",
         )
 
 
 def _go_on_in_indices(
-    earlier: EarlierData,
-    theirs: set[int],
-    source: BatchFunction,
-    points: ResumePoints,
-    own: BatchId,
+    earlier: EarlierData, theirs: Indexing, ours: Indexing, points: ResumePoints, own: BatchId
 ) -> None:
     """The size that a function asks for may follow the shape, as for a fixed global batch."""
-    ours = source.sizes_of_indices(own.groups, own.ranks)
-    if ours == theirs:
-        points.continuation = _after(earlier, own, None, None)
-    elif len(ours) == len(theirs) == 1:
-        points.continuation = _after(earlier, own, (min(theirs), min(ours)), None)
+    if ours.sizes == theirs.sizes:
+        sizes = None
+    elif len(ours.sizes) == len(theirs.sizes) == 1:
+        sizes = min(theirs.sizes), min(ours.sizes)
     else:
-        _warn("keep the function's batch size, or leave out the samples that are used")
+        return _warn("keep the function's batch size, or leave out the samples that are used")
+    after = _after(earlier._replace(turns=ours.turns), own, sizes, None)
+    first_batches = [batch * ours.turns for batch in after.first_batches]
+    points.continuation = after._replace(first_batches=first_batches)
 
 
 def _after(

@@ -37,6 +37,18 @@ def checksum(batch: object, earlier: str = "") -> str:
     return blake2b(text.encode(), digest_size=8).hexdigest()
 
 
+def tensors_of(
+    value: object, path: str = "batch", depth: int = _DEPTH_MAX
+) -> Iterator[tuple[str, Tensor]]:
+    """Each tensor in the batch, with its path."""
+    if isinstance(value, Tensor):
+        yield path, value
+    elif depth > 0 and not isinstance(value, np.ndarray):
+        for key, item in _items(value):
+            with unless_unreadable:
+                yield from tensors_of(item, f"{path}[{key!r}]", depth - 1)
+
+
 def describe_size(leaves: Mapping[str, Leaf]) -> str:
     shapes = [list(leaf.shape) for leaf in leaves.values() if leaf.shape is not None]
     return f"{len(leaves)} values, beginning with tensors of the shapes {shapes[:4]}"

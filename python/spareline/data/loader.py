@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
-from typing import Any, TypeVar, cast
+from typing import Any, NamedTuple, TypeVar, cast
 
 from torch.utils import data
 
@@ -36,6 +36,8 @@ _USE_A_FUNCTION = (
 
 #: Marks the loader of a trainer that has turned its epochs into a number of steps.
 COUNTS_EPOCHS = "spareline_counts_epochs"
+
+_TURNS_MAX = 16
 
 _T = TypeVar("_T")
 
@@ -81,6 +83,19 @@ class _RandomAccess(Source):
     def place(self, batch_id: BatchId) -> BatchId:
         batch = self._points.first_batch(batch_id.group) + batch_id.batch
         return replace(batch_id, batch=batch, redealings=self._points.redealings)
+
+
+class Indexing(NamedTuple):
+    """How a batch function calls `indices`."""
+
+    sizes: set[int]
+    #: How many steps in a row share a batch, as the turns of a GAN may.
+    turns: int
+
+
+class _SameNoise(BatchId):
+    def seed_for(self, purpose: str) -> int:
+        return 0
 
 
 class BatchFunction(_RandomAccess):
@@ -154,32 +169,50 @@ class BatchFunction(_RandomAccess):
 
     def samples_by_step(self, reached: int) -> bool:
         """Whether the step chooses a batch's samples, and its number at most the noise on them."""
-
-        class SameNoise(BatchId):
-            def seed_for(self, purpose: str) -> int:
-                return 0
-
-        if not self.ignores_its_argument(reached, SameNoise):
+        if not self.ignores_its_argument(reached, _SameNoise):
             return False
-        first = self._sample(SameNoise, batch=self._probed.batch)
+        first = self._sample(_SameNoise, batch=self._probed.batch)
         with self.in_step(2):
-            later = self._sample(SameNoise, batch=self._probed.batch)
+            later = self._sample(_SameNoise, batch=self._probed.batch)
         if first is None or later is None or first == later:
             return False
         # A curriculum may lengthen samples that are drawn at random.
         return self.ignores_its_argument(reached) or describe_size(first) == describe_size(later)
 
-    def sizes_of_indices(self, groups: int, ranks: int) -> set[int]:
-        """Those that it asks `indices` for in this shape. None if it asks with another number."""
-        asked = set()
+    def only_draws(self, reached: int) -> bool:
+        """Whether its samples are drawn at random, so that no shard has any left over."""
+        first = self._sample(_SameNoise, batch=self._probed.batch)
+        shards = {"group": 1, "groups": 2}, {"rank": 1, "ranks": 2}
+        others = (self._sample(_SameNoise, batch=self._probed.batch, **it) for it in shards)
+        # A fixed global batch has another size there.
+        alike = (it for it in others if it and first and describe_size(it) == describe_size(first))
+        return self.ignores_its_argument(reached, _SameNoise) and all(it == first for it in alike)
 
-        class Watched(BatchId):
-            def indices(self, size: int, samples: int, *, shuffle: bool = True) -> list[int]:
-                asked.add((self.batch, size))
-                return super().indices(size, samples, shuffle=shuffle)
+    def use_of_indices(self, groups: int, ranks: int) -> Indexing | None:
+        """In this shape. `None` unless it takes its own shard's batches from there, in order."""
 
-        self._sample(Watched, batch=1, groups=groups, ranks=ranks)
-        return {size for _, size in asked} if all(batch == 1 for batch, _ in asked) else set()
+        def ask(batch: int) -> tuple[set[int], set[int]]:
+            asked: list[tuple[BatchId, int]] = []
+
+            class Watched(BatchId):
+                def indices(self, size: int, samples: int, *, shuffle: bool = True) -> list[int]:
+                    asked.append((self, size))
+                    return super().indices(size, samples, shuffle=shuffle)
+
+            own = {"group": groups - 1, "rank": ranks - 1, "groups": groups, "ranks": ranks}
+            self._sample(Watched, batch=batch, **own)
+            # It may look at the other shards' batches too.
+            has_own = any((it.group, it.rank) == (groups - 1, ranks - 1) for it, _ in asked)
+            if not has_own or any((it.groups, it.ranks) != (groups, ranks) for it, _ in asked):
+                return set(), set()
+            return {it.batch for it, _ in asked}, {size for _, size in asked}
+
+        for turns in range(1, _TURNS_MAX + 1):
+            batches, sizes = ask(turns)
+            if batches != {0}:
+                is_regular = batches == {1} and ask(3 * turns - 1)[0] == {2}
+                return Indexing(sizes, turns) if is_regular and ask(3 * turns)[0] == {3} else None
+        return None
 
     def deals_in_turn(self) -> bool:
         """Whether a batch depends only on its place among those of all shards."""

@@ -4,7 +4,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from typing import Any
 
 import torch
@@ -19,6 +19,7 @@ from spareline.parallel.backends import REVOKES_NCCL, is_out_of_memory
 from spareline.parallel.connections import identify
 from spareline.parallel.replica_group import ReplicaGroup
 from spareline.parallel.topology import DataParallel, Topology
+from spareline.state.extras import entry_path
 from spareline.state.state import State
 from spareline.tensors import local
 from spareline.torch_compat import (
@@ -91,8 +92,11 @@ class Sharding:
         tokens = [self.data.rank, topology.fsdp_rank(self._model).rank]
         traffic = self._traffic.describe()
         part = Topology.describe(self._state.parameters, self.data, self._seed, traffic)
-        parts, all_tokens, theirs = zip(*self.group.gather([part, tokens, ours]), strict=True)
-        self._adopt(Topology.of_rank(self.group.rank, parts))
+        saved = [*self._state.buffers.places, *map(entry_path, self._state.extras.read())]
+        gathered = self.group.gather([part, tokens, ours, saved])
+        parts, all_tokens, theirs, all_saved = zip(*gathered, strict=True)
+        elsewhere = sorted(set().union(*all_saved).difference(saved))
+        self._adopt(replace(Topology.of_rank(self.group.rank, parts), saved_elsewhere=elsewhere))
         return list(theirs), [rank for rank, each in enumerate(all_tokens) if each == tokens]
 
     @contextmanager

@@ -185,6 +185,8 @@ class Topology:
     rng_stream: int
     #: The parameters that only other ranks have, as in a pipeline.
     elsewhere: Sequence[str] = ()
+    #: The buffers and the entries of the state that only other ranks have, by their saved names.
+    saved_elsewhere: Sequence[str] = ()
 
     @staticmethod
     def describe(

@@ -49,6 +49,8 @@ class Heir:
     schedulers: Collection[str]
     #: The parameters that only other ranks have, as in a pipeline.
     elsewhere: Collection[str]
+    #: The same for the buffers, and for the paths of the entries of the state.
+    saved_elsewhere: Collection[str]
     last_step: int | None
 
 
@@ -63,7 +65,7 @@ class Inheritance:
         self._state, self._heir = state, heir
         self._ranks: list[_Rank] = []
         self._copies: dict[int, Content] = {}
-        self._model_tensors: dict[str, bool] = {}
+        self._model_tensors: set[str] = set()
         #: The checksum of the first copy of each piece, and the tensors with another copy too.
         self._checksums: dict[tuple[str, Ranges], int] = {}
         self._differing: set[str] = set()
@@ -87,7 +89,7 @@ class Inheritance:
                 of_optimizers |= set(tensor_names(node))
         for name, piece in list(source.pieces.items()):
             if name not in of_optimizers and not name.startswith(_PRIVATE):
-                self._model_tensors[name] = optimizer_path(name) in source.values
+                self._model_tensors.add(name)
                 rank.parts[name] = piece.ranges
                 if not self._is_wanted_copy(piece):
                     del source.pieces[name]
@@ -158,13 +160,11 @@ class Inheritance:
         return True
 
     def _check_model(self) -> None:
-        state, theirs, elsewhere = self._state, self._model_tensors, set(self._heir.elsewhere)
+        state, theirs = self._state, self._model_tensors
         places = state.buffers.places
         ours = [*state.parameters, *(name for name in places if not name.startswith(_PRIVATE))]
         missing = [name for name in ours if name not in theirs]
-        unused = theirs.keys() - ours - elsewhere
-        # Another stage's buffers are not known here.
-        left = sorted(name for name in unused if theirs[name] or not elsewhere)
+        left = sorted(theirs.difference(ours, self._heir.elsewhere, self._heir.saved_elsewhere))
         _refuse_mismatch("tensors", missing, left)
         if (differing := self._differing & state.parameters.keys()) and self._own_rank() is None:
             _refuse_ranks(_list(sorted(differing)))
@@ -173,9 +173,10 @@ class Inheritance:
         theirs = {path: it for rank in self._ranks for path, it in rank.entries.items()}
         ours = {entry_path(name): content for name, content in initial.items()}
         missing = [name for path, it in ours.items() if path not in theirs for name in it.tensors]
-        left = [name for path, it in theirs.items() if path not in ours for name in it.tensors]
+        kept = {*ours, *self._heir.saved_elsewhere}
+        left = [name for path, it in theirs.items() if path not in kept for name in it.tensors]
         missing, left = ([it for it in names if _is_users(it)] for names in (missing, left))
-        _refuse_mismatch("tensors in `state`", missing, [] if self._heir.elsewhere else left)
+        _refuse_mismatch("tensors in `state`", missing, left)
 
     def _entry(self, name: str, ours: Content, ranks: Sequence[_Rank]) -> Content | None:
         """That of the earlier run, except for the values that this script has changed."""

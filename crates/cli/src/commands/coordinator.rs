@@ -83,6 +83,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         let signals = StopSignals::listen()?;
         let (origin, dir) = (config.spec.origin.clone(), config.dir.clone());
         let server = Server::start(config).await?;
+        from_store.note_choice(&dir)?;
         FromStore::remember(origin.as_ref(), &dir)?;
         server.run(signals).await?;
         Ok(Exit::Success)

@@ -370,6 +370,17 @@ fn flags_that_ask_for_another_origin_are_refused() {
 }
 
 #[test]
+fn flags_that_no_longer_name_the_step_ask_for_the_newest() {
+    let temp = tempdir().unwrap();
+    let [parent, child] = ["parent", "child"].map(|name| temp.path().join(name));
+    Run::start(&parent, 1, "", "--steps 2").finish();
+    Run::start(&parent, 1, "", "--steps 4").finish();
+    Run::start(&child, 1, "--from-store ../parent/store --from-step 2", "--steps 1").finish();
+    let start = "coordinator --config run.toml --name c0 --dir c0 --from-store ../parent/store";
+    assert!(output(&child, start, 2).contains("starts from step 2"));
+}
+
+#[test]
 fn a_coordinator_keeps_the_origin_that_init_has_found_before_any_log_has_it() {
     let parent = tempdir().unwrap();
     Run::start(parent.path(), 1, "", "--steps 2").finish();

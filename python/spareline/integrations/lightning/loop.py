@@ -8,7 +8,7 @@ on with Lightning's hooks and its validation, and the main process logs and save
 import math
 import os
 import shutil
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from operator import attrgetter
@@ -123,6 +123,9 @@ class Loop:
         #: Whether this process has missed a step since its latest validation.
         self._may_lack_metrics = False
         self._loaded_metrics: dict[str, Any] = {}
+        #: The checkpoints that the callbacks have kept so far, and those that the latest replaces.
+        self._kept: set[str] = set()
+        self._replaced: list[str] = []
         self.is_running = False
 
         device = trainer.strategy.root_device
@@ -212,6 +215,7 @@ class Loop:
         self._elect(self.run.is_main)
         self._checks.accept_changes()
         self.is_running = True
+        self._remove_replaced()
         with self._tolerating_missing_metrics():
             for callback in trainer.checkpoint_callbacks:
                 callback._last_global_step_saved = step - 1
@@ -247,6 +251,20 @@ class Loop:
         for it in self._checkpointers():
             if path in (it.best_model_path, it.last_model_path, *it.best_k_models):
                 it._last_checkpoint_saved = path
+        kept, self._kept = self._kept, self._kept_now()
+        self._replaced = sorted(kept - self._kept)
+
+    def _kept_now(self) -> set[str]:
+        """Those that go once another has replaced them. A subclass may want to keep them."""
+        plain = (it for it in self._checkpointers() if type(it) is ModelCheckpoint)
+        return _files_of(it for it in plain if it.save_top_k > 0)
+
+    def _remove_replaced(self) -> None:
+        """The main process may have died between a save and the removal that follows it."""
+        replaced, self._replaced = self._replaced, []
+        for path in replaced:
+            if path not in _files_of(self._checkpointers()) and self.records.has(path):
+                self._trainer.strategy.remove_checkpoint(path)
 
     def _link(self, trainer: Any, path: str, link: str) -> None:
         """`save_last="link"` must go through the records, as any other change of the files."""
@@ -289,6 +307,7 @@ class Loop:
             raise _NothingToObserve
         self._position.before_update(commit.step)
         self._elect(self.run.is_main)
+        self._remove_replaced()
         self._checks.accept_changes()
         self._after_commit.enter_context(self._logs.releasing(commit.stats))
 
@@ -469,6 +488,7 @@ class Loop:
             "callbacks": {each.state_key: each.state_dict() for each in self._observers},
             "folders": {it.state_key: it.dirpath and str(it.dirpath) for it in checkpointers},
             "latest_files": {it.state_key: it._last_checkpoint_saved for it in checkpointers},
+            "replaced_files": self._replaced,
             "metrics": dict(trainer._logger_connector._callback_metrics),
             "versions": logs.versions_of(trainer),
             # Any other stop is in the run's log, and no longer holds once the run is reopened.
@@ -492,12 +512,18 @@ class Loop:
                 elif isinstance(callback, EarlyStopping):
                     saved = saved | {"patience": callback.patience}
                 callback.load_state_dict(saved)
+        self._kept, self._replaced = self._kept_now(), records.get("replaced_files", [])
 
     def forget_after(self, step: int) -> None:
         self._observed = 0
         self._trainer._logger_connector._callback_metrics = dict(self._loaded_metrics)
         for callback in self._checkpointers():
             _keep_only(callback, self.records.has)
+
+
+def _files_of(callbacks: Iterable[ModelCheckpoint]) -> set[str]:
+    paths = ((it.best_model_path, it.last_model_path, *it.best_k_models) for it in callbacks)
+    return {path for each in paths for path in each if path}
 
 
 def _keep_only(callback: ModelCheckpoint, exists: Callable[[str], bool]) -> None:

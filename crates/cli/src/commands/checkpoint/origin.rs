@@ -1,6 +1,6 @@
 //! Starting a new run from a checkpoint of another.
 
-use std::{io, path::Path};
+use std::{fs, io, path::Path};
 
 use anyhow::Context;
 use spareline_protocol::{Origin, Refusal, RunSpec};
@@ -12,6 +12,8 @@ use crate::config::resolve_store;
 /// The file in a coordinator's folder that records the origin. The store may gain newer
 /// checkpoints, but a restart must use the same one.
 const REMEMBERED: &str = "origin.json";
+/// A marker file in the folder of a run or a coordinator whose origin `--from-step` has chosen.
+const CHOSEN: &str = "from-step";
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "A new run from another's checkpoint")]
@@ -35,7 +37,7 @@ impl FromStore {
         let remembered = spareline_node::read_checked(&dir.join(REMEMBERED)).ok();
         spec.origin = Some(match remembered.and_then(|json| serde_json::from_slice(&json).ok()) {
             Some(origin) => {
-                self.check(Some(&origin)).await?;
+                self.check(Some(&origin), dir).await?;
                 origin
             }
             None => self.find(location).await.context("cannot use --from-store")?,
@@ -43,13 +45,13 @@ impl FromStore {
         Ok(())
     }
 
-    /// Refuses flags that ask for another origin than the folder has `recorded`. The same flags pass
-    /// even after that checkpoint has been cleared away.
-    pub async fn check(&self, recorded: Option<&Origin>) -> Result<(), Refusal> {
+    /// Refuses flags that ask for another origin than the folder `dir` has `recorded`. The same flags
+    /// pass even after that checkpoint has been cleared away.
+    pub async fn check(&self, recorded: Option<&Origin>, dir: &Path) -> Result<(), Refusal> {
         let Some(location) = &self.from_store else { return Ok(()) };
         let location = resolve_store(location, Path::new(""))?;
         let has = match recorded {
-            Some(origin) if self.may_mean(&location, origin).await => return Ok(()),
+            Some(origin) if self.may_mean(&location, origin, dir).await => return Ok(()),
             Some(Origin { store, run, step }) => format!("step {step} of run {run} in {store}"),
             None => "the script's own initial state".into(),
         };
@@ -62,7 +64,7 @@ impl FromStore {
         ))
     }
 
-    async fn may_mean(&self, location: &str, origin: &Origin) -> bool {
+    async fn may_mean(&self, location: &str, origin: &Origin, dir: &Path) -> bool {
         let record = match Store::open(location) {
             Ok(store) => store.record(origin.run).await.ok().flatten(),
             Err(_) => None,
@@ -72,9 +74,27 @@ impl FromStore {
             *run == origin.run.to_string()
                 || record.as_ref().map_or(!is_id(run), |record| record.run_name == *run)
         };
+        let is_step = match self.from_step {
+            Some(step) => step == origin.step.0,
+            // The flags have changed, and now ask for the newest checkpoint.
+            None if dir.join(CHOSEN).exists() => {
+                self.find(location).await.is_ok_and(|it| (it.run, it.step) == (origin.run, origin.step))
+            }
+            None => true,
+        };
         (record.is_some() || is_same_store(location, &origin.store))
             && self.from_run.as_ref().is_none_or(is_run)
-            && self.from_step.is_none_or(|step| step == origin.step.0)
+            && is_step
+    }
+
+    /// Notes in `dir` whether the flags, which have been accepted, name a step.
+    pub fn note_choice(&self, dir: &Path) -> io::Result<()> {
+        let marker = dir.join(CHOSEN);
+        match (&self.from_store, self.from_step) {
+            (Some(_), Some(_)) if !marker.exists() => fs::write(marker, ""),
+            (Some(_), None) if marker.exists() => fs::remove_file(marker),
+            _ => Ok(()),
+        }
     }
 
     /// Records the origin in `dir`. Call it after the coordinator has locked that folder.

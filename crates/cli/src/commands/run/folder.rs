@@ -73,13 +73,13 @@ impl RunFolder {
         match &before.run {
             Some(earlier) => {
                 check_same_run(earlier, &spec)?;
-                args.from_store.check(earlier.origin.as_ref()).await?;
+                args.from_store.check(earlier.origin.as_ref(), &path).await?;
                 check_new_store(earlier, &spec, before.run_id.as_deref()).await?;
             }
             // An attempt may have been killed just after it had begun the run. `init` tells c0 first.
             None => match found.and_then(|it| first_origin(&it.join("nodes/c0"))) {
                 Some(origin) => {
-                    args.from_store.check(origin.as_ref()).await?;
+                    args.from_store.check(origin.as_ref(), &path).await?;
                     spec.origin = origin;
                 }
                 None => args.from_store.apply(&mut spec, &path).await?,
@@ -129,7 +129,9 @@ impl RunFolder {
             _ports: ports,
             _lock: lock,
         };
-        folder.describe().with_context(|| format!("cannot write to {}", folder.path.display()))?;
+        let cannot_write = || format!("cannot write to {}", folder.path.display());
+        folder.describe().with_context(cannot_write)?;
+        args.from_store.note_choice(&folder.path).with_context(cannot_write)?;
         Ok(folder)
     }
 
