@@ -57,4 +57,4 @@ Such a function is now refused. It is asked for its batch with fixed noise, unde
 That costs up to six more calls, and refuses a function that draws at random and whose values, but not shapes, follow the step. Nothing tells that from a sample with noise on it, so the refusal names another `--seed` as its remedy.
 It was run only in the stub, where a fourth reader found [a false refusal](a-run-from-the-store-passes-over-samples.md). No example's or trainer's batch function reads the step.
 
-A loop that picks samples by `run.current_step` in its body, beside a source that does vary, cannot be told from one that reads a schedule by it.
+A loop that picks samples by `run.current_step` in its body, beside a source that does vary, has [a file of its own](scripts-that-choose-their-own-samples.md).

@@ -1,6 +1,6 @@
 # `--from-store` and `--from-step` were ignored
 
-Ids: storage-8.
+Ids: storage-8, and samples-e4 under Attack.
 
 **How it showed.** A run started from another checkpoint than its flags named, or from random weights, with status 0: if its folder was there from a failed attempt, or if one coordinator lacked the flag.
 
@@ -19,3 +19,6 @@ Ids: storage-8.
 
 A coordinator now writes its origin to `begun.json` before it takes the run's ID, and both follow that file. The tests are `a_coordinator_keeps_the_origin_that_init_has_found_before_any_log_has_it` and
 `test_an_attempt_that_was_killed_just_after_init_binds_the_origin`.
+
+A later reader dropped `--from-step` and kept `--from-store`, and the run went on from the old step (samples-e4). A folder now has a marker `from-step`, and with it such flags must lead to the same checkpoint.
+The test is `flags_that_no_longer_name_the_step_ask_for_the_newest`. A folder from before this fix gets the marker when it is next started with the flag. Only its author has read this part.

@@ -426,6 +426,12 @@ def test_steps_that_share_a_batch_lose_no_sample_in_another_shape(turns: int):
     seen = read_in_shapes(runs)
     assert sorted(seen) == [it // turns for it in range(len(seen))]
 
+    def seed(it: BatchId) -> list[int]:
+        return [it.seed_for("any") % (1 << 32) for _ in shared(it)[:1]]
+
+    seeds = read_in_shapes([(seed, 2, [4 * turns, 0]), (seed, 1, [9])])
+    assert len(set(seeds)) == len(seeds)
+
 
 def test_a_larger_batch_gets_no_seed_of_the_earlier_run():
     source = open_source(loader(4, shuffle=False), points := ResumePoints())

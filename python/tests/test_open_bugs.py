@@ -4,17 +4,22 @@
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
+from contextlib import suppress
 from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 import torch
 
+import spareline
 from cluster import PATIENCE_S, Cluster
 from spareline.gradients.ports import dead_paths
 from spareline.gradients.probe import all_pairs
 from spareline.integrations import records
+from test_from_store import SAMPLES, train_body
 from test_launchers import Machines, machines  # noqa: F401
+from test_trainer_records import Climb, stub  # noqa: F401
+from trainer_faults import start_from_store, stopping_after
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
@@ -78,3 +83,28 @@ def test_a_batch_that_crashes_its_host_is_skipped_without_a_spare(cluster: Clust
     cluster.until("three hosts crashed", lambda: cluster.skipped() or crashes() > 2)
     if not cluster.skipped():
         raise BugShows("the batch has ended three processes")
+
+
+@open_bug("samples-e1")
+def test_a_body_that_begins_to_sample_by_the_step_later_repeats_nothing(stub, monkeypatch):  # noqa: F811
+    def body(model, batch, step: int):
+        return model.a(batch if step < 3 else SAMPLES[50 + step])
+
+    train_body(body)
+    start_from_store(monkeypatch, stub)
+    with suppress(spareline.BadInputError):
+        train_body(body)
+        raise BugShows("both runs had the sample 53")
+
+
+@open_bug("samples-e2")
+@pytest.mark.filterwarnings("ignore:::lightning")
+def test_a_save_in_which_the_main_process_dies_is_made_up_for(stub, monkeypatch, tmp_path):  # noqa: F811
+    climb = Climb(tmp_path / "out", 8, aim=4)
+    with stopping_after(monkeypatch, stub, 3):
+        climb.lightning()
+    with stopping_after(monkeypatch, stub, 4), monkeypatch.context() as patch:
+        patch.setattr(records.Records, "catch_up", lambda *_: False)
+        climb.lightning()
+    if (weight := climb.lightning().best_weight) != 4:
+        raise BugShows(f"the best model is that of step {weight:.0f}")

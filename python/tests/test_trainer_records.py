@@ -454,3 +454,46 @@ def test_a_trainers_epoch_from_the_store_has_every_sample(stub, monkeypatch, tmp
     before = train("first", 3)
     trainer_faults.start_from_store(monkeypatch, stub)
     assert (train("second", -1) - before).tolist() == [1] * 48
+
+
+@pytest.mark.parametrize("library", ["huggingface", "lightning"])
+def test_a_trainers_step_that_samples_by_its_number_is_refused_from_the_store(
+    stub, monkeypatch, tmp_path, library
+):
+    samples = torch.eye(8)
+
+    class Model(pl.LightningModule):
+        def forward(self, labels):
+            step = self.clock.state.global_step if library == "huggingface" else self.global_step
+            if self.samples_by_step:
+                return {"loss": self.layer(samples[step]).sum()}
+            return {"loss": self.layer(samples[labels]).sum() / (1 + step)}
+
+        def training_step(self, batch, _):
+            return self.forward(batch["labels"])
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters(), 1.0)
+
+    def train(name: str, samples_by_step: bool) -> None:
+        torch.manual_seed(0)
+        (model := Model()).layer, model.samples_by_step = torch.nn.Linear(8, 1), samples_by_step
+        data = [{"labels": it} for it in range(8)]
+        if library == "lightning":
+            options = {"logger": False, "accelerator": "cpu", "default_root_dir": tmp_path / name}
+            pl.Trainer(strategy=SparelineStrategy(), max_steps=3, **options).fit(
+                model, DataLoader(data)
+            )
+        else:
+            options = {"use_cpu": True, "max_steps": 3, "per_device_train_batch_size": 1}
+            arguments = huggingface.TrainingArguments(str(tmp_path / name), **options)
+            model.clock = huggingface.Trainer(model, arguments, train_dataset=data)
+            model.clock.train()
+
+    train("first", False)
+    trainer_faults.start_from_store(monkeypatch, stub)
+    train("second", False)
+    assert stub.step == 3
+    trainer_faults.start_from_store(monkeypatch, stub)
+    with pytest.raises(spareline.BadInputError, match="samples by the step"):
+        train("third", True)

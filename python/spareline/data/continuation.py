@@ -184,6 +184,8 @@ def _after(
     else:
         # Our numbers, and so our seeds, follow theirs. Our samples begin with those that are left.
         last = max((batch - 1) * theirs + shard for shard, batch in enumerate(next_batches))
+        if earlier.turns > 1:  # A later turn of any shard has a higher number than `last`.
+            last = max(next_batches) * theirs - 1
         samples, step = (last + 1) * max(their_size, 0 if epoch else size), shards * size
         unit = math.lcm(step, epoch or 1)
         first_batches = [-(-samples // unit) * unit // step] * own.groups

@@ -41,7 +41,10 @@ class _Pass(NamedTuple):
 
 
 def check_samples_ignore_step(
-    probes: Probes, model: nn.Module, offer: Callable[[BatchId, int], Iterator[object]], own: BatchId
+    probes: Probes,
+    model: nn.Module,
+    offer: Callable[[BatchId, int], Iterator[object]],
+    own: BatchId,
 ) -> Passes[None]:
     """`offer` has the body take a warm-up pass for that of a batch and a step."""
 
@@ -105,28 +108,23 @@ def _moves_alike(found: list[_Input | None]) -> bool:
 def _observe(
     probes: Probes, model: nn.Module, warmup_pass: Iterator[object], seed: int
 ) -> Passes[_Pass]:
-    """Begins the pass with this seed, and notes the data in its outermost calls of modules."""
+    """Begins the pass with this seed, and notes the arguments of modules that have no gradient."""
     inputs: dict[tuple[str, int, str], _Input] = {}
     names, calls = {module: name for name, module in model.named_modules()}, Counter[str]()
-    depth = 0
 
     def enter(module: nn.Module, *arguments: object) -> None:
-        nonlocal depth
-        if torch.compiler.is_compiling() or (depth := depth + 1) > 1 or not torch.is_grad_enabled():
+        if torch.compiler.is_compiling() or not torch.is_grad_enabled():
             return
         calls[name := names.get(module, "")] += 1
         for path, tensor in tensors_of(arguments):
             with unless_unreadable:
                 if not tensor.requires_grad:
-                    values = spread(local(tensor), _SAMPLED_ELEMENTS).to("cpu", torch.float64)
+                    values = spread(local(tensor), _SAMPLED_ELEMENTS).to(
+                        "cpu", torch.float64, copy=True
+                    )
                     inputs[name, calls[name], path] = _Input(
                         tuple(tensor.shape), values.nan_to_num(0, 0, 0)
                     )
-
-    def leave(*_: object) -> None:
-        nonlocal depth
-        if not torch.compiler.is_compiling():
-            depth -= 1
 
     def seeded() -> Iterator[object]:
         for batch in warmup_pass:
@@ -137,6 +135,5 @@ def _observe(
         for module in names:
             if not isinstance(module, torch.jit.ScriptModule):
                 hooks.enter_context(module.register_forward_pre_hook(enter, with_kwargs=True))
-                hooks.enter_context(module.register_forward_hook(leave, always_call=True))
         gradient = yield from probes.sample_of(seeded())
     return _Pass(inputs, gradient)

@@ -77,9 +77,10 @@ impl FromStore {
         let is_step = match self.from_step {
             Some(step) => step == origin.step.0,
             // The flags have changed, and now ask for the newest checkpoint.
-            None if dir.join(CHOSEN).exists() => {
-                self.find(location).await.is_ok_and(|it| (it.run, it.step) == (origin.run, origin.step))
-            }
+            None if dir.join(CHOSEN).exists() => self
+                .find(location)
+                .await
+                .is_ok_and(|it| (it.run, it.step) == (origin.run, origin.step)),
             None => true,
         };
         (record.is_some() || is_same_store(location, &origin.store))

@@ -1,0 +1,12 @@
+# An evaluation dies with its process
+
+Ids: samples-e2. It is open, and a neighbour of [DATA-8](a-skipped-batch-hides-a-step.md).
+
+**How it showed.** Lightning's main process ended after the commit of step 4 and before its validation. Step 4 had the best weights, and the run ended with step 2 as its best model.
+
+**Cause.** The other groups have left that step's body when the main process dies. They learn that they are the main one with the next commit, which replaces the weights.
+
+**Fix.** None has been built. A new main group could hold that commit back and evaluate first, as it repeats its pass for DATA-8. That covers neither a sharded group, whose ranks would have to agree on it, nor a restore, which replays the step from its stored sum without a body.
+A whole fix must have the log say which step's body has finished, and a way to hand a script a `Commit` without a batch. Evaluating one step late would not give the plain trainer's model either.
+
+**Tests.** `test_a_save_in_which_the_main_process_dies_is_made_up_for` is expected to fail.
