@@ -22,6 +22,7 @@ A body that adds the earlier run's steps, or whose inputs get a fixed ramp added
 
 **Attack.** Only by its author. The pass for step 2 would have left a variable such as `if run.current_step >= 2: weight = 0.5` set for step 1. A last pass now finds that, and the run is refused.
 A choice inside the model's `forward` was missed under Hugging Face while only the outermost calls were compared. Steps that share a batch had seeds of the earlier run, and lost samples in a third run of the second's shape. Each has a test.
+With real processes, two groups with mixup by the step ran from the store, under FSDP2 and compiled, and a process was killed in the pass for step 2. The weights equalled those of a run without the check. No GPU has run it.
 
 **What is open (samples-e1).** No finite number of passes shows a choice that begins at a later step. And beside a real batch, a sample that is chosen by the step and then augmented at random looks like noise whose size follows a schedule.
 `test_a_body_that_begins_to_sample_by_the_step_later_repeats_nothing` is expected to fail. A step that counts on from the origin would end this, together with a `steps=` that does. That changes what every script from the store means.
