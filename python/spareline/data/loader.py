@@ -167,6 +167,14 @@ class BatchFunction(_RandomAccess):
             and self._sample(kind, batch=reached) in (first, None)
         )
 
+    def next_unlike(self, batch_id: BatchId) -> BatchId:
+        """The first later one that has another batch, since steps that take turns may share one."""
+        first = self._sample(_SameNoise, batch=batch_id.batch)
+        for batch in range(batch_id.batch + 1, batch_id.batch + _TURNS_MAX + 1):
+            if self._sample(_SameNoise, batch=batch) not in (first, None):
+                return replace(batch_id, batch=batch)
+        return batch_id.following()
+
     def samples_by_step(self, reached: int) -> bool:
         """Whether the step chooses a batch's samples, and its number at most the noise on them."""
         if not self.ignores_its_argument(reached, _SameNoise):

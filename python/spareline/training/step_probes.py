@@ -29,6 +29,12 @@ _SAME = 1e-5
 class _Input(NamedTuple):
     shape: tuple[int, ...]
     values: Tensor
+    #: Whether it is one vector of floats, perhaps repeated for each sample.
+    is_one_vector: bool
+
+    def may_be_samples(self) -> bool:
+        """A mask and the embedding of a noise level follow a schedule whatever the batch is."""
+        return not self.is_one_vector and len(self.values.unique()) > 2
 
     def equals(self, other: "_Input | None") -> bool:
         return other is not None and self.shape == other.shape and self.values.equal(other.values)
@@ -45,20 +51,20 @@ def check_samples_ignore_step(
     model: nn.Module,
     offer: Callable[[BatchId, int], Iterator[object]],
     own: BatchId,
+    other: BatchId,
 ) -> Passes[None]:
-    """`offer` has the body take a warm-up pass for that of a batch and a step."""
+    """`offer` has the body take a warm-up pass for that of one of these batches and a step."""
 
     def run(batch_id: BatchId, step: int, seed: int) -> Passes[_Pass]:
         return _observe(probes, model, offer(batch_id, step), seed)
 
-    other = own.following()
     first, second = (yield from run(own, 1, own.seed)), (yield from run(own, 2, own.seed))
     has_inputs = any(probes.gather(bool(first.inputs)))
 
     def differ(a: _Pass, b: _Pass) -> bool:
-        if not has_inputs:  # The model is compiled, or the body uses its weights directly.
-            return probes.distance(a.gradient, b.gradient) > TOLERANCE
-        return any(probes.gather(any(not v.equals(b.inputs.get(k)) for k, v in a.inputs.items())))
+        """The batch may reach only the loss or a compiled model, or need a gradient itself."""
+        ours = any(not v.equals(b.inputs.get(k)) for k, v in a.inputs.items())
+        return any(probes.gather(ours)) or probes.distance(a.gradient, b.gradient) > TOLERANCE
 
     moved = _moved(first, second)
     is_by_step = False
@@ -99,10 +105,17 @@ def _moved(first: _Pass, second: _Pass) -> list[tuple[str, int, str]]:
 def _moves_alike(found: list[_Input | None]) -> bool:
     """Whether the change from the first to the second is that from the third to the fourth."""
     values = [it.values for it in found if it and found[0] and it.shape == found[0].shape]
-    if len(values) < len(found):
+    if len(values) < len(found) or not any(it and it.may_be_samples() for it in found[:2]):
         return False
     ours, theirs = values[1] - values[0], values[3] - values[2]
     return bool((ours - theirs).norm() <= TOLERANCE * ours.norm())
+
+
+def _is_one_vector(tensor: Tensor) -> bool:
+    if not tensor.is_floating_point() or tensor.dim() < 2:
+        return tensor.is_floating_point()
+    rows = tensor.flatten(0, -2)
+    return bool((rows == rows[:1]).all())
 
 
 def _observe(
@@ -123,7 +136,9 @@ def _observe(
                         "cpu", torch.float64, copy=True
                     )
                     inputs[name, calls[name], path] = _Input(
-                        tuple(tensor.shape), values.nan_to_num(0, 0, 0)
+                        tuple(tensor.shape),
+                        values.nan_to_num(0, 0, 0),
+                        _is_one_vector(local(tensor)),
                     )
 
     def seeded() -> Iterator[object]:
