@@ -12,4 +12,4 @@ Ids: samples-e3.
 
 **Cost.** Those names are in a group's record of its set-up.
 
-**Attack.** Only by its author. The test also has a buffer that only the other stage keeps, which passes.
+**Attack.** The test also has a buffer that only the other stage keeps, which passes. A second reader ran it, and read the rest: a rank that replaces another gets the names from the group's record, and a model without stages has none, so it is checked as before. No hole was found.

@@ -36,3 +36,5 @@ A plain list of free positions stood for the leader, whose own count was only re
 
 - The recipe of samples-d2 went on in another shape, but passed over samples, with a warning. It is now dealt anew in whole batches (samples-e6).
 - A function that asks `indices` for its whole group's batch and divides that among the ranks passed for one that takes its own shard's. After an uneven run its samples were dealt in the wrong units, silently. It now counts as dealing by hand (samples-e7).
+
+A further reader read those two fixes and ran their tests. A function with turns that are irregular or longer than 16 steps, or whose turns change with the shape, counts as dealing by hand, and so is refused where it may lose a sample.

@@ -20,9 +20,25 @@ The first also replaces the test that demanded the warning. In `test_a_function_
 Such a run that began before this fix is refused, or has other batches, if it goes back to its step 0. A script that reads the step runs three to seven more passes before step 1 of a run from the store.
 A body that adds the earlier run's steps, or whose inputs get a fixed ramp added, must skip `step-samples`.
 
-**Attack.** Only by its author. The pass for step 2 would have left a variable such as `if run.current_step >= 2: weight = 0.5` set for step 1. A last pass now finds that, and the run is refused.
+**Attack.** By its author: the pass for step 2 would have left a variable such as `if run.current_step >= 2: weight = 0.5` set for step 1. A last pass now finds that, and the run is refused.
 A choice inside the model's `forward` was missed under Hugging Face while only the outermost calls were compared. Steps that share a batch had seeds of the earlier run, and lost samples in a third run of the second's shape. Each has a test.
 With real processes, two groups with mixup by the step ran from the store, under FSDP2 and compiled, and a process was killed in the pass for step 2. The weights equalled those of a run without the check. No GPU has run it.
 
+A second reader found correct scripts that the check refused or crashed, and mended them (samples-e8). They are cases of `test_a_body_with_a_schedule_by_the_step_trains_as_without_the_check`, and the test after it.
+
+- The documents' recipe for a GAN gives steps 1 and 2 one batch, so the batch seemed to change nothing. The second batch is now the first that differs.
+- A mask that grows with the step, and the embedding of a scheduled noise level, change alike for every batch. An input with at most two values, or one vector of floats, no longer counts as samples beside a real batch.
+- A batch that needs a gradient, or reaches only the loss, seemed to change nothing. The gradients are now compared too.
+- A run of one step raised in the pass for step 2, if the body reads a table by the step. Such a run is not tested.
+
+Still refused, with the remedy in the message: a body that draws all its data at random and scales it by the step, and noise from a generator that is seeded by the step alone. The second does repeat the earlier run's noise.
+By reading, the passes leave no trace in buffers, modes, the trainers' logs or `run.stop()`, and all ranks decide on gathered values. No example deals its samples by hand. The 13 cases of `testing/bugs` that start from the store pass.
+
+That reader also checked the changed tests. `test_a_function_repeats_nothing_in_another_shape` is stricter: where it allowed a gap it demands the refusal, and its last line implies the one that it lost.
+The test that replaces the warning's has both of that test's inputs, and demands no loss or a refusal where a warning would do. The two expected failures accepted a refusal. Their replacements have their cases, and demand it with its check's name.
+
 **What is open (samples-e1).** No finite number of passes shows a choice that begins at a later step. And beside a real batch, a sample that is chosen by the step and then augmented at random looks like noise whose size follows a schedule.
-`test_a_body_that_begins_to_sample_by_the_step_later_repeats_nothing` is expected to fail. A step that counts on from the origin would end this, together with a `steps=` that does. That changes what every script from the store means.
+`test_a_body_that_begins_to_sample_by_the_step_later_repeats_nothing` is expected to fail. 
+No rule can close it and keep what the documents offer. Take two bodies that pass `table[run.current_step]` to the model beside the batch. In one the table holds samples, and in the other a schedule's values, and the numbers may be the same.
+Spareline sees the same program, but the first needs a step that counts on, and the second one that begins anew, as `rates[run.current_step - 1]` does. Any rule gives both the same step, or refuses both.
+So a step that counts on from the origin would only move the wrong answer to every schedule. To refuse each body that reads the step until its script says which kind it is would be safe, but would refuse the recipes for schedules and the trainers' own.

@@ -18,5 +18,6 @@ The names that a hook passes to `trainer.save_checkpoint` are not checked.
 **Attack.** A second reader ran real processes through a kill of the main one and a blackout: FSDP2 with distributed checkpoints and the link, and a writer of the script's own with the step in its names. Both ended with the last checkpoint, and the link led to it.
 The first also kept the checkpoint of step 4, which was due for removal at about the time of the kill. A save and the removal of its predecessor are two changes of the records, and the kill fell between them (samples-e5).
 The save's records now name the file that it replaces, and the next main process removes that, unless the callback is a subclass, which may want to keep it. `test_a_kill_at_any_moment_of_a_save` now also demands that no other checkpoint is left.
+A second reader found that test only stricter, and ran it. By reading, a file is removed only if this run has saved it on the way to the present weights and no callback names it, so neither a rewind nor a name that is used again loses one.
 By reading, that reader found that the link could not replace a `last.ckpt` that is a folder, as a sharded model's is before its monitored metric has a value (samples-d5). That is mended, and `test_a_link_replaces_the_folder_of_a_sharded_checkpoint` shows it.
 Another reader attacked samples-d5 on plain folders. The moves were cut off after each rename and made again, twice, for a link over a folder, a folder over a link and a link over a link, and each ended rightly with the linked checkpoint untouched.

@@ -348,3 +348,41 @@ def test_a_shell_does_not_hide_that_the_save_was_killed(machines: Machines):  # 
     (machines.out / "kill.in_save").touch()
     assert behind_a_shell(machines, "plain", "6").wait(PATIENCE_S) == 0, machines.output()
     assert torch.load(machines.out / "model.pt")
+
+
+# The main process dies in the body of step 3. Its argument is a folder.
+TAKING_OVER = """
+import signal, sys, torch, spareline
+from pathlib import Path
+from torch.distributed.fsdp import fully_shard
+spareline.init_process_group()
+torch.manual_seed(0)
+out, model = Path(sys.argv[1]), fully_shard(torch.nn.Linear(4, 4))
+run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+
+def save():
+    weight = model.weight.full_tensor()
+    if run.is_main and run.current_step >= 3 and not (out / "died").exists():
+        torch.save((run.current_step, weight), out / "died")
+        signal.raise_signal(signal.SIGKILL)
+    if run.is_main:
+        torch.save(weight, out / f"step-{run.current_step}")
+
+def step(batch):
+    model(batch).sum().backward()
+    if run.step():
+        save()
+
+run.on_takeover = save
+run.train(step, lambda _: torch.rand(4), steps=6)
+"""
+
+
+def test_the_next_main_group_has_the_weights_of_a_save_that_has_died(cluster: Cluster):
+    (script := cluster.out / "taking_over.py").write_text(TAKING_OVER)
+    cluster.launch(
+        "--groups 2 --hosts-per-group 2 --spares 0 --coordinators 1", script, cluster.out
+    )
+    cluster.finish()
+    step, weight = torch.load(cluster.out / "died")
+    assert torch.load(cluster.out / f"step-{step}").equal(weight)

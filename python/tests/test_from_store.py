@@ -555,6 +555,10 @@ def test_a_body_that_samples_by_the_step_is_refused(stub, monkeypatch, body, sou
     train_body(body, source)
 
 
+def level(step: int) -> torch.Tensor:
+    return (torch.tensor([1.0, 0.1]) / step).sin()
+
+
 def in_turns(model, batch, step: int):
     made = model.a(torch.randn(3, 2))
     return model.b(batch) - model.b(made.detach()) if step % 2 else model.b(made)
@@ -571,9 +575,16 @@ def in_turns(model, batch, step: int):
         lambda model, batch, step: model.a(batch) * model.b(torch.full((2,), 1 / step)),
         lambda model, _, step: model.a(torch.rand(3, 2)) / step,
         in_turns,
+        lambda model, batch, step: model.a(batch) * model.b(level(step).expand(3, 2)),
+        lambda model, batch, step: model.a(batch) * model.b(torch.ones(3, 2).tril(step - 2)),
+        lambda model, batch, step: model.a(batch.requires_grad_()) * model.b(torch.ones(2) / step),
     ],
 )
-@pytest.mark.parametrize("source", [lambda _: torch.rand(3, 2), lambda it: SAMPLES[it.batch]])
+@pytest.mark.parametrize(
+    "source",
+    [lambda _: torch.rand(3, 2), lambda it: SAMPLES[it.batch], lambda it: SAMPLES[it.batch // 2]],
+    ids=["drawn", "dealt", "shared by two steps"],
+)
 def test_a_body_with_a_schedule_by_the_step_trains_as_without_the_check(
     stub, monkeypatch, body, source
 ):
@@ -584,6 +595,20 @@ def test_a_body_with_a_schedule_by_the_step_trains_as_without_the_check(
     spareline.skip_checks("step-samples")
     train_body(body, source)
     assert stub.digest == checked
+
+
+def test_a_run_of_one_step_is_not_asked_for_a_second(stub, monkeypatch):
+    def train(weights: list[float]) -> None:
+        model = build("a")
+        run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+        for batch in run.batches(lambda it: SAMPLES[it.batch], steps=len(weights)):
+            (model.a(batch).sum() * weights[run.current_step - 1]).backward()
+            run.step()
+
+    train([1.0, 2.0])
+    start_from_store(monkeypatch, stub)
+    train([1.0])
+    assert stub.step == 1
 
 
 def test_the_first_step_never_trains_with_what_the_second_sets(stub, monkeypatch):
