@@ -16,7 +16,9 @@ The two trainers read their records there, and evaluate and save unless the reco
 **Cost.** The run waits for the second evaluation. One that kills or hangs every process now does so to two groups, where it did to one. An early stop that it decides comes one step late, since that step has committed.
 
 **Attack.** Only by its author. With real processes, the main one was killed in the save of the best step: under Lightning and Hugging Face with two groups, under Hugging Face with one group and so a restore,
-and in a loop with two FSDP2 groups that waited for 8 s in the call. Each ended with that step's model. The evaluation stays lost if the second process dies in it too, or if a rank of its group is lost then.
+and in a loop with two FSDP2 groups that waited for 8 s in the call. Each ended with that step's model.
+An existing test showed that a request to log leaked from the step before into the waiting one, which now keeps its own `TrainerControl`.
+The evaluation stays lost if the second process dies in it too, or if a rank of its group is lost then.
 
 **What is open.** Spareline cannot do this for a plain body by itself. Nothing tells it whether the dead process had finished the body, so it would have to hand every new main process the step before once more.
 That would repeat a log line at most changes of the main process, and a process that was only left behind would write the same file at the same time as its successor. The trainers' records prevent both, and a plain body has none.

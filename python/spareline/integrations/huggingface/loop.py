@@ -162,12 +162,13 @@ class Loop:
         is_due = usual.should_evaluate or usual.should_save or step % self._steps_per_epoch == 0
         is_evaluated = any(it["step"] == step and _is_evaluation(it) for it in history)
         if (is_due or self._milestone == step) and self._observed != step and not is_evaluated:
-            stops, trainer.control.should_training_stop = (
-                trainer.control.should_training_stop,
-                False,
-            )
-            self._observe(Commit(step, groups=0, loss=math.nan, grad_norm=None))
-            trainer.control.should_training_stop |= stops
+            # What the callbacks have asked for belongs to the step that is waiting.
+            waiting, trainer.control = trainer.control, TrainerControl()
+            try:
+                self._observe(Commit(step, groups=0, loss=math.nan, grad_norm=None))
+            finally:
+                waiting.should_training_stop |= trainer.control.should_training_stop
+                trainer.control = waiting
 
     @contextmanager
     def evaluating(self) -> Iterator[None]:
