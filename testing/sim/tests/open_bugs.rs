@@ -7,9 +7,9 @@ mod staging;
 
 use std::time::Duration;
 
-use spareline_coordinator_core::run_state::{Change, Tier};
-use spareline_protocol::{Command, Ending, Step, StoredSumsMode};
-use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
+use spareline_coordinator_core::run_state::Change;
+use spareline_protocol::Step;
+use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 
 fn crash(node: Node, disk: Disk) -> Fault {
@@ -59,18 +59,6 @@ fn a_dead_nic_is_told_from_its_only_peer_without_a_witness() {
     }
 }
 
-/// The probe begins only when a new communicator has started and has had 8 s to connect.
-#[test]
-#[should_panic(expected = "known-41")]
-fn a_dead_path_on_which_a_connect_hangs_costs_under_30_s_among_48_groups() {
-    let shape = Shape { own_exchange: true, probe_time: secs(2 + 8 + 15), ..Shape::plain(48, 1) };
-    let mut world = at_step(shape, 0, 3);
-    let (node, to) = (holder(&world, "g46r0"), vec![holder(&world, "g47r0")]);
-    world.inflict(Fault::DeadPath { node, to }, FOR_GOOD);
-    // The next communicator takes 2 s to start too, which this simulation leaves out.
-    assert!(commits_within(&mut world, secs(30 - 2)), "known-41");
-}
-
 #[test]
 #[should_panic(expected = "checks-a1")]
 fn the_return_of_a_group_with_passes_of_35_s_costs_under_30_s() {
@@ -109,7 +97,7 @@ fn a_hang_in_the_step_of_a_return_costs_under_30_s_on_slow_disks() {
     assert!(is_in_time(&mut world, secs(23)), "checks-a1");
 }
 
-/// The sound group is evicted before any exchange has shown the cut.
+/// The cut comes too late for any ping to show it before the sound group is evicted.
 #[test]
 #[should_panic(expected = "stalls2-d5")]
 fn a_group_that_is_cut_off_does_not_train_alone_because_the_other_was_late() {
@@ -125,82 +113,17 @@ fn a_group_that_is_cut_off_does_not_train_alone_because_the_other_was_late() {
     assert_eq!(world.run_state().unwrap().participants().len(), 2, "stalls2-d5");
 }
 
-/// The sum that it must fetch last takes over 100 s.
+/// No exchange has shown the first group that a sum takes over 100 s.
 #[test]
-#[should_panic(expected = "stalls2-d6")]
-fn a_healthy_group_returns_over_a_link_of_80_kbit() {
-    let mut shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..Shape::plain(4, 1) };
-    (shape.link_bytes_per_s, shape.compute_time) = (Some(10_000), secs(2));
-    let mut world = at_step(shape, 0, 1);
-    world.inflict(crash(holder(&world, "g1r0"), Disk::Kept), secs(5));
-    train(&mut world, 1);
-    world.take_changes();
-    train(&mut world, 3);
-    let is_blamed = world.take_changes().iter().any(|it| matches!(it, Change::Fault { .. }));
-    assert!(!is_blamed && world.run_state().unwrap().participants().len() == 4, "stalls2-d6");
-}
-
-/// The kernels are exact, so the steps could be computed again once the wait for their sums is over.
-#[test]
-#[should_panic(expected = "sums-d4")]
-fn an_operators_stop_saves_although_the_holders_of_a_synced_sum_stay_away() {
-    let mut shape = without_spares(4, 2);
-    (shape.spec.min_groups, shape.spec.stored_sums) = (1, StoredSumsMode::Sync);
-    let mut world = at_step(shape, 1, 10);
-    let holders = ["g1r0", "g2r0", "g2r1"].map(|slot| holder(&world, slot));
-    for node in world.host_nodes() {
-        let away = if holders.contains(&node) { FOR_GOOD } else { secs(1) };
-        world.inflict(crash(node, Disk::Kept), away);
-    }
-    let has_restored = |it: &World| it.run_state().is_some_and(|it| it.restore().0 > 0);
-    assert_eq!(world.run_until(secs(200), has_restored), Ok(true));
-    world.command(Command::Stop);
-    let has_ended = |it: &World| it.run_state().is_some_and(|it| it.ending().is_some());
-    assert_eq!(world.run_until(secs(400), has_ended), Ok(true));
-    let saved = world.run_state().unwrap().catalog().newest_in(Tier::Disks);
-    assert_eq!(saved, Some(Step(10)), "sums-d4");
-}
-
-/// This one is not staged. The other host finds the new leader only after the stop has saved.
-#[test]
-#[should_panic(expected = "sums-d5")]
-fn a_new_leader_waits_for_the_host_that_could_take_a_second_copy() {
-    let failure = spareline_sim::simulate(40_004_528, Detail::Nothing).0.err();
-    let what = failure.map(|it| it.breach.what);
-    assert!(!what.as_ref().is_some_and(|it| it.contains("could take the second copy")), "sums-d5");
-    assert_eq!(what, None);
-}
-
-/// The wait for the sum began before the stop, so it ends first.
-#[test]
-#[should_panic(expected = "sums-d6")]
-fn a_late_stop_does_not_halt_for_a_sum_that_the_next_job_brings() {
-    let mut shape = Shape { determinism: Determinism::Never, ..without_spares(4, 2) };
-    shape.spec.min_groups = 1;
-    let mut world = at_step(shape, 1, 10);
-    let holders = ["g1r0", "g2r0", "g2r1"].map(|slot| holder(&world, slot));
-    for node in world.host_nodes() {
-        let away = if holders.contains(&node) { FOR_GOOD } else { secs(1) };
-        world.inflict(crash(node, Disk::Kept), away);
-    }
-    let has_restored = |it: &World| it.run_state().is_some_and(|it| it.restore().0 > 0);
-    assert_eq!(world.run_until(secs(200), has_restored), Ok(true));
+#[should_panic(expected = "stalls-e3")]
+fn a_group_joins_one_that_has_always_been_alone_on_a_narrow_link() {
+    let mut shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..without_spares(2, 1) };
+    (shape.link_bytes_per_s, shape.spec.min_groups) = (Some(10_000), 1);
+    let mut world = World::new(shape, 0, Detail::Nothing);
+    let late = world.host_nodes().last().unwrap();
+    world.inflict(crash(late, Disk::Kept), secs(30));
     assert_eq!(world.run_for(secs(30)), Ok(()));
-    world.command(Command::Stop);
-    assert_eq!(world.run_for(secs(400)), Ok(()));
-    assert_eq!(world.run_state().unwrap().ending(), Some(&Ending::Stopped(Step(10))), "sums-d6");
-}
-
-/// The hosts of a job that has just been started again need a few seconds to join.
-#[test]
-#[should_panic(expected = "tests-d2")]
-fn a_stop_saves_with_the_hosts_that_are_still_starting() {
-    let mut world = at_step(without_spares(2, 1), 0, 7);
-    world.host_nodes().for_each(|node| world.inflict(crash(node, Disk::Kept), secs(8)));
-    assert_eq!(world.run_for(secs(2)), Ok(()));
-    world.command(Command::Stop);
-    let has_ended = |it: &World| it.run_state().is_some_and(|it| it.ending().is_some());
-    assert_eq!(world.run_until(secs(200), has_ended), Ok(true));
-    let saved = world.run_state().unwrap().catalog().newest_in(Tier::Disks);
-    assert_eq!(saved, Some(world.committed()), "tests-d2");
+    assert!(world.committed() > Step(0));
+    train(&mut world, 20);
+    assert_eq!(world.run_state().unwrap().participants().len(), 2, "stalls-e3");
 }
