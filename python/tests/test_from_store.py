@@ -580,11 +580,7 @@ def in_turns(model, batch, step: int):
         lambda model, batch, step: model.a(batch.requires_grad_()) * model.b(torch.ones(2) / step),
     ],
 )
-@pytest.mark.parametrize(
-    "source",
-    [lambda _: torch.rand(3, 2), lambda it: SAMPLES[it.batch], lambda it: SAMPLES[it.batch // 2]],
-    ids=["drawn", "dealt", "shared by two steps"],
-)
+@pytest.mark.parametrize("source", [lambda _: torch.rand(3, 2), lambda it: SAMPLES[it.batch]])
 def test_a_body_with_a_schedule_by_the_step_trains_as_without_the_check(
     stub, monkeypatch, body, source
 ):
@@ -595,6 +591,17 @@ def test_a_body_with_a_schedule_by_the_step_trains_as_without_the_check(
     spareline.skip_checks("step-samples")
     train_body(body, source)
     assert stub.digest == checked
+
+
+def test_turns_that_share_a_batch_are_no_choice_by_the_step(stub, monkeypatch):
+    def body(model, batch, step: int):
+        """No module's input can be seen, as in a compiled model."""
+        return batch @ (model.a if step % 2 else model.b).weight.T
+
+    train_body(body, source := lambda it: SAMPLES[it.batch // 2])
+    start_from_store(monkeypatch, stub)
+    train_body(body, source)
+    assert stub.step == 3
 
 
 def test_a_run_of_one_step_is_not_asked_for_a_second(stub, monkeypatch):
