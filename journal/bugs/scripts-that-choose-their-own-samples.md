@@ -27,7 +27,7 @@ With real processes, two groups with mixup by the step ran from the store, under
 A second reader found correct scripts that the check refused or crashed, and mended them (samples-e8). They are cases of `test_a_body_with_a_schedule_by_the_step_trains_as_without_the_check`, and the two tests after it.
 
 - The documents' recipe for a GAN gives steps 1 and 2 one batch, so the batch seemed to change nothing, and a compiled GAN was refused. The second batch is now the first that differs.
-- A mask that grows with the step, and the embedding of a scheduled noise level, change alike for every batch. An input with at most two values, or one vector of floats, no longer counts as samples beside a real batch.
+- A mask that grows with the step, and the embedding of a scheduled noise level, change alike for every batch. An input with at most two values, or one vector of floats, no longer counts as samples on a rank whose gradient follows the batch.
 - A batch that needs a gradient, or reaches only the loss, seemed to change nothing. The gradients are now compared too.
 - A run of one step raised in the pass for step 2, if the body reads a table by the step. Such a run is not tested.
 

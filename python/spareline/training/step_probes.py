@@ -70,10 +70,15 @@ def check_samples_ignore_step(
     is_by_step = False
     if any(probes.gather(bool(moved))) if has_inputs else differ(first, second):
         # Either the batch chooses nothing, or the step adds the same to any batch and any noise.
+        third = yield from run(other, 1, own.seed)
         is_by_step = not (
-            differ(first, (yield from run(other, 1, own.seed)))
-            or differ(second, (yield from run(other, 2, own.seed)))
+            differ(first, third) or differ(second, (yield from run(other, 2, own.seed)))
         )
+        # Where the batch does not reach this rank's gradient, any input may be the sample.
+        if (first.gradient - third.gradient).norm() >= TOLERANCE * first.gradient.norm():
+            moved = [
+                k for k in moved if any(it.inputs[k].may_be_samples() for it in (first, second))
+            ]
         if has_inputs and not is_by_step:
             theirs = (yield from run(other, 1, other.seed)), (yield from run(other, 2, other.seed))
             found = ([it.inputs.get(key) for it in (first, second, *theirs)] for key in moved)
@@ -105,7 +110,7 @@ def _moved(first: _Pass, second: _Pass) -> list[tuple[str, int, str]]:
 def _moves_alike(found: list[_Input | None]) -> bool:
     """Whether the change from the first to the second is that from the third to the fourth."""
     values = [it.values for it in found if it and found[0] and it.shape == found[0].shape]
-    if len(values) < len(found) or not any(it and it.may_be_samples() for it in found[:2]):
+    if len(values) < len(found):
         return False
     ours, theirs = values[1] - values[0], values[3] - values[2]
     return bool((ours - theirs).norm() <= TOLERANCE * ours.norm())
