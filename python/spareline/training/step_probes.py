@@ -75,7 +75,7 @@ def check_samples_ignore_step(
             differ(first, third) or differ(second, (yield from run(other, 2, own.seed)))
         )
         # Where the batch does not reach this rank's gradient, any input may be the sample.
-        if (first.gradient - third.gradient).norm() >= TOLERANCE * first.gradient.norm():
+        if (first.gradient - third.gradient).norm() >= _SAME * first.gradient.norm():
             moved = [
                 k for k in moved if any(it.inputs[k].may_be_samples() for it in (first, second))
             ]
