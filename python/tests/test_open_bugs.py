@@ -16,7 +16,7 @@ from cluster import PATIENCE_S, Cluster
 from spareline.integrations import records
 from test_from_store import SAMPLES, train_body
 from test_launchers import Machines, machines  # noqa: F401
-from test_trainer_records import stub  # noqa: F401
+from test_trainer_records import Climb, stub  # noqa: F401
 from trainer_faults import start_from_store, stopping_after
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
@@ -99,19 +99,13 @@ def test_a_body_that_begins_to_sample_by_the_step_later_repeats_nothing(stub, mo
 
 
 @open_bug("samples-e2")
-def test_a_body_gets_the_step_in_which_the_main_process_has_died(stub, monkeypatch):  # noqa: F811
-    def train() -> list[int]:
-        model, saved = torch.nn.Linear(2, 1), []
-        run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
-        for batch in run.batches(lambda it: SAMPLES[it.batch], steps=4):
-            model(batch).sum().backward()
-            if (commit := run.step()) and run.is_main:
-                saved.append(commit.step)
-        return saved
-
-    with stopping_after(monkeypatch, stub, 2):
-        torch.manual_seed(0)
-        train()
-    torch.manual_seed(0)
-    if 2 not in train():
-        raise BugShows("a save of step 2 that the first process had not finished is lost")
+@pytest.mark.filterwarnings("ignore:::lightning")
+def test_a_save_in_which_the_main_process_dies_is_made_up_for(stub, monkeypatch, tmp_path):  # noqa: F811
+    climb = Climb(tmp_path / "out", 8, aim=4)
+    with stopping_after(monkeypatch, stub, 3):
+        climb.lightning()
+    with stopping_after(monkeypatch, stub, 4), monkeypatch.context() as patch:
+        patch.setattr(records.Records, "catch_up", lambda *_: False)
+        climb.lightning()
+    if (weight := climb.lightning().best_weight) != 4:
+        raise BugShows(f"the best model is that of step {weight:.0f}")

@@ -174,21 +174,6 @@ class Records:
                 return
         raise RuntimeError(f"another process keeps taking {self._path}, so the last save is lost")
 
-    def make_up(self, observe: Callable[[int, bool], None]) -> None:
-        """For `Run.on_takeover`. `observe` gets the step, and whether the records have it."""
-        step, updates = self._run.current_log_step, self._counters["step"]
-        if step - updates != Branch(self._counters.get("rewinds", ())).unused_at(updates):
-            return  # That number is a rewind's.
-        if self._from_rank_0(lambda: b"passed" * (self._step_in_file() > step)):
-            return
-        self._note_step(step)
-        self._read(warn=True)
-        self._compare_with_recorded_step()
-        if self._has_claimed:
-            observe(updates, self._recorded == step)
-        # The next step claims anew, and so takes the records from a process that wakes in this one.
-        self._has_claimed = False
-
     def has(self, path: str, *, of_this_step: bool = False) -> bool:
         """Whether the trainer has saved this on the way to the present weights."""
         return any(

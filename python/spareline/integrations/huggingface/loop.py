@@ -17,7 +17,7 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
-from transformers import DefaultFlowCallback, TrainerCallback, TrainerControl
+from transformers import TrainerCallback
 from transformers.trainer_callback import ExportableState
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
 
@@ -96,8 +96,6 @@ class Loop:
         self._steps_observed = 0
         #: The latest step whose log, evaluation and save a main group is known to have finished.
         self._observed = 0
-        #: This process's latest step, if a callback has asked for an evaluation or a save in it.
-        self._milestone = 0
         self._was_elected = False
         #: For each step that logged a loss, the sum of all losses until then.
         self._logged_totals: list[tuple[int, float]] = []
@@ -129,7 +127,6 @@ class Loop:
         self._epochs = EpochStarts(self._checks, self._begin_epoch, latest=0)
         folder, device = self._args.output_dir, self._args.device
         self.records = Records(self.run, self._totals, folder, device, self)
-        self.run.on_takeover = partial(self.records.make_up, self._make_up_for_step)
 
     def train(self) -> None:
         self.is_running = True
@@ -153,22 +150,6 @@ class Loop:
         history[:] = [it for it in history if it["step"] != step or not _is_evaluation(it)]
         self._trainer.control.should_training_stop = True
         self._observe(Commit(self._totals["step"], groups=0, loss=math.nan, grad_norm=None))
-
-    def _make_up_for_step(self, step: int, _: bool) -> None:
-        """The records get an evaluation only with its save, and must not count it twice."""
-        trainer, history = self._trainer, self._state.log_history
-        self._seek(step)
-        DefaultFlowCallback().on_step_end(self._args, self._state, usual := TrainerControl())
-        is_due = usual.should_evaluate or usual.should_save or step % self._steps_per_epoch == 0
-        is_evaluated = any(it["step"] == step and _is_evaluation(it) for it in history)
-        if (is_due or self._milestone == step) and self._observed != step and not is_evaluated:
-            # What the callbacks have asked for belongs to the step that is waiting.
-            waiting, trainer.control = trainer.control, TrainerControl()
-            try:
-                self._observe(Commit(step, groups=0, loss=math.nan, grad_norm=None))
-            finally:
-                waiting.should_training_stop |= trainer.control.should_training_stop
-                trainer.control = waiting
 
     @contextmanager
     def evaluating(self) -> Iterator[None]:
@@ -276,7 +257,6 @@ class Loop:
         self._steps_observed += 1
         self._checks.check("on_step_end", thorough=self._steps_observed <= _THOROUGH_STEPS)
         is_milestone = trainer.control.should_evaluate or trainer.control.should_save
-        self._milestone = commit.step if is_milestone else 0
         has_news = self._log_evaluate_save(commit) or is_first_record
         if trainer.control.should_epoch_stop:
             raise refusal(

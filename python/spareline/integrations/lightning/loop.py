@@ -19,7 +19,6 @@ import torch
 from lightning.pytorch import Callback, LightningModule
 from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint, WeightAveraging
 from lightning.pytorch.loggers.utilities import _log_hyperparams
-from lightning.pytorch.trainer import call
 from torch import Tensor
 from torchmetrics import Metric
 
@@ -118,8 +117,6 @@ class Loop:
         self._steps_observed = 0
         #: The latest end of an epoch or of training whose validation and save have finished.
         self._observed = 0
-        #: How far a step had come when a save wrote the records: "batch", "judged", or "" if done.
-        self._stage = ""
         self._was_main = self._was_elected = False
         self._is_validation_checked = False
         self._recorded = ""
@@ -178,7 +175,6 @@ class Loop:
         self._epochs = EpochStarts(self._checks, self._begin_epoch, latest=-1)
         folder = trainer.default_root_dir
         self.records = Records(self.run, self._progress, folder, device, self)
-        self.run.on_takeover = self._take_over
 
     def train(self) -> None:
         loop = self._fit.epoch_loop
@@ -219,49 +215,16 @@ class Loop:
         self._elect(self.run.is_main)
         self._checks.accept_changes()
         self.is_running = True
+        self._remove_replaced()
         with self._tolerating_missing_metrics():
-            self._save_after_batch(step)
+            for callback in trainer.checkpoint_callbacks:
+                callback._last_global_step_saved = step - 1
+                if isinstance(callback, ModelCheckpoint):
+                    callback.on_train_batch_end(
+                        trainer, self._module, None, None, self._fit.batch_idx
+                    )
             self._observe(step, fetcher)
         self.is_running = False
-
-    def _save_after_batch(self, step: int) -> None:
-        trainer = self._trainer
-        self._remove_replaced()
-        for callback in trainer.checkpoint_callbacks:
-            callback._last_global_step_saved = step - 1
-            if isinstance(callback, ModelCheckpoint):
-                callback.on_train_batch_end(trainer, self._module, None, None, self._fit.batch_idx)
-
-    def _take_over(self) -> None:
-        """This process's metrics of that step are newer than those of the records."""
-        has_seen = self.records.is_next(self.run.current_log_step + 1)
-        metrics = dict(self._trainer._logger_connector._callback_metrics) if has_seen else {}
-        self.records.make_up(partial(self._make_up_for_step, metrics))
-
-    def _make_up_for_step(self, metrics: dict[str, Any], step: int, is_recorded: bool) -> None:
-        """The next epoch may have begun, so at an epoch's end only the monitoring hooks run."""
-        if is_recorded and not self._stage:
-            return
-        trainer, is_judged = self._trainer, is_recorded and self._stage == "judged"
-        fetcher = _MicroBatches([], ends_epoch=self._position.ends_epoch(step))
-        self._position.after_batch(step)
-        self._elect(self.run.is_main)
-        trainer._logger_connector._callback_metrics.update(metrics)
-        self._checks.accept_changes()
-        self._stage = "judged" if is_judged else "batch"
-        with self._tolerating_missing_metrics(), ExitStack() as counted:
-            for callback in trainer.early_stopping_callbacks if is_judged else ():
-                counted.enter_context(replaced(callback, "_should_skip_check", lambda _: True))
-            self._save_after_batch(step)
-            self._stage = "judged"
-            if validates := self._fit.epoch_loop._should_check_val_fx(fetcher):
-                self._validate(fetcher)
-            if fetcher.done:
-                self._fit.epoch_progress.increment_processed()
-                call._call_callback_hooks(trainer, "on_train_epoch_end", monitoring_callbacks=True)
-        self._stage = ""
-        if validates or fetcher.done:
-            self.records.write(keep=True)
 
     @contextmanager
     def _tolerating_missing_metrics(self) -> Iterator[None]:
@@ -343,7 +306,6 @@ class Loop:
         if commit is None or not self.records.catch_up(commit.log_step):
             raise _NothingToObserve
         self._position.before_update(commit.step)
-        self._stage = "batch"
         self._elect(self.run.is_main)
         self._remove_replaced()
         self._checks.accept_changes()
@@ -405,7 +367,6 @@ class Loop:
         self._steps_observed += 1
         self._checks.check("on_train_batch_end", thorough=self._steps_observed <= _THOROUGH_STEPS)
         has_logged = trainer._logger_connector.should_update_logs
-        self._stage = "judged"
         if validates := loop._should_check_val_fx(fetcher):
             self._validate(fetcher)
             self._may_lack_metrics = False
@@ -416,7 +377,6 @@ class Loop:
             with self.run.evaluating(), lenient():
                 self._fit.on_advance_end()
                 self._checks.check("on_train_epoch_end", thorough=True)
-        self._stage = ""
         if self.run.is_main_group and ends_epoch:
             self._observed = step
         if self.run.is_main:
@@ -434,8 +394,8 @@ class Loop:
             with self.run.evaluating(), ExitStack() as marked:
                 # The validation loads batches, except in its hooks before and after them.
                 for name in "run", "on_run_start", "on_run_end":
-                    method = self._inputs.loading(name == "run")(getattr(loop.val_loop, name))
-                    marked.enter_context(replaced(loop.val_loop, name, method))
+                    call = self._inputs.loading(name == "run")(getattr(loop.val_loop, name))
+                    marked.enter_context(replaced(loop.val_loop, name, call))
                 loop.on_advance_end(fetcher)
         finally:
             if trainer.validating:  # A rank was lost, and this process goes on without it.
@@ -534,7 +494,6 @@ class Loop:
             # Any other stop is in the run's log, and no longer holds once the run is reopened.
             "waits_to_stop": trainer.should_stop and not self._is_stopping(),
             "observed": self._observed,
-            "stage": self._stage,
         }
 
     def load_records(self, records: dict[str, Any]) -> None:
@@ -543,7 +502,7 @@ class Loop:
         trainer.should_stop |= records.get("waits_to_stop", False)
         self._loaded_metrics = records.get("metrics", {})
         trainer._logger_connector._callback_metrics.update(self._loaded_metrics)
-        self._observed, self._stage = records.get("observed", 0), records.get("stage", "")
+        self._observed = records.get("observed", 0)
         for callback in self._observers:
             if saved := records["callbacks"].get(key := callback.state_key):
                 if isinstance(callback, ModelCheckpoint):
