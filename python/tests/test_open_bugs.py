@@ -4,6 +4,7 @@
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
+from contextlib import suppress
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -13,9 +14,10 @@ import torch
 import spareline
 from cluster import PATIENCE_S, Cluster
 from spareline.integrations import records
-from test_from_store import build, read_in_shapes
+from test_from_store import SAMPLES, train_body
 from test_launchers import Machines, machines  # noqa: F401
-from trainer_faults import start_from_store, use_stub
+from test_trainer_records import Climb, stub  # noqa: F401
+from trainer_faults import start_from_store, stopping_after
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
@@ -58,7 +60,7 @@ def test_clipping_that_begins_at_a_later_step_is_refused_before_that_step(cluste
 
 
 @open_bug("known-16")
-def test_a_hang_in_a_trainers_evaluation_is_left_behind(tmp_path):
+def test_a_hang_in_a_trainers_save_is_left_behind(tmp_path):
     """`test_hangs.py` shows that a block is waited for as long as it has declared."""
     run, keeper = Mock(evaluating_s=0.0), Mock(save_records=dict)
     records.Records(run, {}, str(tmp_path), torch.device("cpu"), keeper)
@@ -84,37 +86,26 @@ def test_a_batch_that_is_late_on_every_host_keeps_no_group_out(cluster: Cluster)
         raise BugShows("the group is evicted again and again")
 
 
-@open_bug("samples-d6")
-def test_a_function_that_deals_by_hand_loses_no_sample_in_another_shape(monkeypatch, tmp_path):
-    def by_hand(it: spareline.BatchId) -> list[int]:
-        return [it.batch * it.groups + it.group]
+@open_bug("samples-e1")
+def test_a_body_that_begins_to_sample_by_the_step_later_repeats_nothing(stub, monkeypatch):  # noqa: F811
+    def body(model, batch, step: int):
+        return model.a(batch if step < 3 else SAMPLES[50 + step])
 
-    use_stub(monkeypatch, tmp_path)
-    try:
-        seen = read_in_shapes([(by_hand, 1, [3, 1]), (by_hand, 1, [9])])
-    except spareline.BadInputError:
-        return
-    if sorted(seen) != list(range(len(seen))):
-        raise BugShows(f"the two runs had the samples {sorted(seen)}")
-
-
-@open_bug("samples-d7")
-def test_a_body_that_samples_by_the_step_repeats_nothing_from_the_store(monkeypatch, tmp_path):
-    def train() -> list[int]:
-        model, seen = build("a"), []
-        run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
-        for noise in run.batches(lambda _: torch.rand(2), steps=3):
-            sample = run.current_step
-            model.a(noise + sample).sum().backward()
-            seen += [sample] if run.step() else []
-        return seen
-
-    stub = use_stub(monkeypatch, tmp_path)
-    earlier = train()
+    train_body(body)
     start_from_store(monkeypatch, stub)
-    try:
-        later = train()
-    except spareline.BadInputError:
-        return
-    if repeated := set(earlier) & set(later):
-        raise BugShows(f"the samples {repeated} came twice")
+    with suppress(spareline.BadInputError):
+        train_body(body)
+        raise BugShows("both runs had the sample 53")
+
+
+@open_bug("samples-e2")
+@pytest.mark.filterwarnings("ignore:::lightning")
+def test_a_save_in_which_the_main_process_dies_is_made_up_for(stub, monkeypatch, tmp_path):  # noqa: F811
+    climb = Climb(tmp_path / "out", 8, aim=4)
+    with stopping_after(monkeypatch, stub, 3):
+        climb.lightning()
+    with stopping_after(monkeypatch, stub, 4), monkeypatch.context() as patch:
+        patch.setattr(records.Records, "catch_up", lambda *_: False)
+        climb.lightning()
+    if (weight := climb.lightning().best_weight) != 4:
+        raise BugShows(f"the best model is that of step {weight:.0f}")
