@@ -23,7 +23,7 @@ By reading, a volume that goes between an upload's check and its open can still 
 A second reader **broke sec-e9**: the closed folder [kept every other user from the store, and a store that was copied there stayed open](a-strangers-run-passes-for-ones-own.md).
 sec-e11 held. Under the real script, checkpoints reached a store that was moved, one that was emptied and forgotten, that of a copied run, and one that was made only after `init --skip-store-check`, in a run `--from-store`.
 By reading, no other path can lack the folder, not even that of a run from an older release: each upload follows `check_present`, which needs a record or a manifest inside it.
-The three changed tests are as strict as before. The stranger's store in the second has the run's folder too, so an upload there is stopped by the checks of owner and identity, and not by a missing folder.
+The three changed tests are as strict as before. The stranger's store in the second has the run's folder too, so an upload there is stopped by the checks of owner and identity, and not by a missing folder. It fails once the second check is taken out.
 With an `id` that took 12 s at each host's first upload, training and saves to the disk went on, no host was evicted, and the last step reached the store.
 The rest was only read, the hints of sec-e10 too. An `id` that hangs holds up the start of a node or a launcher, as a mount that hangs does.
 `id` still runs at each check for an owner whom it does not know and who passes for another reason, such as the program's owner.
