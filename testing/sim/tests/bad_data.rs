@@ -1465,3 +1465,46 @@ fn noise_of_a_tenth_does_not_explain_a_gradient_that_is_several_times_too_large(
 fn noise_of_a_tenth_does_not_explain_a_rank_that_is_several_times_too_small() {
     assert_noise_explains_no_scale(2, [-2, -3]);
 }
+
+/// A run that checks every step, and has no spare.
+fn always_checked(groups: u32, ranks: u32, seed: u64) -> World {
+    let mut shape =
+        Shape { has_collectives: true, spares_per_domain: 0, ..Shape::plain(groups, ranks) };
+    (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 1.0);
+    shape.determinism = Determinism::Never;
+    let mut world = World::new(shape, seed, Detail::Summary);
+    commit(&mut world, 3);
+    world
+}
+
+/// The two other groups agree, because the noise that the run remembers has just ended.
+#[test]
+fn remembered_noise_does_not_excuse_a_rank_that_a_majority_shows_to_be_far_too_small() {
+    const SECOND: Duration = Duration::from_secs(1);
+    let mut worlds = (0..20).map(|seed| always_checked(3, 6, seed));
+    let become_noisy = |world: &mut World| {
+        (0..15).any(|_| {
+            world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), SECOND));
+            assert_eq!(world.run_for(SECOND), Ok(()));
+            world.run_state().unwrap().reviews().noise > 0.08
+        })
+    };
+    let mut world = worlds.find_map(|mut it| become_noisy(&mut it).then_some(it)).unwrap();
+    world.inflict(Fault::Scale(holder(&world, "g1r0"), -2), FOR_GOOD);
+    let changes = commit(&mut world, 3);
+    assert!(changes.iter().any(|it| matches!(it, Change::Fault { .. })));
+}
+
+#[test]
+fn a_noisy_run_goes_on_after_one_rank_has_been_far_too_small_for_a_moment() {
+    for seed in 0..8 {
+        let mut world = always_checked(2, 2, seed);
+        world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
+        // The slip falls on another pass in each seed.
+        assert_eq!(world.run_for(Duration::from_secs(20 + seed)), Ok(()));
+        world.inflict(Fault::Scale(holder(&world, "g1r0"), -2), Duration::from_secs(2));
+        let step = world.committed().next();
+        let verdict = world.run_until(LIMIT * 5, |it| it.committed() > step);
+        assert_eq!(verdict, Ok(true), "seed {seed}");
+    }
+}

@@ -513,6 +513,31 @@ fn a_stop_saves_with_the_hosts_that_are_still_starting() {
 }
 
 #[test]
+fn hosts_that_start_again_during_the_replay_of_a_stop_get_time_for_it() {
+    for start in [secs(119), secs(200), staging::FOR_GOOD] {
+        let mut shape =
+            Shape { compute_time: secs(10), spares_per_domain: 0, ..Shape::plain(1, 2) };
+        (shape.spec.checkpoint_every_steps, shape.spec.stored_sums) = (0, StoredSumsMode::Off);
+        let mut world = staging::at_step(shape, 0, 8);
+        world.host_nodes().for_each(|node| lose_power(&mut world, node, secs(1)));
+        let has_restored = |it: &World| it.run_state().unwrap().restore().0 > 0;
+        assert_eq!(world.run_until(secs(60), has_restored), Ok(true));
+        world.command(Command::Stop);
+        assert_eq!(world.run_for(secs(25)), Ok(()));
+        world.host_nodes().for_each(|node| lose_power(&mut world, node, start));
+        for _ in 0..start.as_secs().min(250) {
+            world.command(Command::HostsStarting);
+            assert_eq!(world.run_for(secs(1)), Ok(()));
+        }
+        if start == staging::FOR_GOOD {
+            assert!(has_ended(&world));
+        } else {
+            assert_stops_saved(&mut world, secs(100), Tier::Disks);
+        }
+    }
+}
+
+#[test]
 fn a_stop_does_not_wait_for_hosts_that_nobody_starts_or_that_it_does_not_need() {
     for is_saved in [false, true] {
         let mut world = at_step_3(Shape::plain(2, 1));

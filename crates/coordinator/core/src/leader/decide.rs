@@ -334,6 +334,12 @@ impl Leader {
             if step < run_state.committed() {
                 let lacks_sum = self.sums.holds_up_replay(view);
                 let is_late = |(by, until)| run_state.ended_by() == Some(by) && now > until;
+                // The time that hosts take to start is no standstill of their replay.
+                if let Some(wait) = &mut self.last_replay
+                    && self.starting_hosts.are_awaited(view)
+                {
+                    wait.since = now;
+                }
                 let is_awaited = !self.inherited_stop.is_some_and(is_late)
                     && LastReplay::is_awaited(&mut self.last_replay, view, lacks_sum)
                     || self.starting_hosts.are_awaited(view);

@@ -55,7 +55,7 @@ pub(super) struct LastReplay {
     /// The furthest that any try has got: its step, and the thousandths of their states that the hosts
     /// had loaded. A replay that fails again and again therefore makes no progress.
     furthest: (Step, u64),
-    since: Now,
+    pub since: Now,
 }
 
 impl LastReplay {

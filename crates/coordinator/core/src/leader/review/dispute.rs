@@ -85,9 +85,14 @@ pub fn rule(view: View, step: &StepResults, batch: &Batch, noise: f64) -> Ruling
     // Machines whose gross errors vary look like noise, unless the batch has had an ordinary gradient.
     let is_gross = |it: &&Opinion| step.limits.differ_grossly(&own.result(), &it.result());
     let may_be_noise = step.limits.is_plausible(&own.result()) || !all.iter().any(is_gross);
+    // Only what a process got last must be within reach, or one slip would keep this open for good.
+    let latest = |it: &Opinion| {
+        let is_repeat = |other: &&Opinion| other.hosts == it.hosts && other.is_new == it.is_new;
+        earlier(view, batch).chain(&now).filter(is_repeat).last().unwrap_or(it).result()
+    };
     let is_noise = |it: &Opinion| {
         own.error(it).min(it.error(own)) <= noise * MARGIN
-            && is_within_reach(view, &own.result(), &it.result(), noise)
+            && is_within_reach(view, &own.result(), &latest(it), noise)
     };
     if others().next().is_none() {
         return Ruling::Uncontested;
