@@ -20,3 +20,5 @@ By reading, a disk that begins to hang during the retries had the same growth be
 It missed a disk that first hangs during the retries of one step, because the writer forgets the file of a redone round (stops-e3). By reading, the copies that a host keeps for another lane grew in the same way.
 The store now drops the queued blocks of a file as soon as it is told to remove that file, whatever its thread is doing. `a_disk_that_hangs_keeps_no_block_of_a_removed_file_in_memory` shows that on the real store.
 The simulator's disk still works through such a file, so it is slower than the real one.
+
+A further reader read that change, and found nothing. A host waits for no event of a file that it has removed, and serves only files that were finished. The finish is withdrawn before the blocks, so no file with a gap gets its end mark.

@@ -15,4 +15,7 @@ An earlier attempt waited while a host was `Awaited`. That state lasts only for 
 
 **Cost.** If the only other host has just died, such a stop takes up to 15 s longer. Hosts that have left after SIGTERM cost nothing.
 
-**Attack.** Only by its author.
+**Attack.** A second reader found nothing. Seeds 60014952, 60042099 and 60081637 failed in the same way before the fix. In each, a leader listed the last checkpoint within 1.4 s of taking office.
+With only this condition taken out they fail again, and with it the checkpoint is listed 0.15 to 0.6 s later, with two holders. A host that restarted every 5 or 12 s did not keep a stop from saving.
+
+That reader checked the staged test too. It fails without the fix, and demands a complete checkpoint where the seed only forbade a lone one, so it is as strict.

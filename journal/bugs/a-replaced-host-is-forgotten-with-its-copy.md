@@ -14,4 +14,6 @@ That also holds after another change of leader.
 
 **Cost.** If such a host is dead, the restore comes up to `outage_s`, 15 s, after the leader's start, as for any silent host. A snapshot of the log has one more optional field.
 
-**Attack.** Only by its author.
+**Attack.** A second reader staged 27 cases: three shapes, up to two more changes of leader, and a host that returns after 8 or 13 s or never. Every run went on within 19 s, and none with groups of two restored while that host lived.
+With two groups of one host and no further change of leader, the run still restores after about 4 s, because all hosts that the leader has heard have restarted. That is known-46, a cut that looks like a blackout.
+After a further change of leader the run waited without the fix too, so only the first half of the test shows the fix. By reading, a slot that changes hands in a commit is noted with the new position, and a stale note can only cost the wait.

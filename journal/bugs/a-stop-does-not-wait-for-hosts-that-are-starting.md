@@ -1,6 +1,6 @@
 # A stop does not wait for hosts that are starting
 
-Ids: tests-d2.
+Ids: tests-d2, stops-e4.
 
 **How it showed.** A test restarted a job after a blackout, and pressed Ctrl-C before its scripts had imported PyTorch. The run stopped two seconds later without a checkpoint, and the launcher failed and said so. No commit is lost.
 
@@ -18,4 +18,9 @@ Nor does a launcher hold back its stop, because `spareline stop` does not go thr
 **Cost.** A new command, from a launcher that is starting hosts. A stop of a job whose script cannot start takes `final_save_s`. A new leader waits two polls, which is 2 s for up to 500 slots, for the launchers to speak, and their word lasts `outage_s` longer.
 Hosts without a launcher are still not waited for, and neither are those that need over `final_save_s` to start.
 
-**Attack.** Only by its author.
+**Attack.** A second reader let the hosts lose power during a stop's replay. If they needed about `final_save_s` or more to start, the stop waited for them, and gave up in the second in which they came,
+because the replay's clock had run on (stops-e4). That clock now stands still while they are awaited. `hosts_that_start_again_during_the_replay_of_a_stop_get_time_for_it` shows it.
+If they never come, such a stop takes twice `final_save_s`, as it did before. By reading, a launcher's word cannot prolong a stop further, and hosts that die just as a stop begins are missed if their launcher has not spoken within two heartbeat timeouts.
+
+That reader checked the changed test. It keeps the old case and its demand, but adds the launcher's command, so it no longer asks anything for hosts without a launcher. The old form could only be met by waiting in every stop,
+and the bug had shown under a launcher. The test with real launchers covers what was added, and was seen to fail when they do not send the command. Together they are as strict for that bug.

@@ -19,5 +19,10 @@ Both now have SIGTERM too, and the second has synced sums, the backend's all-red
 
 **Cost.** With noisy kernels, holders that return after the shorter wait cost a second restore.
 
-**Attack.** Only by its author, with 96 staged stops: exact and noisy kernels, an operator and SIGTERM, early and late, and with a change of leader, the crash of a host or a `resume` in between.
+**Attack.** Its author ran 96 staged stops: exact and noisy kernels, an operator and SIGTERM, early and late, and with a change of leader, the crash of a host or a `resume` in between.
 Every stop with exact kernels saved, every one with noisy kernels ended unsaved and without a halt, and the next job always trained on.
+
+A second reader staged 24 more with noisy kernels, and resumed each run the moment it had ended, in some with its hosts cut off from the coordinators. No diverged state was saved or trained on.
+Where the holders stayed away for another `sum_holder_s`, the resumed run halted as any replay does, and it trained on once they were back. Under `accept_divergence` every stop saved.
+
+That reader found the two moved tests as strict. They stage the same faults, and the first also demands the ending. The holders of the second return after 600 s, which is after the stop's limit.

@@ -1,6 +1,6 @@
 # Each new leader prolongs a stop
 
-Ids: stops-e1.
+Ids: stops-e1, stops-e6. The second is open.
 
 **How it showed.** It was found by reading. In the simulator, a job got SIGTERM during a long replay and lost its leader twice, 110 s apart. It was still replaying after 270 s, against a grace period of 300 s.
 
@@ -11,7 +11,10 @@ That is 255 s, the longest that one leader takes for the last vote and the repla
 
 **Tests.** `changes_of_leader_do_not_prolong_the_replay_of_a_job_that_is_ending`.
 
-**Cost.** None. The log does not say when signals followed an operator's stop, so a new leader still starts that clock anew. So it does for the last vote and the save, which it must not cut short while they may succeed.
-The scheduler's kill then loses no commit.
+**Cost.** None.
 
-**Attack.** Only by its author.
+**Attack.** A second reader read the rule for a job that is killed and requeued, an operator's stop after the signals and a coordinator that restarts, and found nothing.
+
+A new leader still starts three clocks anew: those of the last vote, of the save, and of signals that follow an operator's stop (stops-e6). No plain rule was found. The first two are one clock, which runs from the last
+progress, and the log has neither that time nor that of such signals. A bound from the stop's beginning would cut short a save that is getting on, which is worse. As it is, the scheduler kills a job that could not have saved in time anyway, and no commit is lost.
+A fix needs hosts to report both ages. `changes_of_leader_do_not_prolong_a_last_save_that_gets_nowhere` and `changes_of_leader_do_not_prolong_a_replay_after_an_operators_stop_and_signals` are expected to fail, and pass if the leader stays.

@@ -1,6 +1,6 @@
 # Noise explains an error of eight times
 
-Ids: sums-d1, stops-e2.
+Ids: sums-d1, stops-e2, stops-e5.
 
 **How it showed.** In the simulator, two groups had kernels with a noise of up to 5%, and both erred grossly for a while. One machine then went on with gradients that were too large by a fixed factor, but no outliers.
 Of 40 seeds, the step committed in 25 with a factor of 4, in 6 with a factor of 8, and in none with 16 or 64.
@@ -20,5 +20,15 @@ The bound does not hold where those 25% do not, with `sample_share = 0` or a lar
 The error is that of the worst rank, but the bound was on the norm of the whole gradient. With two ranks, one that was four times too small committed in 16 of 20 seeds, and one that was eight times too small in 2.
 With eight ranks, one that was four times too large committed in none.
 
-The bound now holds for each rank too, unless ranks have differed from themselves by over 25%. It also holds where a majority has outvoted a result, which was only read.
+The bound now holds for each rank too, unless ranks have differed from themselves by over 25%. It also holds where a majority has outvoted a result.
 The test is `noise_of_a_tenth_does_not_explain_a_rank_that_is_several_times_too_small`. A smaller error, below ten times the noise, still goes unseen, as BAD-DATA.md says.
+
+A third reader asked whether the bound halts runs that should go on, and it did (stops-e5). With two noisy groups and no spare, a rank that was four times too small for 2 s halted 5 of 12 runs, and none without the bound in each rank.
+The log keeps every result of a dispute, so that one stayed out of reach for good. Now only the latest result of each process must be within reach. The earlier ones must still be within ten times the noise, and a lasting error still halts the run.
+The test is `a_noisy_run_goes_on_after_one_rank_has_been_far_too_small_for_a_moment`.
+
+Healthy runs were tried in a changed simulator, with 20 seeds each for two and three groups, and a check in every step. One rank's gradient was zero, or a thousandth of the other's with a noise of 8%, 20% or a factor of e.
+None halted. With three groups one seed lost a healthy host, with or without the bound. If that rank was three times as large in 3% of its passes, 4 seeds lost a host without the bound, 10 with it, and 4 after stops-e5.
+A rank that is zero in most passes, and not in some others of the same batch, gets its host blamed either way.
+
+`remembered_noise_does_not_excuse_a_rank_that_a_majority_shows_to_be_far_too_small` now covers the majority, and commits a wrong gradient without that part. The first test moved into a helper with the same shape, seeds, factors and time, so it is as strict.
