@@ -77,3 +77,12 @@ Another reader ran these on two cores, and read the trace of each failure.
 All three also fail with the main changes of stalls2-d2, stalls2-d3, noise2-d1 and stops2-d3 taken out.
 
 At 616fe4a6, one of the seeds `50000000..50022000` failed. In 50000107 no step committed for 30 s after a round was redone, on disks that take 9.6 s to sync a sum. It has no check. One disk was still syncing its copy of the step before, and had two files of the ended round ahead of the new one, so the commit waited for four syncs. That is the [queue of sums](bugs/a-sum-queues-behind-a-redone-rounds.md), which is open with checks-a1.
+
+## After the fixes to stops
+
+Seeds 61000000 to 61029999 ran on 1ac56f74 with the fix to restores-e1. Two failed, also without that fix. Later changes have dealt both anew, and they pass.
+
+| Cause | Seed | Now |
+|---|---|---|
+| The step of a return has a check, with passes of 18 s and disks that take 29 s to sync | 61004209 | Open, as checks-a1 |
+| Both copies of a shard rotted, and the second was found 0.25 s after a leader had taken office with `accept-loss`. `check_listed_after_loss` takes that for a file that the lost commits removed. | 61023742 | The checker's mistake, which is not mended |
