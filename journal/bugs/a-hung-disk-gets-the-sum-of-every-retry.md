@@ -21,3 +21,4 @@ It missed a disk that first hangs during the retries of one step, because the wr
 The store now drops the queued blocks of a file as soon as it is told to remove that file, whatever its thread is doing. `a_disk_that_hangs_keeps_no_block_of_a_removed_file_in_memory` shows that on the real store.
 The simulator's disk still works through such a file, so it is slower than the real one.
 A second reader read that queue, and found nothing: the host has forgotten a file that it removes and awaits no answer about it, reads stay queued, and no file is finished without a block.
+A third read it too, with the same outcome.
