@@ -83,6 +83,11 @@ end_of() {
     [[ ! $1 =~ \"end\":\{\"id\":([0-9]+) ]] || echo "${BASH_REMATCH[1]}"
 }
 
+# The leader's term, from a status.
+term_of() {
+    [[ ! $1 =~ \"term\":([0-9]+) ]] || echo "${BASH_REMATCH[1]}"
+}
+
 # Operators run the file `env`, and Slurm would follow a link in the place of a log.
 umask o-w
 mkdir -p "$run_dir"/{history,logs}
@@ -177,6 +182,9 @@ if [[ $verdict != *'"is_success":true'* ]] ||
     exit 1
 fi
 # The state follows the log. A launcher that has failed may have found that the store does not.
-if ((status != 0)) && [[ $verdict =~ \"store\":\{\"step\":[0-9] ]]; then
+# One that has left before the end has not looked, and only that end's leader knows if a host has.
+if [[ $verdict =~ \"store\":\{\"step\":[0-9] ]] &&
+    [[ $status != 0 || $(term_of "$verdict") != "$(term_of "$found")" ||
+        $verdict =~ \"(is_store_unchecked|is_confirming_store)\":true ]]; then
     spareline checkpoint save --durable --timeout-s 60 >/dev/null || exit 1
 fi

@@ -113,6 +113,43 @@ def test_a_job_looks_at_the_store_if_no_host_was_left_to_do_so(job, damage, stat
     assert job(host) == status
 
 
+@pytest.mark.parametrize(
+    ("damage", "has_new_leader", "status"),
+    [("true", False, 0), ("rm -r store", False, 1), ("rm -r store", True, 1)],
+)
+def test_a_job_looks_at_the_store_if_its_launchers_have_left_before_the_stop(
+    job, spareline, tmp_path, damage, has_new_leader, status
+):
+    """The hosts die while the launcher drains, and its step ends only after the run has."""
+    until_stopped = f"until {spareline} status --json 2>&1 | grep -q '\"is_success\":true'"
+    (tmp_path / "spareline").write_text(f"""#!/bin/bash
+        [ "$1" != coordinator ] || echo $$ > coordinator
+        [ "$1" = launch ] || exec {spareline} "$@"
+        {spareline} "$@" || exit
+        {damage}
+        {spareline} stop
+        {until_stopped}; do sleep 0.1; done
+        {"kill -9 $(<coordinator)" if has_new_leader else ""}
+        {until_stopped}; do sleep 0.1; done
+    """)
+    (tmp_path / "spareline").chmod(0o755)
+    host = f"""
+        spareline hold --after 3
+        {HOST} --steps 9 &
+        until spareline status | grep -q 'operator holds'; do sleep 0.1; done
+        spareline checkpoint save --durable
+        touch saved-$LOCAL_RANK
+        until [ -e saved-0 ] && [ -e saved-1 ]; do sleep 0.1; done
+        kill -9 $!
+        trap exit TERM
+        touch dead-$LOCAL_RANK
+        until [ -e dead-0 ] && [ -e dead-1 ]; do sleep 0.1; done
+        [ $LOCAL_RANK = 1 ] || kill $PPID
+        for _ in $(seq 600); do sleep 0.1; done
+    """
+    assert job(host) == status
+
+
 def steps_logged(folder: Path) -> int:
     lines = (folder / "run/history/c0.jsonl").read_text().splitlines()
     events = map(json.loads, lines)

@@ -31,9 +31,11 @@ pub struct Backpressure {
     signalled: Option<Peer>,
     /// The standbys that lag behind this host, and when each last said so.
     lagging: BTreeMap<Incarnation, Now>,
-    step_began_at: Now,
-    /// How long the latest steps of several groups took.
-    shared_steps: VecDeque<Duration>,
+    exchanging_since: Option<Now>,
+    /// The longest exchange of the step in flight, so far.
+    exchange: Duration,
+    /// The same for the latest steps of several groups.
+    exchanges: VecDeque<Duration>,
 }
 
 impl Backpressure {
@@ -43,25 +45,30 @@ impl Backpressure {
             && self.given_up_in != Some(view.round.step)
     }
 
-    pub fn on_new_round(&mut self, now: Now, former: &Round, next: &Round) {
-        let is_redone = former.step == next.step && !former.participants.is_empty();
-        if is_redone {
+    /// Call this with each heartbeat during an exchange.
+    pub fn on_exchanging(&mut self, now: Now) {
+        let since = *self.exchanging_since.get_or_insert(now);
+        self.exchange = self.exchange.max(now.saturating_sub(since));
+    }
+
+    pub fn on_new_round(&mut self, former: &Round, next: &Round) {
+        self.exchanging_since = None;
+        if former.step == next.step {
             return;
         }
-        let took = now.saturating_sub(std::mem::replace(&mut self.step_began_at, now));
+        let took = std::mem::take(&mut self.exchange);
         if former.participants.len() > 1 && !former.sum.is_load() && former.step.next() == next.step
         {
-            self.shared_steps.truncate(STEPS_KEPT - 1);
-            self.shared_steps.push_front(took);
+            self.exchanges.truncate(STEPS_KEPT - 1);
+            self.exchanges.push_front(took);
         }
     }
 
     /// Ends the wait after `late_max`, unless exchanges have shown that the links need longer for a sum.
-    pub fn expire(&mut self, now: Now, view: &ClusterView, waited: Duration) {
-        let mut steps = Vec::from_iter(self.shared_steps.iter().copied());
-        steps.sort_unstable();
-        let usual = steps.get(steps.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        let exchange = usual.saturating_sub(now.saturating_sub(self.step_began_at + waited));
+    pub fn expire(&mut self, view: &ClusterView, waited: Duration) {
+        let mut times = Vec::from_iter(self.exchanges.iter().copied());
+        times.sort_unstable();
+        let exchange = times.get(times.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         if waited > view.timeouts().late_max.max(exchange * EXCHANGES_WAITED) {
             self.give_up(view);
         }
@@ -120,7 +127,7 @@ impl Backpressure {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{ms, peer, sent, view};
+    use crate::testing::{ms, peer, round, sent, view};
 
     /// The signals that a standby behind a single group sends at a heartbeat.
     fn signals(backpressure: &mut Backpressure, now: u64, is_lagging: bool) -> Vec<bool> {
@@ -149,6 +156,17 @@ mod tests {
         standby.give_up(&view(&[1], 5));
         standby.on_data_received(ms(100));
         assert_eq!(signals(&mut standby, 100, true), [false]);
+    }
+
+    /// The first step compiles for five minutes, and is the only one of two groups.
+    #[test]
+    fn a_long_step_with_a_quick_exchange_does_not_lengthen_the_wait_for_a_standby() {
+        let (mut participant, view) = (Backpressure::default(), view(&[0], 2));
+        [299_000, 300_000].into_iter().for_each(|now| participant.on_exchanging(ms(now)));
+        participant.on_new_round(&round(&[0, 1], 1), &view.round);
+        participant.on_signal(ms(322_000), peer(1).incarnation, true);
+        participant.expire(&view, ms(21_000));
+        assert!(!participant.delays_vote(&view));
     }
 
     #[test]

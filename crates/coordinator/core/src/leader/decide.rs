@@ -13,7 +13,7 @@ use spareline_protocol::{Digest, Ending, GroupId, HostId, HostPhase, Now, Refusa
 use super::{
     Leader, View,
     copies::Copies,
-    detector::{Suspicion, detect, is_reduction_stalled, standstill},
+    detector::{Suspicion, detect, is_reduction_stalled, standstill, time_in_exchange},
     last_replay::LastReplay,
     last_vote,
     response::{evict, evict_stragglers, ready_replacements, respond},
@@ -100,8 +100,9 @@ impl Leader {
         let is_checking = !run_state.reviews().checks.is_empty()
             && view.workers().any(|(_, it)| view.activity(it).phase == HostPhase::Compute);
         if !self.votes.is_complete() && !is_checking {
-            let still_for = standstill(view);
+            let (still_for, exchange) = (standstill(view), time_in_exchange(view));
             self.sessions.timing.note_standstill(still_for);
+            self.sessions.timing.note_exchange(exchange);
         }
         let mut suspicions = detect(self.sessions.view(now, run_state), &self.stragglers);
         let fence = self.fence(now, run_state, &mut suspicions);
@@ -218,7 +219,7 @@ impl Leader {
                 self.sample_cost = (took.div_duration_f64(usual) - 1.0).clamp(1.0, SAMPLE_COST_MAX);
             }
             self.sessions.timing.end_exchange(run_state.participants());
-            self.sessions.timing.end_step(took, run_state.participants());
+            self.sessions.timing.end_step(took);
         }
         self.stragglers.record(run_state, &self.votes, &mut self.sessions.timing);
         let view = self.sessions.view(now, run_state);

@@ -65,8 +65,12 @@ pub(super) struct TimingStats {
     pub step: MovingMedian,
     /// The same for the steps that took one round, and so had no check and no redo.
     pub undisturbed_step: MovingMedian,
-    /// The same for the steps of several groups. A lone group exchanges nothing.
-    pub shared_step: MovingMedian,
+    /// How long the exchange went on after the last pass, in the steps of several groups.
+    exchanges: MovingMedian,
+    /// The same for the step in flight, so far.
+    exchange: Duration,
+    /// The previous leader's usual step.
+    inherited_step: Duration,
     /// The longest time without progress in the exchange of each round that committed.
     pub standstills: MovingMedian,
     /// The same for the round in flight, so far.
@@ -118,7 +122,7 @@ impl TimingStats {
             (1..SAMPLES_TO_RELY_ON).for_each(|_| stats.spread.push(usual));
             stats.spread.push(largest);
         }
-        stats.inherited_gaps = inherited.heartbeat_gaps;
+        (stats.inherited_gaps, stats.inherited_step) = (inherited.heartbeat_gaps, inherited.step);
         stats.update(now, &spec.timeouts, 0);
         stats
     }
@@ -140,7 +144,21 @@ impl TimingStats {
 
     pub fn begin_step(&mut self, now: Now) {
         (self.step_began_at, self.round_began_at, self.redos, self.admissions) = (now, now, 0, 0);
-        self.standstill = Duration::ZERO;
+        (self.standstill, self.exchange) = (Duration::ZERO, Duration::ZERO);
+    }
+
+    /// Records that the exchange has gone on for this long after the last pass.
+    pub fn note_exchange(&mut self, time: Duration) {
+        self.exchange = time.max(self.exchange);
+    }
+
+    /// How long an exchange usually goes on after a pass of this length. Until this leader has seen
+    /// one, it may be all the rest of a step.
+    pub fn usual_exchange(&self, pass: Duration) -> Duration {
+        match self.exchanges.samples.is_empty() {
+            true => self.inherited_step.saturating_sub(pass),
+            false => self.exchanges.get(),
+        }
     }
 
     /// Records that no participant's exchange has made progress for this long.
@@ -152,16 +170,14 @@ impl TimingStats {
     pub fn end_exchange(&mut self, participants: &GroupSet) {
         if participants.len() > 1 {
             self.standstills.push(self.standstill);
+            self.exchanges.push(self.exchange);
         }
     }
 
     /// Records the step that is about to commit. The first after a pause has no known length.
-    pub fn end_step(&mut self, took: Option<Duration>, participants: &GroupSet) {
+    pub fn end_step(&mut self, took: Option<Duration>) {
         let Some(took) = took else { return };
         self.step.push(took);
-        if participants.len() > 1 {
-            self.shared_step.push(took);
-        }
         if self.round_began_at == self.step_began_at {
             self.undisturbed_step.push(took);
         }

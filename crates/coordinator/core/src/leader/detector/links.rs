@@ -256,3 +256,15 @@ pub fn standstill(view: View) -> Duration {
     let round = view.now.saturating_sub(view.timing().round_began_at);
     view.workers().try_fold(round, |least, it| Some(least.min(still_for(it)?))).unwrap_or_default()
 }
+
+/// For how long in this round every participant has had its gradient, if one of them still exchanges.
+pub fn time_in_exchange(view: View) -> Duration {
+    let hosts = || view.workers().map(|(_, host)| host);
+    let is_exchanging = hosts().all(|it| view.has_gradient(it))
+        && hosts().any(|it| view.activity(it).phase == HostPhase::Reduce);
+    if !is_exchanging {
+        return Duration::ZERO;
+    }
+    let finished = hosts().map(|it| view.session(it).finished_at);
+    view.now.saturating_sub(finished.fold(view.timing().round_began_at, Ord::max))
+}

@@ -436,11 +436,27 @@ fn a_step_with_a_check_does_not_delay_the_redo_for_a_pass_that_is_held_up() {
     for _ in 0..9 {
         cluster.timing().begin_step(NOW - ms(50_000));
         cluster.timing().begin_round(NOW - ms(30_000), &groups, &groups, true);
-        cluster.timing().end_step(Some(ms(40_000)), &groups);
+        cluster.timing().end_step(Some(ms(40_000)));
     }
     cluster.timing().begin_step(NOW - ms(9000));
     cluster.doing("g1r1", Compute, 4100).waits_for = Some(Blocker::Peers);
     assert!(is_reduction_stalled(cluster.leader.view(NOW, &cluster.run_state)));
+}
+
+/// The host receives data all the time, but too little.
+#[test]
+fn a_slow_disk_in_every_step_does_not_lengthen_the_wait_for_a_last_sum() {
+    let mut cluster = Cluster::new();
+    let groups = cluster.run_state.participants().clone();
+    for _ in 0..9 {
+        cluster.timing().end_exchange(&groups);
+        cluster.timing().end_step(Some(ms(20_000)));
+    }
+    cluster.timing().begin_step(NOW - ms(25_000));
+    cluster.session("g1r1").report.computed = None;
+    cluster.doing("g1r1", Resync, 100);
+    let blamed: Vec<_> = cluster.suspicions().iter().map(|it| it.fault.host).collect();
+    assert_eq!(blamed, [cluster.host("g1r1")]);
 }
 
 #[test]
