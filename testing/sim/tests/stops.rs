@@ -549,3 +549,25 @@ fn a_new_leader_waits_for_the_host_that_could_take_a_second_copy() {
     assert_eq!(world.run_until(secs(30), is_listed), Ok(true));
     assert!(world.run_state().unwrap().catalog().get(world.committed()).unwrap().is_complete());
 }
+
+/// No host can fetch a second copy from it, although all are alive.
+#[test]
+fn a_lone_group_that_is_cut_off_is_named_and_a_stop_saves_its_state_in_the_store() {
+    for (seconds, severs) in [(5, true), (5, false), (130, true), (600, false)] {
+        let mut shape = Shape::plain(2, 1);
+        (shape.spec.min_groups, shape.spec.checkpoint_every_steps) = (1, 100);
+        shape.spec.store = Some("store".into());
+        let mut world = at_step_3(shape);
+        let [lone, other] = ["g0r0", "g1r0"].map(|slot| staging::holder(&world, slot));
+        let from = world.host_nodes().filter(|&node| node != lone).collect();
+        restart(&mut world, other);
+        let cut = Fault::Cut { from, to: vec![lone], is_one_way: false, severs };
+        world.inflict(cut, staging::FOR_GOOD);
+        assert_eq!(world.run_for(secs(seconds)), Ok(()));
+        let text = format!("{} is cut off", world.name(lone));
+        let is_named = |world: &World| world.warnings().iter().any(|it| it.contains(&text));
+        assert_eq!(world.run_until(secs(10), is_named), Ok(true));
+        world.inflict(Fault::Stop, staging::FOR_GOOD);
+        assert_stops_saved(&mut world, secs(300), Tier::Store);
+    }
+}

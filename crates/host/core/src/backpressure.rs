@@ -31,7 +31,8 @@ pub struct Backpressure {
     signalled: Option<Peer>,
     /// The standbys that lag behind this host, and when each last said so.
     lagging: BTreeMap<Incarnation, Now>,
-    exchanging_since: Option<Now>,
+    /// How long the exchange of the round in flight has taken.
+    round_exchange: Duration,
     /// The longest exchange of the step in flight, so far.
     exchange: Duration,
     /// The same for the latest steps of several groups.
@@ -45,14 +46,13 @@ impl Backpressure {
             && self.given_up_in != Some(view.round.step)
     }
 
-    /// Call this with each heartbeat during an exchange.
-    pub fn on_exchanging(&mut self, now: Now) {
-        let since = *self.exchanging_since.get_or_insert(now);
-        self.exchange = self.exchange.max(now.saturating_sub(since));
+    pub fn count_as_exchange(&mut self, time: Duration) {
+        self.round_exchange += time;
+        self.exchange = self.exchange.max(self.round_exchange);
     }
 
     pub fn on_new_round(&mut self, former: &Round, next: &Round) {
-        self.exchanging_since = None;
+        self.round_exchange = Duration::ZERO;
         if former.step == next.step {
             return;
         }
@@ -162,7 +162,7 @@ mod tests {
     #[test]
     fn a_long_step_with_a_quick_exchange_does_not_lengthen_the_wait_for_a_standby() {
         let (mut participant, view) = (Backpressure::default(), view(&[0], 2));
-        [299_000, 300_000].into_iter().for_each(|now| participant.on_exchanging(ms(now)));
+        participant.count_as_exchange(ms(1000));
         participant.on_new_round(&round(&[0, 1], 1), &view.round);
         participant.on_signal(ms(322_000), peer(1).incarnation, true);
         participant.expire(&view, ms(21_000));

@@ -30,6 +30,8 @@ pub struct PendingShard {
     /// A disk error that the writer has reported since the save began, even if it has recovered
     /// since.
     pub disk_error: Option<&'static str>,
+    /// Whether some host has been told to make the second copy.
+    pub was_copy_tried: bool,
 }
 
 impl Save {

@@ -152,6 +152,11 @@ impl StoredSums {
         self.keeper_awaited_until = self.sender.deadline(view).filter(|&deadline| now < deadline);
     }
 
+    /// Whether a whole file waits for this host's disk.
+    pub fn is_syncing(&self) -> bool {
+        self.writer.is_syncing()
+    }
+
     pub fn vote_delayed_until(&self) -> Option<Now> {
         self.writer.vote_delayed_until().or(self.keeper_awaited_until)
     }

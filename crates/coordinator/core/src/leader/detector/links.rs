@@ -164,6 +164,29 @@ pub fn would_leave_cut_off_group(view: View, late: HostId) -> bool {
         && view.workers().any(|(group, host)| Some(group) != own && is_cut_off(host))
 }
 
+/// Names a host of a lone group that a returning host cannot reach. Only the returning end can be
+/// replaced, so that one is blamed whichever is at fault.
+pub fn cut_off_warning(view: View) -> Option<String> {
+    let assignments = view.run_state.assignments();
+    let unreached = |host| {
+        let silences = view.session(host).report.unanswered.iter();
+        let mute = silences.filter(|(_, silence)| *silence > view.heartbeat_timeout * 2);
+        let mut peers = mute.filter_map(|(peer, _)| assignments.by_incarnation(*peer));
+        Some((host, peers.find(|&it| view.participates(it) && view.is_alive(it))?))
+    };
+    let groups = view.absent_groups().filter(|_| view.run_state.participants().len() == 1);
+    let (host, peer) = groups
+        .flat_map(|it| view.members(it))
+        .filter(|&it| view.is_alive(it))
+        .find_map(unreached)?;
+    let [host, peer] = [host, peer].map(|it| &assignments.host(it).name);
+    Some(format!(
+        "{host} cannot reach {peer}, whose group trains alone; if the hosts that replace {host} \
+         cannot either, {peer} is cut off: repair its network, or run `spareline stop --wait` and, \
+         once the store has the last step, start the job without {peer}"
+    ))
+}
+
 /// Chooses a witness for each host that waits in a lane of two, or in an absent group of two.
 ///
 /// A test of a dead path blocks both devices, so a witness must have nothing else to do. It is a spare

@@ -18,7 +18,10 @@ pub(super) use self::{
     deadlines::{check_last_copy, is_busy},
     failing_passes::hosts_to_try_elsewhere,
     limits::time_alone,
-    links::{is_reduction_stalled, standstill, time_in_exchange, witnesses, would_leave_cut_off_group},
+    links::{
+        cut_off_warning, is_reduction_stalled, standstill, time_in_exchange, witnesses,
+        would_leave_cut_off_group,
+    },
     stragglers::Stragglers,
     suspicion::{Severity, Suspicion},
 };
