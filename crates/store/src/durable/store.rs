@@ -209,7 +209,7 @@ impl Store {
         rate_limit: &RateLimit,
     ) -> Result<(), E> {
         // Another user may have made the folder again, after a cleaner has removed it.
-        let before = self.checked_folder().await?;
+        let before = self.checked_folder(run).await?;
         let (path, size_bytes) = (object(run, shard), shard.size_bytes);
         if self.folder.is_none() && size_bytes <= self.part_bytes() {
             rate_limit.admit(&(0..size_bytes)).await;
@@ -222,7 +222,7 @@ impl Store {
         let mut unfinished = AbortOnDrop(Some(upload));
         // In a folder, the file is open now and still empty. It gets bytes only if it lies in the
         // folder that was checked.
-        let after = self.checked_folder().await?;
+        let after = self.checked_folder(run).await?;
         if before.map(|it| it.identity) != after.as_ref().map(|it| it.identity) {
             return Err(unavailable("its folder has just been replaced").into());
         }
@@ -245,14 +245,19 @@ impl Store {
         Ok(())
     }
 
-    async fn checked_folder(&self) -> Result<Option<OpenFolder>, StoreError> {
+    /// Opens the run's own folder, because others may have the right to add folders to the store.
+    /// That is made with the run's record, so a store without it is absent.
+    async fn checked_folder(&self, run: RunId) -> Result<Option<OpenFolder>, StoreError> {
         let Some(folder) = self.folder.clone() else { return Ok(None) };
         let open = move || {
-            let open = File::open(spareline_node::existing_path(&folder)?)?;
+            let open = File::open(spareline_node::existing_path(&folder.join(run.to_string()))?)?;
             let identity = open.metadata().map(|it| (it.dev(), it.ino()))?;
             Ok::<_, io::Error>(Some(OpenFolder { identity, _open: open }))
         };
-        blocking(open).await.map_err(unavailable)
+        blocking(open).await.map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => unavailable("it lacks this run's folder; is it mounted?"),
+            _ => unavailable(error),
+        })
     }
 
     /// Downloads a shard and verifies its checksum.
