@@ -13,10 +13,13 @@ From the next commit on, the only copy of the state is behind the cut.
 
 **Cost.** With both faults, the step waits for the late group, or for a spare to fetch its state.
 
-**Why the rest has no safe fix.** A ping needs about half a second to show a cut. One that comes later is not seen before the eviction, and any further check only moves that moment. A cut that comes a few seconds after the eviction has the same outcome.
-Once a lone group has committed a step, that step's state and sum may exist only behind the cut. Others could go on only by giving up the one live state and computing its steps again, and with noisy kernels that would lose commits.
+**Why the rest is open.** A ping needs about half a second to show a cut. One that comes later is not seen before the eviction, and any further check only moves that moment. A cut that comes a few seconds after the eviction has the same outcome.
+Once a lone group has committed a step, that step's state and sum may exist only behind the cut. Unless it reaches a store, others could go on only by giving up the one live state and computing its steps again, and with noisy kernels that would lose commits.
 The lone group could instead commit nothing until another host has the step, but that is `min_groups = 2`. So the run trains on with one group until the network is repaired.
 `a_group_that_is_cut_off_does_not_train_alone_because_the_other_was_late`, whose cut comes 0.3 s before the eviction, is still expected to fail.
 
-**Attack.** Only by its author, in the simulator: either group late, for 4 s, 20 s or for good, with cuts that close connections or do not, and with the trainer's own exchange. Both groups were back if the cut came up to 1.2 s into a step whose deadline was at 1.8 s, and in none of those at 1.5 s.
+**Attack.** Its author tried, in the simulator, either group late, for 4 s, 20 s or for good, with cuts that close connections or do not, and with the trainer's own exchange. Both groups were back if the cut came up to 1.2 s into a step whose deadline was at 1.8 s, and in none of those at 1.5 s.
 By reading, a spare that is cut off delays no eviction, because the late group still answers.
+A second reader found that the rest was said to have no safe fix, which is not so if the lone group reaches the store. [A stop now moves its state there](a-cut-off-group-cannot-be-saved.md), and the status names the host.
+The run does not do that unattended, because it would have to give up its only live state on the word of pings. The hosts that try to join are still replaced in turn, and so blamed: a cut may spare some of them, and only a try shows it.
+That costs them their rank among the spares and lengthens their limits, and none is ever dismissed for it. With groups of one host or two, and with the leader killed at the cut, the first fix held in all 12 cases. By reading, its wait holds a step for at most 10 s beyond the other group's pass.

@@ -1,6 +1,6 @@
 # A deleted store passed for one that has the checkpoint
 
-Ids: storage-a6, saves-d4, saves2-d2.
+Ids: storage-a6, saves-d4, saves2-d2, stalls-e6.
 
 **How it showed.** With no live host and the store's whole folder gone, `save --durable` and `stop --wait` warned and exited 0. An operator could then have deleted the only copies, on the hosts' disks.
 
@@ -26,4 +26,6 @@ In eight [staged stops](a-stop-during-a-hung-update-ends-unsaved.md) by another 
 
 A fourth reader attacked saves2-d2 on real processes, with stand-ins for Slurm, and found nothing. A job that found the run finished exited 1 if a shard was gone or cut short, if the manifests were gone, and if the store was emptied.
 After a failed launcher, the script exited 0 with a sound store and 1 with a deleted one. So did `spareline run` on a finished run. A change of leader at the end was only read: the launcher then looks itself.
-By reading, one gap is left. If all hosts of a held run die while their launchers drain, those exit 0 before the run has ended, and the script does not look. It would have to ask for the status only after the stop has ended, over a second later.
+By reading, one gap was left (stalls-e6). If all hosts of a held run die while their launchers drain, those exit 0 before the run has ended, and the script did not look. It had to ask for the status only after the stop had ended, over a second later.
+A fifth reader reproduced that with a job step that ends late: the job exited 0 with its store deleted. The script now also looks if the status says that no host has, or if the leader has changed during the job, since a later leader cannot say.
+`test_a_job_looks_at_the_store_if_its_launchers_have_left_before_the_stop` failed in both ways before that. The cost is that a job with a change of leader fails if its batch script cannot read the store. Only its author has attacked this, with a sound store and with the other tests of the script.

@@ -12,4 +12,7 @@ A sharded model's spare that has not chosen its GPU could be a witness on a GPU 
 for every new set of hosts. We have not built that. The pairs that share a process group are tried first, so the others matter only if all of those work.
 No rule over one probe's results can do it: a ring whose hosts stall for another reason, and a full network that has lost the paths outside that ring, give the same results, and only in the second must a host go.
 
+**Attack.** A second reader, by reading only, found that both arguments hold for what hosts report today. The first does not rule out other evidence: a host could read the state of its own port from the driver.
+That would show a NIC that is down, and not a path that drops packets in silence. We have not built it, because we have no real NIC to try it on.
+
 **Tests.** `a_dead_nic_is_told_from_its_only_peer_without_a_witness`, and the ring in `test_a_probe_among_many_gpus_names_the_dead_paths`. Both are expected to fail.

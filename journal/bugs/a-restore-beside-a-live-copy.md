@@ -28,3 +28,4 @@ That reader let the host that had promised its state lose power 1 to 13 s later.
 
 **Why the rest of known-46 has no fix.** Take two runs in which the leader and some hosts restart. In one the other hosts have lost power for good, and in the other they are cut off from every node for a time. Until that time is over, every node that can decide has received the same messages in both.
 So any rule restores at the same moment in both, and a cut that lasts a little longer gets a needless restore. The wait can only be moved: each second more is a second more of every such blackout. No commit is lost either way.
+A second reader could not refute that. A host that returns during the replay could at most shorten it, and the restore has been decided by then.

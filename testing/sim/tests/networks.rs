@@ -137,6 +137,25 @@ fn a_healthy_group_returns_over_a_link_of_80_kbit() {
     }
 }
 
+/// The leader has seen no exchange, and only the lone group's waits show what the link needs.
+#[test]
+fn a_group_joins_a_lone_one_on_a_narrow_link_if_late_max_is_raised() {
+    let shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..Shape::plain(2, 1) };
+    let mut shape = Shape { spares_per_domain: 0, link_bytes_per_s: Some(10_000), ..shape };
+    (shape.spec.min_groups, shape.spec.timeouts.late_max) = (1, Duration::from_secs(330));
+    let mut world = World::new(shape, 0, Detail::Log);
+    let node = world.host_nodes().last().unwrap();
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, LIMIT / 2);
+    assert_eq!(world.run_for(LIMIT / 2), Ok(()));
+    assert!(world.committed() > Step(0));
+    let has_both = |world: &World| {
+        let summed = world.run_state().and_then(|it| it.steps().groups(world.committed()));
+        summed.is_some_and(|it| it.len() == 2)
+    };
+    assert_eq!(world.run_until(FOR_GOOD, has_both), Ok(true));
+    assert!(!world.take_changes().iter().any(|it| matches!(it, Change::Fault { .. })));
+}
+
 /// The other group's deadline passes just before the link between the two counts as broken.
 #[test]
 fn a_group_that_is_seen_to_be_cut_off_is_not_left_alone_because_the_other_is_late() {

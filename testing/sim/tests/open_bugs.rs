@@ -69,6 +69,18 @@ fn the_return_of_a_group_that_owes_a_check_costs_under_30_s_with_passes_of_35_s(
     assert!((0..5).all(|_| is_in_time(&mut world, secs(36))), "checks-a1");
 }
 
+/// A lane whose healthy connect takes 4 s gets 8 s to connect again, before the probe begins.
+#[test]
+#[should_panic(expected = "known-41")]
+fn a_dead_path_costs_under_30_s_among_48_groups_that_are_slow_to_connect() {
+    let shape = Shape { own_exchange: true, probe_time: secs(2 + 8 + 15), ..Shape::plain(48, 1) };
+    let mut world = at_step(shape, 0, 3);
+    let (node, to) = (holder(&world, "g46r0"), vec![holder(&world, "g47r0")]);
+    world.inflict(Fault::DeadPath { node, to }, FOR_GOOD);
+    // The next communicator takes 2 s to start too, which this simulation leaves out.
+    assert!(commits_within(&mut world, secs(30 - 2)), "known-41");
+}
+
 /// The same reports come from noisy kernels when the weights make every gradient an outlier.
 #[test]
 #[should_panic(expected = "seeds-c1")]

@@ -69,6 +69,8 @@ pub(super) struct TimingStats {
     exchanges: MovingMedian,
     /// The same for the step in flight, so far.
     exchange: Duration,
+    /// How long the last step waited for a standby to fetch a sum, if it had only one group.
+    held_back: Duration,
     /// The previous leader's usual step.
     inherited_step: Duration,
     /// The longest time without progress in the exchange of each round that committed.
@@ -155,10 +157,10 @@ impl TimingStats {
     /// How long an exchange usually goes on after a pass of this length. Until this leader has seen
     /// one, it may be all the rest of a step.
     pub fn usual_exchange(&self, pass: Duration) -> Duration {
-        match self.exchanges.samples.is_empty() {
+        self.held_back.max(match self.exchanges.samples.is_empty() {
             true => self.inherited_step.saturating_sub(pass),
             false => self.exchanges.get(),
-        }
+        })
     }
 
     /// Records that no participant's exchange has made progress for this long.
@@ -172,6 +174,7 @@ impl TimingStats {
             self.standstills.push(self.standstill);
             self.exchanges.push(self.exchange);
         }
+        self.held_back = if participants.len() > 1 { Duration::ZERO } else { self.exchange };
     }
 
     /// Records the step that is about to commit. The first after a pause has no known length.

@@ -281,11 +281,15 @@ pub fn standstill(view: View) -> Duration {
 }
 
 /// For how long in this round every participant has had its gradient, if one of them still exchanges.
+/// A lone group's wait for a standby counts too, since that shows as much of the links.
 pub fn time_in_exchange(view: View) -> Duration {
     let hosts = || view.workers().map(|(_, host)| host);
-    let is_exchanging = hosts().all(|it| view.has_gradient(it))
-        && hosts().any(|it| view.activity(it).phase == HostPhase::Reduce);
-    if !is_exchanging {
+    let is_exchanging = |host| {
+        let Activity { phase, waits_for, .. } = view.activity(host);
+        let is_holding_back = (phase, waits_for) == (HostPhase::Idle, Some(Blocker::Peers));
+        phase == HostPhase::Reduce || is_holding_back && view.run_state.participants().len() == 1
+    };
+    if !(hosts().all(|it| view.has_gradient(it)) && hosts().any(is_exchanging)) {
         return Duration::ZERO;
     }
     let finished = hosts().map(|it| view.session(it).finished_at);
