@@ -8,7 +8,7 @@ on with Lightning's hooks and its validation, and the main process logs and save
 import math
 import os
 import shutil
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from operator import attrgetter
@@ -123,6 +123,11 @@ class Loop:
         #: Whether this process has missed a step since its latest validation.
         self._may_lack_metrics = False
         self._loaded_metrics: dict[str, Any] = {}
+        #: The latest step that this process has validated, and the metrics after it.
+        self._own_metrics: dict[int, dict[str, Any]] = {}
+        #: The checkpoints that the callbacks have kept so far, and those that the latest replaces.
+        self._kept: set[str] = set()
+        self._replaced: list[str] = []
         self.is_running = False
 
         device = trainer.strategy.root_device
@@ -212,6 +217,7 @@ class Loop:
         self._elect(self.run.is_main)
         self._checks.accept_changes()
         self.is_running = True
+        self._remove_replaced()
         with self._tolerating_missing_metrics():
             for callback in trainer.checkpoint_callbacks:
                 callback._last_global_step_saved = step - 1
@@ -219,8 +225,37 @@ class Loop:
                     callback.on_train_batch_end(
                         trainer, self._module, None, None, self._fit.batch_idx
                     )
-            self._observe(step, fetcher)
+            with self.records.observing():
+                self._observe(step, fetcher)
         self.is_running = False
+
+    def resume(self, records: dict[str, Any], place: dict[str, Any]) -> None:
+        """It runs in the middle of the next step's last batch."""
+        trainer, loop, step = self._trainer, self._fit.epoch_loop, self._progress["step"]
+        connector, checkpointers = trainer._logger_connector, self._checkpointers()
+        # The former owner may have got as far as to change the files.
+        records["callbacks"] |= {it.state_key: it.state_dict() for it in checkpointers}
+        records["latest_files"] |= self.save_records()["latest_files"]
+        self.load_records(records)
+        # The means of an epoch are complete only after its validation.
+        connector._callback_metrics.update(self._own_metrics.get(step, {}))
+        trainer.should_stop |= place["should_stop"]
+        for callback in trainer.checkpoint_callbacks:
+            callback._last_global_step_saved = step - 1
+        self._position.after_batch(step)
+        with (
+            self._inputs.unchanged(),
+            self._logs.passing_on(),
+            self._tolerating_missing_metrics(),
+            replaced(loop, "_should_check_val_fx", lambda _: True),
+            replaced(connector, "_first_loop_iter", connector._first_loop_iter),
+        ):
+            self._elect(self.run.is_main)
+            self._checks.accept_changes()
+            self._observe(step, _MicroBatches([], ends_epoch=self._position.ends_epoch(step)))
+        for callback in trainer.checkpoint_callbacks:
+            callback._last_global_step_saved = step
+        self.stop_if_asked()
 
     @contextmanager
     def _tolerating_missing_metrics(self) -> Iterator[None]:
@@ -247,6 +282,20 @@ class Loop:
         for it in self._checkpointers():
             if path in (it.best_model_path, it.last_model_path, *it.best_k_models):
                 it._last_checkpoint_saved = path
+        kept, self._kept = self._kept, self._kept_now()
+        self._replaced = sorted(kept - self._kept)
+
+    def _kept_now(self) -> set[str]:
+        """Those that go once another has replaced them. A subclass may want to keep them."""
+        plain = (it for it in self._checkpointers() if type(it) is ModelCheckpoint)
+        return _files_of(it for it in plain if it.save_top_k > 0)
+
+    def _remove_replaced(self) -> None:
+        """The main process may have died between a save and the removal that follows it."""
+        replaced, self._replaced = self._replaced, []
+        for path in replaced:
+            if path not in _files_of(self._checkpointers()) and self.records.has(path):
+                self._trainer.strategy.remove_checkpoint(path)
 
     def _link(self, trainer: Any, path: str, link: str) -> None:
         """`save_last="link"` must go through the records, as any other change of the files."""
@@ -289,6 +338,7 @@ class Loop:
             raise _NothingToObserve
         self._position.before_update(commit.step)
         self._elect(self.run.is_main)
+        self._remove_replaced()
         self._checks.accept_changes()
         self._after_commit.enter_context(self._logs.releasing(commit.stats))
 
@@ -325,7 +375,7 @@ class Loop:
         self._losses = []
         fetcher = _MicroBatches(batches, ends_epoch=self._position.ends_epoch(step))
         try:
-            with self._after_commit:
+            with self._after_commit, self.records.observing():
                 for _ in batches:
                     self._fit.epoch_loop.advance(fetcher)
                 self._observe(step, fetcher)
@@ -358,6 +408,8 @@ class Loop:
             with self.run.evaluating(), lenient():
                 self._fit.on_advance_end()
                 self._checks.check("on_train_epoch_end", thorough=True)
+        if validates:
+            self._own_metrics = {step: dict(trainer._logger_connector._callback_metrics)}
         if self.run.is_main_group and ends_epoch:
             self._observed = step
         if self.run.is_main:
@@ -372,11 +424,22 @@ class Loop:
         trainer, loop = self._trainer, self._fit.epoch_loop
         self._is_validation_checked = False
         try:
-            with self.run.evaluating(), ExitStack() as marked:
+            with self.run.evaluating(), ExitStack() as marked, ExitStack() as batches:
                 # The validation loads batches, except in its hooks before and after them.
                 for name in "run", "on_run_start", "on_run_end":
                     call = self._inputs.loading(name == "run")(getattr(loop.val_loop, name))
                     marked.enter_context(replaced(loop.val_loop, name, call))
+                on_run_end = loop.val_loop.on_run_end
+
+                def end_batches() -> Any:
+                    batches.close()
+                    return on_run_end()
+
+                marked.enter_context(replaced(loop.val_loop, "on_run_end", end_batches))
+                # The next main group will have run the hooks that begin the next epoch.
+                if not (fetcher.done and self._epochs.have_changed_the_model):
+                    self.records.note_evaluation({"should_stop": bool(trainer.should_stop)})
+                batches.enter_context(self.records.repeatable())
                 loop.on_advance_end(fetcher)
         finally:
             if trainer.validating:  # A rank was lost, and this process goes on without it.
@@ -469,6 +532,7 @@ class Loop:
             "callbacks": {each.state_key: each.state_dict() for each in self._observers},
             "folders": {it.state_key: it.dirpath and str(it.dirpath) for it in checkpointers},
             "latest_files": {it.state_key: it._last_checkpoint_saved for it in checkpointers},
+            "replaced_files": self._replaced,
             "metrics": dict(trainer._logger_connector._callback_metrics),
             "versions": logs.versions_of(trainer),
             # Any other stop is in the run's log, and no longer holds once the run is reopened.
@@ -492,12 +556,18 @@ class Loop:
                 elif isinstance(callback, EarlyStopping):
                     saved = saved | {"patience": callback.patience}
                 callback.load_state_dict(saved)
+        self._kept, self._replaced = self._kept_now(), records.get("replaced_files", [])
 
     def forget_after(self, step: int) -> None:
         self._observed = 0
         self._trainer._logger_connector._callback_metrics = dict(self._loaded_metrics)
         for callback in self._checkpointers():
             _keep_only(callback, self.records.has)
+
+
+def _files_of(callbacks: Iterable[ModelCheckpoint]) -> set[str]:
+    paths = ((it.best_model_path, it.last_model_path, *it.best_k_models) for it in callbacks)
+    return {path for each in paths for path in each if path}
 
 
 def _keep_only(callback: ModelCheckpoint, exists: Callable[[str], bool]) -> None:
