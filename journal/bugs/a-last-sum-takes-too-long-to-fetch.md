@@ -24,7 +24,7 @@ The first form of the fix left out the lone group. The second let it wait for on
 A second reader found that the fix had caused a new bug (stalls-e4). It took all of a step but its pass for the link's, so with a disk that needs 19 s a returning host with a bad link was waited for for 47 s.
 A lone group whose only step with another had compiled for five minutes would have waited for a quarter of an hour in every step. Both now measure the exchange itself, and the exception in the guarantees is only for exchanges of over 10 s.
 `a_slow_disk_in_every_step_does_not_lengthen_the_wait_for_a_last_sum` and `a_long_step_with_a_quick_exchange_does_not_lengthen_the_wait_for_a_standby` failed before that. By reading, a returning host that hangs gets no data, and its limit has not changed.
-The test of the return has all the assertions of the expected failure. Neither showed that the group's gradient is ever summed, which it is only one step later, so the test now demands that too.
+The test of the return has all the assertions of the expected failure. Neither showed that the group's gradient is ever summed, which it is only in the second step after its return, so the test now demands that too.
 Two to four groups of one host or two returned at 80 and 200 kbit/s, also under a new leader. A leader that had seen only a lone group at first blamed the returning host again, so that group's last wait for a standby now counts as an exchange
 (`a_group_joins_a_lone_one_on_a_narrow_link_if_late_max_is_raised`).
 The reader found no rule for stalls-e3. The last sum must cross the link between two commits, so any join makes one step late by that time, and a standby's own bad link would get the same wait.

@@ -131,7 +131,7 @@ fn a_healthy_group_returns_over_a_link_of_80_kbit() {
         assert!(!world.take_changes().iter().any(|it| matches!(it, Change::Fault { .. })));
         assert_eq!(world.run_state().unwrap().participants().len(), groups as usize);
         // The step of the return may have had no time to check the new process, and left it out.
-        assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() >= Step(3 + steps)), Ok(true));
+        assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() >= Step(4 + steps)), Ok(true));
         let summed = world.run_state().unwrap().steps().groups(world.committed()).unwrap();
         assert_eq!(summed.len(), groups as usize);
     }
