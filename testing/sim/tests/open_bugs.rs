@@ -69,6 +69,16 @@ fn the_return_of_a_group_that_owes_a_check_costs_under_30_s_with_passes_of_35_s(
     assert!((0..5).all(|_| is_in_time(&mut world, secs(36))), "checks-a1");
 }
 
+/// The check begins only when the first sum is on the disk, and the second is waited for too.
+#[test]
+#[should_panic(expected = "checks-a1")]
+fn a_sample_costs_under_30_s_on_slow_disks() {
+    let mut shape = Shape { compute_time: secs(17), sum_sync_time: secs(16), ..Shape::plain(2, 1) };
+    shape.spec.checks.sample_share = 0.3;
+    let mut world = at_step(shape, 0, 1);
+    assert!((0..6).all(|_| is_in_time(&mut world, secs(34))), "checks-a1");
+}
+
 /// The same reports come from noisy kernels when the weights make every gradient an outlier.
 #[test]
 #[should_panic(expected = "seeds-c1")]

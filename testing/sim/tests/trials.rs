@@ -35,16 +35,22 @@ fn shape(groups: u32, ranks: u32, min_groups: u32) -> Shape {
 fn on_trial(shape: Shape) -> World {
     let mut world = at_step(shape, 0, 2);
     world.inflict(crash(holder(&world, "g1r0")), secs(5));
-    let has_begun = |it: &World| it.run_state().is_some_and(|it| !it.reviews().on_trial.is_empty());
-    assert_eq!(world.run_until(secs(300), has_begun), Ok(true));
+    until_on_trial(&mut world);
     world.take_changes();
     world
 }
 
+#[track_caller]
+fn until_on_trial(world: &mut World) {
+    let has_begun = |it: &World| it.run_state().is_some_and(|it| !it.reviews().on_trial.is_empty());
+    assert_eq!(world.run_until(secs(300), has_begun), Ok(true));
+}
+
 #[test]
 fn the_return_of_a_group_with_passes_of_35_s_costs_under_30_s() {
-    for (groups, ranks, own_exchange) in [(3, 1, false), (2, 2, true)] {
-        let mut world = at_step(Shape { own_exchange, ..shape(groups, ranks, 1) }, 0, 3);
+    let plain = Shape { compute_time: secs(35), ..Shape::plain(3, 1) };
+    for shape in [plain, Shape { own_exchange: true, ..shape(2, 2, 1) }] {
+        let (groups, mut world) = (shape.spec.groups, at_step(shape, 0, 3));
         world.inflict(crash(holder(&world, "g1r0")), FOR_GOOD);
         assert!((0..5).all(|_| is_in_time(&mut world, secs(36))));
         let last = world.run_state().unwrap().steps().groups(world.committed());
@@ -94,6 +100,66 @@ fn halts_once_the_older_one_has_died(spares_per_domain: u32) {
     let has_halted =
         |it: &World| matches!(it.run_state().and_then(|it| it.ending()), Some(Ending::Failed(_)));
     assert_eq!(world.run_until(FOR_GOOD, has_halted), Ok(true));
+}
+
+/// No spare can take the older one's slot, so nobody computes the batch of the trials again.
+#[test]
+fn new_processes_that_agree_after_failed_trials_halt_the_run_for_the_script() {
+    for (groups, delay_s) in [(3, 13), (4, 26)] {
+        let shape = Shape { spares_per_domain: 0, compute_time: secs(12), ..shape(groups, 1, 1) };
+        let mut world = at_step(shape, 0, 2);
+        let old = holder(&world, "g0r0");
+        for node in world.host_nodes().filter(|&it| it != old) {
+            world.inflict(Fault::Pause(node), secs(15));
+            world.inflict(Fault::Scale(node, 1), FOR_GOOD);
+        }
+        until_on_trial(&mut world);
+        assert_eq!(world.run_for(secs(delay_s)), Ok(()));
+        world.inflict(crash(old), FOR_GOOD);
+        let names_script = |it: &World| {
+            let ending = it.run_state().and_then(|it| it.ending());
+            matches!(ending, Some(Ending::Failed(why)) if why.hint.contains("the script"))
+        };
+        assert_eq!(world.run_until(secs(120), names_script), Ok(true), "{groups} groups");
+    }
+}
+
+/// The first return has the noise measured. The checker allows no wrong step.
+#[test]
+fn noise_passes_no_trial_of_a_rank_that_is_several_times_too_small() {
+    for seed in 0..4 {
+        let mut shape = Shape { spares_per_domain: 0, compute_time: secs(10), ..shape(2, 2, 1) };
+        // Without samples, noise has no bounds.
+        shape.spec.checks.sample_share = 0.002;
+        let mut world = at_step(shape, seed, 2);
+        world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
+        let node = holder(&world, "g1r0");
+        world.inflict(crash(node), secs(5));
+        until_on_trial(&mut world);
+        let step = world.committed();
+        assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() > step), Ok(true));
+        world.inflict(crash(node), secs(5));
+        until_on_trial(&mut world);
+        world.inflict(Fault::Scale(node, -2), FOR_GOOD);
+        assert_eq!(world.run_for(secs(50)), Ok(()), "seed {seed}");
+    }
+}
+
+/// A trial compares only one of the older groups.
+#[test]
+fn a_run_that_samples_every_step_also_samples_that_of_a_return() {
+    for slot in ["g0r0", "g2r0"] {
+        let mut shape = Shape { compute_time: secs(12), ..shape(3, 1, 1) };
+        shape.spec.checks.sample_share = 1.0;
+        let mut world = at_step(shape, 0, 2);
+        world.inflict(crash(holder(&world, "g1r0")), FOR_GOOD);
+        for groups in [2, 3] {
+            let has = |it: &World| it.run_state().unwrap().participants().len() == groups;
+            assert_eq!(world.run_until(FOR_GOOD, has), Ok(true));
+        }
+        world.inflict(Fault::WrongSign(holder(&world, slot)), FOR_GOOD);
+        assert_eq!(world.run_for(secs(80)), Ok(()), "{slot}");
+    }
 }
 
 #[test]

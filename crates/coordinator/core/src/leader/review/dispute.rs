@@ -172,14 +172,24 @@ pub fn is_older<'a>(old: &Opinion, new: impl IntoIterator<Item = &'a Opinion>) -
 /// Whether only new processes are left of a dispute with an older one, which has taken its batch along
 /// and has not computed this one. That is so if it leaves after a failed trial.
 pub fn has_outlasted_older(view: View, step: &StepResults, batch: &Batch) -> bool {
-    let (run_state, logged) = (view.run_state, &view.run_state.reviews().opinions);
-    let has_left = |old: &Opinion| {
-        step.batches.iter().all(|it| it.part != old.part)
-            && logged.iter().any(|it| it.part == old.part && it.is_new)
-    };
-    logged.iter().any(|it| !it.is_new && has_left(it))
+    rivals_of_older(view, step).next().is_some()
         && earlier(view, batch).all(|it| it.is_new)
-        && run_state.participants().iter().all(|it| is_new(view, it))
+        && view.run_state.participants().iter().all(|it| is_new(view, it))
+}
+
+/// Whether the batch's own result is from a process that has differed from such an older one.
+pub fn is_from_a_rival(view: View, step: &StepResults, batch: &Batch) -> bool {
+    rivals_of_older(view, step).any(|it| view.members(batch.own().by).eq(it.hosts.iter().copied()))
+}
+
+/// The results of new processes for the batches that older ones have disputed and taken along.
+fn rivals_of_older<'a>(view: View<'a>, step: &'a StepResults) -> impl Iterator<Item = &'a Opinion> {
+    let logged = &view.run_state.reviews().opinions;
+    logged.iter().filter(move |new| {
+        new.is_new
+            && logged.iter().any(|it| it.part == new.part && !it.is_new)
+            && step.batches.iter().all(|it| it.part != new.part)
+    })
 }
 
 /// Whether new processes on other hosts than these have differed from older ones, and no replacement

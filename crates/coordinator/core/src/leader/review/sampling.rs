@@ -41,13 +41,17 @@ pub fn sample(view: View, cost: f64, has_time: bool) -> Option<Review> {
     let due_in = due_in(interval, reviews.sampled_early_by, since);
     let is_owed = has_new_beside_old(view) && !has_compared_the_new(view);
     // A sample would give the groups on trial their own batches, and so take two more passes.
-    let has_time = has_time && reviews.on_trial.is_empty();
+    let has_time = has_time && (reviews.on_trial.is_empty() || samples_every_step(run_state));
     if !(due_in == 0 && has_time && since > 0 && share > 0.0 || is_owed) {
         return None;
     }
     // The ring changes if a group leaves or enters during the step, and only its new links are missing.
     let checks = in_threes(view).unwrap_or_else(|| missing_links(view));
     (!checks.is_empty()).then_some(Review::Sample { checks, early_by: due_in })
+}
+
+pub fn samples_every_step(run_state: &RunState) -> bool {
+    run_state.spec().checks.sample_share >= 1.0
 }
 
 /// The missing checks of a sample in which a majority names a wrong host at once.
@@ -60,7 +64,7 @@ fn in_threes(view: View) -> Option<Vec<Check>> {
     let new = Vec::from_iter((0..groups.len()).filter(|&it| is_new(view, groups[it])));
     let is_needed = longest_pass(view) * 2 >= LATENESS_MAX
         && groups.len() > view.quorum()
-        && view.run_state.spec().checks.sample_share < 1.0;
+        && !samples_every_step(view.run_state);
     if !is_needed || groups.len() < 3 || new.len() > 1 {
         return None;
     }

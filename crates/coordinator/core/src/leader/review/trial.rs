@@ -10,10 +10,11 @@
 use spareline_protocol::{Check, GroupId, GroupSet};
 
 use super::{
-    compare::MARGIN,
-    dispute::opinion,
+    compare::{GroupResult, MARGIN},
+    dispute::{is_within_reach, opinion},
+    noise::{Noise, is_too_wide_for_noise},
     results::{Batch, StepResults, checked},
-    sampling::{is_new, is_script, longest_pass},
+    sampling::{is_new, is_script, longest_pass, samples_every_step},
     verdict::is_on_probation,
 };
 use crate::{
@@ -40,6 +41,7 @@ pub fn trials(view: View, step: &StepResults, next: &Membership, may_die: &Group
         run_state.reviews().on_trial.contains(by) && counterpart(view, step, by).is_some()
     };
     let saves_a_pass = is_long
+        && !samples_every_step(run_state)
         && old.len() >= view.quorum()
         && !new.iter().any(has_had_trial)
         && !next.participants.iter().any(|it| is_on_probation(view, it));
@@ -72,14 +74,22 @@ fn counterpart<'a>(view: View, step: &'a StepResults, by: GroupId) -> Option<&'a
 
 /// The groups on trial that have a result to compare, each with the batch and whether they agree.
 fn outcomes(view: View, step: &StepResults) -> impl Iterator<Item = (Check, bool)> {
-    let reviews = view.run_state.reviews();
-    reviews.on_trial.iter().filter_map(move |by| {
+    view.run_state.reviews().on_trial.iter().filter_map(move |by| {
         let batch = counterpart(view, step, by)?;
         let (check, own) = (Check { of: batch.part.group, by }, batch.own());
         let result = checked(view, check)?;
-        let is_noise = result.is_near(own) && result.error(own) <= reviews.noise * MARGIN;
-        Some((check, is_noise || step.limits.agree(&result, own)))
+        Some((check, step.limits.agree(&result, own) || is_noise(view, step, batch, result)))
     })
+}
+
+/// The bounds are those of a check, or a trial would pass a process that a check contradicts.
+fn is_noise(view: View, step: &StepResults, batch: &Batch, result: GroupResult) -> bool {
+    let (own, noise) = (batch.own(), Noise::of(view, step).level);
+    let both = Batch { part: batch.part, results: vec![own.clone(), result.clone()] };
+    result.is_near(own)
+        && result.error(own) <= noise * MARGIN
+        && is_within_reach(view, own, &result, noise)
+        && !is_too_wide_for_noise(view, &both)
 }
 
 /// The older group's slot may have gone to a new process during the step.
