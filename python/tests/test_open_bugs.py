@@ -38,12 +38,23 @@ def ends_with_or_refuses(cluster: Cluster, weight: float) -> None:
 
 
 @open_bug("newhosts-b1")
-def test_hosts_that_all_lack_state_in_a_file_train_nothing_else_after_a_stop(cluster: Cluster):
+def test_noisy_hosts_that_all_lack_state_in_a_file_train_nothing_else(cluster: Cluster):
+    """`test_hidden_state.py` shows that exact ones halt the run."""
     options = "--groups 1 --spares 1 --coordinators 1"
-    cluster.launch(options, SCRIPT, cluster.out, "file-stop", "12")
+    cluster.launch(options, SCRIPT, cluster.out, "file-stop-noisy", "12")
     cluster.finish()
-    cluster.launch(f"{options} --resume", SCRIPT, cluster.out, "file-stop", "12")
+    cluster.launch(f"{options} --resume", SCRIPT, cluster.out, "file-stop-noisy", "12")
     ends_with_or_refuses(cluster, -4 - 8 / 2)
+
+
+@open_bug("promise-e2")
+@pytest.mark.parametrize("steps", [5, 8])
+def test_clipping_that_begins_at_a_later_step_is_refused_before_that_step(cluster: Cluster, steps):
+    options = "--groups 2 --min-groups 2 --spares 0 --coordinators 1"
+    cluster.launch(options, SCRIPT, cluster.out, "clip", str(steps))
+    ends_with_or_refuses(cluster, -steps)
+    if "clips its gradient" in cluster.output() and 5 in cluster.commits():
+        raise BugShows("the refusal came after the step had committed")
 
 
 @open_bug("known-16")
