@@ -91,9 +91,10 @@ test-ending: extension $(TORCHTITAN)/.ready
 	FULL_FAULTS=1 $(PYTEST) python/tests/test_ending.py
 	PYTHONPATH=$(TORCHTITAN) FULL_FAULTS=1 $(PYTEST) $(TORCHTITAN_TESTS) -k struck
 
-# Twenty scripts, each through a kill and a blackout, against plain PyTorch.
+# Twenty scripts, each through a kill and a blackout, against plain PyTorch, and two fatal batches.
 test-struck-loops: extension
 	FULL_FAULTS=1 $(PYTEST) --maxprocesses=3 python/tests/test_struck_loops.py
+	FULL_FAULTS=1 $(PYTEST) python/tests/test_bad_data.py -k among_two_groups
 
 # Random changes of plan and faults on real PyTorch runs. Each seed takes a few minutes.
 SEEDS ?= 1..25

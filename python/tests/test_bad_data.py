@@ -1,5 +1,6 @@
 """Runs with bad batches and bad machines must end with the weights of plain PyTorch."""
 
+import os
 from importlib.util import find_spec
 from pathlib import Path
 from signal import SIGKILL
@@ -12,6 +13,10 @@ from test_faults import assert_identical
 from test_gpu_faults import OPTIONS as GPU_OPTIONS
 
 SCRIPT = Path(__file__).with_name("bad_data_script.py")
+
+in_full = pytest.mark.skipif(
+    "FULL_FAULTS" not in os.environ, reason="`make test-struck-loops` runs it"
+)
 
 
 def check(cluster: Cluster, groups: int, ranks: int = 1) -> None:
@@ -169,7 +174,10 @@ def test_such_batches_are_skipped_without_a_spare(cluster: Cluster, how: str, ba
 
 @pytest.mark.parametrize(
     ("options", "batches"),
-    [("--min-groups 1 --spares 0", [5, 6]), ("--min-groups 2 --spares 0", [5])],
+    [
+        pytest.param("--min-groups 1 --spares 0", [5, 6], marks=in_full),
+        ("--min-groups 2 --spares 0", [5]),
+    ],
 )
 def test_such_batches_are_skipped_among_two_groups(
     cluster: Cluster, options: str, batches: list[int]

@@ -1,0 +1,15 @@
+# Noise passes the trial of a process that is far off
+
+Ids: checks-e1.
+
+**How it showed.** In a run whose kernels had shown a noise of 8%, a new process whose rank's gradient was four times too small passed its [trial](a-return-is-a-pass-late.md). Its own gradient committed in the next step.
+
+**Cause.** The trial had a rule of its own for noise: ten times the known level, and whole norms within a factor of two. It lacked the bounds that a check has.
+
+**Fix.** It uses the level and the bounds of a check. Every rank must be within a factor of two, and the whole gradient within a quarter.
+
+**Tests.** `noise_passes_no_trial_of_a_rank_that_is_several_times_too_small`, which failed before.
+
+**Cost.** A trial beyond those bounds fails, and its step is reviewed as if there had been none.
+
+**Attack.** Only by its author. With `sample_share = 0` the same gradient still commits, after a trial as after a check, because that setting says that passes are meant to differ.
