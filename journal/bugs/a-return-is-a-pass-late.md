@@ -22,6 +22,7 @@ A second reader found three more: [noise passed a wrong trial](noise-passes-a-wr
 In 144 staged runs the only older process died or paused at six moments after failed trials, with two to four groups, with and without spares and a change of leader. None committed a wrong gradient.
 With a trial at every return, eight tests of real PyTorch on CPUs passed, before those three fixes. They have FSDP2 through kills and a blackout, streams, a skipped batch and hosts that lack state. Those that do not halt compare the weights
 or the samples with a plain replay, and those of `test_faults.py` also the buffers. Stops, rewinds and resizes beside trials were met only by random seeds, and `is_main` was only read.
+After the fixes, the seeds `65000000..65003000` passed with a trial at every return. Before them, so did all but 64115302 of the 3,038 seeds with long steps in `64000000..64150000`.
 
 The test of 35 s had been given `min_groups = 1` and `sample_share = 0` when it stopped being an expected failure. The original case passes too, and is back in the test. The one on slow disks is unchanged.
 
