@@ -14,7 +14,7 @@ import spareline
 from spareline.gradients.lane import Lane
 
 out, trouble, steps = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])
-is_sharded = trouble == "local-rank"
+is_sharded = trouble == "local-rank" or trouble.endswith("on-one-rank")
 note, killed = out / f"{os.getpid()}.note", out / "killed"
 
 
@@ -80,13 +80,16 @@ def step(inputs: torch.Tensor) -> None:
     if trouble == "local-rank":
         # The two ranks' mean is 1.
         inputs = inputs * (0.5 + int(os.environ["_".join(["LOCAL", "RANK"])]) % 2)
-    if is_clipped := trouble == "clip" and run.current_step > 4:
+    if is_edited := trouble.startswith(("clip", "halve")) and run.current_step > 4:
         # The two groups' mean is 1, which the clipping would leave alone.
         inputs = inputs * [2, 0][run.batch_id.group]
     loss = model(inputs)
     loss.backward()
-    if is_clipped:
+    if is_edited and trouble == "clip":
         torch.nn.utils.clip_grad_value_([model.weight], 1)
+    if is_edited and is_sharded and dist.get_rank() == 1:
+        shard = model.weight.grad.to_local().data
+        shard.clamp_(-1, 1) if trouble.startswith("clip") else shard.div_(2)
     time.sleep(0.05)
     commit = run.step(loss)
     if commit and commit.step == 4 and trouble.startswith("file"):

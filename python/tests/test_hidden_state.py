@@ -194,6 +194,22 @@ class NoiseFromALaterStep(Stepped):
             each.grad.data += 1e-3 * torch.randn_like(each)
 
 
+@refused("clips its gradient before")
+class ClippingThatLooksLikeOneMoreBackwardPass(Stepped):
+    def after_backward(self):
+        if self.step == 3:
+            self.loss(torch.ones(5, 4)).backward()
+        if self.step == STEPS:
+            clip_grad_norm_(self.model.parameters(), 1e3)
+
+
+@supported
+class NormThatIsLoggedFromALaterStep(Stepped):
+    def after_backward(self):
+        if self.step >= 2:
+            print(clip_grad_norm_(self.model.parameters(), torch.inf))
+
+
 @supported
 class MaskingAndScalingFromALaterStep(Stepped):
     def after_backward(self):
@@ -586,6 +602,32 @@ def test_kernels_that_are_not_deterministic_end_no_run(size, share_of_passes):
             setattr(self.model, f"note_{commit.step // 32}", 1)
 
     Noisy().train(640)
+
+
+@pytest.mark.parametrize(
+    "script", [ClippingFromALaterStep, ClippingThroughDataThatJoinsAScaling, NoiseFromALaterStep]
+)
+def test_an_edit_that_begins_at_a_later_step_is_refused_before_that_step_commits(script):
+    with pytest.raises(SparelineError, match=REFUSED[script]):
+        (ours := script()).train(4)
+    assert ours.run._trainer.commit.step == 3
+
+
+@pytest.mark.parametrize(("trouble", "ranks"), [("clip", 1), ("clip-on-one-rank", 2)])
+def test_clipping_that_begins_in_the_last_step_halts_the_run(cluster: Cluster, trouble, ranks):
+    options = f"--groups 2 --min-groups 2 --hosts-per-group {ranks} --spares 0 --coordinators 1"
+    cluster.launch(options, TROUBLES, cluster.out, trouble, "5")
+    cluster.finish(3)
+    assert "hint: pass Run(clip_norm=...)" in cluster.output()
+    assert max(cluster.commits()) == 4
+
+
+def test_scaling_that_begins_later_on_one_rank_costs_no_group(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 0 --coordinators 1"
+    cluster.launch(options, TROUBLES, cluster.out, "halve-on-one-rank", "6")
+    cluster.finish()
+    assert cluster.export()["weight"].tolist() == [-6] * 32 + [-5] * 32
+    assert " is out" not in cluster.output()
 
 
 def test_a_run_that_was_refused_at_a_later_step_can_go_on_without_the_check(cluster: Cluster):

@@ -47,16 +47,6 @@ def test_noisy_hosts_that_all_lack_state_in_a_file_train_nothing_else(cluster: C
     ends_with_or_refuses(cluster, -4 - 8 / 2)
 
 
-@open_bug("promise-e2")
-@pytest.mark.parametrize("steps", [5, 8])
-def test_clipping_that_begins_at_a_later_step_is_refused_before_that_step(cluster: Cluster, steps):
-    options = "--groups 2 --min-groups 2 --spares 0 --coordinators 1"
-    cluster.launch(options, SCRIPT, cluster.out, "clip", str(steps))
-    ends_with_or_refuses(cluster, -steps)
-    if "clips its gradient" in cluster.output() and 5 in cluster.commits():
-        raise BugShows("the refusal came after the step had committed")
-
-
 @open_bug("known-16")
 def test_a_hang_in_a_trainers_evaluation_is_left_behind(tmp_path):
     """`test_hangs.py` shows that a block is waited for as long as it has declared."""

@@ -496,9 +496,9 @@ def test_a_host_starts_over_if_the_run_goes_back_past_a_change(is_named: bool):
             weight = 2.0
         (model(batch).square().mean() * weight).backward()
         run.step()
-    run._trainer.checks.has_doubts(10, 12)
+    run._trainer.checks.before_step(10, 12)
     with pytest.raises(spareline.RestartRequired, match="went back to step 9"):
-        run._trainer.checks.has_doubts(9, 12)
+        run._trainer.checks.before_step(9, 12)
 
 
 def build_run_beside(line: str, folder, monkeypatch) -> None:

@@ -11,6 +11,7 @@ proportion too, so any edit must also leave of a sum of two gradients the sum of
 each.
 
 An edit may begin at any step. So `EditWatch` looks in every pass for one that has not been tested.
+The gradient of such a pass is not handed in. The test comes first, and then the pass once more.
 """
 
 import math
@@ -96,7 +97,7 @@ class EditWatch:
         self._parameters, self._names = parameters, list(parameters)
         #: The parameters whose `grad` the script assigns, from `torch.autograd.grad`.
         self.assigned: set[str] = set()
-        self._writes: list[int] = []
+        self._writes: set[Hashable] = set()
         self._norms: list[tuple[Tensor, Tensor | None]] = []
 
     @contextmanager
@@ -105,15 +106,18 @@ class EditWatch:
         names = self._names if step is None else [self._names[step % len(self._names)]]
         watched = {name: self._parameters[name] for name in names}
         before: dict[str, Tensor] = {}
+        accumulated: dict[str, int] = {}
 
-        def measure(name: str, _: nn.Parameter, values: Tensor) -> None:
-            before[name] = _norm_of_part(values)
+        def measure(name: str, parameter: nn.Parameter, values: Tensor) -> None:
+            before[name], accumulated[name] = _norm_of_part(values), _count_writes(parameter)
 
         with _on_gradients(watched, self.assigned, measure):
             yield
-        self._writes = [
-            0 if (g := p.grad) is None else count_writes(g) for p in self._parameters.values()
-        ]
+        writes = list(map(_count_writes, self._parameters.values()))
+        self._writes = set(compress(enumerate(writes), writes))
+        # Otherwise clipping would look like one more backward pass, which other steps may have.
+        later = (_count_writes(watched[name]) - count for name, count in accumulated.items())
+        self._writes |= {("after backward", count) for count in later if count > 0}
         after = {name: _values(each.grad) for name, each in watched.items()}
         self._norms = [
             (norm, None if (values := after[name]) is None else _norm_of_part(values))
@@ -122,15 +126,22 @@ class EditWatch:
         if step is None:
             self.assigned |= {k for k in watched if after[k] is not None and k not in before}
 
+    def may_have_other_than(self, known: set[Hashable]) -> Tensor | bool:
+        """If not, `take_edits` will find nothing new. This does not wait for the device."""
+        if not self._writes <= known:
+            return True
+        changes = [before != (0 if after is None else after) for before, after in self._norms]
+        return reduce(torch.logical_or, changes) if changes else False
+
     def take_edits(self) -> set[Hashable]:
-        """The kinds of edit in the latest pass. It waits for the device, so ask after a commit."""
-        edits: set[Hashable] = set(compress(enumerate(self._writes), self._writes))
+        """The kinds of edit in the latest pass. This waits for the device."""
+        edits = self._writes
         for norms in self._norms:
             before, after = (0.0 if each is None else float(each) for each in norms)
             if before != after and math.isfinite(before + after):
                 # Factors within a half power of two of one another count as the same edit.
                 edits.add(round(2 * math.log2(after / before)) if before and after else "masked")
-        self._writes, self._norms = [], []
+        self._writes, self._norms = set(), []
         return edits
 
 
@@ -160,6 +171,10 @@ def _on_gradients(
                 hook = partial(on_accumulated, name)
                 hooks.enter_context(each.register_post_accumulate_grad_hook(hook))
         yield
+
+
+def _count_writes(parameter: nn.Parameter) -> int:
+    return 0 if (gradient := parameter.grad) is None else count_writes(gradient)
 
 
 def _values(gradient: Tensor | None) -> Tensor | None:
