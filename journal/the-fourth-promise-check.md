@@ -4,7 +4,7 @@ Most of the fixes to stops, stored sums, restores and starts from the store came
 again at commit 1a5f0eb8, with a debug build, on new seeds and against [the same list](../testing/promises/PROMISES.md). Up to 16 seeds shared eight cores with a compiler, on a machine whose load was between 90 and 185.
 The checker gained six families, so for the first time every row of the list was exercised.
 
-No seed with a correct script lost data or gave a wrong answer. Two open bugs still break B7 and B12. Three bugs are new: two are fixed, and [one](bugs/late-clipping-commits-a-step.md) lets a step of a wrong script commit and is open.
+No seed with a correct script lost data or gave a wrong answer. Two open bugs still break B7 and B12. Three bugs are new: two are fixed, and [one](bugs/late-clipping-commits-a-step.md) let a step of a wrong script commit and was fixed later.
 
 ## The seeds
 
@@ -33,7 +33,7 @@ Fourteen more ran with both fixes on top of 59d6cfbb, which has further fixes to
 | 4015, `machines` 4003 | B12 | Two of three coordinators were killed, and one came back. Nothing committed for 40 s. | promises-10, open |
 | `losses` 4005 | B14, D14 | After an accepted loss, the restore waited 20 s for each of six checkpoints that were gone. Training resumed after 146 s. | [promise-e1](bugs/a-restore-waits-anew-for-each-removed-checkpoint.md), new and fixed. The two runs that met the case again took 19 and 20 s. |
 | `losses` 4015 | B14, D14 | After an accepted loss no listed checkpoint was left. The restore waited the documented two minutes before step 0, once, and trained after 135 s. The checker allows 120 s. | No breach, since B14 allows minutes. The checker's limit stays as it was. |
-| `mistakes` 4003, 4004, 4010 | B3, and all that follow from it | A loop began to clip its gradient, or to add noise, at a later step. It was refused only after that step had committed. | [promise-e2](bugs/late-clipping-commits-a-step.md), new and open |
+| `mistakes` 4003, 4004, 4010 | B3, and all that follow from it | A loop began to clip its gradient, or to add noise, at a later step. It was refused only after that step had committed. | [promise-e2](bugs/late-clipping-commits-a-step.md), new, and fixed since |
 | `mistakes` 4004, 4010 | D63 | A device's error in `on_step` halted the run. | [promise-e3](bugs/a-full-disk-in-an-update-halts-the-run.md), new and fixed. 4004 then held. |
 | `mistakes` 4000, 4002 | D61 | A late `eval()` of a model that ignores its mode, and a late scaling of the loss, were not refused. Both train as in plain PyTorch. | The checker's mistake. The first now changes the loss, and is refused. The second is no longer drawn. |
 | `mistakes` 4001, 4003 | D61 | A mistake after `run.step` was refused after step 1, which was right. | The checker's mistake |

@@ -1,15 +1,21 @@
 # Clipping that begins at a later step commits that step
 
-Ids: promise-e2, which is open.
+Ids: promise-e2.
 
 **How it showed.** In seed 4003 of the promise check's family `mistakes`, the loop called `clip_grad_norm_` from step 24 on. The run halted with the right message, but step 24 had committed
 with each group's gradient clipped by itself. A resume with the corrected script replayed that step from its stored sum, so the final weights were not those of plain PyTorch. If the step is the last, nothing is refused and the job exits 0.
 
-**Cause.** A new kind of edit is tested before the next pass, because the test runs the loop's body several times, and a linear edit is allowed. By then the gradient has been handed in.
+**Cause.** A new kind of edit was tested before the next pass, because the test runs the loop's body several times, and a linear edit is allowed. By then the gradient had been handed in.
 
-**Fix.** There is none yet, and none has been tried. `run.step` could see new writes to a gradient from autograd's counters, without waiting for the device, and drop the pass until the test has run.
-But some buckets have left during the backward pass, so the round would have to be redone without blame for the group, and the ranks of a sharded model would have to agree in each step.
-Edits through `.data` are seen only by reading one gradient in each step, and would still commit. Until then, rewind to a checkpoint before that step.
+**Fix.** `run.step` looks for a new edit once it has waited for the device anyway. If there is one, it drops the gradient and returns `None` without an answer to the host. The test runs, and then the pass once more, within the same task, so the leader sees only a slow pass in the script's own code.
+Buckets that have left already count as stale, and are sent again. The ranks of a sharded model learn of a possible edit through one more number in the sum that they make in every step.
+An edit counts as tested only when its test has ended. The pauses between tests begin after the eighth, and do not hold in the last step. A write after the last backward pass is now a kind of its own, because clipping looked like one more accumulation.
 
-**Tests.** `test_clipping_that_begins_at_a_later_step_is_refused_before_that_step` is expected to fail, both for the last step and for an earlier one.
-The family `mistakes` shows it as a breach of B3 in the seeds that draw late clipping or noise.
+**Tests.** `test_an_edit_that_begins_at_a_later_step_is_refused_before_that_step_commits`, `test_clipping_that_begins_in_the_last_step_halts_the_run` for a plain and a sharded model, and the script `ClippingThatLooksLikeOneMoreBackwardPass` fail without the fix.
+`test_scaling_that_begins_later_on_one_rank_costs_no_group` and `NormThatIsLoggedFromALaterStep` show that correct scripts go on.
+
+**Cost.** A usual step has no further collective. A sharded model's has a few more tiny kernels, and reads one more number from the device. Each new kind of harmless edit costs one more pass than before, in each process.
+A sharded model whose loop scales its gradients makes one more small collective in each step.
+
+**Attack.** Only by its author. An edit on one rank alone, and clipping that hides behind a varying number of backward passes, were run and are among the tests. A host that holds other batches of the step keeps them through the test, which was only read. Nothing was run on a GPU.
+What is left is [promise-e4](late-clipping-through-data-commits-steps.md).

@@ -4,6 +4,7 @@
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
+from contextlib import suppress
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -45,6 +46,20 @@ def test_noisy_hosts_that_all_lack_state_in_a_file_train_nothing_else(cluster: C
     cluster.finish()
     cluster.launch(f"{options} --resume", SCRIPT, cluster.out, "file-stop-noisy", "12")
     ends_with_or_refuses(cluster, -4 - 8 / 2)
+
+
+@open_bug("promise-e4")
+def test_late_clipping_of_one_gradient_through_data_commits_nothing(monkeypatch, tmp_path):
+    use_stub(monkeypatch, tmp_path)
+    model = torch.nn.Linear(2, 1)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    with suppress(spareline.BadInputError):
+        for inputs in run.batches(lambda _: torch.ones(2), steps=3):
+            model(inputs).sum().backward()
+            if run.current_step == 3:
+                model.weight.grad.data.clamp_(-0.5, 0.5)
+            if run.step() and run.current_step == 3:
+                raise BugShows
 
 
 @open_bug("known-16")
