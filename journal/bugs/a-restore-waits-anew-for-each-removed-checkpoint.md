@@ -1,6 +1,6 @@
 # A restore waits anew for each checkpoint that is gone
 
-Ids: promise-e1.
+Ids: promise-e1, promise-e6.
 
 **How it showed.** In seed 4005 of the promise check's family `losses`, an operator accepted a loss. The commits that were given up had removed six of the checkpoints that the old log listed.
 The restore waited about 20 s for the store to give each of them, every time saying that it would then replay from step 159. Training resumed after 146 s, of which that replay took 20. The delay grows with `keep_last_checkpoints`. Nothing was lost.
@@ -14,4 +14,6 @@ So checkpoints with the same fallback each waited for the whole replay. The wait
 
 **Cost.** A store that is being copied back gets the documented time once, and no longer several times. The leader still switches to a checkpoint that turns up during the replay.
 
-**Attack.** Only by its author, and by reading. The wait without limit below a quorum, and the one under `accept_divergence`, are decided before this clock is read. The two minutes before step 0 now count from the first such read too.
+**Attack.** A second reader found that the shared clock also shortened the wait for an absent store (promise-e6). A run waited for minutes below a quorum for a checkpoint that the store lacked. When the hosts came back, one failed request to the store made it give up a sound checkpoint at once, for step 0.
+The clock is now shared only while the store answers. `the_wait_for_a_lacking_checkpoint_does_not_shorten_that_for_an_absent_store` fails without that.
+The rest was only read. Each checkpoint is still read once before it is passed over, and a new leader begins the wait anew. The wait without limit below a quorum, and the one under `accept_divergence`, are decided before this clock is read.

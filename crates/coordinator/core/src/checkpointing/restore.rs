@@ -276,6 +276,8 @@ impl CheckpointManager {
                     limit = limit.max(cluster.timeouts().store_wait);
                 }
                 let earlier = self.waited_since(cluster, missing[0].shard.id.step);
+                // An outage of the store is waited for from its own beginning.
+                let earlier = earlier.filter(|_| self.store_down_since.is_none());
                 let since = earlier.map_or(since, |it| it.min(since));
                 Some(limit.saturating_sub(now.saturating_sub(since)))
             }

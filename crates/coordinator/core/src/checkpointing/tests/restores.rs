@@ -369,6 +369,22 @@ fn the_waits_for_checkpoints_that_give_way_to_the_same_one_do_not_add_up() {
 }
 
 #[test]
+fn the_wait_for_a_lacking_checkpoint_does_not_shorten_that_for_an_absent_store() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(29);
+    rig.store.shards.retain(|shard| shard.id.step == Step(10));
+    rig.restart(0..12, false);
+    // Without a quorum the run waits for 20 without limit, and does not read 10.
+    rig.kill(1..12);
+    assert_eq!(rig.choose(200), None);
+    rig.store.is_absent = true;
+    rig.restart(1..12, false);
+    assert_eq!(rig.choose(30), None);
+    rig.store.is_absent = false;
+    assert_eq!(rig.choose(30).map(|(step, _)| step), Some(10));
+}
+
+#[test]
 fn a_checkpoint_that_is_half_in_the_store_is_passed_over_but_neither_retired_nor_relied_on() {
     let mut rig = with_absent_store();
     rig.store.is_absent = false;
