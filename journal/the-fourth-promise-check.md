@@ -74,7 +74,19 @@ None of it is in CI's short run.
 - **The halt of a dispute** checks that the run halts or trains on, where the README said that it must halt. The check is right, since two older groups may train on, and the README now says so.
   It waits 795 s, so it would not have caught promises-d1. The times above were read from the records.
 
-The seeds of `run` and `launch` were judged again by the stricter rules, and held. Nobody else has read this check's own additions.
+The seeds of `run` and `launch` were judged again by the stricter rules, and held.
+
+## A second reading of this check's additions
+
+Someone who wrote none of them read the code, and asked of each whether it would notice a breach. The stricter check of an early stop is sound, and accepts nothing that the old one refused. Each of the six families would notice the breach that it is meant for, within these limits.
+
+| Family | What could pass unnoticed |
+|---|---|
+| `mistakes` | Status 3 counts as a refusal whatever its cause, so a mistake that only raised would pass. The step in which a mistake begins may commit, and only the replay shows whether it did harm, as it did for late clipping. After a disk's or a device's error, status 1 passes as well as 0. |
+| `restores` | Nothing checks that the stop or the fault fell inside the restore. With PyTorch, only the first weights of the run from the store are compared, and not its steps amid faults. |
+| `trainers` | If the hook that records each step never ran, only the final weights and the saved model would be compared. |
+| `slurm`, `pods` | The check that a lost run does not begin anew also holds if nothing starts within 40 s. If the stop of `pods` fails, the check of the restarted pods is left out. |
+| `tutorial` | The audit of a doctored record must exit 1, but its reason is not read. |
 
 ## What this does not show
 
