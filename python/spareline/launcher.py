@@ -39,6 +39,7 @@ DEVICE_ASSERT = "device-side assert"
 #: These ruin a process's GPU too, but are as often the fault of its machine.
 DEVICE_CRASH = re.compile(r"illegal (memory access|address|instruction)|misaligned address")
 CRASHED = "crashed"
+_FAULTED = "faulted"
 _MESSAGE_CHARACTERS_MAX = 300
 # A trainer may enter a block in every step.
 _EVALUATED_EVERY_S = 10.0
@@ -118,13 +119,15 @@ def report_error(
     message = f"{name}: {error}".partition("\n")[0][:_MESSAGE_CHARACTERS_MAX]
     if follows_assert and during != CRASHED and DEVICE_ASSERT not in message:
         message += f" (after a {DEVICE_ASSERT})"
+    if _is_not_the_scripts(error) and not follows_assert:
+        during = _FAULTED if during and any(map(_is_from_hardware, _causes(error))) else None
     fields = {
         "origin": origin,
         "message": message,
         "traceback": "".join(traceback.format_exception(error)) if frames else "",
         # The same machine may evaluate every time, so waiting for a second would lose them all.
         "may_be_machine": isinstance(error, _MAY_BE_MACHINE) and block is None,
-        "during": None if _is_not_the_scripts(error) and not follows_assert else during,
+        "during": during,
         "is_caught": is_caught,
         "block": block,
         "is_from_a_peer": any(LATE_COLLECTIVE in str(it) for it in _causes(error)),
@@ -189,20 +192,26 @@ def _causes(error: BaseException | None) -> Iterator[BaseException]:
         error = error.__cause__ or error.__context__
 
 
-def is_fault_of_a_machine(outermost: BaseException) -> bool:
+def may_be_a_bug_in_an_update(error: BaseException) -> bool:
+    """Whether the script may be at fault. A kernel that crashes twice in one update is."""
+    has_crashed = any(DEVICE_CRASH.search(str(it)) for it in _causes(error))
+    return has_crashed or not _is_fault_of_a_machine(error)
+
+
+def _is_fault_of_a_machine(error: BaseException) -> bool:
     """Whether a device, a disk or a peer has caused it."""
-    for error in _causes(outermost):
-        is_from_a_peer = type(error).__module__ == "torch.distributed"
-        is_device_fault = isinstance(error, RuntimeError) and _DEVICE_FAULTS.search(str(error))
-        is_disk_fault = isinstance(error, OSError) and error.errno in _DISK_FAULTS
-        if is_from_a_peer or is_device_fault or is_disk_fault:
-            return True
-    return False
+    is_from_a_peer = any(type(it).__module__ == "torch.distributed" for it in _causes(error))
+    return is_from_a_peer or any(map(_is_from_hardware, _causes(error)))
+
+
+def _is_from_hardware(error: BaseException) -> bool:
+    is_device_fault = isinstance(error, RuntimeError) and _DEVICE_FAULTS.search(str(error))
+    return bool(is_device_fault) or (isinstance(error, OSError) and error.errno in _DISK_FAULTS)
 
 
 def _is_not_the_scripts(error: BaseException) -> bool:
     is_ours = any(isinstance(it, SparelineError | SystemExit) for it in _causes(error))
-    return is_ours or is_fault_of_a_machine(error)
+    return is_ours or _is_fault_of_a_machine(error)
 
 
 # Handlers run in the reverse order, so those that the script adds later come before this one.

@@ -19,10 +19,12 @@ def bug(place: str, when: bool = True) -> None:
 
 
 def on_step(commit: spareline.Commit) -> None:
-    """The update of step 3 fails on both hosts, and once more after the restore."""
-    if commit.step == 3 and len(list(out.glob("*.failed"))) < 3:
+    """The update of step 3 fails on both hosts, and at least once more after the restore."""
+    if commit.step == 3 and (len(list(out.glob("*.failed"))) < 3 or (out / "full").exists()):
         (out / f"{os.getpid()}.failed").touch()
         bug("update")
+        if where == "update-with-a-bad-kernel":
+            raise RuntimeError("CUDA error: an illegal memory access was encountered")
         raise OSError(errno.ENOSPC, "No space left on device")
 
 

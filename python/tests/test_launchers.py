@@ -94,12 +94,21 @@ def test_a_short_outage_ends_nothing_even_in_a_for_loop(cluster: Cluster):
     assert tracebacks(cluster) == 1
 
 
-@pytest.mark.parametrize(("where", "status"), [("update", 3), ("update-on-a-full-disk", 0)])
-def test_an_update_that_fails_again_halts_the_run_unless_a_disk_is_at_fault(
-    cluster: Cluster, where: str, status: int
-):
+@pytest.mark.parametrize("where", ["update", "update-with-a-bad-kernel"])
+def test_an_update_that_fails_again_halts_the_run(cluster: Cluster, where: str):
     cluster.launch("--groups 2 --min-groups 2 --coordinators 1", ERRORS, cluster.out, where, "5")
-    cluster.finish(status)
+    cluster.finish(3)
+    assert len(list(cluster.out.glob("*.failed"))) >= 3
+
+
+def test_a_full_disk_in_an_update_is_named_in_the_status_and_outlasted(cluster: Cluster):
+    (full := cluster.out / "full").touch()
+    options = "--groups 2 --min-groups 2 --coordinators 1 --set timeouts.step_retry_s=1"
+    cluster.launch(options, ERRORS, cluster.out, "update-on-a-full-disk", "5")
+    warning = "cannot get past step 3, because the script keeps raising `OSError: [Errno 28]"
+    cluster.until("the status named it", lambda: warning in str(cluster.status().get("warnings")))
+    full.unlink()
+    cluster.finish()
     assert len(list(cluster.out.glob("*.failed"))) >= 3
 
 

@@ -57,7 +57,7 @@ pub struct Exception {
     pub traceback: String,
     pub message: String,
     may_be_machine: bool,
-    /// `None` if the exception says nothing about the script, as when a device has failed.
+    /// `None` if the exception says nothing about the script, as when a peer has gone.
     during: Option<ScriptActivity>,
     block: Option<String>,
     /// Whether the process goes on.

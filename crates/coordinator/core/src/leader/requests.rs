@@ -199,6 +199,7 @@ impl Leader {
                     !run_state.is_held() && run_state.ending().is_none()
                 };
                 self.fatal_batches.note(run_state, &error);
+                self.machine_errors.note(self.now(), run_state, &error);
                 let suspect = matches!(error.during, ScriptActivity::After(_))
                     .then(|| run_state.assignments().named(&error.host))
                     .flatten();

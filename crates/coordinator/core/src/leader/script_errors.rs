@@ -1,8 +1,9 @@
 //! Decides when an exception is a bug in the training script, which no restart or spare can cure.
 //!
 //! Launchers report each exception. The run halts at one that has kept coming for `step_retry_s`,
-//! unless one faulty machine could explain it. A process that is killed, a failed health check and
-//! an error of a device are never reported, so no number of those halts a run.
+//! unless one faulty machine could explain it. A process that is killed, and a failed health check,
+//! are never reported, so no number of those halts a run. Neither do errors of a device or a disk,
+//! which only get a warning.
 //!
 //! It also halts at once when a host that has been training refuses the script. Spares would go on
 //! without the change that only that host has seen, and train something else.
@@ -43,6 +44,36 @@ struct Series {
     batches: BTreeSet<(GroupId, u64)>,
 }
 
+/// The errors of devices and disks since the latest commit.
+#[derive(Default)]
+pub(super) struct MachineErrors {
+    /// That commit, and the time of the first error.
+    first: Option<(Step, Now)>,
+    /// The latest error, once they have kept coming for `step_retry_s`.
+    lasting: Option<ScriptError>,
+}
+
+impl MachineErrors {
+    pub fn note(&mut self, now: Now, run_state: &RunState, error: &ScriptError) {
+        if error.during == ScriptActivity::Faulted {
+            let committed = run_state.committed();
+            let first = self.first.filter(|&(step, _)| step == committed);
+            let (_, began) = *self.first.insert(first.unwrap_or((committed, now)));
+            let has_lasted = now > began + run_state.spec().timeouts.step_retry;
+            self.lasting = has_lasted.then(|| error.clone());
+        }
+    }
+
+    pub fn warning(&self, run_state: &RunState) -> Option<String> {
+        let (step, _) = self.first.filter(|&(step, _)| step == run_state.committed())?;
+        let ScriptError { message, host, .. } = self.lasting.as_ref()?;
+        Some(format!(
+            "the run cannot get past step {step}, because the script keeps raising `{message}`, \
+             last on {host}; it tries again until that device or disk is mended, or it is stopped"
+        ))
+    }
+}
+
 impl ScriptErrors {
     /// Takes in a report, and returns the reason to halt the run if there is one now.
     pub fn note(&mut self, now: Now, run_state: &RunState, error: ScriptError) -> Option<Refusal> {
@@ -54,7 +85,7 @@ impl ScriptErrors {
                 (run_state.committed(), Some((group, batch)))
             }
             ScriptActivity::After(step) => (step, None),
-            ScriptActivity::Crashed => return None,
+            ScriptActivity::Crashed | ScriptActivity::Faulted => return None,
             ScriptActivity::Refused => {
                 let (cause, hint) = error.message.split_once("\n\nhint: ")?;
                 return Some(Refusal::bad_script(format!("on {}, {cause}", error.host), hint));
@@ -272,6 +303,20 @@ mod tests {
             cluster.append(crate::run_state::Entry::LastStep(Step(1)));
             assert_eq!(errors.recurring(&cluster.run_state).is_some(), stands);
         }
+    }
+
+    #[test]
+    fn a_machines_error_is_named_once_it_has_lasted_and_until_a_step_commits() {
+        let (mut cluster, mut errors) = (Cluster::new(), MachineErrors::default());
+        let error = error(0, ScriptActivity::Faulted, true);
+        for (second, is_named) in [(0, false), (1, false), (999, true)] {
+            errors.note(Now::from_secs(second), &cluster.run_state, &error);
+            assert_eq!(errors.warning(&cluster.run_state).is_some(), is_named);
+        }
+        cluster.commit();
+        assert_eq!(errors.warning(&cluster.run_state), None);
+        errors.note(Now::from_secs(1000), &cluster.run_state, &error);
+        assert_eq!(errors.warning(&cluster.run_state), None);
     }
 
     #[test]
