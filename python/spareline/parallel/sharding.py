@@ -168,14 +168,16 @@ class Sharding:
         self._needs_warmup = False
         self._warmup_attempts.clear()
 
-    def agrees_on(self, task: Task.Compute) -> bool:
-        """Whether all ranks are about to compute this batch and step."""
+    def agrees_on(self, task: Task.Compute, flag: bool) -> tuple[bool, bool]:
+        """Whether all ranks are about to compute this batch and step, and if any has set `flag`."""
         self._begin_task()
         with suppress(GroupBroken):
-            if self.group.all_have(task.members.version, task.step, task.group, task.batch):
-                return True
+            values = task.members.version, task.step, task.group, task.batch
+            agrees, flag = self.group.compare(values, flag)
+            if agrees:
+                return True, flag
         self.group.router.abort("the ranks were asked for different steps")
-        return False
+        return False, False
 
     def end_task(self) -> None:
         self.group.router.end_task()
