@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::File,
+    fs::{File, Metadata},
     io,
     ops::Range,
     os::unix::fs::MetadataExt,
@@ -143,7 +143,23 @@ impl Store {
 
     /// The runs that have anything here.
     pub async fn runs(&self) -> Result<Vec<RunId>, StoreError> {
-        self.folders(None, |name| manifest::hex(name).map(RunId)).await
+        let run_of = |name: &str| manifest::hex(name).map(RunId);
+        self.client()?;
+        // Anybody can add a name to a store that all share, and one odd name fails the usual listing.
+        let folder = self.folder.clone();
+        let list_shared = move || {
+            let shared = folder.filter(|it| it.metadata().is_ok_and(|it| is_shared_by_all(&it)));
+            let Some(shared) = shared else { return Ok(None) };
+            let mut runs = BTreeSet::new();
+            for entry in shared.read_dir()? {
+                runs.extend(entry?.file_name().to_str().and_then(run_of));
+            }
+            Ok::<_, io::Error>(Some(runs))
+        };
+        match blocking(list_shared).await.map_err(unavailable)? {
+            Some(runs) => Ok(runs.into_iter().collect()),
+            None => self.folders(None, run_of).await,
+        }
     }
 
     /// The steps for which a run has any object here, oldest first. Unfinished uploads are
@@ -209,7 +225,7 @@ impl Store {
         rate_limit: &RateLimit,
     ) -> Result<(), E> {
         // Another user may have made the folder again, after a cleaner has removed it.
-        let before = self.checked_folder().await?;
+        let before = self.checked_folder(run).await?;
         let (path, size_bytes) = (object(run, shard), shard.size_bytes);
         if self.folder.is_none() && size_bytes <= self.part_bytes() {
             rate_limit.admit(&(0..size_bytes)).await;
@@ -222,7 +238,7 @@ impl Store {
         let mut unfinished = AbortOnDrop(Some(upload));
         // In a folder, the file is open now and still empty. It gets bytes only if it lies in the
         // folder that was checked.
-        let after = self.checked_folder().await?;
+        let after = self.checked_folder(run).await?;
         if before.map(|it| it.identity) != after.as_ref().map(|it| it.identity) {
             return Err(unavailable("its folder has just been replaced").into());
         }
@@ -245,14 +261,19 @@ impl Store {
         Ok(())
     }
 
-    async fn checked_folder(&self) -> Result<Option<OpenFolder>, StoreError> {
+    /// Opens the run's own folder, because others may have the right to add folders to the store.
+    /// That is made with the run's record, so a store without it is absent.
+    async fn checked_folder(&self, run: RunId) -> Result<Option<OpenFolder>, StoreError> {
         let Some(folder) = self.folder.clone() else { return Ok(None) };
         let open = move || {
-            let open = File::open(spareline_node::existing_path(&folder)?)?;
+            let open = File::open(spareline_node::existing_path(&folder.join(run.to_string()))?)?;
             let identity = open.metadata().map(|it| (it.dev(), it.ino()))?;
             Ok::<_, io::Error>(Some(OpenFolder { identity, _open: open }))
         };
-        blocking(open).await.map_err(unavailable)
+        blocking(open).await.map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => unavailable("it lacks this run's folder; is it mounted?"),
+            _ => unavailable(error),
+        })
     }
 
     /// Downloads a shard and verifies its checksum.
@@ -404,6 +425,11 @@ impl Store {
         let paths = stream::iter(paths).map(Ok).boxed();
         objects.delete_stream(paths).map_ok(drop).try_collect().await.map_err(unavailable)
     }
+}
+
+pub(super) fn is_shared_by_all(store: &Metadata) -> bool {
+    const STICKY_AND_ALL_WRITE: u32 = 0o1002;
+    store.mode() & STICKY_AND_ALL_WRITE == STICKY_AND_ALL_WRITE
 }
 
 struct OpenFolder {
