@@ -16,6 +16,7 @@ from cluster import PATIENCE_S, Cluster
 from spareline.integrations import records
 from test_from_store import SAMPLES, train_body
 from test_launchers import Machines, machines  # noqa: F401
+from trainer_faults import use_stub
 from test_trainer_records import Climb, stub  # noqa: F401
 from trainer_faults import start_from_store, stopping_after
 
