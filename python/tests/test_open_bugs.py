@@ -16,9 +16,8 @@ from cluster import PATIENCE_S, Cluster
 from spareline.integrations import records
 from test_from_store import SAMPLES, train_body
 from test_launchers import Machines, machines  # noqa: F401
-from trainer_faults import use_stub
 from test_trainer_records import Climb, stub  # noqa: F401
-from trainer_faults import start_from_store, stopping_after
+from trainer_faults import start_from_store, stopping_after, use_stub
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
