@@ -17,5 +17,5 @@ An edit counts as tested only when its test has ended. The pauses between tests 
 **Cost.** A usual step has no further collective. A sharded model's has a few more tiny kernels, and reads one more number from the device. Each new kind of harmless edit costs one more pass than before, in each process.
 A sharded model whose loop scales its gradients makes one more small collective in each step.
 
-**Attack.** Only by its author. An edit on one rank alone, and clipping that hides behind a varying number of backward passes, were run and are among the tests. A host that holds other batches of the step keeps them through the test, which was only read. Nothing was run on a GPU.
+**Attack.** Only by its author. An edit on one rank alone, and clipping that hides behind a varying number of backward passes, were run and are among the tests. Late scaling of a model with several buckets gave the right weights under Hugging Face and Lightning, and the seeds 4003 and 4004 held with their late mistakes. A host that holds other batches of the step keeps them through the test, which was only read. Nothing was run on a GPU.
 What is left is [promise-e4](late-clipping-through-data-commits-steps.md).
