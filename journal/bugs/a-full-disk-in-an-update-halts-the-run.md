@@ -17,3 +17,5 @@ with the advice to correct the script. The documents say that errors of a device
 Launchers now report the errors of devices and disks, which still halt nothing, and the status names one that has kept the run from committing for `step_retry_s`.
 The fix also took a kernel's illegal address in an update for the machine's fault, so a bug that used to halt the run no longer did. It is reported again. Both have a case in the tests above.
 Spareline's own refusals in an update are still reported, and so are a device-side assert and PyTorch's error for a lack of memory, which was only read. cuBLAS's or NCCL's words for a lack of memory count as the device's, and get the warning.
+Another reader read the fix of promise-e5, and found nothing: `faulted` reaches no rule that halts a run, skips a batch or demotes a group. That reader also checked the split of the older test, and ran its three cases. Both earlier cases keep their exit status and their count of failures.
+The full disk now lasts until the status names it, with a `step_retry_s` of 1, which only makes a wrong halt likelier. The warning is in the leader's memory, so a new leader gives it only after another `step_retry_s`.

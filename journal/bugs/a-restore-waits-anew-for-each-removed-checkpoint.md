@@ -17,3 +17,4 @@ So checkpoints with the same fallback each waited for the whole replay. The wait
 **Attack.** A second reader found that the shared clock also shortened the wait for an absent store (promise-e6). A run waited for minutes below a quorum for a checkpoint that the store lacked. When the hosts came back, one failed request to the store made it give up a sound checkpoint at once, for step 0.
 The clock is now shared only while the store answers. `the_wait_for_a_lacking_checkpoint_does_not_shorten_that_for_an_absent_store` fails without that.
 The rest was only read. Each checkpoint is still read once before it is passed over, and a new leader begins the wait anew. The wait without limit below a quorum, and the one under `accept_divergence`, are decided before this clock is read.
+Another reader read the fix of promise-e6, ran nothing, and found nothing. It can only lengthen a wait, and no further than it was before the clock was shared.

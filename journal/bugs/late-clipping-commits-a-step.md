@@ -17,5 +17,9 @@ An edit counts as tested only when its test has ended. The pauses between tests 
 **Cost.** A usual step has no further collective. A sharded model's has a few more tiny kernels, and reads one more number from the device. Each new kind of harmless edit costs one more pass than before, in each process.
 A sharded model whose loop scales its gradients makes one more small collective in each step.
 
-**Attack.** Only by its author. An edit on one rank alone, and clipping that hides behind a varying number of backward passes, were run and are among the tests. Late scaling of a model with several buckets gave the right weights under Hugging Face and Lightning, and the seeds 4003 and 4004 held with their late mistakes. A host that holds other batches of the step keeps them through the test, which was only read. Nothing was run on a GPU.
-What is left is [promise-e4](late-clipping-through-data-commits-steps.md).
+**Attack.** Its author ran an edit on one rank alone, and clipping that hides behind a varying number of backward passes, which are among the tests. Late scaling of a model with several buckets gave the right weights under Hugging Face and Lightning, and the seeds 4003 and 4004 held with their late mistakes.
+
+A second reader ran two groups with several buckets and momentum, whose loop scales its gradient by a new factor in each step from the fifth to the last, on all groups, on one, or on one rank of FSDP2. In 15 runs the weights and buffers were those of plain PyTorch, bit for bit.
+Among them were a batch norm and dropout, accumulation, a stream, a body that writes into its batch, a `for` loop, and `run.stop()` after the dropped pass. A process was killed in the test, in the repeated pass, and while it waited for another group's test. One host replayed both groups' batches without stored sums, and kept the first through the test of the second.
+Three of the runs were on the fake GPU, without dropout. With passes of 1.5 s and `late_max_s = 3`, no group was evicted for its extra passes. A counter in `state` that `on_step` advances stayed right. `is_main` keeps its value through the dropped pass, as through a check, so a loop must test the `Commit` too, as the documents show. No real GPU and no pipeline was tried.
+The reader found two older bugs, [promise-e7](a-body-writes-into-the-dataset.md), which the repeated pass reaches in more steps, and [promise-e8](clipping-that-skips-the-warm-up.md). [promise-e4](late-clipping-through-data-commits-steps.md) is left too.

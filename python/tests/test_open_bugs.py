@@ -63,6 +63,32 @@ def test_late_clipping_of_one_gradient_through_data_commits_nothing(monkeypatch,
                 raise BugShows
 
 
+@open_bug("promise-e8")
+def test_clipping_that_the_warmup_passes_leave_out_commits_nothing(monkeypatch, tmp_path):
+    use_stub(monkeypatch, tmp_path)
+    model = torch.nn.Linear(2, 1)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    with suppress(spareline.BadInputError):
+        for inputs in run.batches(lambda _: torch.ones(2), steps=3):
+            model(inputs).sum().backward()
+            if not run.is_warmup_pass:
+                torch.nn.utils.clip_grad_norm_(model.parameters(), 0.5)
+            if run.step():
+                raise BugShows
+
+
+@open_bug("promise-e7")
+def test_a_body_that_writes_into_a_slice_of_the_data_changes_it_once(monkeypatch, tmp_path):
+    use_stub(monkeypatch, tmp_path)
+    model, data = torch.nn.Linear(2, 1), torch.ones(64, 2)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    with suppress(spareline.BadInputError):
+        for inputs in run.batches(lambda it: data[it.batch * it.groups + it.group], steps=3):
+            model(inputs.mul_(2)).sum().backward()
+            if run.step() and inputs.tolist() != [2, 2]:
+                raise BugShows
+
+
 @open_bug("known-16")
 def test_a_hang_in_a_trainers_save_is_left_behind(tmp_path):
     """`test_hangs.py` shows that a block is waited for as long as it has declared."""
