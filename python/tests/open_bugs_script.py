@@ -58,6 +58,12 @@ rounding = array("d", [1 + n % 2 / 1024 for n in range(99)])
 run = spareline.Run(model, torch.optim.SGD([model.weight], lr=1.0))
 
 
+def wait_for(name: str) -> None:
+    (out / f"awaits-{name}").touch()
+    while not (out / name).exists():
+        time.sleep(0.05)
+
+
 def step(inputs: torch.Tensor) -> None:
     is_due = (run.current_step, run.group) == (8, 0) and (not is_sharded or dist.get_rank() == 1)
     if (
@@ -83,7 +89,12 @@ def step(inputs: torch.Tensor) -> None:
     loss = model(inputs)
     loss.backward()
     time.sleep(0.05)
+    if trouble == "evaluation" and run.current_step == 3 and not run.is_warmup_pass:
+        wait_for("stopped")
     commit = run.step(loss)
+    if commit and commit.step == 3 and trouble == "evaluation":
+        with run.evaluating(600):
+            wait_for("saved")
     if commit and commit.step == 4 and trouble.startswith("file"):
         note.touch()
     if commit and commit.step == 7 and trouble.startswith("file-stop"):

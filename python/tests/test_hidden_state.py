@@ -749,6 +749,18 @@ def test_the_pass_that_a_stop_throws_away_leaves_no_trace(cluster: Cluster):
     assert cluster.export()["weight"].eq(-last).all()
 
 
+def test_a_stop_saves_during_an_evaluation_that_holds_up_the_next_pass(cluster: Cluster):
+    options = "--groups 1 --spares 1 --coordinators 1"
+    cluster.launch(options, TROUBLES, cluster.out, "evaluation", "9")
+    cluster.until("step 3 has begun", (cluster.out / "awaits-stopped").exists)
+    cluster.command("stop")
+    (cluster.out / "stopped").touch()
+    cluster.until("the run has stopped", lambda: cluster.status().get("state") == "stopped")
+    assert cluster.export()["weight"].eq(-3).all()
+    (cluster.out / "saved").touch()
+    cluster.finish()
+
+
 def test_a_spare_with_another_local_rank_trains_nothing_else(cluster: Cluster):
     """The restarted host has the old number. If it gets its slot back, the run can finish."""
     options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 1"

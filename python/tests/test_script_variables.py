@@ -298,9 +298,54 @@ def with_a_conversion(model: torch.nn.Module, run: spareline.Run) -> None:
         run.step(loss.detach().cpu() * len(batch))
 
 
-@pytest.mark.parametrize(
-    "accumulate", [in_nested_loops, in_a_while_loop, only_if_it_is_large, with_a_conversion]
-)
+def under_another_name(model: torch.nn.Module, run: spareline.Run) -> None:
+    for batch in run.batches(ones, steps=5):
+        for piece in batch:
+            loss = model(piece).square().mean()
+            loss.backward()
+        last = loss.item()
+        run.step(last)
+
+
+def after_rescaling(model: torch.nn.Module, run: spareline.Run) -> None:
+    for batch in run.batches(ones, steps=5):
+        for piece in batch:
+            loss = model(piece).square().mean() / 6
+            loss.backward()
+        loss = loss.detach() * len(batch)
+        loss *= 2
+        run.step(loss)
+
+
+def after_printing(model: torch.nn.Module, run: spareline.Run) -> None:
+    def show(value: float) -> None:
+        print(value)
+
+    for batch in run.batches(ones, steps=5):
+        for piece in batch:
+            loss = model(piece).square().mean()
+            loss.backward()
+        print(f"{loss.item():.3f}")
+        if run.is_main:
+            print(loss)
+        show(loss.item())
+        run.step(loss)
+
+
+def among_the_stats(model: torch.nn.Module, run: spareline.Run) -> None:
+    for batch in run.batches(ones, steps=5):
+        for piece in batch:
+            loss = model(piece).square().mean()
+            loss.backward()
+        if commit := run.step(stats={"last": loss.detach()}):
+            print(commit.stats["last"])
+
+
+SPLIT = in_nested_loops, in_a_while_loop, only_if_it_is_large, with_a_conversion
+REPORTED = under_another_name, after_rescaling, after_printing, among_the_stats
+
+
+@pytest.mark.parametrize("accumulate", SPLIT + REPORTED)
 def test_that_loss_may_be_reported_however_the_batch_is_split(accumulate):
     model, run = build()
     accumulate(model, run)
@@ -326,6 +371,59 @@ def test_a_divisor_that_an_empty_inner_loop_leaves_as_it_was_is_refused():
             for piece in batch[: run.current_step == 10]:
                 tokens = piece.numel()
             run.step(divide_by=tokens)
+
+
+def renamed_into_the_gradient(model: torch.nn.Module, run: spareline.Run, size: float) -> None:
+    for batch in run.batches(ones, steps=20):
+        for piece in batch[: run.current_step == 10]:
+            size = piece.numel()
+        weight = float(size)
+        (model(batch).square().mean() * weight).backward()
+        run.step(weight)
+
+
+def rescaled_into_the_divisor(model: torch.nn.Module, run: spareline.Run, size: float) -> None:
+    for batch in run.batches(ones, steps=20):
+        model(batch).square().sum().backward()
+        for piece in batch[: run.current_step == 10]:
+            size = piece.numel()
+        size = size * 1
+        run.step(divide_by=size)
+
+
+def passed_to_a_log_that_trains(model: torch.nn.Module, run: spareline.Run, size: float) -> None:
+    def log(value: float) -> None:
+        (model(torch.ones(3, 4)).square().mean() * value).backward()
+
+    for batch in run.batches(ones, steps=20):
+        model(batch).square().mean().backward()
+        for piece in batch[: run.current_step == 10]:
+            size = piece.numel()
+        log(size)
+        run.step()
+
+
+@pytest.mark.parametrize(
+    "train", [renamed_into_the_gradient, rescaled_into_the_divisor, passed_to_a_log_that_trains]
+)
+def test_what_an_empty_inner_loop_leaves_must_not_reach_training_by_a_detour(train):
+    with pytest.raises(BadInputError, match="the variable `size`"):
+        train(*build(), 1.0)
+
+
+def test_stats_that_an_empty_inner_loop_leaves_are_refused_if_the_update_reads_them():
+    model, load = torch.nn.Linear(4, 1), 1.0
+
+    def balance(commit: spareline.Commit) -> None:
+        model.bias.data.add_(commit.stats["load"] / 100)
+
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=0.01), on_step=balance)
+    with pytest.raises(BadInputError, match="the variable `load`"):
+        for batch in run.batches(ones, steps=20):
+            model(batch).square().mean().backward()
+            for piece in batch[: run.current_step == 10]:
+                load = piece.numel()
+            run.step(stats={"load": load})
 
 
 def test_a_local_variable_of_a_for_loop_that_is_set_once_is_refused():

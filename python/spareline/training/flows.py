@@ -35,6 +35,7 @@ _SHOWS = re.compile(
     r"writerows?|set_description\w*|add_(text|images?|figure|audio|video|row)|gauge|timing|post|echo"
 )
 _CHANGES_TRAINING = re.compile(r"backward|register_\w+|load_state_dict|requires_grad_")
+_CONVERTS = re.compile(r"detach|item|float|double|mean|sum|clone|cpu|to|to_local|len")
 _ON_ONE_GROUP = re.compile(r"\.evaluating\(|\.is_main|\.is_global_zero|\.is_world_process_zero")
 _LITERALS = (ast.Dict, ast.List, ast.Set, ast.DictComp, ast.ListComp, ast.SetComp)
 _INERT = (ast.Assert, ast.Raise, ast.Pass, ast.Global, ast.Nonlocal, ast.Import, ast.ImportFrom)
@@ -50,6 +51,10 @@ class Flows:
         self.scopes, self.is_state = scopes, is_state
         #: The symbols that each statement reads, and those that it assigns.
         self.flows: list[tuple[set[str], _Effect]] = [(set(of_libraries), _TRAINING)]
+        #: Those of the figures that `run.step` only reports, by the name of its parameter.
+        self.figures: dict[str, list[tuple[set[str], _Effect]]] = {"loss": [], "stats": []}
+        #: The parameters of the script's functions that each statement fills.
+        self.passed_to: dict[ast.stmt, set[str]] = {}
         #: What each statement assigns, also in its blocks.
         self.effects: dict[ast.stmt, _Effect] = {}
         stores = (it for scope in scopes.all for it in scope.nodes() if isinstance(it, ast.Name))
@@ -59,8 +64,19 @@ class Flows:
         self.reached = list(filter(None, [scopes.loop, *scopes.updates, *scopes.indirect]))
         for scope in self.reached:
             _Reader(self, scope).read()
+        #: Whether training may read `Commit.stats`, as a router's bias does.
+        self.trains_on_stats = OF_OBJECT + "stats" in self.sources_of(_TRAINING)
+        self.flows += self.figures["stats"] if self.trains_on_stats else []
+        self._computed = self.sources_of(_TRAINING)
+        self.flows += [it for each in self.figures.values() for it in each]
         #: The symbols that training may read.
         self.used = self.sources_of(_TRAINING)
+
+    def only_reports(self, node: ast.stmt) -> bool:
+        """Whether what this statement reads goes only into logs and the figures of `run.step`."""
+        is_simple = isinstance(node, ast.Assign | ast.AnnAssign | ast.AugAssign | ast.Expr)
+        reached = self.effects.get(node, frozenset()).union(self.passed_to.get(node, ()))
+        return is_simple and reached.isdisjoint(self._computed)
 
     def sources_of(self, symbols: Iterable[str]) -> set[str]:
         """These symbols, and all that may flow into them."""
@@ -125,7 +141,13 @@ class _Reader:
             symbols = scope.symbols(value)
             changes = _changed(parameter | contents(parameter))
             self._flows.flows.append((changes, frozenset(symbols | contents(symbols))))
-        reads = set[str]().union(*(scope.reads(it, but=passed) for it in head))
+        self._flows.passed_to[node] = {
+            it for each in passed.values() for it in each | contents(each)
+        }
+        figures = {k: v for it in calls for k, v in figures_of(it).items()}
+        for value, name in figures.items():
+            self._flows.figures[name].append((scope.reads(value), effect))
+        reads = set[str]().union(*(scope.reads(it, but=[*passed, *figures]) for it in head))
         # An evaluation switches the model's mode, but what it returns may go only into logs.
         result = self._result_of_only_call(calls)
         of_result = without_calls | (effect & _TRAINING)
@@ -244,6 +266,22 @@ class _Reader:
         is_plain = _are(values, nn.Module, Namespace, SimpleNamespace)
         is_own = bool(values) and all(search.is_own(type(it).__module__) for it in values)
         return is_self(node) or (by_key(node) is None and (is_plain or is_own))
+
+
+def figures_of(call: ast.Call) -> dict[ast.expr, str]:
+    """The `loss` and `stats` of this call of `run.step`, unless computing them may train."""
+    if not is_run_step(call):
+        return {}
+    named = {it: "loss" for it in call.args[:1] if not isinstance(it, ast.Starred)}
+    named |= {it.value: it.arg for it in call.keywords if it.arg in ("loss", "stats")}
+    return {value: name for value, name in named.items() if only_computes(value)}
+
+
+def only_computes(node: ast.AST) -> bool:
+    """Whether this expression runs no code that could train, and assigns nothing."""
+    names = (_last_name(it.func) for it in ast.walk(node) if isinstance(it, ast.Call))
+    has_store = any(isinstance(getattr(it, "ctx", None), ast.Store) for it in ast.walk(node))
+    return all(map(_CONVERTS.fullmatch, names)) and not has_store
 
 
 def _together(effects: Iterable[_Effect]) -> _Effect:

@@ -13,7 +13,8 @@ from dataclasses import dataclass, field
 
 from torch import nn
 
-from spareline.training.scopes import Scope, Scopes, by_key, contents, is_self
+from spareline.training.flows import Flows, figures_of, only_computes
+from spareline.training.scopes import Scope, by_key, contents, is_self
 from spareline.training.syntax import blocks_of, head_of, is_run_step, name_of
 from spareline.training.variables import local_symbol
 
@@ -27,7 +28,6 @@ _PURE = re.compile(
     r"isinstance|hasattr|getattr|type|len|range|enumerate|zip|int|float|min|max|items|keys|values"
     r"|get|startswith|endswith"
 )
-_CONVERTS = re.compile(r"detach|item|float|double|mean|sum|clone|cpu|to|to_local|len")
 #: It marks a symbol that has been assigned, unless an inner loop had no item.
 _UNLESS_EMPTY = "<unless empty> "
 
@@ -41,11 +41,13 @@ class _Frame:
     #: What was assigned at each `return` that only some passes take.
     exits: list[set[str]] = field(default_factory=list)
     is_steady: bool = True
+    #: Whether its statement is only reported, and so may read the last piece's loss.
+    is_reporting: bool = False
 
 
 class Order:
-    def __init__(self, scopes: Scopes, reached: Sequence[Scope]) -> None:
-        self._scopes = scopes
+    def __init__(self, flows: Flows) -> None:
+        self._flows, self._scopes = flows, (scopes := flows.scopes)
         #: The symbols that a pass or an update may read before it has assigned them.
         self.carried: set[str] = set()
         #: Those that only the passes from some step on assign, or only with some option.
@@ -64,7 +66,7 @@ class Order:
         self._sources: dict[str, set[str | None]] = {}
         self._loose: set[str] = set()
         self._targets: dict[str, set[str]] = {}
-        self._stored = {it for scope in reached for it in _stored_in(scope)}
+        self._stored = {it for scope in flows.reached for it in _stored_in(scope)}
         #: What each function reads before it assigns it, and what it assigns.
         self._summaries: dict[Scope, tuple[set[str], set[str]]] = {}
         self._inlined: set[Scope] = set()
@@ -120,7 +122,14 @@ class Order:
 
     def _block(self, frame: _Frame, statements: Sequence[ast.stmt], assigned: set[str]) -> None:
         for node in filter(frame.scope.is_in_pass, statements):
+            frame.is_reporting = not self._scopes.search.is_whole and self._flows.only_reports(node)
             match node:
+                case ast.Assign([ast.Name() as name], value) | ast.AugAssign(
+                    ast.Name() as name, _, value
+                ) if _rescales(frame.scope, node, name, assigned) and only_computes(value):
+                    # It is as stale as it was, if the inner loop had no item.
+                    symbols = frame.scope.symbols(name)
+                    self._visit(frame, value, assigned | symbols | contents(symbols))
                 case ast.Assign(targets, value):
                     self._assign(frame, targets, value, assigned)
                 case ast.AnnAssign(target, _, ast.expr() as value):
@@ -247,17 +256,22 @@ class Order:
             self._visit(frame, child, inside, is_whole=child is not base)
         self._loose |= inside - assigned
         symbols = scope.symbols(node)
-        self._read(symbols | contents(symbols) if is_whole else symbols, assigned)
+        symbols |= contents(symbols) if is_whole else set()
+        if frame.is_reporting and isinstance(node, ast.Name):
+            symbols = {it for it in symbols if _UNLESS_EMPTY + it not in assigned}
+        self._read(symbols, assigned)
         for each in self._scopes.named_by(node, scope):  # A property, or a callback.
             self._call(each, assigned)
 
     def _visit_call(self, frame: _Frame, node: ast.Call, assigned: set[str]) -> None:
         scope, function = frame.scope, node.func
         name = name_of(function, scope.code) or ""
-        for nth, each in enumerate((*node.args, *node.keywords)):
+        figures = figures_of(node)
+        for each in (*node.args, *(it.value for it in node.keywords)):
             # The loss is only reported, and a loop over a batch's pieces leaves the last one's.
-            is_loss = each.arg == "loss" if isinstance(each, ast.keyword) else nth == 0
-            is_reported = is_loss and is_run_step(node) and _only_computes(each)
+            is_reported = each in figures and not (
+                figures[each] == "stats" and self._flows.trains_on_stats
+            )
             known = {it.removeprefix(_UNLESS_EMPTY) for it in assigned} if is_reported else assigned
             self._visit(frame, each, known)
         self._note_use(name)
@@ -360,11 +374,11 @@ def assigned_in_time(scope: Scope) -> set[str]:
     return set(walk(scope.body))
 
 
-def _only_computes(node: ast.AST) -> bool:
-    """Whether this expression runs no code that could train, and assigns nothing."""
-    calls = (it.func for it in ast.walk(node) if isinstance(it, ast.Call))
-    names = {getattr(it, "attr", getattr(it, "id", "")) for it in calls}
-    return all(map(_CONVERTS.fullmatch, names)) and not any(map(_is_store, ast.walk(node)))
+def _rescales(scope: Scope, node: ast.stmt, name: ast.Name, assigned: set[str]) -> bool:
+    """Whether it computes a variable that only an inner loop has assigned from its own value."""
+    (symbol,) = scope.symbols(name)
+    is_from_itself = isinstance(node, ast.AugAssign) or symbol in scope.reads(node)
+    return is_from_itself and symbol not in assigned and _UNLESS_EMPTY + symbol in assigned
 
 
 def _marks(assigned: set[str]) -> set[str]:

@@ -45,7 +45,7 @@ def kept_for_a_stop(scopes: Scopes, saved: SavedValues) -> Iterator[Variable]:
     changed = set[str]().union(*stored.values())
     if scopes.loop is not None:
         scopes.loop.left_out.update(_read_at_once(scopes.loop, flows, changed))
-    carried = used & Order(scopes, flows.reached).carried
+    carried = used & Order(flows).carried
     for each in (it for it in search.variables if it.symbols & carried):
         owner, routes = search.found.get(each.owner or 0), search.routes(each.owner)
         # What an update does to the model is saved.

@@ -13,6 +13,8 @@
 //! Only exact passes are compared, because no others have promised to repeat. And only their norms are:
 //! another library rounds otherwise, which moves the sum of a gradient's elements, but hardly its norm.
 
+use std::time::Duration;
+
 use spareline_protocol::{
     Check, Digest, Ending, GroupId, GroupSet, HostId, HostPhase, Refusal, RefusalKind,
 };
@@ -32,6 +34,8 @@ use crate::{
 
 /// A pass whose data is gone may end its process, and then shows no more than one that raises.
 const UNFINISHED_REPEATS_MAX: u32 = 3;
+/// A stop's save waits this long for an evaluation that keeps a group from its next pass.
+const EVALUATION_WAIT: Duration = Duration::from_secs(2);
 
 /// Begins the comparison, if it is owed. The hosts must have voted for the logged weights.
 pub fn compare_with_log(view: View) -> Option<Entry> {
@@ -62,7 +66,11 @@ pub fn is_in_extra_step(run_state: &RunState) -> bool {
 /// Whether a pause would no longer keep the older groups from their passes, or need not wait for more.
 pub fn are_passes_under_way(view: View) -> bool {
     let has_finished = |it| own_pass(view, (view.run_state.next_part(it), it)).is_some();
-    older_groups(view).all(|it| view.members(it).all(|host| is_in_pass(view, host)))
+    let is_late = view.now > view.timing().step_began_at + EVALUATION_WAIT;
+    let is_busy = |host| {
+        is_in_pass(view, host) || is_late && view.activity(host).phase == HostPhase::UserCode
+    };
+    older_groups(view).all(|it| view.members(it).all(is_busy))
         || older_groups(view).any(has_finished)
 }
 
