@@ -44,3 +44,5 @@ A third reader attacked those two repairs, by reading them against a resize, new
 The reader then ran a `for` loop whose body raises once the data of a committed step is gone. Each comparison ended its process, and after a minute the run halted, although its sums needed no data (newhosts-e1).
 Now the replay goes on without a comparison once three in a row have been cut short (`a_comparison_with_the_log_that_keeps_ending_its_processes_is_given_up`). That costs such a script three restarts, and after three real faults in that window the new processes go unchecked.
 If three restarts take longer than `step_retry_s`, the halt still comes first, and `spareline resume` then goes on.
+
+A fourth reader saw that test fail without the limit, and attacked the limit only by reading. Only a comparison that is cut short counts, one that ends resets the count, and so does each new commit. So giving up can halt no run, and covers only that one step.

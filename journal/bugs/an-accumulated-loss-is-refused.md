@@ -6,7 +6,7 @@ Ids: logged-d1, newhosts-e2.
 
 **Cause.** An inner loop may have no item, so what it assigns counted as left over from an earlier pass. And whatever `run.step` gets counted as read by training.
 
-**Fix.** The loss that `run.step` gets may be what an inner loop has assigned, since it is only reported. That does not hold for `divide_by` or `stats`, or if the argument calls other code.
+**Fix.** The loss that `run.step` gets may be what an inner loop has assigned, since it is only reported. That does not hold for `divide_by`, or if the argument calls other code.
 
 **Tests.** `test_the_loss_of_the_last_accumulated_piece_may_be_reported` fails without the fix. `test_a_divisor_that_an_empty_inner_loop_leaves_as_it_was_is_refused` is its control.
 
@@ -18,5 +18,7 @@ A second reader ran 26 loops. The three in which a stale value reached the gradi
 Eight of those are mended: nested loops, a `while` loop, a loop in one branch of an `if`, and a loss that is converted by `cpu`, `to`, `sum` or `clone` or multiplied by a `len`.
 What a loop has assigned now follows the branches as any assignment does. The test is `test_that_loss_may_be_reported_however_the_batch_is_split`, and `test_a_loss_that_only_some_passes_assign_is_refused` is its control.
 
-Four are still refused: those that rename, rescale or print the loss between the inner loop and `run.step`, or pass it in `stats`. The source does not show that the inner loop has an item, and the name `loss` also reaches `backward`.
-The refusal names the variable, and `loss = None` before the inner loop avoids it.
+The other four renamed, rescaled or printed the loss between the inner loop and `run.step`, or passed it in `stats`. A third reader mended those. A statement may now read what an inner loop has assigned if its result
+reaches only logs and the figures of `run.step`. One that computes the variable from its own value leaves it as stale as it was. `stats` count as such figures unless training reads `Commit.stats`.
+The same test has the four loops. The controls are `test_what_an_empty_inner_loop_leaves_must_not_reach_training_by_a_detour` and `test_stats_that_an_empty_inner_loop_leaves_are_refused_if_the_update_reads_them`.
+Only its author has attacked that rule. To test such a loss in an `if` before `run.step` is still refused, and `loss = None` before the inner loop avoids that.

@@ -750,7 +750,7 @@ def test_the_pass_that_a_stop_throws_away_leaves_no_trace(cluster: Cluster):
 
 
 def test_a_stop_saves_during_an_evaluation_that_holds_up_the_next_pass(cluster: Cluster):
-    options = "--groups 1 --spares 1 --coordinators 1"
+    options = "--groups 2 --min-groups 2 --spares 0 --coordinators 1"
     cluster.launch(options, TROUBLES, cluster.out, "evaluation", "9")
     cluster.until("step 3 has begun", (cluster.out / "awaits-stopped").exists)
     cluster.command("stop")
