@@ -20,3 +20,14 @@ Ids: security-3.
 **Third attack.** In [a rootless container](a-rootless-container-takes-a-stranger-for-root.md) another user's module ran, which is fixed.
 
 **Fourth attack.** [Some paths were used unchecked](paths-are-used-before-they-are-checked.md), which is fixed. That page lists every path.
+
+**Fifth attack.** [A folder of mode 0777 passed for a volume](a-folder-of-mode-0777-passes-for-a-volume.md), which is fixed.
+
+**Sixth attack.** Both original cases pass, and no way into the hosts' local folders was found. But [a closed folder kept what was planted](a-closed-folder-keeps-what-was-planted.md), and another user's command ran, which is fixed.
+
+**Seventh attack.** [A folder that was planted whole passed, and two remedies were unsafe](a-remedy-leaves-a-stranger-a-way-in.md). Another user's command ran and they read a shard, which is fixed.
+
+**Eighth attack.** [A node without the working folder ran a stranger's script](a-node-without-the-working-folder-runs-a-strangers-script.md), and [a store that all share showed the weights](a-store-that-all-share-shows-the-weights.md). Both are fixed.
+
+**Ninth attack.** No way to run code as the owner was found. With the store in a private folder, as DEPLOYMENT.md has it, no way to the weights was found either.
+But [in a store that all share, a stranger's run passed for the owner's, and a store that was copied there could be read](a-strangers-run-passes-for-ones-own.md). Both are fixed. No attack on this fix has failed in full yet.

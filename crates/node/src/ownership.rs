@@ -2,10 +2,13 @@
 //!
 //! A name in a folder such as `/var/tmp` belongs to whoever takes it first. So below a folder that
 //! everyone may write to, each folder, link and file on a path must be this user's or root's.
+//! A folder of this user's or of their team's may have been open once, so what lies in it must
+//! belong to somebody who may still write there.
 //! Elsewhere, as in a project's folder on a shared file system, an administrator has chosen the
 //! owners of the parents, and they are trusted.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     fs::{self, DirBuilder, File, Metadata, Permissions},
     io::{self, Read},
     os::{
@@ -13,10 +16,14 @@ use std::{
         unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt},
     },
     path::{self, Component, Path, PathBuf},
-    process,
+    process::{self, Command},
+    sync::Mutex,
 };
 
-use rustix::{io::Errno, process::geteuid};
+use rustix::{
+    io::Errno,
+    process::{getegid, geteuid, getgroups},
+};
 use spareline_protocol::Refusal;
 
 const PRIVATE: u32 = 0o700;
@@ -82,8 +89,16 @@ pub fn read_checked(path: &Path) -> io::Result<Vec<u8>> {
         Ok(reached) if reached.metadata()?.uid() == opened.uid() => {}
         // A pipe belongs to the shell that has made it, which under sudo is another user's.
         Err(Failure::Io(_)) if is_descriptor(path) && opened.file_type().is_fifo() => {}
-        Ok(_) | Err(Failure::Io(_)) => check_owner(path, &opened)?,
-        Err(unsafe_path) => return Err(unsafe_path.into()),
+        Ok(_) => check_owner(path, &opened)?,
+        Err(Failure::Io(_)) if is_descriptor(path) || path.starts_with("/proc") => {
+            check_owner(path, &opened)?;
+        }
+        // A link that has gone may have led to a file of root's that holds another user's text.
+        Err(failure) => return Err(failure.into()),
+    }
+    // A file that is open already may have no name by which others could reach it.
+    if !is_volumes(&opened) && opened.nlink() > 0 {
+        check_closed(path, &opened)?;
     }
     file.read_to_end(&mut bytes)?;
     Ok(bytes)
@@ -122,6 +137,102 @@ pub fn check_not_public(folder: &Path) -> Result<(), Refusal> {
         ));
     }
     Ok(())
+}
+
+/// Refuses a folder whose files are used by other programs, such as a shell, unless only trusted
+/// users can have written them. Closing a folder does not remove what was put there while it was
+/// open. So whatever lies in it, or below one of `names`, must belong to a user who may still write
+/// to it. It is no container's volume, so root's gets no exception.
+pub fn check_shared_folder(folder: &Path, names: &[PathBuf]) -> Result<(), Refusal> {
+    let check = || {
+        let metadata = folder.metadata()?;
+        check_closed(folder, &metadata)?;
+        let mut writers = BTreeSet::from([metadata.uid(), geteuid().as_raw()]);
+        let mut folders = vec![folder.to_owned()];
+        for path in names.iter().map(|name| folder.join(name)) {
+            match resolve(&path, false, 0) {
+                Ok(reached) => check_closed(&reached, &reached.metadata()?)?,
+                Err(Failure::Io(_)) => continue,
+                Err(failure) => return Err(failure),
+            }
+            folders.extend(path.is_dir().then_some(path));
+        }
+        while let Some(parent) = folders.pop() {
+            // A folder that this user cannot list is not theirs, and its owner is judged.
+            for entry in fs::read_dir(&parent).into_iter().flatten() {
+                let path = entry?.path();
+                let Ok(found) = path.symlink_metadata() else { continue };
+                let owner = found.uid();
+                // A link of a trusted user's may lead to a folder that has another owner.
+                if !writers.contains(&owner) && owner != parent.metadata()?.uid() {
+                    if !writes_as_member(owner, &metadata) {
+                        check_owner(&path, &found).map_err(|_| left_behind(&path, &found))?;
+                    }
+                    writers.insert(owner);
+                }
+                folders.extend((found.is_dir() && parent != folder).then_some(path));
+            }
+        }
+        Ok(())
+    };
+    check().map_err(|failure| failure.at(folder))
+}
+
+/// A user whom the name service does not know is no member.
+fn writes_as_member(user: u32, folder: &Metadata) -> bool {
+    folder.mode() & GROUP_WRITES != 0 && groups_of(user).contains(&folder.gid())
+}
+
+/// `id` asks the machine's name service, and names no group for a user whom that does not know. An
+/// answer is kept, so that a running node depends on the service no more.
+fn groups_of(user: u32) -> Vec<u32> {
+    static KNOWN: Mutex<BTreeMap<u32, Vec<u32>>> = Mutex::new(BTreeMap::new());
+    let known = || KNOWN.lock().expect("nothing panics under this lock");
+    if let Some(groups) = known().get(&user) {
+        return groups.clone();
+    }
+    let printed = Command::new("id").args(["-G", &user.to_string()]).output();
+    let printed = printed.map(|it| it.stdout).unwrap_or_default();
+    let printed = String::from_utf8_lossy(&printed);
+    let groups: Vec<_> = printed.split_whitespace().filter_map(|it| it.parse().ok()).collect();
+    if !groups.is_empty() {
+        known().insert(user, groups.clone());
+    }
+    groups
+}
+
+fn left_behind(path: &Path, metadata: &Metadata) -> Failure {
+    Failure::Unsafe(Refusal::new(
+        format!(
+            "{} belongs to another user (uid {}), who is not known to have the right to put it there",
+            path.display(),
+            metadata.uid()
+        ),
+        "it may be left from a time when its folder was open: move it away, or look at what it \
+         holds and put a copy of your own in its place; but make credentials anew",
+    ))
+}
+
+/// Refuses a file or a folder that every user can reach and write to.
+fn check_closed(path: &Path, metadata: &Metadata) -> Result<(), Failure> {
+    let harm = match metadata.file_type() {
+        _ if metadata.mode() & ALL_WRITE == 0 => return Ok(()),
+        kind if kind.is_dir() && metadata.mode() & STICKY != 0 => "add files to",
+        _ if path.canonicalize().is_ok_and(|it| it.parent().is_some_and(is_hidden)) => {
+            return Ok(());
+        }
+        kind if kind.is_dir() => "replace what is in",
+        kind if kind.is_file() => "change",
+        _ => return Ok(()),
+    };
+    let hint = if metadata.is_dir() {
+        "run `chmod o-w` on it, and see that nobody has changed what it holds"
+    } else {
+        "whoever has it open can change it even after a `chmod`: copy it with `install -m 600`, see \
+         that nobody has changed what the copy holds, and move that into its place; but make \
+         credentials anew"
+    };
+    Err(Failure::Unsafe(Refusal::new(format!("every user can {harm} {}", path.display()), hint)))
 }
 
 /// Like [`check_path`], but it makes the folders that are missing, for this user alone. Returns the
@@ -242,6 +353,8 @@ fn resolve(path: &Path, makes_folders: bool, links: u32) -> Result<PathBuf, Fail
             |folder: &Path| folder.metadata().is_ok_and(|it| it.mode() & ALL_WRITE != 0);
         if reached.ancestors().any(is_public) {
             check_owner(&next, &metadata)?;
+        } else if is_out_of_place(&reached.metadata()?, &metadata) {
+            check_owner(&next, &metadata).map_err(|_| left_behind(&next, &metadata))?;
         }
         reached = match metadata.is_symlink() {
             true if links == LINKS_MAX => return Err(io::Error::from(Errno::LOOP).into()),
@@ -256,22 +369,73 @@ fn resolve(path: &Path, makes_folders: bool, links: u32) -> Result<PathBuf, Fail
     Ok(reached)
 }
 
+/// Whether an entry's owner cannot have put it into a folder, as its mode is now. Root gives folders
+/// to other users, and so does a mount. `chmod o-w` leaves a folder open to its group.
+fn is_out_of_place(folder: &Metadata, entry: &Metadata) -> bool {
+    let user = geteuid().as_raw();
+    if [0, user, folder.uid()].contains(&entry.uid())
+        || folder.dev() != entry.dev()
+        || !is_teams(folder)
+    {
+        return false;
+    }
+    (folder.uid() == user || !is_unknown(folder.uid())) && !writes_as_member(entry.uid(), folder)
+}
+
+/// Inside a container, the name service knows no colleague. That is kept too, so that no path that
+/// has passed waits for the service again, or is refused later because one answer is missing.
+fn is_unknown(user: u32) -> bool {
+    static UNKNOWN: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
+    let unknown = || UNKNOWN.lock().expect("nothing panics under this lock");
+    if unknown().contains(&user) {
+        return true;
+    }
+    let is_unknown = groups_of(user).is_empty();
+    unknown().extend(is_unknown.then_some(user));
+    is_unknown
+}
+
+/// Whether a folder is this user's, or a colleague's that this user may write to through its group.
+/// The owner of any other counts as an administrator.
+fn is_teams(folder: &Metadata) -> bool {
+    let is_member = || {
+        let others = getgroups().unwrap_or_default();
+        others.into_iter().chain([getegid()]).any(|it| it.as_raw() == folder.gid())
+    };
+    folder.uid() != 0
+        && (folder.uid() == geteuid().as_raw() || folder.mode() & GROUP_WRITES != 0 && is_member())
+}
+
+/// Whether only its owner can reach what is in a folder.
+fn is_hidden(folder: &Path) -> bool {
+    folder.ancestors().any(|it| it.metadata().is_ok_and(|it| it.mode() & 0o011 == 0))
+}
+
+/// Containers get their volumes as root's, with any mode. This user often owns the program too, and
+/// that makes no volume of their folder.
+fn is_volumes(metadata: &Metadata) -> bool {
+    may_be_roots(metadata) && (metadata.uid() == 0 || metadata.uid() != geteuid().as_raw())
+}
+
 /// Without the sticky bit, whoever may write to a folder can swap what is in it. Root's pass,
 /// because that is how containers get their volumes.
 fn check_parent(folder: &Path) -> Result<(), Failure> {
     let metadata = folder.metadata()?;
-    let is_hidden = |folder: &Path| folder.metadata().is_ok_and(|it| it.mode() & 0o011 == 0);
     if metadata.mode() & (ALL_WRITE | STICKY) != ALL_WRITE
-        // This user often owns the program too, and that makes no volume of their folder.
-        || may_be_roots(&metadata) && (metadata.uid() == 0 || metadata.uid() != geteuid().as_raw())
-        || folder.ancestors().any(is_hidden)
+        || is_volumes(&metadata)
+        || is_hidden(folder)
     {
         return Ok(());
     }
-    Err(Failure::Unsafe(Refusal::new(
-        format!("every user can replace what is in {}", folder.display()),
-        "run `chmod o-w` or `chmod +t` on that folder, or choose another",
-    )))
+    // Once an administrator's folder is closed, all that lies in it is trusted.
+    let hint = if is_teams(&metadata) {
+        "run `chmod o-w` or `chmod +t` on that folder, or choose another; if its file system has no \
+         modes, mount it closed to other users"
+    } else {
+        "have its owner run `chmod +t` on that folder, or choose another"
+    };
+    let cause = format!("every user can replace what is in {}", folder.display());
+    Err(Failure::Unsafe(Refusal::new(cause, hint)))
 }
 
 fn check_owner(path: &Path, metadata: &Metadata) -> Result<(), Failure> {
@@ -299,7 +463,8 @@ fn may_be_roots(metadata: &Metadata) -> bool {
     metadata.uid() == 0 || has_same_owner("/") || has_same_owner("/proc/self/exe")
 }
 
-fn is_ours(path: &Path, metadata: &Metadata) -> bool {
+/// Whether this user has made what is at `path`, which `metadata` describes.
+pub fn is_ours(path: &Path, metadata: &Metadata) -> bool {
     // NFS and FUSE may give this user's files another owner, which a new file shows.
     let owner_of_new_file = || {
         let folder = if metadata.is_dir() { path } else { path.parent()? };
@@ -395,6 +560,30 @@ mod tests {
         if std::os::unix::fs::fchown(&file, Some(4242), None).is_ok() {
             assert!(read_checked(&path).unwrap_err().to_string().contains("uid 4242"));
         }
+    }
+
+    /// The pipe holds the reader between its open and its check, while the link goes.
+    #[test]
+    fn a_file_is_not_read_through_a_link_that_has_gone() {
+        let temp = tempfile::tempdir().unwrap();
+        let (link, pipe) = (temp.path().join("link"), temp.path().join("pipe"));
+        assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        symlink(&pipe, &link).unwrap();
+        let (sender, thread_folder) = std::sync::mpsc::channel();
+        let reader = std::thread::spawn(move || {
+            sender.send(Path::new("/proc/thread-self").canonicalize().unwrap()).unwrap();
+            read_checked(&link)
+        });
+        let stat = thread_folder.recv().unwrap().join("stat");
+        let mut sleeps = 0;
+        while sleeps < 20 {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+            sleeps =
+                if fs::read_to_string(&stat).unwrap().contains(") S ") { sleeps + 1 } else { 0 };
+        }
+        fs::remove_file(temp.path().join("link")).unwrap();
+        drop(File::options().write(true).open(pipe).unwrap());
+        assert_eq!(reader.join().unwrap().unwrap_err().kind(), io::ErrorKind::NotFound);
     }
 
     #[test]

@@ -1,13 +1,18 @@
 //! What the store knows of whole runs. Coordinators check their logs against it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{DirBuilder, File},
+    io,
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+};
 
 use object_store::{ObjectStoreExt, path::Path};
 use spareline_protocol::{LogId, RunId, RunRecord, Step};
 
 use super::{
     manifest::{check_checksum, with_checksum},
-    store::{Store, StoreError, unavailable},
+    store::{Store, StoreError, is_shared_by_all, unavailable},
 };
 use crate::blocking::blocking;
 
@@ -83,6 +88,23 @@ impl RunIndex {
 }
 
 impl Store {
+    /// Whether all users share this store, and the run's folder is not this user's. Anybody can have
+    /// put it there, under any run's name, and it may be closed. So a search must pass over it.
+    pub async fn is_foreign(&self, run: RunId) -> Result<bool, StoreError> {
+        let Some(store) = self.folder.clone() else { return Ok(false) };
+        let look = move || {
+            if !is_shared_by_all(&store.metadata()?) {
+                return Ok(false);
+            }
+            let folder = store.join(run.to_string());
+            match folder.symlink_metadata() {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
+                found => found.map(|it| !spareline_node::is_ours(&folder, &it)),
+            }
+        };
+        blocking(look).await.map_err(unavailable)
+    }
+
     /// The run's record, if the store has one.
     pub async fn record(&self, run: RunId) -> Result<Option<RunRecord>, StoreError> {
         let Some(path) = self.latest_record(run).await? else { return Ok(None) };
@@ -106,18 +128,31 @@ impl Store {
 
     /// Writes a run's record. The caller must know that this is the run's store.
     pub async fn write_record(&self, record: &RunRecord) -> Result<(), StoreError> {
-        // A write would recreate the folder if it has disappeared, as on an unmounted volume.
-        if let Some(folder) = self.folder.clone()
-            && !blocking(move || folder.is_dir()).await
-        {
-            return Err(unavailable("its folder does not exist; is it mounted?"));
+        let objects = self.client()?;
+        if let Some(folder) = self.folder.clone() {
+            let run = record.run;
+            blocking(move || make_run_folder(&folder, run)).await?;
         }
         let json = serde_json::to_vec(record).expect("a record has only strings as keys");
-        self.client()?
+        objects
             .put(&record_path(record), with_checksum(&json).into())
             .await
             .map_err(unavailable)?;
         Ok(())
+    }
+}
+
+/// A store's own mode says who may read it, except in one that all users share, as they do `/tmp`.
+/// A run in a private store gets a private folder too, which stays so when it is copied elsewhere.
+fn make_run_folder(store: &std::path::Path, run: RunId) -> Result<(), StoreError> {
+    // A write would recreate the folder if it has disappeared, as on an unmounted volume.
+    let found = store.metadata().ok().filter(|it| it.is_dir());
+    let found = found.ok_or_else(|| unavailable("its folder does not exist; is it mounted?"))?;
+    let is_private = found.mode() & 0o077 == 0;
+    let mode = if is_private || is_shared_by_all(&found) { 0o700 } else { 0o777 };
+    match DirBuilder::new().mode(mode).create(store.join(run.to_string())) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        made => made.and_then(|()| File::open(store)?.sync_all()).map_err(unavailable),
     }
 }
 
