@@ -512,6 +512,31 @@ fn a_stop_saves_with_the_hosts_that_are_still_starting() {
     }
 }
 
+/// A checkpoint needs two hosts, and only one has ever joined.
+#[test]
+fn a_stop_of_a_lone_host_waits_for_the_spare_that_is_still_starting() {
+    for start in [secs(40), staging::FOR_GOOD] {
+        let mut world = World::new(Shape::plain(1, 1), 0, spareline_sim::Detail::Summary);
+        let spare = world.host_nodes().last().unwrap();
+        world.inflict(Fault::Pause(spare), start);
+        assert_eq!(world.run_until(secs(30), |it| it.committed() >= Step(3)), Ok(true));
+        assert_eq!(world.run_state().unwrap().assignments().hosts().len(), 1);
+        world.command(Command::HostsStarting);
+        world.command(Command::Stop);
+        for _ in 0..start.as_secs().min(130) {
+            world.command(Command::HostsStarting);
+            if world.run_until(secs(1), has_ended).unwrap() {
+                break;
+            }
+        }
+        if start == staging::FOR_GOOD {
+            assert!(has_ended(&world));
+        } else {
+            assert_stops_saved(&mut world, secs(10), Tier::Disks);
+        }
+    }
+}
+
 #[test]
 fn hosts_that_start_again_during_the_replay_of_a_stop_get_time_for_it() {
     for start in [secs(119), secs(200), staging::FOR_GOOD] {

@@ -384,9 +384,11 @@ impl Leader {
             return None;
         }
         // A short run can end before the host that would keep the second copy has started.
-        if !is_asked_to_stop
-            && run_state.assignments().hosts().nth(1).is_none()
-            && self.recovery.has_arrivals(now)
+        if run_state.assignments().hosts().len() < 2
+            && match is_asked_to_stop {
+                true => self.starting_hosts.are_awaited(view),
+                false => self.recovery.has_arrivals(now),
+            }
         {
             return None;
         }

@@ -46,7 +46,8 @@ impl StartingHosts {
         view.now < self.expected_until
             && saved < run_state.committed()
             && !run_state.is_job_ending()
-            && !view.has_hosts_for_quorum()
+            // A checkpoint needs two hosts.
+            && (!view.has_hosts_for_quorum() || run_state.assignments().hosts().len() < 2)
             && view.now <= *self.awaited_since.get_or_insert(view.now) + view.timeouts().final_save
     }
 }
