@@ -347,6 +347,19 @@ def test_a_path_that_has_passed_asks_the_name_service_no_more(project, monkeypat
     assert (run / "env").read_text() == "4244\n"
 
 
+def test_the_name_service_is_asked_once_for_the_programs_owner(project, monkeypatch):
+    run, as_owner = project
+    for path in (run / "logs", run.parent / "spareline"):
+        os.chown(path, 4244, -1)
+    run.chmod(0o2775)
+    (run.parent / "id").write_text("#!/bin/sh\necho $2 >>/srv/run/env\n")
+    (run.parent / "id").chmod(0o755)
+    monkeypatch.setenv("PATH", f"/srv:{os.environ['PATH']}")
+    (run / "logs/lab").mkdir()
+    assert as_owner("check-path", "run/logs/lab", "logs", "history").returncode == 0
+    assert (run / "env").read_text() == "4244\n"
+
+
 def test_no_remedy_keeps_what_a_stranger_knows_or_can_read(project):
     run, as_owner = project
     (run / "logs").chmod(0o777)
@@ -377,7 +390,7 @@ def test_a_job_does_not_begin_in_tmp(tmp_path):
 
 
 def test_a_strangers_run_in_a_store_that_all_share_is_not_taken_for_ones_own(
-    job, spareline, tmp_path
+    job, spareline, tmp_path, monkeypatch
 ):
     if os.geteuid() != 0:
         pytest.skip("only root can give a folder to another user")
@@ -392,7 +405,12 @@ def test_a_strangers_run_in_a_store_that_all_share_is_not_taken_for_ones_own(
         return subprocess.run(line, capture_output=True, text=True, timeout=180)
 
     assert "no complete checkpoint" in export().stderr
-    assert export("--run", planted.name).returncode == 0
+    by_id = export("--run", planted.name)
+    assert by_id.returncode != 0
+    assert f"uid {STRANGER}" in by_id.stderr
+    with monkeypatch.context() as patch:
+        patch.setenv("SPARELINE_STORE_USERS", f"7,{STRANGER}")
+        assert export().returncode == 0
     shutil.rmtree(tmp_path / "local")
     shutil.rmtree(tmp_path / "run/coordinators")
     (tmp_path / "run/initialized").unlink()
@@ -408,3 +426,24 @@ def test_a_closed_run_of_another_user_keeps_nobody_from_a_store_that_all_share(p
     for user in (STRANGER, 0):
         os.chown(theirs, user, -1)
         assert as_owner("checkpoint", "list", "--store", "store").returncode == 0
+
+
+@pytest.mark.parametrize("taken", ["the run's folder", "the store"])
+def test_a_false_record_of_a_stranger_does_not_stop_a_run(job, tmp_path, taken):
+    if os.geteuid() != 0:
+        pytest.skip("only root can give a folder to another user")
+    tmp_path.chmod(0o1777)
+    (store := tmp_path / "store").mkdir()
+    store.chmod(0o755 if taken == "the store" else 0o1777)
+    settings = tmp_path / "run/run.toml"
+    settings.write_text(settings.read_text().replace("/run/store", "/store").replace("= 5", "= 1"))
+    assert job(f"{HOST} --steps 5") == 0
+    (folder,) = store.iterdir()
+    shutil.rmtree(folder)
+    folder.mkdir()
+    record = {"run": int(folder.name, 16), "run_name": "any", "has_begun": True}
+    record["log_id"] = {"term": 2**40, "index": 999}
+    (folder / f"term-{2**40}-index-999.run.json").write_text(json.dumps(record))
+    os.chown(store if taken == "the store" else folder, STRANGER, -1)
+    assert job(f"{HOST} --steps 9") == 1, "the last step cannot reach the store"
+    assert steps_logged(tmp_path) == 9

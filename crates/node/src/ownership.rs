@@ -353,8 +353,8 @@ fn resolve(path: &Path, makes_folders: bool, links: u32) -> Result<PathBuf, Fail
             |folder: &Path| folder.metadata().is_ok_and(|it| it.mode() & ALL_WRITE != 0);
         if reached.ancestors().any(is_public) {
             check_owner(&next, &metadata)?;
-        } else if is_out_of_place(&reached.metadata()?, &metadata) {
-            check_owner(&next, &metadata).map_err(|_| left_behind(&next, &metadata))?;
+        } else {
+            check_in_place(&reached.metadata()?, &next, &metadata)?;
         }
         reached = match metadata.is_symlink() {
             true if links == LINKS_MAX => return Err(io::Error::from(Errno::LOOP).into()),
@@ -367,6 +367,20 @@ fn resolve(path: &Path, makes_folders: bool, links: u32) -> Result<PathBuf, Fail
         return Err(io::Error::from(Errno::NOTDIR).into());
     }
     Ok(reached)
+}
+
+/// Refuses an entry that is out of place, unless it counts as root's or this user's. An owner who has
+/// passed so is remembered, or the name service would be asked for them at every check.
+fn check_in_place(folder: &Metadata, path: &Path, entry: &Metadata) -> Result<(), Failure> {
+    static PASSED: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
+    let passed = || PASSED.lock().expect("nothing panics under this lock");
+    let has_passed = passed().contains(&entry.uid());
+    if has_passed && check_owner(path, entry).is_ok() || !is_out_of_place(folder, entry) {
+        return Ok(());
+    }
+    check_owner(path, entry).map_err(|_| left_behind(path, entry))?;
+    passed().insert(entry.uid());
+    Ok(())
 }
 
 /// Whether an entry's owner cannot have put it into a folder, as its mode is now. Root gives folders
@@ -448,9 +462,9 @@ fn check_owner(path: &Path, metadata: &Metadata) -> Result<(), Failure> {
     )))
 }
 
-/// In a user namespace, as in a rootless container, all users from outside show as one. Root is
-/// among them, but so is every stranger.
-fn is_roots(metadata: &Metadata) -> bool {
+/// Whether this belongs to root. In a user namespace, as in a rootless container, all users from
+/// outside show as one. Root is among them, but so is every stranger.
+pub fn is_roots(metadata: &Metadata) -> bool {
     let unmapped = fs::read_to_string("/proc/sys/kernel/overflowuid").ok();
     let unmapped = unmapped.and_then(|it| it.trim().parse().ok()).unwrap_or(UNMAPPED_UID);
     may_be_roots(metadata) && metadata.uid() != unmapped

@@ -123,9 +123,9 @@ impl Watcher {
     }
 
     /// What the store has of this coordinator's run or, while it has no log, of every run with the
-    /// same name.
+    /// same name. A store that another user may have prepared is no evidence.
     async fn read(&mut self) -> Result<Vec<StoredRun>, Refusal> {
-        let Some(store) = self.open(Store::open)? else { return Ok(Vec::new()) };
+        let Some(store) = self.open(Store::open_for_uploads)? else { return Ok(Vec::new()) };
         let runs = match self.peers.run.get() {
             Some(&run) => self.index.read(&store, run).await.map(Vec::from_iter),
             None => {

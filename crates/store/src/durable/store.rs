@@ -98,7 +98,27 @@ impl Store {
     ///
     /// An unmounted mount point, an emptied folder and a bucket that answers 404 all look like a
     /// working store that is empty. Only the log's knowledge tells them apart.
+    ///
+    /// A folder that another user has made in the place of the run's is refused. Its links would lead
+    /// a write or a sweep to any of this user's files.
     pub async fn check_present(&self, run: RunId, listed: &[Step]) -> Result<(), StoreError> {
+        let absent = || {
+            unavailable(match listed.last() {
+                Some(newest) => format!(
+                    "it shows none of this run's checkpoints, though step {newest} was stored there; \
+                     is it mounted?"
+                ),
+                None => "it lacks the record that `spareline init` leaves of a run; is it mounted?"
+                    .into(),
+            })
+        };
+        self.client()?;
+        if let Some(folder) = self.folder.as_ref().map(|it| it.join(run.to_string())) {
+            match blocking(move || spareline_node::existing_path(&folder)).await {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(absent()),
+                checked => checked.map_err(unavailable)?,
+            };
+        }
         for &step in listed.iter().rev() {
             if self.is_published(run, step).await? {
                 return Ok(());
@@ -112,15 +132,7 @@ impl Store {
                 return Ok(());
             }
         }
-        Err(unavailable(match listed.last() {
-            Some(newest) => format!(
-                "it shows none of this run's checkpoints, though step {newest} was stored there; is \
-                 it mounted?"
-            ),
-            None => {
-                "it lacks the record that `spareline init` leaves of a run; is it mounted?".into()
-            }
-        }))
+        Err(absent())
     }
 
     /// Whether the store has a checkpoint of this step other than those that `is_known` accepts.
@@ -165,6 +177,9 @@ impl Store {
     /// The steps for which a run has any object here, oldest first. Unfinished uploads are
     /// included.
     pub async fn steps(&self, run: RunId) -> Result<Vec<Step>, StoreError> {
+        if !self.may_have(run).await? {
+            return Ok(Vec::new());
+        }
         let step_of = |name: &str| name.strip_prefix("step-")?.parse().ok().map(Step);
         self.folders(Some(&Path::from(run.to_string())), step_of).await
     }
@@ -184,6 +199,9 @@ impl Store {
     /// Reads and verifies the manifest of a checkpoint.
     pub async fn manifest(&self, run: RunId, step: Step) -> Result<Manifest, StoreError> {
         let path = folder(run, step).join(MANIFEST);
+        if !self.may_have(run).await? {
+            return Err(StoreError::Missing(format!("the store lacks {path}")));
+        }
         let bytes = self.client()?.get(&path).await?.bytes().await?;
         let damaged = |why: String| StoreError::Damaged(format!("cannot read {path}: {why}"));
         let manifest = manifest::decode(&bytes).map_err(damaged)?;

@@ -364,3 +364,50 @@ async fn every_change_of_one_bit_in_a_record_is_caught_and_an_old_record_is_read
     fs::write(&path, serde_json::to_vec(&crate::record()).unwrap()).unwrap();
     assert_eq!(store.record(RUN).await.unwrap(), Some(crate::record()));
 }
+
+/// The run's folder, or a whole store in a public folder, is removed, and a stranger makes it again.
+#[tokio::test]
+async fn a_host_touches_nothing_in_a_folder_whose_name_a_stranger_has_taken() {
+    use std::os::unix::fs::{PermissionsExt, chown};
+    for (name, taken) in [(".", RUN.to_string()), ("store", "store".into())] {
+        let public = tempdir().unwrap();
+        fs::set_permissions(public.path(), fs::Permissions::from_mode(0o1777)).unwrap();
+        let folder = public.path().join(name);
+        fs::create_dir_all(&folder).unwrap();
+        let store = Store::open_for_uploads(folder.to_str().unwrap()).unwrap();
+        store.write_record(&crate::record()).await.unwrap();
+        store.check_present(RUN, &[]).await.unwrap();
+        if chown(public.path().join(taken), Some(4242), None).is_err() {
+            return;
+        }
+        for done in
+            [store.check_present(RUN, &[]).await, store.write_record(&crate::record()).await]
+        {
+            assert!(matches!(done, Err(StoreError::Unavailable(why)) if why.contains("uid 4242")));
+        }
+    }
+}
+
+#[test]
+fn a_stranger_who_takes_a_runs_name_gives_neither_evidence_nor_weights() {
+    use std::os::unix::fs::{PermissionsExt, chown};
+    let public = tempdir().unwrap();
+    fs::set_permissions(public.path(), fs::Permissions::from_mode(0o1777)).unwrap();
+    let origin = Origin { store: public.path().to_str().unwrap().into(), run: RUN, step: Step(1) };
+    let store = Store::open(&origin.store).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let ((shard, snapshot), rate_limit) = (shard(1, 1000), RateLimit::unlimited());
+        store.write_record(&crate::record()).await.unwrap();
+        store.upload(RUN, &shard, ranges_of(snapshot.bytes), &rate_limit).await.unwrap();
+        store.publish(&manifest(shard), &[], None).await.unwrap();
+    });
+    let read = || read_origin(&origin, |_| true, |_, _| Ok(()));
+    read().unwrap();
+    if chown(public.path().join(RUN.to_string()), Some(4242), None).is_err() {
+        return;
+    }
+    assert!(format!("{:#}", read().unwrap_err()).contains("uid 4242"));
+    assert!(runtime.block_on(store.record(RUN)).is_err());
+    assert!(runtime.block_on(RunIndex::default().read(&store, RUN)).is_err());
+}

@@ -125,7 +125,8 @@ impl Location {
 }
 
 impl Locator {
-    /// In a store that all users share, another user's run counts only if its id has been `chosen`.
+    /// In a store that all users share, it passes over the runs of other users, except one whose id has
+    /// been `chosen`. The store then says whether that can be trusted.
     pub async fn of_store(location: &str, chosen: Option<&str>) -> anyhow::Result<Self> {
         let (store, mut locator) = (Store::open(location)?, Self::default());
         let context = || format!("cannot read the store {location}");
@@ -134,7 +135,7 @@ impl Locator {
                 && store.is_foreign(run).await.with_context(context)?
             {
                 eprintln!(
-                    "passing over the run {run}: it is another user's, and only its id selects it"
+                    "passing over the run {run}: its owner is not you, nor in SPARELINE_STORE_USERS"
                 );
                 continue;
             }
