@@ -428,6 +428,16 @@ def test_a_closed_run_of_another_user_keeps_nobody_from_a_store_that_all_share(p
         assert as_owner("checkpoint", "list", "--store", "store").returncode == 0
 
 
+def test_a_colleagues_closed_run_does_not_hide_the_one_whose_id_is_given(project):
+    run, as_owner = project
+    (store := run.parent / "store").mkdir()
+    (store / "00000000000000ab").mkdir(mode=0o700)
+    (store / "00000000000000cd").mkdir()
+    line = ("checkpoint", "list", "--store", "store")
+    assert as_owner(*line).returncode != 0
+    assert as_owner(*line, "--run", "00000000000000cd").returncode == 0
+
+
 @pytest.mark.parametrize("taken", ["the run's folder", "the store"])
 def test_a_false_record_of_a_stranger_does_not_stop_a_run(job, tmp_path, taken):
     if os.geteuid() != 0:

@@ -26,4 +26,4 @@ By reading, no other path can lack the folder, not even that of a run from an ol
 The three changed tests are as strict as before. The stranger's store in the second has the run's folder too, so an upload there is stopped by the checks of owner and identity, and not by a missing folder. It fails once the second check is taken out.
 With an `id` that took 12 s at each host's first upload, training and saves to the disk went on, no host was evicted, and the last step reached the store.
 The rest was only read, the hints of sec-e10 too. An `id` that hangs holds up the start of a node or a launcher, as a mount that hangs does.
-`id` still runs at each check for an owner whom it does not know and who passes for another reason, such as the program's owner.
+`id` still ran at each check for an owner whom it does not know and who passes for another reason, such as the program's owner. That is [fixed](a-stranger-takes-the-name-of-a-removed-run.md).

@@ -15,5 +15,9 @@ An owner moved a run from a private store to such a store, and copied the conten
 **Cost.** A colleague, or root, must give the id of a run in a store of mode 1777. The command names the runs that it has passed over. Whoever opens a private store to colleagues must open the run's folder too.
 The folder of a run that has begun already keeps its mode.
 
-**Attack.** Only by its author, with the real script, stand-ins for Slurm's commands, and two users who are not root. All three cases showed before the fix, and none after it.
+**Attack.** First by its author, with the real script, stand-ins for Slurm's commands, and two users who are not root. All three cases showed before the fix, and none after it.
 By reading, if the run's own folder is removed from such a store, a stranger can take its name. They get no shard, and a restore takes none of theirs, because the log has the checksums. But they can stop the run with a false record, and a command that is given that id reads what they have put there.
+
+A second reader ran that case, and **broke the fix** with it: [the stranger also had the owner's files deleted](a-stranger-takes-the-name-of-a-removed-run.md). An id no longer selects a stranger's run.
+The search itself held: two users who are not root each trained a run named `gpt` in one store of mode 1777, and each exported their own. sec-e15 was only read, and no way around it was found.
+`list` names what it passes over on stderr only, and exits 0, because a stranger could otherwise fail it at will.

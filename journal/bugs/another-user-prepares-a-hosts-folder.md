@@ -30,4 +30,7 @@ Ids: security-3.
 **Eighth attack.** [A node without the working folder ran a stranger's script](a-node-without-the-working-folder-runs-a-strangers-script.md), and [a store that all share showed the weights](a-store-that-all-share-shows-the-weights.md). Both are fixed.
 
 **Ninth attack.** No way to run code as the owner was found. With the store in a private folder, as DEPLOYMENT.md has it, no way to the weights was found either.
-But [in a store that all share, a stranger's run passed for the owner's, and a store that was copied there could be read](a-strangers-run-passes-for-ones-own.md). Both are fixed. No attack on this fix has failed in full yet.
+But [in a store that all share, a stranger's run passed for the owner's, and a store that was copied there could be read](a-strangers-run-passes-for-ones-own.md). Both are fixed.
+
+**Tenth attack.** It looked only at stores. No way to run code as the owner or to read the weights was found, and none into a store in a private folder.
+But [a stranger who took the name of a removed run](a-stranger-takes-the-name-of-a-removed-run.md) passed off their weights, stopped the run and had the owner's files deleted, which is fixed. No attack on this fix has failed in full yet.

@@ -155,7 +155,8 @@ impl Watcher {
 
     /// Refuses with bad input if the store has the run, and as unavailable if it cannot tell.
     async fn check(&mut self, may_create: bool, own: Option<RunId>) -> Result<(), Refusal> {
-        let opened = self.open(if may_create { Store::open_for_new_run } else { Store::open });
+        let opened =
+            self.open(if may_create { Store::open_for_new_run } else { Store::open_for_uploads });
         let opened = opened.map_err(|why| Refusal::unavailable(why.cause, why.hint));
         let Some(store) = opened? else { return Ok(()) };
         let (mut runs, failure) =

@@ -125,15 +125,15 @@ impl Location {
 }
 
 impl Locator {
-    /// In a store that all users share, it passes over the runs of other users, except one whose id has
-    /// been `chosen`. The store then says whether that can be trusted.
+    /// If a run's id has been `chosen`, no other run is read. Otherwise it passes over the runs of
+    /// other users in a store that all share.
     pub async fn of_store(location: &str, chosen: Option<&str>) -> anyhow::Result<Self> {
         let (store, mut locator) = (Store::open(location)?, Self::default());
         let context = || format!("cannot read the store {location}");
-        for run in store.runs().await.with_context(context)? {
-            if chosen != Some(run.to_string().as_str())
-                && store.is_foreign(run).await.with_context(context)?
-            {
+        let runs = store.runs().await.with_context(context)?;
+        let by_id = runs.iter().copied().find(|it| chosen == Some(it.to_string().as_str()));
+        for run in by_id.map_or(runs, |it| vec![it]) {
+            if by_id.is_none() && store.is_foreign(run).await.with_context(context)? {
                 eprintln!(
                     "passing over the run {run}: its owner is not you, nor in SPARELINE_STORE_USERS"
                 );
