@@ -452,7 +452,7 @@ def test_a_false_record_of_a_stranger_does_not_stop_a_run(job, tmp_path, taken):
     shutil.rmtree(folder)
     folder.mkdir()
     record = {"run": int(folder.name, 16), "run_name": "any", "has_begun": True}
-    record["log_id"] = {"term": 2**40, "index": 999}
+    record |= {"rewinds": [], "divergences": [], "log_id": {"term": 2**40, "index": 999}}
     (folder / f"term-{2**40}-index-999.run.json").write_text(json.dumps(record))
     os.chown(store if taken == "the store" else folder, STRANGER, -1)
     assert job(f"{HOST} --steps 9") == 1, "the last step cannot reach the store"
