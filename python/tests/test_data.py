@@ -1,5 +1,6 @@
 from dataclasses import replace
 
+import numpy as np
 import pytest
 import torch
 from torch.utils.data import DataLoader, Dataset, DistributedSampler, WeightedRandomSampler
@@ -9,6 +10,7 @@ from spareline import BatchId, Run, SparelineError, Stream, StreamShard
 from spareline.data.loader import BatchFunction, BatchLoader
 from spareline.integrations.batches import TrainingData
 from stub_host import StubRun
+from trainer_faults import use_stub
 
 
 @pytest.mark.parametrize("samples", [1, 2, 5, 64, 211])
@@ -130,3 +132,62 @@ def test_a_step_that_raises_on_the_warmups_batch_does_not_prevent_the_start(
             train(mistake)
     train("on the first batch")
     assert stub.step == 3
+
+
+@pytest.mark.parametrize("kind", ["slice", "array", "list", "loader", "refilled"])
+def test_a_body_that_writes_into_a_slice_of_the_data_changes_it_once(monkeypatch, tmp_path, kind):
+    use_stub(monkeypatch, tmp_path)
+    model, data = torch.nn.Linear(2, 1), torch.arange(128.0).view(64, 2)
+    rows, buffer, seen = [{"x": it} for it in data], torch.empty(2), []
+    source = {
+        "slice": lambda it: {"x": data[it.batch]},
+        "array": lambda it: {"x": data.numpy()[it.batch]},
+        "list": lambda it: rows[it.batch],
+        "loader": DataLoader(rows, 1, collate_fn=lambda it: it[0]),
+        "refilled": lambda it: {"x": buffer.copy_(data[it.batch])},
+    }[kind]
+    run = Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    for batch in run.batches(source, steps=3):
+        batch["x"] *= 2
+        model(torch.as_tensor(batch["x"])).sum().backward()
+        if run.step():
+            seen.append(batch["x"].tolist())
+    assert seen[0] == [0, 2]
+    assert data.flatten().tolist() == list(range(128))
+
+
+@pytest.mark.parametrize("writes", [False, True])
+def test_only_the_batches_of_a_body_that_writes_are_copied(writes):
+    data, table = np.arange(64.0).reshape(2, 32), torch.ones(3)
+    weight = torch.nn.Parameter(torch.ones(1))
+
+    def windows(it: BatchId):
+        inputs = torch.from_numpy(data)[:, it.batch : it.batch + 4]
+        return inputs, [data[:, it.batch + 1 : it.batch + 5]], table, weight
+
+    source, first = BatchFunction(windows), BatchId(0, 0, 0, 1, 1, 0)
+    inputs = source.probe(first)[0][0]
+    if writes:
+        inputs[inputs < 0] = 0
+    source.end_first_pass()
+    inputs, [targets], *others = source(replace(first, batch=3))
+    assert inputs.tolist() == data[:, 3:7].tolist()
+    assert targets.tolist() == data[:, 4:8].tolist()
+    assert inputs.stride() == (32, 1)
+    assert others[0] is table
+    assert others[1] is weight
+    targets[0, 0] = -1
+    assert inputs[0, 1] == -1
+    assert data[0, 4] == (4 if writes else -1)
+
+
+def test_a_write_into_a_slice_of_a_buffer_lasts(monkeypatch, tmp_path):
+    use_stub(monkeypatch, tmp_path)
+    model, visits = torch.nn.Linear(2, 1), torch.zeros(64)
+    model.register_buffer("visits", visits)
+    run = Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    for inputs, count in run.batches(lambda it: (torch.rand(2), visits[it.batch]), steps=3):
+        count.fill_(1)
+        model(inputs).sum().backward()
+        run.step()
+    assert visits.sum() == 3

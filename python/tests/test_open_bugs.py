@@ -78,14 +78,14 @@ def test_clipping_that_the_warmup_passes_leave_out_commits_nothing(monkeypatch, 
 
 
 @open_bug("promise-e7")
-def test_a_body_that_writes_into_a_slice_of_the_data_changes_it_once(monkeypatch, tmp_path):
+def test_a_body_that_begins_to_write_into_a_slice_later_leaves_the_data(monkeypatch, tmp_path):
     use_stub(monkeypatch, tmp_path)
     model, data = torch.nn.Linear(2, 1), torch.ones(64, 2)
     run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
     with suppress(spareline.BadInputError):
         for inputs in run.batches(lambda it: data[it.batch * it.groups + it.group], steps=3):
-            model(inputs.mul_(2)).sum().backward()
-            if run.step() and inputs.tolist() != [2, 2]:
+            model(inputs.mul_(2) if run.current_step == 3 else inputs).sum().backward()
+            if run.step() and (data != 1).any():
                 raise BugShows
 
 

@@ -13,6 +13,7 @@ from torch.utils import data
 from spareline._native import take_sigterm_only_from_parent
 from spareline.data.batch import BatchId, seed_everything
 from spareline.data.fingerprint import BATCH_SIZES, Leaf, checksum, describe_size, fingerprint
+from spareline.data.kept_memory import KeptMemory
 from spareline.data.resume_points import Reading, ResumePoints
 from spareline.data.source import Source
 from spareline.data.stream import Stream, is_streaming_loader
@@ -79,6 +80,13 @@ def open_source(source: object, resume_points: ResumePoints, epochs: int | None 
 class _RandomAccess(Source):
     def __init__(self, points: ResumePoints | None) -> None:
         self._points = points or ResumePoints()
+        self.kept = KeptMemory()
+
+    def warmup_batch(self, batch_id: BatchId) -> Any:
+        return self.kept.watched(super().warmup_batch(batch_id))
+
+    def end_first_pass(self) -> None:
+        self.kept.end_first_pass()
 
     def place(self, batch_id: BatchId) -> BatchId:
         batch = self._points.first_batch(batch_id.group) + batch_id.batch
@@ -111,13 +119,13 @@ class BatchFunction(_RandomAccess):
 
     def __call__(self, batch_id: BatchId) -> Any:
         seed_everything(batch_id.seed_for("data"))
-        return self._function(batch_id)
+        return self.kept.protected(self._function(batch_id))
 
     def probe(self, batch_id: BatchId) -> tuple[Any, list[tuple[str, str]]]:
         # Between the two loads of the first, this one would hide an iterator that has two batches.
         second_size = self._size_of(batch_id.following())
-        batch_id, batch = self._first_readable(batch_id)
-        first, batch = fingerprint(batch), self(batch_id)
+        batch_id, earlier = self._first_readable(batch_id)
+        first, batch = fingerprint(earlier), self(batch_id)
         if fingerprint(batch) != first:
             raise refusal(
                 "the batch function gave two different batches for the same BatchId, as one that "
@@ -127,6 +135,9 @@ class BatchFunction(_RandomAccess):
             )
         self._probed, noted = batch_id, (batch_id.batch, checksum(batch))
         self._points.reading = Reading(batch_id.rank, batch_id.ranks, None, first_batch=noted)
+        batch = self.kept.probe(
+            earlier, batch, partial(self, batch_id), lambda: self(self.next_unlike(batch_id))
+        )
         # The function's batch size is not known, but a change of it shows in the batches.
         return batch, list(zip(BATCH_SIZES, [describe_size(first), *second_size], strict=False))
 
@@ -278,8 +289,8 @@ class BatchLoader(_RandomAccess):
         self._iterator = iter(self._loader)
 
     def probe(self, batch_id: BatchId) -> tuple[Any, list[tuple[str, str]]]:
-        batch_id, batch = self._first_readable(batch_id)
-        first, batch = fingerprint(batch), self(batch_id)
+        batch_id, earlier = self._first_readable(batch_id)
+        first, batch = fingerprint(earlier), self(batch_id)
         if (again := fingerprint(batch)) != first:
             # An augmentation with a generator of its own still leaves the labels as they were.
             other = fingerprint(self.warmup_batch(batch_id.following()))
@@ -297,6 +308,9 @@ class BatchLoader(_RandomAccess):
                 "from them in each call: Spareline seeds them for each batch",
             )
         self._points.reading = Reading(batch_id.rank, batch_id.ranks, None)
+        batch = self.kept.probe(
+            earlier, batch, partial(self, batch_id), lambda: self(batch_id.following())
+        )
         return batch, list(self.facts.items())
 
     @property
@@ -333,7 +347,7 @@ class BatchLoader(_RandomAccess):
             self._start()
             raise
         self._expected = batch_id.following()
-        return batch
+        return self.kept.protected(batch)
 
 
 class _Upcoming(data.Sampler[BatchId]):

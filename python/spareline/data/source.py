@@ -49,6 +49,9 @@ class Source(ABC):
         """
         return self._first_readable(batch_id)[1]
 
+    def end_first_pass(self) -> None:  # noqa: B027
+        """The loop's body has run, so it shows whether that writes into its batch."""
+
     def replace_warmup_batch(self) -> None:
         """The loop's body has raised on that batch, so all later warm-up passes get another."""
         self.has_replaced_warmup_batch = True
