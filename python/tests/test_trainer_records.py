@@ -3,9 +3,11 @@
 import json
 import os
 import shutil
+from contextlib import nullcontext
 from copy import copy
 from pathlib import Path
 from typing import NamedTuple
+from unittest.mock import MagicMock
 
 import fsspec
 import lightning.pytorch as pl
@@ -21,6 +23,7 @@ from torch.utils.data import DataLoader
 import spareline
 import trainer_faults
 from cluster import Cluster
+from spareline.errors import GroupBroken
 from spareline.integrations import huggingface
 from spareline.integrations.lightning import SparelineStrategy
 from spareline.integrations.records import Records, _Moves
@@ -59,7 +62,7 @@ class Climb(NamedTuple):
     save_last: object = None
     while_evaluating: object = lambda step, is_main: None
 
-    def huggingface(self, library=huggingface) -> Result:
+    def huggingface(self, library=huggingface, prepare=lambda trainer: None) -> Result:
         class Model(torch.nn.Linear):
             def forward(model, labels):
                 weight = model.weight.sum()
@@ -87,6 +90,7 @@ class Climb(NamedTuple):
             eval_dataset=data[:1],
             callbacks=self.patience and [transformers.EarlyStoppingCallback(self.patience)],
         )
+        prepare(trainer)
         trainer.train()
         Climb.history = trainer.state.log_history
         files = self.folder.glob("checkpoint-*/model.safetensors")
@@ -249,6 +253,81 @@ def test_the_next_main_process_finishes_an_evaluation(
     shutil.rmtree(folder)
     left.rename(folder)
     assert train(20, aim=aim, patience=patience)[:3] == (max(5, aim + 2 * patience), 0, aim)
+
+
+def test_a_process_that_wakes_after_its_evaluation_calls_no_hook_for_it(
+    stub, monkeypatch, tmp_path
+):
+    """Only the main group calls these under Hugging Face, so they need not ask who is the main."""
+    folder, calls = tmp_path / "out", []
+
+    def lose_the_records(step: int, _) -> None:
+        if step == 4:
+            shutil.rmtree(next(folder.glob("_spareline-*/claim-*")))
+
+    class Export(transformers.TrainerCallback):
+        def on_evaluate(self, args, state, control, **_):
+            calls.append(state.global_step)
+
+        on_save = on_evaluate
+
+    def prepare(trainer) -> None:
+        trainer.add_callback(Export())
+        save = trainer._save_checkpoint
+        trainer._save_checkpoint = lambda *it: (calls.append(trainer.state.global_step), save(*it))
+
+    with trainer_faults.stopping_after(monkeypatch, stub, 4):
+        Climb(folder, 8, aim=4, while_evaluating=lose_the_records).huggingface(prepare=prepare)
+    assert calls == [2, 2, 2]
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_a_block_around_an_evaluation_keeps_what_it_has_declared(
+    stub, monkeypatch, tmp_path, is_declared: bool
+):
+    def prepare(trainer) -> None:
+        def evaluate(plain=trainer.evaluate, **options):
+            with trainer.run.evaluating(600) if is_declared else nullcontext():
+                return plain(**options)
+
+        trainer.evaluate = evaluate
+
+    monkeypatch.setattr(spareline.Run, "_waited_for_only_at_work", takes_back := MagicMock())
+    Climb(tmp_path / "out", 4, aim=4).huggingface(prepare=prepare)
+    assert takes_back.called != is_declared
+
+
+@pytest.mark.parametrize("has_lost_a_rank", [False, True])
+def test_an_evaluation_that_raises_is_repeated_only_if_a_rank_was_lost(
+    stub, monkeypatch, tmp_path, train, has_lost_a_rank: bool
+):
+    def fail(step: int, _) -> None:
+        if step == 4:
+            raise GroupBroken("a rank is gone") if has_lost_a_rank else ZeroDivisionError
+
+    with pytest.raises((GroupBroken, ZeroDivisionError)):
+        train(8, aim=4, while_evaluating=fail)
+    assert any(tmp_path.glob("out/_spareline-*/note")) == has_lost_a_rank
+
+
+def test_an_evaluation_that_has_ended_two_processes_is_not_repeated_until_one_gets_through(
+    stub, monkeypatch, tmp_path, train
+):
+    """With two groups, each would otherwise cost a restore."""
+    folder, left, noted = tmp_path / "out", tmp_path / "left", {}
+
+    def evaluate(step: int, _) -> None:
+        noted[step] = any(folder.glob("_spareline-*/note"))
+        if step == 2:
+            shutil.copytree(folder, left)
+
+    for last_step in 2, 3:  # The first process ends in that evaluation, the second in its repeat.
+        with trainer_faults.stopping_after(monkeypatch, stub, last_step):
+            train(8, aim=4, while_evaluating=evaluate)
+        shutil.rmtree(folder)
+        left.rename(folder)
+    train(8, aim=4, while_evaluating=evaluate)
+    assert (noted[4], noted[6]) == (False, True)
 
 
 @pytest.mark.parametrize(

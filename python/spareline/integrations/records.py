@@ -17,6 +17,7 @@ The trainer's files change only by a replacement of that file, and only its owne
 - Before an evaluation, the owner leaves a *note* with the records as they are, until that step's
   work is over. If it is left behind or killed, the next main group finds the note while it still
   has that step's weights. It evaluates and saves in the owner's place, and is waited for.
+  After a repeat that did not end, there is no note until an evaluation has ended.
 """
 
 import json
@@ -25,7 +26,7 @@ import math
 import os
 import shutil
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from copy import deepcopy
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
@@ -38,7 +39,7 @@ import torch.distributed as dist
 from torch import Tensor
 
 from spareline import tree
-from spareline.errors import refusal
+from spareline.errors import GroupBroken, refusal
 from spareline.integrations.branch import Branch
 from spareline.run import Run
 
@@ -116,7 +117,7 @@ class Records:
         # A process that is left behind loses the records to the next main one, and so its save.
         run.evaluating_s = math.inf
         run._before_main_update = self._resume_evaluation
-        self._has_note = self._is_resuming = False
+        self._has_note = self._has_evaluated = self._is_resuming = False
         #: The latest step that this process computed, by its number in the log and by its updates.
         self._latest = self._updates = 0
         self._branch = Branch([])
@@ -136,6 +137,11 @@ class Records:
         # A callback whose state cannot be saved is refused now, and not at the first evaluation.
         tree.encode(keeper.save_records(), "the trainer's records", {})
         self._initial = deepcopy(self._rewindable())
+
+    @property
+    def is_superseded(self) -> bool:
+        """Whether the main group has found, in this step, that another process has the records."""
+        return self._is_superseded
 
     def is_next(self, step: int) -> bool:
         """Whether this process is up to date, and the step is not one that is being replayed."""
@@ -187,17 +193,25 @@ class Records:
         """For all that follows a commit. An exception would end the next main process too."""
         try:
             yield
+        except BaseException as error:
+            sharding = self._run._trainer.sharding
+            has_lost_a_rank = sharding is not None and sharding.is_caused_by_a_lost_rank(error)
+            if self._has_note and not (has_lost_a_rank or isinstance(error, GroupBroken)):
+                self._discard(self._note)
+            raise
+        else:
+            if self._has_evaluated:
+                self._discard(self._note)
+                self._discard(self._taken_note)
         finally:
-            if self._has_note:
-                self._has_note = False
-                self._remove_note()
+            self._has_note = self._has_evaluated = False
 
     def note_evaluation(self, place: dict[str, Any]) -> None:
         """All ranks call it. `place` tells `Keeper.resume` how far the step has got."""
 
         def write() -> bytes:
             with suppress(FileNotFoundError):
-                if self._owns():
+                if self._owns() and not self._taken_note.exists():
                     values = {"records": self._keeper.save_records(), "place": place}
                     header = {"step": self._latest, "digest": self._digest}
                     self._replace(self._note, values, header)
@@ -205,15 +219,18 @@ class Records:
             return b""
 
         if self._run.is_main_group and not self._is_resuming:
-            self._has_note = bool(self._from_rank_0(write))
+            self._has_note, self._has_evaluated = bool(self._from_rank_0(write)), True
 
     @contextmanager
-    def repeatable(self) -> Iterator[None]:
-        """For an evaluation's batches. After `note_evaluation`, they are left behind if silent."""
+    def repeatable(self, *, is_declared: bool = False) -> Iterator[None]:
+        """For an evaluation's batches. After `note_evaluation`, they are left behind if silent.
+
+        `is_declared` says that the script has put a `run.evaluating()` of its own around them.
+        """
         if not self._has_note:
             yield
             return
-        with self._run._waited_for_only_at_work():
+        with nullcontext() if is_declared else self._run._waited_for_only_at_work():
             yield
         # The hooks that follow must not log and save in two processes.
         if not self._from_rank_0(lambda: b"ours" * self._owns()):
@@ -282,10 +299,10 @@ class Records:
 
         def take() -> bytes:
             with suppress(FileNotFoundError):
-                content = self._note.read_bytes()
                 # A second attempt could cost a third group, if the evaluation ends its process.
-                self._remove_note()
-                return content
+                assert self._claim is not None
+                ours = self._note.replace(self._claim / "note")
+                return ours.replace(self._taken_note).read_bytes()
             return b""
 
         was_main = self._has_claimed and not self._is_superseded and step == self._latest + 1
@@ -301,11 +318,12 @@ class Records:
                     self._keeper.resume(**self._decode(content)[1])
                 finally:
                     self._is_resuming = False
+                self._discard(self._taken_note)
 
-    def _remove_note(self) -> None:
+    def _discard(self, note: Path) -> None:
         if self._claim is not None:
             with suppress(FileNotFoundError):  # The note is the next owner's.
-                self._note.replace(self._claim / "note")
+                note.replace(self._claim / "note")
 
     def _note_step(self, log_step: int) -> None:
         self._latest, self._updates = log_step, self._counters["step"]
@@ -486,6 +504,10 @@ class Records:
     @property
     def _note(self) -> Path:
         return self._own_folder / "note"
+
+    @property
+    def _taken_note(self) -> Path:
+        return self._own_folder / "taken-note"
 
     def _header(self, path: Path | None = None) -> dict[str, str]:
         with suppress(FileNotFoundError), (path or self._path).open("rb") as file:

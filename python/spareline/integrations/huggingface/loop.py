@@ -10,7 +10,7 @@ import math
 import os
 import time
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from copy import copy
 from functools import partial
 from operator import attrgetter
@@ -158,12 +158,13 @@ class Loop:
     @contextmanager
     def evaluating(self) -> Iterator[None]:
         self._checks.check("the code before an evaluation", thorough=True)
+        is_declared = self.run._open_blocks > 1  # One is that of `_log_evaluate_save`.
         with self.run.evaluating(), self._inputs.loading():
             place, self._place = self._place, None
             if place is not None:
                 requests = {it: bool(getattr(self._trainer.control, it)) for it in _REQUESTS}
                 self.records.note_evaluation(place | requests)
-            with self.records.repeatable():
+            with self.records.repeatable(is_declared=is_declared):
                 yield
         self._checks.accept_changes()
 
@@ -307,7 +308,8 @@ class Loop:
     def _log_evaluate_save(self, commit: Commit, *, has_ended_epoch: bool) -> bool:
         trainer, options, control = self._trainer, self._options, self._trainer.control
         is_slow = control.should_evaluate or control.should_save
-        if not (self.run.is_main_group and (is_slow or control.should_log)):
+        is_in_charge = self.run.is_main_group and not self.records.is_superseded
+        if not (is_in_charge and (is_slow or control.should_log)):
             return False
         self._sync_loss()
         on_log = self._handler.on_log
@@ -327,6 +329,8 @@ class Loop:
         with (
             self.run.evaluating(),
             replaced(self._handler, "on_log", record_and_log),
+            self._only_while_in_charge(self._handler, "call_event"),
+            self._only_while_in_charge(trainer, "_save_checkpoint"),
             replaced(self, "_place", {"has_ended_epoch": has_ended_epoch} if can_repeat else None),
         ):
             trainer._maybe_log_save_evaluate(
@@ -341,6 +345,15 @@ class Loop:
             )
             self._checks.check("on_log, on_evaluate or on_save", thorough=is_slow)
         return True
+
+    def _only_while_in_charge(self, owner: object, name: str) -> AbstractContextManager[None]:
+        """No other group calls these hooks, so they may write without asking who is the main."""
+        plain = getattr(owner, name)
+
+        def call(*args: Any, **kwargs: Any) -> Any:
+            return self._trainer.control if self.records.is_superseded else plain(*args, **kwargs)
+
+        return replaced(owner, name, call)
 
     def _elect(self, is_main: bool) -> bool:
         """Returns whether this process has just become the main one for the first time."""

@@ -236,6 +236,7 @@ class Loop:
         # The former owner may have got as far as to change the files.
         records["callbacks"] |= {it.state_key: it.state_dict() for it in checkpointers}
         records["latest_files"] |= self.save_records()["latest_files"]
+        records["replaced_files"] = self._replaced
         self.load_records(records)
         # The means of an epoch are complete only after its validation.
         connector._callback_metrics.update(self._own_metrics.get(step, {}))
@@ -251,6 +252,7 @@ class Loop:
             replaced(connector, "_first_loop_iter", connector._first_loop_iter),
         ):
             self._elect(self.run.is_main)
+            self._remove_replaced()
             self._checks.accept_changes()
             self._observe(step, _MicroBatches([], ends_epoch=self._position.ends_epoch(step)))
         for callback in trainer.checkpoint_callbacks:
