@@ -297,6 +297,19 @@ def test_a_block_around_an_evaluation_keeps_what_it_has_declared(
     assert takes_back.called != is_declared
 
 
+def test_a_rank_that_has_evaluated_declares_no_time_until_all_have(monkeypatch, train):
+    """A group is late only once all of its ranks are."""
+    calls = MagicMock()
+    monkeypatch.setattr(spareline.Run, "_waited_for_only_at_work", calls.watch)
+    monkeypatch.setattr(Records, "_wait_for_ranks", calls.meet)
+    train(2, aim=2)
+    assert [it[0] for it in calls.mock_calls[1:4]] == [
+        "watch().__enter__",
+        "meet",
+        "watch().__exit__",
+    ]
+
+
 @pytest.mark.parametrize("has_lost_a_rank", [False, True])
 def test_an_evaluation_that_raises_is_repeated_only_if_a_rank_was_lost(
     stub, monkeypatch, tmp_path, train, has_lost_a_rank: bool

@@ -232,6 +232,8 @@ class Records:
             return
         with nullcontext() if is_declared else self._run._waited_for_only_at_work():
             yield
+            # The time that one rank declares from here on would cover another that still hangs.
+            self._wait_for_ranks()
         # The hooks that follow must not log and save in two processes.
         if not self._from_rank_0(lambda: b"ours" * self._owns()):
             self._is_superseded = True
