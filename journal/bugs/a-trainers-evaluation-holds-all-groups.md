@@ -17,8 +17,16 @@ The last step has no next commit. The repeat itself is waited for, or an evaluat
 For what is open, `test_a_hang_in_a_trainers_save_is_left_behind` is the former expected failure under another name.
 
 **Cost.** Each evaluation writes one more file with an fsync, and each change of the main group reads a header. An evaluation that is silent for 20 s without declaring it runs twice, and costs its group a resync.
-A kill in an evaluation is made up for too, for which the run waits. So an evaluation that crashes its process now ends two, and with only two groups that forces a restore. An exception removes the note, and costs one as before.
+A kill in an evaluation is made up for too, for which the run waits. So an evaluation that crashes its process now ends two, once, and with only two groups that forces a restore. An exception removes the note, and costs one as before.
 [The guide](../../docs/TRAINERS.md#an-evaluation-that-hangs) lists what differs in a repeat. The repeat would see what a hook at the start of the next epoch has changed. Such a change is noticed only once it has happened, so the first is not guarded against.
 
-**Attack.** Only by its author. These ran with real processes: Hugging Face with FSDP2, whose log and weights then equalled the plain trainer's, and Lightning at the end of an epoch, with an EMA and with FSDP2.
-Among three groups, a repeat that was silent for ten times `late_max_s` was waited for. A rank that is lost during the repeat was only read. It has not run on a GPU.
+**Attack.** Its author ran Hugging Face with FSDP2, whose log and weights then equalled the plain trainer's, and Lightning at the end of an epoch, with an EMA and with FSDP2.
+A second reader found and mended [six holes](the-repeat-of-an-evaluation-has-holes.md). These then ran with real processes and shortened limits, and were right:
+
+- Hugging Face with a buffer that each pass changes, and a silent evaluation in every third step. Each logged loss and each checkpoint had its own step's weights and buffer, and `on_save` ran once for each. That ran among three groups, with returning ones on trial during the repeat, and among two on the fake GPU.
+- Evaluations that were always slow and silent, with one group and a spare, and with two under Lightning. They cost one pause. The best model and the early stop were the expected ones. A long, silent save after an evaluation was waited for.
+- FSDP2 with a rank lost in the evaluation, which was repeated, and in the repeat. That loses the evaluation and its save, and both groups trained on.
+
+An evaluation that always hangs costs restores, and the job ends with status 1 after the last one. One that always crashes its process costs each main group its turn until the last step, since only exceptions halt a run.
+A process that wakes may begin a pass that was called off meanwhile. If that is long, it is blamed a second time, and a spare could get its slot.
+Only read: a process that wakes between its eviction and the next group's claim runs its hooks beside the repeat, though only one save takes effect. Generation and a slow first batch were not run, and nothing has run on a real GPU.

@@ -1,0 +1,16 @@
+# The repeat of an evaluation has holes
+
+Ids: soaks-e1 to soaks-e6. A second reader found them in [the fix for a trainer's silent evaluation](a-trainers-evaluation-holds-all-groups.md).
+
+| Id | How it showed, and the cause | Fix | Test |
+|---|---|---|---|
+| soaks-e1 | A Hugging Face process that woke still called `on_evaluate`, `on_save` and an override of `_save_checkpoint`. No other group calls those, so they need not ask who is the main one, and could put an old model over a newer export. | It skips them. | `test_a_process_that_wakes_after_its_evaluation_calls_no_hook_for_it` |
+| soaks-e2 | One rank of an FSDP2 group hung in its last batch, and all groups waited. The other rank had finished and declared `user_code_s` again, and a group is late only once all of its ranks are. | The ranks meet before they declare it. | `test_a_rank_that_has_evaluated_declares_no_time_until_all_have` |
+| soaks-e3 | If a rank other than 0 was lost, rank 0 took that for the script's exception and removed the note. The evaluation and its save were lost. | The note stays. | `test_an_evaluation_that_raises_is_repeated_only_if_a_rank_was_lost` |
+| soaks-e4 | An evaluation that always crashes ended both of two groups each time, and so forced a restore each time. | After a repeat that did not end, there is no note until an evaluation has. | `test_an_evaluation_that_has_ended_two_processes_is_not_repeated_until_one_gets_through` |
+| soaks-e5 | The time that a script had declared around Hugging Face's `evaluate` was taken back. | Such a block keeps it. | `test_a_block_around_an_evaluation_keeps_what_it_has_declared` |
+| soaks-e6 | After a kill between a save and the removal that follows it, Lightning's repeat began from the note, which did not list the replaced checkpoint. That stayed for good. | The repeat removes it first. | `test_a_kill_at_any_moment_of_a_save` |
+
+**Cost.** A sharded main group has one more collective in each evaluation. The first evaluation after a failed repeat is waited for if it hangs, and is lost if its process dies.
+
+**Attack.** Only by the author of these repairs. The cases of soaks-e2, soaks-e3 and soaks-e4 then ran with real processes, under Hugging Face.
