@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::File,
+    fs::{File, Metadata},
     io,
     ops::Range,
     os::unix::fs::MetadataExt,
@@ -143,7 +143,23 @@ impl Store {
 
     /// The runs that have anything here.
     pub async fn runs(&self) -> Result<Vec<RunId>, StoreError> {
-        self.folders(None, |name| manifest::hex(name).map(RunId)).await
+        let run_of = |name: &str| manifest::hex(name).map(RunId);
+        self.client()?;
+        // Anybody can add a name to a store that all share, and one odd name fails the usual listing.
+        let folder = self.folder.clone();
+        let list_shared = move || {
+            let shared = folder.filter(|it| it.metadata().is_ok_and(|it| is_shared_by_all(&it)));
+            let Some(shared) = shared else { return Ok(None) };
+            let mut runs = BTreeSet::new();
+            for entry in shared.read_dir()? {
+                runs.extend(entry?.file_name().to_str().and_then(run_of));
+            }
+            Ok::<_, io::Error>(Some(runs))
+        };
+        match blocking(list_shared).await.map_err(unavailable)? {
+            Some(runs) => Ok(runs.into_iter().collect()),
+            None => self.folders(None, run_of).await,
+        }
     }
 
     /// The steps for which a run has any object here, oldest first. Unfinished uploads are
@@ -409,6 +425,11 @@ impl Store {
         let paths = stream::iter(paths).map(Ok).boxed();
         objects.delete_stream(paths).map_ok(drop).try_collect().await.map_err(unavailable)
     }
+}
+
+pub(super) fn is_shared_by_all(store: &Metadata) -> bool {
+    const STICKY_AND_ALL_WRITE: u32 = 0o1002;
+    store.mode() & STICKY_AND_ALL_WRITE == STICKY_AND_ALL_WRITE
 }
 
 struct OpenFolder {
