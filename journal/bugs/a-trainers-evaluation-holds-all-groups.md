@@ -21,7 +21,7 @@ A kill in an evaluation is made up for too, for which the run waits. So an evalu
 [The guide](../../docs/TRAINERS.md#an-evaluation-that-hangs) lists what differs in a repeat. The repeat would see what a hook at the start of the next epoch has changed. Such a change is noticed only once it has happened, so the first is not guarded against.
 
 **Attack.** Its author ran Hugging Face with FSDP2, whose log and weights then equalled the plain trainer's, and Lightning at the end of an epoch, with an EMA and with FSDP2.
-A second reader found and mended [six holes](the-repeat-of-an-evaluation-has-holes.md). These then ran with real processes and shortened limits, and were right:
+A second reader found and mended [seven holes](the-repeat-of-an-evaluation-has-holes.md). These then ran with real processes and shortened limits, and were right:
 
 - Hugging Face with a buffer that each pass changes, and a silent evaluation in every third step. Each logged loss and each checkpoint had its own step's weights and buffer, and `on_save` ran once for each. That ran among three groups, with returning ones on trial during the repeat, and among two on the fake GPU.
 - Evaluations that were always slow and silent, with one group and a spare, and with two under Lightning. They cost one pause. The best model and the early stop were the expected ones. A long, silent save after an evaluation was waited for.

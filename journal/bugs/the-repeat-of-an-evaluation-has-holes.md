@@ -1,6 +1,6 @@
 # The repeat of an evaluation has holes
 
-Ids: soaks-e1 to soaks-e6. A second reader found them in [the fix for a trainer's silent evaluation](a-trainers-evaluation-holds-all-groups.md).
+Ids: soaks-e1 to soaks-e7. A second reader found them in [the fix for a trainer's silent evaluation](a-trainers-evaluation-holds-all-groups.md).
 
 | Id | How it showed, and the cause | Fix | Test |
 |---|---|---|---|
@@ -10,7 +10,8 @@ Ids: soaks-e1 to soaks-e6. A second reader found them in [the fix for a trainer'
 | soaks-e4 | An evaluation that always crashes ended both of two groups each time, and so forced a restore each time. | After a repeat that did not end, there is no note until an evaluation has. | `test_an_evaluation_that_has_ended_two_processes_is_not_repeated_until_one_gets_through` |
 | soaks-e5 | The time that a script had declared around Hugging Face's `evaluate` was taken back. | Such a block keeps it. | `test_a_block_around_an_evaluation_keeps_what_it_has_declared` |
 | soaks-e6 | After a kill between a save and the removal that follows it, Lightning's repeat began from the note, which did not list the replaced checkpoint. That stayed for good. | The repeat removes it first. | `test_a_kill_at_any_moment_of_a_save` |
+| soaks-e7 | During a repeat of 35 s, two healthy hosts in turn were blamed for a resync without progress. Their only donor had yet to apply the step. | That wait no longer counts against them. | `a_standby_is_not_blamed_while_its_donor_repeats_an_evaluation` |
 
-**Cost.** A sharded main group has one more collective in each evaluation. The first evaluation after a failed repeat is waited for if it hangs, and is lost if its process dies.
+**Cost.** A group that is out cannot return during a repeat if no other has the state. A sharded main group has one more collective in each evaluation. The first evaluation after a failed repeat is waited for if it hangs, and is lost if its process dies.
 
 **Attack.** Only by the author of these repairs. The cases of soaks-e2, soaks-e3 and soaks-e4 then ran with real processes, under Hugging Face.

@@ -97,7 +97,7 @@ impl Leader {
         }
         self.recovery.observe(self.sessions.view(now, run_state));
         let view = self.sessions.view(now, run_state);
-        if view.is_paused() && !Copies::of(view).has_every_rank() {
+        if view.is_paused() && !Copies::of(view).has_every_rank() || view.puts_off_an_update() {
             self.sessions.timing.lacked_copy_at = now;
         }
         // A wait for a disk or for a checker says nothing about exchanges.

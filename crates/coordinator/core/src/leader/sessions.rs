@@ -337,6 +337,20 @@ impl<'a> View<'a> {
         self.assigned_holding(host).is_some_and(|holding| holding.step == self.run_state.position())
     }
 
+    /// Whether a participant runs the script's code before it applies the latest step, as a new main
+    /// group does to repeat an evaluation. It cannot hand its state to another host until then.
+    pub(super) fn puts_off_an_update(&self) -> bool {
+        // An earlier report may be from before the commit.
+        let since = self.timing().step_began_at + self.heartbeat_timeout;
+        self.now > since
+            && self.workers().any(|(_, host)| {
+                let session = self.session(host);
+                session.report.activity.phase == HostPhase::UserCode
+                    && session.heard_at > since
+                    && !self.is_current(host)
+            })
+    }
+
     /// Whether the host is being drained, or has asked to leave. Its own request counts only after
     /// three heartbeats. If a scheduler is stopping the whole job, the other hosts have asked by
     /// then too.

@@ -83,7 +83,7 @@ pub(super) struct TimingStats {
     pub step_began_at: Now,
     /// When the current round of that step began.
     pub round_began_at: Now,
-    /// When some rank was last seen to have no live copy of its state.
+    /// When some rank was last seen to have no live copy of its state, or one whose update is put off.
     pub lacked_copy_at: Now,
     /// How often the step in flight was started again with the same groups, other than by a review.
     pub redos: u32,

@@ -215,6 +215,23 @@ fn a_participant_has_a_deadline_for_each_phase() {
 
 #[test]
 #[rustfmt::skip]
+fn a_standby_is_not_blamed_while_its_donor_repeats_an_evaluation() {
+    fn waiting(cluster: &mut Cluster, donor_has: u64) {
+        cluster.evict(&[1], None);
+        cluster.doing("g1r1", Resync, 60_000).waits_for = Some(Blocker::Peers);
+        cluster.session("g1r1").report.holding = None;
+        cluster.doing("g0r1", UserCode, 0);
+        cluster.session("g0r1").report.holding.as_mut().unwrap().step = Step(donor_has);
+        _ = cluster.leader.decide(NOW, &cluster.run_state);
+    }
+    check(&[
+        ("an evaluation after the update", |c| waiting(c, 1), &[("g1r1", Hung, Failed)]),
+        ("one before it", |c| waiting(c, 0), &[]),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
 fn a_checker_that_the_step_can_do_without_gets_little_time_to_load() {
     fn loading(cluster: &mut Cluster, checkers: &[u32], slow: &[u32], millis: u64) {
         let checks = checkers.iter().map(|&by| Check { of: GroupId(0), by: GroupId(by) });
