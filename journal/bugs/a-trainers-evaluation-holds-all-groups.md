@@ -27,6 +27,6 @@ A second reader found and mended [seven holes](the-repeat-of-an-evaluation-has-h
 - Evaluations that were always slow and silent, with one group and a spare, and with two under Lightning. They cost one pause. The best model and the early stop were the expected ones. A long, silent save after an evaluation was waited for.
 - FSDP2 with a rank lost in the evaluation, which was repeated, and in the repeat. That loses the evaluation and its save, and both groups trained on.
 
-An evaluation that always hangs costs restores, and the job ends with status 1 after the last one. One that always crashes its process costs each main group its turn until the last step, since only exceptions halt a run.
+An evaluation that always hangs costs restores, and the job ends with status 1 after the last one. One that always crashes its process costs each main group its turn, since only exceptions halt a run. The job ends with status 1 after the last step, and names the signal.
 A process that wakes may begin a pass that was called off meanwhile. If that is long, it is blamed a second time, and a spare could get its slot.
 Only read: a process that wakes between its eviction and the next group's claim runs its hooks beside the repeat, though only one save takes effect. Generation and a slow first batch were not run, and nothing has run on a real GPU.

@@ -14,4 +14,4 @@ Ids: soaks-e1 to soaks-e7. A second reader found them in [the fix for a trainer'
 
 **Cost.** A group that is out cannot return during a repeat if no other has the state. A sharded main group has one more collective in each evaluation. The first evaluation after a failed repeat is waited for if it hangs, and is lost if its process dies.
 
-**Attack.** Only by the author of these repairs. The cases of soaks-e2, soaks-e3 and soaks-e4 then ran with real processes, under Hugging Face.
+**Attack.** Only by the author of these repairs. The cases of soaks-e2, soaks-e3, soaks-e4 and soaks-e7 then ran with real processes, under Hugging Face.
