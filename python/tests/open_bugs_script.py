@@ -14,7 +14,7 @@ import spareline
 from spareline.gradients.lane import Lane
 
 out, trouble, steps = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])
-is_sharded = trouble == "local-rank"
+is_sharded = trouble == "local-rank" or trouble.endswith("on-one-rank")
 note, killed = out / f"{os.getpid()}.note", out / "killed"
 
 
@@ -58,6 +58,12 @@ rounding = array("d", [1 + n % 2 / 1024 for n in range(99)])
 run = spareline.Run(model, torch.optim.SGD([model.weight], lr=1.0))
 
 
+def wait_for(name: str) -> None:
+    (out / f"awaits-{name}").touch()
+    while not (out / name).exists():
+        time.sleep(0.05)
+
+
 def step(inputs: torch.Tensor) -> None:
     is_due = (run.current_step, run.group) == (8, 0) and (not is_sharded or dist.get_rank() == 1)
     if (
@@ -80,15 +86,23 @@ def step(inputs: torch.Tensor) -> None:
     if trouble == "local-rank":
         # The two ranks' mean is 1.
         inputs = inputs * (0.5 + int(os.environ["_".join(["LOCAL", "RANK"])]) % 2)
-    if is_clipped := trouble == "clip" and run.current_step > 4:
+    if is_edited := trouble.startswith(("clip", "halve")) and run.current_step > 4:
         # The two groups' mean is 1, which the clipping would leave alone.
         inputs = inputs * [2, 0][run.batch_id.group]
     loss = model(inputs)
     loss.backward()
-    if is_clipped:
+    if is_edited and trouble == "clip":
         torch.nn.utils.clip_grad_value_([model.weight], 1)
+    if is_edited and is_sharded and dist.get_rank() == 1:
+        shard = model.weight.grad.to_local().data
+        shard.clamp_(-1, 1) if trouble.startswith("clip") else shard.div_(2)
     time.sleep(0.05)
+    if trouble == "evaluation" and run.current_step == 3 and not run.is_warmup_pass:
+        wait_for("stopped")
     commit = run.step(loss)
+    if commit and commit.step == 3 and trouble == "evaluation":
+        with run.evaluating(600):
+            wait_for("saved")
     if commit and commit.step == 4 and trouble.startswith("file"):
         note.touch()
     if commit and commit.step == 7 and trouble.startswith("file-stop"):

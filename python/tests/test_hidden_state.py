@@ -194,6 +194,22 @@ class NoiseFromALaterStep(Stepped):
             each.grad.data += 1e-3 * torch.randn_like(each)
 
 
+@refused("clips its gradient before")
+class ClippingThatLooksLikeOneMoreBackwardPass(Stepped):
+    def after_backward(self):
+        if self.step == 3:
+            self.loss(torch.ones(5, 4)).backward()
+        if self.step == STEPS:
+            clip_grad_norm_(self.model.parameters(), 1e3)
+
+
+@supported
+class NormThatIsLoggedFromALaterStep(Stepped):
+    def after_backward(self):
+        if self.step >= 2:
+            print(clip_grad_norm_(self.model.parameters(), torch.inf))
+
+
 @supported
 class MaskingAndScalingFromALaterStep(Stepped):
     def after_backward(self):
@@ -588,6 +604,32 @@ def test_kernels_that_are_not_deterministic_end_no_run(size, share_of_passes):
     Noisy().train(640)
 
 
+@pytest.mark.parametrize(
+    "script", [ClippingFromALaterStep, ClippingThroughDataThatJoinsAScaling, NoiseFromALaterStep]
+)
+def test_an_edit_that_begins_at_a_later_step_is_refused_before_that_step_commits(script):
+    with pytest.raises(SparelineError, match=REFUSED[script]):
+        (ours := script()).train(4)
+    assert ours.run._trainer.commit.step == 3
+
+
+@pytest.mark.parametrize(("trouble", "ranks"), [("clip", 1), ("clip-on-one-rank", 2)])
+def test_clipping_that_begins_in_the_last_step_halts_the_run(cluster: Cluster, trouble, ranks):
+    options = f"--groups 2 --min-groups 2 --hosts-per-group {ranks} --spares 0 --coordinators 1"
+    cluster.launch(options, TROUBLES, cluster.out, trouble, "5")
+    cluster.finish(3)
+    assert "hint: pass Run(clip_norm=...)" in cluster.output()
+    assert max(cluster.commits()) == 4
+
+
+def test_scaling_that_begins_later_on_one_rank_costs_no_group(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 0 --coordinators 1"
+    cluster.launch(options, TROUBLES, cluster.out, "halve-on-one-rank", "6")
+    cluster.finish()
+    assert cluster.export()["weight"].tolist() == [-6] * 32 + [-5] * 32
+    assert " is out" not in cluster.output()
+
+
 def test_a_run_that_was_refused_at_a_later_step_can_go_on_without_the_check(cluster: Cluster):
     cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, "prune-once")
     assert cluster.launcher.wait(PATIENCE_S) != 0
@@ -747,6 +789,18 @@ def test_the_pass_that_a_stop_throws_away_leaves_no_trace(cluster: Cluster):
         last = max(cluster.commits())
         assert int((cluster.out / "last-step").read_text()) == last
     assert cluster.export()["weight"].eq(-last).all()
+
+
+def test_a_stop_saves_during_an_evaluation_that_holds_up_the_next_pass(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --spares 0 --coordinators 1"
+    cluster.launch(options, TROUBLES, cluster.out, "evaluation", "9")
+    cluster.until("step 3 has begun", (cluster.out / "awaits-stopped").exists)
+    cluster.command("stop")
+    (cluster.out / "stopped").touch()
+    cluster.until("the run has stopped", lambda: cluster.status().get("state") == "stopped")
+    assert cluster.export()["weight"].eq(-3).all()
+    (cluster.out / "saved").touch()
+    cluster.finish()
 
 
 def test_a_spare_with_another_local_rank_trains_nothing_else(cluster: Cluster):

@@ -512,6 +512,31 @@ fn a_stop_saves_with_the_hosts_that_are_still_starting() {
     }
 }
 
+/// A checkpoint needs two hosts, and only one has ever joined.
+#[test]
+fn a_stop_of_a_lone_host_waits_for_the_spare_that_is_still_starting() {
+    for start in [secs(40), staging::FOR_GOOD] {
+        let mut world = World::new(Shape::plain(1, 1), 0, spareline_sim::Detail::Summary);
+        let spare = world.host_nodes().last().unwrap();
+        world.inflict(Fault::Pause(spare), start);
+        assert_eq!(world.run_until(secs(30), |it| it.committed() >= Step(3)), Ok(true));
+        assert_eq!(world.run_state().unwrap().assignments().hosts().len(), 1);
+        world.command(Command::HostsStarting);
+        world.command(Command::Stop);
+        for _ in 0..start.as_secs().min(130) {
+            world.command(Command::HostsStarting);
+            if world.run_until(secs(1), has_ended).unwrap() {
+                break;
+            }
+        }
+        if start == staging::FOR_GOOD {
+            assert!(has_ended(&world));
+        } else {
+            assert_stops_saved(&mut world, secs(10), Tier::Disks);
+        }
+    }
+}
+
 #[test]
 fn hosts_that_start_again_during_the_replay_of_a_stop_get_time_for_it() {
     for start in [secs(119), secs(200), staging::FOR_GOOD] {
@@ -573,4 +598,26 @@ fn a_new_leader_waits_for_the_host_that_could_take_a_second_copy() {
     let is_listed = |it: &World| it.run_state().unwrap().catalog().get(it.committed()).is_some();
     assert_eq!(world.run_until(secs(30), is_listed), Ok(true));
     assert!(world.run_state().unwrap().catalog().get(world.committed()).unwrap().is_complete());
+}
+
+/// No host can fetch a second copy from it, although all are alive.
+#[test]
+fn a_lone_group_that_is_cut_off_is_named_and_a_stop_saves_its_state_in_the_store() {
+    for (seconds, severs) in [(5, true), (5, false), (130, true), (600, false)] {
+        let mut shape = Shape::plain(2, 1);
+        (shape.spec.min_groups, shape.spec.checkpoint_every_steps) = (1, 100);
+        shape.spec.store = Some("store".into());
+        let mut world = at_step_3(shape);
+        let [lone, other] = ["g0r0", "g1r0"].map(|slot| staging::holder(&world, slot));
+        let from = world.host_nodes().filter(|&node| node != lone).collect();
+        restart(&mut world, other);
+        let cut = Fault::Cut { from, to: vec![lone], is_one_way: false, severs };
+        world.inflict(cut, staging::FOR_GOOD);
+        assert_eq!(world.run_for(secs(seconds)), Ok(()));
+        let text = format!("{} is cut off", world.name(lone));
+        let is_named = |world: &World| world.warnings().iter().any(|it| it.contains(&text));
+        assert_eq!(world.run_until(secs(10), is_named), Ok(true));
+        world.inflict(Fault::Stop, staging::FOR_GOOD);
+        assert_stops_saved(&mut world, secs(300), Tier::Store);
+    }
 }
