@@ -97,6 +97,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [What the fixes cost](what-the-fixes-cost.md) | Goodput under faults and the time of a step, before and after. |
 | [Checking the security page](checking-the-security-page.md) | Roles, clocks, checksums and admitted weaknesses, tried on running nodes. |
 | [The fixes on a real GPU](the-fixes-on-a-real-gpu.md) | Which cases, audits and tests have run there, and at which commit. |
+| [Fresh seeds after the fixes](seeds-after-the-fixes.md) | Each campaign of the simulator, and the cause of each failure. |
 | **Speed** | |
 | [The baseline, and where the time went](baseline.md) | From the first whole version to this one. |
 | [Buckets during the backward pass](buckets-during-backward.md) | Early buckets as checked guesses, over NCCL or Gloo. |
