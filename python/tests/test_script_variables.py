@@ -411,6 +411,97 @@ def test_the_code_after_the_step_is_known_whatever_the_run_is_called(caplog):
     assert not caplog.text
 
 
+class CountingTrainer:
+    """Its count has the name of the methods that it calls."""
+
+    def __init__(self, *, has_schedule: bool) -> None:
+        self.model, self.step = torch.nn.Linear(4, 2), 0
+        optimizer = torch.optim.SGD(self.model.parameters(), lr=0.01)
+        self.scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 2)
+        options = {"state": {"scheduler": self.scheduler}, "schedulers": []}
+        on_step = self.after_update if has_schedule else None
+        self.run = spareline.Run(self.model, optimizer, on_step=on_step, **options)
+
+    def after_update(self, _: spareline.Commit) -> None:
+        self.scheduler.step()
+
+    def fit(self) -> None:
+        for batch in self.run.batches(ones, steps=6):
+            self.model(batch).square().mean().backward()
+            self.run.step()
+            print(self.step)
+            self.step += 1
+
+    def fit_annealed(self) -> None:
+        for batch in self.run.batches(ones, steps=6):
+            (self.model(batch).square().mean() * (1 + (self.step > 3))).backward()
+            self.run.step()
+            self.step += 1
+
+
+@pytest.mark.parametrize("has_schedule", [False, True])
+def test_a_count_named_step_that_goes_only_into_logs_is_not_refused(has_schedule: bool):
+    CountingTrainer(has_schedule=has_schedule).fit()
+
+
+def test_a_count_named_step_that_training_reads_is_refused():
+    with pytest.raises(BadInputError, match="the variable `step`"):
+        CountingTrainer(has_schedule=True).fit_annealed()
+
+
+class Baseline:
+    def __init__(self) -> None:
+        self.total = 0.0
+
+    def mean(self) -> float:
+        return self.total / 10
+
+    def doubled(self) -> float:
+        return 2 * self.mean()
+
+
+class Annealer:
+    def __init__(self, baseline: Baseline) -> None:
+        self.baseline = baseline
+
+    @torch.no_grad()
+    def step(self) -> float:
+        return self.baseline.total
+
+
+@pytest.mark.parametrize("way", ["itself", "inside", "in a list", "as an argument", "step", "new"])
+def test_a_value_that_a_method_with_a_tensors_name_returns_is_refused(train, way: str):
+    baseline = Baseline()
+    baselines, annealer = [baseline], Annealer(baseline)
+
+    def mean_of(source: Baseline) -> float:
+        return source.mean()
+
+    def add(step: int) -> None:
+        baseline.total += step > 20
+
+    ways = {
+        "itself": lambda _: 1 + baseline.mean(),
+        "inside": lambda _: 1 + baseline.doubled(),
+        "in a list": lambda _: 1 + baselines[0].mean(),
+        "as an argument": lambda _: 1 + mean_of(baseline),
+        "step": lambda _: 1 + annealer.step(),
+        "new": lambda _: 1 + Annealer(baseline).step(),
+    }
+    with pytest.raises(BadInputError, match="the variable `total`"):
+        train(ways[way], add)
+
+
+def test_a_meter_with_such_a_method_may_go_into_logs():
+    (model, run), meter = build(), Baseline()
+    for batch in run.batches(ones, steps=6):
+        loss = model(batch).square().mean()
+        meter.total += loss.item()
+        print(meter.mean())
+        loss.backward()
+        run.step()
+
+
 def test_a_dataset_in_nested_lists_is_not_read_in_every_step():
     rows = [[[1.0] * 200 for _ in range(200)] for _ in range(20)]
     search = Search([lambda: rows], [], torch.nn.Identity())

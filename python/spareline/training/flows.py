@@ -59,6 +59,7 @@ class Flows:
         self.reached = list(filter(None, [scopes.loop, *scopes.updates, *scopes.indirect]))
         for scope in self.reached:
             _Reader(self, scope).read()
+        self.flows += ((k, frozenset(v) or _TRAINING) for k, v in scopes.own_methods())
         #: The symbols that training may read.
         self.used = self.sources_of(_TRAINING)
 

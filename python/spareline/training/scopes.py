@@ -45,8 +45,9 @@ ADDS_TO = re.compile(
 )
 # These functions change their first argument.
 _ADVANCES = re.compile(r"next|heap(push|pop|pushpop|replace)|insort\w*")
-# Meters have attributes that are named like these methods of a tensor or a list.
-_METHODS = ("sum", "mean", "max", "min", "std", "count", "values")
+# Meters and counters are named like these methods of a tensor, a list or a scheduler. So a call of
+# one reads only its object, and `Scopes.own_methods` has those that are the script's.
+_METHODS = ("sum", "mean", "max", "min", "std", "count", "values", "step")
 
 
 @dataclass(eq=False)
@@ -196,6 +197,24 @@ class Scopes:
         """The objects that were found under the expression's last name."""
         name = keyed[1] if (keyed := by_key(node)) else name_of(node, scope.code)
         return self.search.bound.get(name or "", [])
+
+    def own_methods(self) -> Iterator[tuple[set[str], set[str]]]:
+        """The symbols of each method of the script's that `reads` takes for a library's.
+
+        With them come those of an object that has it, or none if that object has no name.
+        """
+        search = self.search
+        for each in (it for it in search.variables if it.key in _METHODS):
+            symbols = each.symbols & {OF_MODULE + each.key, OF_OBJECT + each.key}
+            if not symbols or not (callable(value := each.read()) or type(value) is classmethod):
+                continue
+            owners = [each.owner]
+            if issubclass(type(kind := search.found.get(each.owner or 0)), type):
+                owners = [k for k, it in search.found.items() if kind in type(it).__mro__]
+                owners += [each.owner] if search.routes(each.owner) else []
+            for owner in owners or [None]:
+                routes = [] if owner in search.in_model else search.routes(owner)
+                yield symbols, set[str]().union(*(it.symbols for it in routes))
 
     def may_stop(self, node: ast.AST, scope: Scope) -> bool:
         """Whether it may be a call of `run.stop`, also under another name."""
