@@ -564,6 +564,64 @@ def test_a_counter_that_an_optimizers_hook_reads_is_refused(counts_itself: bool)
             iteration += 1
 
 
+def count_updates(kept: dict, group: dict) -> None:
+    kept["value"] = (kept["value"] or 0) + 1
+    group["lr"] = 0.01 / kept["value"]
+
+
+def lower_the_rate_once(kept: dict, group: dict) -> None:
+    if not kept["value"]:
+        kept["value"] = True
+        group["lr"] /= 10
+
+
+def divide_by_the_first_norm(kept: dict, group: dict) -> None:
+    gradient = group["params"][0].grad
+    if not kept["value"]:
+        kept["value"] = gradient.norm().item()
+    gradient.div_(kept["value"])
+
+
+@pytest.mark.parametrize("edit", [count_updates, lower_the_rate_once, divide_by_the_first_norm])
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_what_a_hook_keeps_from_the_warmups_update_is_undone_or_refused(edit, is_saved: bool):
+    def set_up() -> tuple[torch.nn.Linear, torch.optim.SGD, dict]:
+        torch.manual_seed(0)
+        model, kept = torch.nn.Linear(4, 2), {"value": 0}
+        optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+        optimizer.register_step_pre_hook(lambda it, *_: edit(kept, it.param_groups[0]))
+        return model, optimizer, kept
+
+    (model, optimizer, kept), commits = set_up(), []
+    run = spareline.Run(model, optimizer, state={"kept": kept} if is_saved else {})
+    refused = pytest.raises(BadInputError, match="its hook changes .*`value`")
+    with nullcontext() if is_saved else refused:
+        for batch in run.batches(ones, steps=3):
+            model(batch).square().mean().backward()
+            commits += filter(None, [run.step()])
+    assert len(commits) == 3 * is_saved
+    expected, optimizer, _ = set_up()
+    for _ in commits:
+        optimizer.zero_grad()
+        expected(torch.ones(3, 4)).square().mean().backward()
+        optimizer.step()
+    assert torch.equal(model.weight, expected.weight)
+
+
+def test_a_cache_that_a_hook_fills_may_be_named():
+    model, masks = torch.nn.Linear(4, 2), {}
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+
+    def mask(*_: object) -> None:
+        if 4 not in masks:
+            masks[4] = torch.eye(2, 4)
+        model.weight.grad.mul_(masks[4])
+
+    optimizer.register_step_pre_hook(mask)
+    spareline.host_local("masks")
+    with_a_function(spareline.Run(model, optimizer), lambda _: 1, print, 3, model, [])
+
+
 def test_a_value_that_every_later_pass_sets_is_not_named(train, caplog):
     args = SimpleNamespace(weight=1)
 

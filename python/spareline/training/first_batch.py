@@ -8,6 +8,7 @@ import ast
 import re
 from collections.abc import Iterable, Iterator, Sequence
 from inspect import CO_VARARGS
+from contextlib import contextmanager
 from itertools import repeat
 
 from spareline.heuristics import unless_unreadable
@@ -45,11 +46,34 @@ class FirstPass:
 
     def __init__(self, search: Search) -> None:
         # While the objects are alive, no other has their identities.
-        self._search, self._before = search, dict[tuple[object, ...], list[object]]()
-        for each in search.variables:
-            with unless_unreadable:
-                self._before.setdefault(_place(each), []).append(each.read())
+        self._search = search
+        self._before: dict[tuple[object, ...], list[object]] = {}
+        for each, value in self._read().items():
+            self._before.setdefault(_place(each), []).append(value)
         self._cached = {code: results() for code, results in search.caches.items()}
+        #: The earlier value of each place that the warm-up's update has changed.
+        self._before_update: dict[tuple[object, ...], object] = {}
+
+    @contextmanager
+    def trying_update(self) -> Iterator[None]:
+        before = self._read()
+        yield
+        for each, now in self._read().items():
+            if each in before and not is_same(before[each], now):
+                self._before_update.setdefault(_place(each), before[each])
+
+    def left_by_its_update(self, watched: Iterable[Variable]) -> dict[Variable, object]:
+        """The earlier values of those that did not go back when that update was undone."""
+        earlier = self._before_update
+        changed = {it: earlier[_place(it)] for it in watched if _place(it) in earlier}
+        return {it: before for it, before in changed.items() if not is_same(before, it.read())}
+
+    def _read(self) -> dict[Variable, object]:
+        values = {}
+        for each in self._search.variables:
+            with unless_unreadable:
+                values[each] = each.read()
+        return values
 
     def cached_from_its_batch(
         self, scopes: Scopes, reached: Sequence[Scope], used: set[str]
