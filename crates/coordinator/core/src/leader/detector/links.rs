@@ -164,6 +164,29 @@ pub fn would_leave_cut_off_group(view: View, late: HostId) -> bool {
         && view.workers().any(|(group, host)| Some(group) != own && is_cut_off(host))
 }
 
+/// Names a host of a lone group that a returning host cannot reach. Only the returning end can be
+/// replaced, so that one is blamed whichever is at fault.
+pub fn cut_off_warning(view: View) -> Option<String> {
+    let assignments = view.run_state.assignments();
+    let unreached = |host| {
+        let silences = view.session(host).report.unanswered.iter();
+        let mute = silences.filter(|(_, silence)| *silence > view.heartbeat_timeout * 2);
+        let mut peers = mute.filter_map(|(peer, _)| assignments.by_incarnation(*peer));
+        Some((host, peers.find(|&it| view.participates(it) && view.is_alive(it))?))
+    };
+    let groups = view.absent_groups().filter(|_| view.run_state.participants().len() == 1);
+    let (host, peer) = groups
+        .flat_map(|it| view.members(it))
+        .filter(|&it| view.is_alive(it))
+        .find_map(unreached)?;
+    let [host, peer] = [host, peer].map(|it| &assignments.host(it).name);
+    Some(format!(
+        "{host} cannot reach {peer}, whose group trains alone; if the hosts that replace {host} \
+         cannot either, {peer} is cut off: repair its network, or run `spareline stop --wait` and, \
+         once the store has the last step, start the job without {peer}"
+    ))
+}
+
 /// Chooses a witness for each host that waits in a lane of two, or in an absent group of two.
 ///
 /// A test of a dead path blocks both devices, so a witness must have nothing else to do. It is a spare
@@ -255,4 +278,20 @@ pub fn standstill(view: View) -> Duration {
     };
     let round = view.now.saturating_sub(view.timing().round_began_at);
     view.workers().try_fold(round, |least, it| Some(least.min(still_for(it)?))).unwrap_or_default()
+}
+
+/// For how long in this round every participant has had its gradient, if one of them still exchanges.
+/// A lone group's wait for a standby counts too, since that shows as much of the links.
+pub fn time_in_exchange(view: View) -> Duration {
+    let hosts = || view.workers().map(|(_, host)| host);
+    let is_exchanging = |host| {
+        let Activity { phase, waits_for, .. } = view.activity(host);
+        let is_holding_back = (phase, waits_for) == (HostPhase::Idle, Some(Blocker::Peers));
+        phase == HostPhase::Reduce || is_holding_back && view.run_state.participants().len() == 1
+    };
+    if !(hosts().all(|it| view.has_gradient(it)) && hosts().any(is_exchanging)) {
+        return Duration::ZERO;
+    }
+    let finished = hosts().map(|it| view.session(it).finished_at);
+    view.now.saturating_sub(finished.fold(view.timing().round_began_at, Ord::max))
 }
