@@ -56,6 +56,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Test a change before the next step, in any loop](before-each-step.md) | Variables of `for` loops and trainers, changes in place, and a warning for what no test settles. |
 | [Which values a test may set back](what-may-be-set-back.md) | None that a pass reads and then changes, because those guard code that must run only once. |
 | [Eight ports, with their own variables](eight-ports-and-their-variables.md) | All had the right weights at once; two needless warnings, and a counter that only a hook reads. |
+| [The ports again, under the new rule](the-ports-again.md) | Two of sixteen need a line; a hook that remembered the warm-up, and a method that hid a value. |
 | [A script that believes in DDP's world](the-scripts-world.md) | The true size before the loop, and two mistakes that show in extra warm-up passes. |
 | [Stopping early](stopping-early.md) | A finish in place of a commit, and why `break` is refused. |
 | [Seeking in a stream](streams.md) | Loader states as a checked cache that travels in the gradient. |

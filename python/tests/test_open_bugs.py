@@ -59,6 +59,35 @@ def test_clipping_that_begins_at_a_later_step_is_refused_before_that_step(cluste
         raise BugShows("the refusal came after the step had committed")
 
 
+class CountingSchedule:
+    updates = 0
+
+    def advance(self, optimizer: torch.optim.Optimizer) -> None:
+        self.updates += 1
+        optimizer.param_groups[0]["lr"] = 0.01 / self.updates
+
+
+@open_bug("ports-e4")
+@pytest.mark.usefixtures("stub")
+def test_a_hook_may_set_a_schedules_count_before_it_advances_it():
+    model, schedule = torch.nn.Linear(4, 2), CountingSchedule()
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+
+    def before_update(*_: object) -> None:
+        schedule.updates = run.current_step - 1
+        schedule.advance(optimizer)
+
+    optimizer.register_step_pre_hook(before_update)
+    run = spareline.Run(model, optimizer)
+    try:
+        for batch in run.batches(lambda _: torch.ones(3, 4), steps=3):
+            model(batch).square().mean().backward()
+            run.step()
+    except spareline.BadInputError as error:
+        assert "`updates`" in str(error)
+        raise BugShows from error
+
+
 @open_bug("known-16")
 def test_a_hang_in_a_trainers_save_is_left_behind(tmp_path):
     """`test_hangs.py` shows that a block is waited for as long as it has declared."""
