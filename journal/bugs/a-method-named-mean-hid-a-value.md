@@ -10,7 +10,7 @@ Ids: ports-e2, ports-e3.
 **Cause.** The source is read by names. A call of `self.run.step()` or `scheduler.step()` counted as a read of every attribute named `step`.
 A call of `mean`, `sum`, `max`, `min`, `std`, `count` or `values` counted as no read at all, for the sake of meters with such attributes. That lost the result of a script's own method too.
 
-**Fix.** One rule holds for these names and for `step`. Such a call reads only its object. If training reads an object to which the script has given such a method, it also reads what that method returns.
+**Fix.** One rule holds for these names and for `step`. Such a call reads only its object, unless that is `self`. If training reads an object to which the script has given such a method, it also reads what that method returns.
 
 **Tests.** `test_a_count_named_step_that_goes_only_into_logs_is_not_refused` and `test_a_value_that_a_method_with_a_tensors_name_returns_is_refused` fail without the fix.
 Their controls are `test_a_count_named_step_that_training_reads_is_refused` and `test_a_meter_with_such_a_method_may_go_into_logs`.
@@ -18,3 +18,4 @@ Their controls are `test_a_count_named_step_that_training_reads_is_refused` and 
 **Cost.** None that we know of. A counter named `step` is still refused if training also uses an object of the script's own that has a method `step`.
 
 **Attack.** Only by its author, who reached the method through `self`, a list, an argument, a decorator and an object that the pass builds. Each is refused, and is a case of the test.
+The first form of the fix lost a count by which `self.step()` decides about `run.stop()`, if the object has no name. `test_a_count_by_which_such_a_method_stops_the_run_is_refused` shows that.

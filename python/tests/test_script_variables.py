@@ -492,6 +492,33 @@ def test_a_value_that_a_method_with_a_tensors_name_returns_is_refused(train, way
         train(ways[way], add)
 
 
+class Patience:
+    def __init__(self) -> None:
+        (self.model, self.run), self.calls = build(), 0
+
+    def step(self) -> bool:
+        self.calls += 1
+        return self.calls > 20
+
+    def train_step(self, batch: torch.Tensor) -> None:
+        self.model(batch).square().mean().backward()
+        if self.run.step() and self.step():
+            self.run.stop()
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_a_count_by_which_such_a_method_stops_the_run_is_refused(is_named: bool):
+    patience = Patience()
+
+    def train_step(batch: torch.Tensor) -> None:
+        patience.model(batch).square().mean().backward()
+        if patience.run.step() and patience.step():
+            patience.run.stop()
+
+    with pytest.raises(BadInputError, match="the variable `calls`"):
+        patience.run.train(train_step if is_named else patience.train_step, ones, steps=3)
+
+
 def test_a_meter_with_such_a_method_may_go_into_logs():
     (model, run), meter = build(), Baseline()
     for batch in run.batches(ones, steps=6):
@@ -594,7 +621,7 @@ def test_what_a_hook_keeps_from_the_warmups_update_is_undone_or_refused(edit, is
 
     (model, optimizer, kept), commits = set_up(), []
     run = spareline.Run(model, optimizer, state={"kept": kept} if is_saved else {})
-    refused = pytest.raises(BadInputError, match="its hook changes .*`value`")
+    refused = pytest.raises(BadInputError, match=r"its hook changes .*`value`")
     with nullcontext() if is_saved else refused:
         for batch in run.batches(ones, steps=3):
             model(batch).square().mean().backward()

@@ -7,8 +7,8 @@ that pass has a warm-up batch, which is not the one from which plain PyTorch wou
 import ast
 import re
 from collections.abc import Iterable, Iterator, Sequence
-from inspect import CO_VARARGS
 from contextlib import contextmanager
+from inspect import CO_VARARGS
 from itertools import repeat
 
 from spareline.heuristics import unless_unreadable

@@ -148,8 +148,9 @@ class Scope:
         base = keyed[0] if (keyed := by_key(node)) else None
         children = list(ast.iter_child_nodes(node))
         match node:
-            case ast.Call(ast.Attribute(owner, method)) if base is not None or method in _METHODS:
-                children[0] = owner
+            case ast.Call(ast.Attribute(owner, method)):
+                if base is not None or (method in _METHODS and not is_self(owner)):
+                    children[0] = owner
         return found.union(*(self.reads(it, is_whole=it is not base, but=but) for it in children))
 
 
