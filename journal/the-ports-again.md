@@ -41,4 +41,6 @@ The ports led to four bugs, of which two gave wrong weights.
 - guided-diffusion's refusal was needless, and the same lines [hid a value that a script's own `mean()` returns](bugs/a-method-named-mean-hid-a-value.md). Both are fixed.
 - One of the three remedies for I-JEPA's schedulers [was refused again](bugs/a-count-that-a-hook-sets-is-refused.md). That is open.
 
+After the fixes, the ports of nanoGPT, MAE, build-nanogpt, guided-diffusion and I-JEPA ran through the faults again, with equal weights. The others ran again only in one process, for at least 60 steps, and none was refused.
+
 **Not run.** seba-1511/dist_tuto.pth, and the guide of LambdaLabsML, which is the only sharded one. Nothing ran on a GPU.
