@@ -509,6 +509,124 @@ def test_the_code_after_the_step_is_known_whatever_the_run_is_called(caplog):
     assert not caplog.text
 
 
+class CountingTrainer:
+    """Its count has the name of the methods that it calls."""
+
+    def __init__(self, *, has_schedule: bool) -> None:
+        self.model, self.step = torch.nn.Linear(4, 2), 0
+        optimizer = torch.optim.SGD(self.model.parameters(), lr=0.01)
+        self.scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 2)
+        options = {"state": {"scheduler": self.scheduler}, "schedulers": []}
+        on_step = self.after_update if has_schedule else None
+        self.run = spareline.Run(self.model, optimizer, on_step=on_step, **options)
+
+    def after_update(self, _: spareline.Commit) -> None:
+        self.scheduler.step()
+
+    def fit(self) -> None:
+        for batch in self.run.batches(ones, steps=6):
+            self.model(batch).square().mean().backward()
+            self.run.step()
+            print(self.step)
+            self.step += 1
+
+    def fit_annealed(self) -> None:
+        for batch in self.run.batches(ones, steps=6):
+            (self.model(batch).square().mean() * (1 + (self.step > 3))).backward()
+            self.run.step()
+            self.step += 1
+
+
+@pytest.mark.parametrize("has_schedule", [False, True])
+def test_a_count_named_step_that_goes_only_into_logs_is_not_refused(has_schedule: bool):
+    CountingTrainer(has_schedule=has_schedule).fit()
+
+
+def test_a_count_named_step_that_training_reads_is_refused():
+    with pytest.raises(BadInputError, match="the variable `step`"):
+        CountingTrainer(has_schedule=True).fit_annealed()
+
+
+class Baseline:
+    def __init__(self) -> None:
+        self.total = 0.0
+
+    def mean(self) -> float:
+        return self.total / 10
+
+    def doubled(self) -> float:
+        return 2 * self.mean()
+
+
+class Annealer:
+    def __init__(self, baseline: Baseline) -> None:
+        self.baseline = baseline
+
+    @torch.no_grad()
+    def step(self) -> float:
+        return self.baseline.total
+
+
+@pytest.mark.parametrize("way", ["itself", "inside", "in a list", "as an argument", "step", "new"])
+def test_a_value_that_a_method_with_a_tensors_name_returns_is_refused(train, way: str):
+    baseline = Baseline()
+    baselines, annealer = [baseline], Annealer(baseline)
+
+    def mean_of(source: Baseline) -> float:
+        return source.mean()
+
+    def add(step: int) -> None:
+        baseline.total += step > 20
+
+    ways = {
+        "itself": lambda _: 1 + baseline.mean(),
+        "inside": lambda _: 1 + baseline.doubled(),
+        "in a list": lambda _: 1 + baselines[0].mean(),
+        "as an argument": lambda _: 1 + mean_of(baseline),
+        "step": lambda _: 1 + annealer.step(),
+        "new": lambda _: 1 + Annealer(baseline).step(),
+    }
+    with pytest.raises(BadInputError, match="the variable `total`"):
+        train(ways[way], add)
+
+
+class Patience:
+    def __init__(self) -> None:
+        (self.model, self.run), self.calls = build(), 0
+
+    def step(self) -> bool:
+        self.calls += 1
+        return self.calls > 20
+
+    def train_step(self, batch: torch.Tensor) -> None:
+        self.model(batch).square().mean().backward()
+        if self.run.step() and self.step():
+            self.run.stop()
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_a_count_by_which_such_a_method_stops_the_run_is_refused(is_named: bool):
+    patience = Patience()
+
+    def train_step(batch: torch.Tensor) -> None:
+        patience.model(batch).square().mean().backward()
+        if patience.run.step() and patience.step():
+            patience.run.stop()
+
+    with pytest.raises(BadInputError, match="the variable `calls`"):
+        patience.run.train(train_step if is_named else patience.train_step, ones, steps=3)
+
+
+def test_a_meter_with_such_a_method_may_go_into_logs():
+    (model, run), meter = build(), Baseline()
+    for batch in run.batches(ones, steps=6):
+        loss = model(batch).square().mean()
+        meter.total += loss.item()
+        print(meter.mean())
+        loss.backward()
+        run.step()
+
+
 def test_a_dataset_in_nested_lists_is_not_read_in_every_step():
     rows = [[[1.0] * 200 for _ in range(200)] for _ in range(20)]
     search = Search([lambda: rows], [], torch.nn.Identity())
@@ -569,6 +687,64 @@ def test_a_counter_that_an_optimizers_hook_reads_is_refused(counts_itself: bool)
             model(batch).square().mean().backward()
             run.step()
             iteration += 1
+
+
+def count_updates(kept: dict, group: dict) -> None:
+    kept["value"] = (kept["value"] or 0) + 1
+    group["lr"] = 0.01 / kept["value"]
+
+
+def lower_the_rate_once(kept: dict, group: dict) -> None:
+    if not kept["value"]:
+        kept["value"] = True
+        group["lr"] /= 10
+
+
+def divide_by_the_first_norm(kept: dict, group: dict) -> None:
+    gradient = group["params"][0].grad
+    if not kept["value"]:
+        kept["value"] = gradient.norm().item()
+    gradient.div_(kept["value"])
+
+
+@pytest.mark.parametrize("edit", [count_updates, lower_the_rate_once, divide_by_the_first_norm])
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_what_a_hook_keeps_from_the_warmups_update_is_undone_or_refused(edit, is_saved: bool):
+    def set_up() -> tuple[torch.nn.Linear, torch.optim.SGD, dict]:
+        torch.manual_seed(0)
+        model, kept = torch.nn.Linear(4, 2), {"value": 0}
+        optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+        optimizer.register_step_pre_hook(lambda it, *_: edit(kept, it.param_groups[0]))
+        return model, optimizer, kept
+
+    (model, optimizer, kept), commits = set_up(), []
+    run = spareline.Run(model, optimizer, state={"kept": kept} if is_saved else {})
+    refused = pytest.raises(BadInputError, match=r"its hook changes .*`value`")
+    with nullcontext() if is_saved else refused:
+        for batch in run.batches(ones, steps=3):
+            model(batch).square().mean().backward()
+            commits += filter(None, [run.step()])
+    assert len(commits) == 3 * is_saved
+    expected, optimizer, _ = set_up()
+    for _ in commits:
+        optimizer.zero_grad()
+        expected(torch.ones(3, 4)).square().mean().backward()
+        optimizer.step()
+    assert torch.equal(model.weight, expected.weight)
+
+
+def test_a_cache_that_a_hook_fills_may_be_named():
+    model, masks = torch.nn.Linear(4, 2), {}
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+
+    def mask(*_: object) -> None:
+        if 4 not in masks:
+            masks[4] = torch.eye(2, 4)
+        model.weight.grad.mul_(masks[4])
+
+    optimizer.register_step_pre_hook(mask)
+    spareline.host_local("masks")
+    with_a_function(spareline.Run(model, optimizer), lambda _: 1, print, 3, model, [])
 
 
 def test_a_value_that_every_later_pass_sets_is_not_named(train, caplog):

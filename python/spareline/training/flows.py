@@ -64,6 +64,7 @@ class Flows:
         self.reached = list(filter(None, [scopes.loop, *scopes.updates, *scopes.indirect]))
         for scope in self.reached:
             _Reader(self, scope).read()
+        self.flows += ((k, frozenset(v) or _TRAINING) for k, v in scopes.own_methods())
         #: Whether training may read `Commit.stats`, as a router's bias does.
         self.trains_on_stats = OF_OBJECT + "stats" in self.sources_of(_TRAINING)
         self.flows += self.figures["stats"] if self.trains_on_stats else []
