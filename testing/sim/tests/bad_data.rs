@@ -1670,3 +1670,18 @@ fn a_noisy_run_goes_on_after_one_rank_has_been_far_too_small_for_a_moment() {
         assert_eq!(verdict, Ok(true), "seed {seed}");
     }
 }
+
+/// The checker allows no wrong step.
+#[test]
+fn a_slip_of_the_sound_machine_does_not_excuse_a_lasting_error_like_it() {
+    for seed in 0..3 {
+        let mut world = always_checked(2, 4, seed);
+        let [sound, faulty] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
+        world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
+        assert_eq!(world.run_for(Duration::from_secs(12 + seed)), Ok(()));
+        world.inflict(Fault::Scale(faulty, -2), FOR_GOOD);
+        assert_eq!(world.run_for(Duration::from_secs(14)), Ok(()));
+        world.inflict(Fault::Scale(sound, -2), Duration::from_secs(8));
+        assert_eq!(world.run_for(Duration::from_secs(25)), Ok(()), "seed {seed}");
+    }
+}

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::{Command, Step, StoredSumsMode};
-use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
+use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 
 fn crash(node: Node, disk: Disk) -> Fault {
@@ -172,4 +172,41 @@ fn changes_of_leader_do_not_prolong_a_replay_after_an_operators_stop_and_signals
     world.command(Command::Stop);
     assert_eq!(world.run_for(secs(5)), Ok(()));
     assert!(ends_in_time_with_new_leaders(world), "stops-e6");
+}
+
+/// Each group has one rank that is four times too small for a moment, and later one stays so.
+#[test]
+#[should_panic(expected = "reader-e3")]
+fn slips_of_two_groups_are_not_remembered_as_noise() {
+    for seed in 0..2 {
+        let mut shape = Shape { has_collectives: true, ..without_spares(2, 4) };
+        (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 1.0);
+        shape.determinism = Determinism::Never;
+        let mut world = at_step(shape, seed, 3);
+        let nodes = ["g1r0", "g0r1"].map(|slot| holder(&world, slot));
+        world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
+        assert_eq!(world.run_for(secs(12 + seed)), Ok(()));
+        nodes.into_iter().for_each(|node| world.inflict(Fault::Scale(node, -2), secs(6)));
+        assert!(world.run_for(secs(30)).is_ok(), "reader-e3");
+        world.inflict(Fault::Scale(nodes[0], -2), FOR_GOOD);
+        assert!(world.run_for(secs(15)).is_ok(), "reader-e3");
+    }
+}
+
+/// The replacement's last sum makes its first step too late for its check.
+#[test]
+#[should_panic(expected = "reader-e4")]
+fn a_drain_on_a_narrow_link_keeps_no_group_out_of_a_step() {
+    let mut shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..Shape::plain(3, 1) };
+    (shape.link_bytes_per_s, shape.compute_time) = (Some(125_000), secs(2));
+    (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 0.0);
+    let mut world = at_step(shape, 0, 3);
+    let drained = holder(&world, "g1r0");
+    world.command(Command::Drain { host: world.name(drained).into() });
+    for _ in 0..7 {
+        train(&mut world, 1);
+        let summed = world.run_state().unwrap().steps().groups(world.committed()).unwrap();
+        assert!(summed.len() == 3, "reader-e4");
+    }
+    assert_ne!(holder(&world, "g1r0"), drained);
 }

@@ -124,6 +124,23 @@ fn new_processes_that_agree_after_failed_trials_halt_the_run_for_the_script() {
     }
 }
 
+/// One new process errs in its trial only, and the other passes its own.
+#[test]
+fn a_process_that_has_passed_its_trial_stands_in_for_the_older_one() {
+    let shape = Shape { spares_per_domain: 0, compute_time: secs(12), ..shape(3, 1, 1) };
+    let mut world = at_step(shape, 0, 2);
+    let old = holder(&world, "g0r0");
+    for node in world.host_nodes().filter(|&it| it != old) {
+        world.inflict(Fault::Pause(node), secs(15));
+    }
+    until_on_trial(&mut world);
+    world.inflict(Fault::Scale(holder(&world, "g1r0"), 1), Duration::from_millis(12_500));
+    assert_eq!(world.run_for(secs(13)), Ok(()));
+    world.inflict(crash(old), FOR_GOOD);
+    let step = world.committed();
+    assert_eq!(world.run_until(secs(120), |it| it.committed() > step), Ok(true));
+}
+
 /// The first return has the noise measured. The checker allows no wrong step.
 #[test]
 fn noise_passes_no_trial_of_a_rank_that_is_several_times_too_small() {

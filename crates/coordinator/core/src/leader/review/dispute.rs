@@ -85,15 +85,16 @@ pub fn rule(view: View, step: &StepResults, batch: &Batch, noise: f64) -> Ruling
     // Machines whose gross errors vary look like noise, unless the batch has had an ordinary gradient.
     let is_gross = |it: &&Opinion| step.limits.differ_grossly(&own.result(), &it.result());
     let may_be_noise = step.limits.is_plausible(&own.result()) || !all.iter().any(is_gross);
-    // Only what a process got last must be within reach, or one slip would keep this open for good.
-    let latest = |it: &Opinion| {
+    // One slip of a process must neither keep this open for good, nor excuse a lasting error like it.
+    // So its latest result must be within reach, and most of them.
+    let has_come_near = |it: &Opinion| {
         let is_repeat = |other: &&Opinion| other.hosts == it.hosts && other.is_new == it.is_new;
-        earlier(view, batch).chain(&now).filter(is_repeat).last().unwrap_or(it).result()
+        let is_near = |it: &Opinion| is_within_reach(view, &own.result(), &it.result(), noise);
+        let near = Vec::from_iter(earlier(view, batch).chain(&now).filter(is_repeat).map(is_near));
+        near.last() == Some(&true) && near.iter().filter(|&&it| it).count() * 2 > near.len()
     };
-    let is_noise = |it: &Opinion| {
-        own.error(it).min(it.error(own)) <= noise * MARGIN
-            && is_within_reach(view, &own.result(), &latest(it), noise)
-    };
+    let is_noise =
+        |it: &Opinion| own.error(it).min(it.error(own)) <= noise * MARGIN && has_come_near(it);
     if others().next().is_none() {
         return Ruling::Uncontested;
     } else if may_be_noise && others().all(is_noise) {

@@ -109,10 +109,12 @@ pub fn end_after_failure(view: View, step: &StepResults) -> Option<Entry> {
         Some(Check { of, by: idle.remove(idle.iter().position(|&it| it != of)?) })
     });
     let (checks, batch) = (Vec::from_iter(checks), counterpart(view, step, first.by)?);
+    // Without a second older group, those that have passed must stand in for the one that may leave.
+    let tried = if checks.is_empty() { passed(view, step) } else { GroupSet::default() };
     let review = match checked(view, first).filter(|it| checks.is_empty() && it.norm().is_some()) {
         Some(new) => Review::Dispute([batch.own(), &new].map(|it| opinion(view, batch, it)).into()),
         None => Review::Check(checks),
     };
-    let membership = Membership { ends_trials: true, ..Membership::of(view.run_state) };
+    let membership = Membership { ends_trials: true, tried, ..Membership::of(view.run_state) };
     Some(Entry::Review { generation: view.run_state.generation(), review, membership })
 }
