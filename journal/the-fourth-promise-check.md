@@ -4,7 +4,7 @@ Most of the fixes to stops, stored sums, restores and starts from the store came
 again at commit 1a5f0eb8, with a debug build, on new seeds and against [the same list](../testing/promises/PROMISES.md). Up to 16 seeds shared eight cores with a compiler, on a machine whose load was between 90 and 185.
 The checker gained six families, so for the first time every row of the list was exercised.
 
-No seed with a correct script lost data or gave a wrong answer. Two open bugs still break B7 and B12. Three bugs are new: two are fixed, and [one](bugs/late-clipping-commits-a-step.md) lets a step of a wrong script commit and is open.
+No seed with a correct script lost data or gave a wrong answer. Two open bugs still break B7 and B12. Three bugs are new: two are fixed, and [one](bugs/late-clipping-commits-a-step.md) let a step of a wrong script commit and was fixed later.
 
 ## The seeds
 
@@ -33,7 +33,7 @@ Fourteen more ran with both fixes on top of 59d6cfbb, which has further fixes to
 | 4015, `machines` 4003 | B12 | Two of three coordinators were killed, and one came back. Nothing committed for 40 s. | promises-10, open |
 | `losses` 4005 | B14, D14 | After an accepted loss, the restore waited 20 s for each of six checkpoints that were gone. Training resumed after 146 s. | [promise-e1](bugs/a-restore-waits-anew-for-each-removed-checkpoint.md), new and fixed. The two runs that met the case again took 19 and 20 s. |
 | `losses` 4015 | B14, D14 | After an accepted loss no listed checkpoint was left. The restore waited the documented two minutes before step 0, once, and trained after 135 s. The checker allows 120 s. | No breach, since B14 allows minutes. The checker's limit stays as it was. |
-| `mistakes` 4003, 4004, 4010 | B3, and all that follow from it | A loop began to clip its gradient, or to add noise, at a later step. It was refused only after that step had committed. | [promise-e2](bugs/late-clipping-commits-a-step.md), new and open |
+| `mistakes` 4003, 4004, 4010 | B3, and all that follow from it | A loop began to clip its gradient, or to add noise, at a later step. It was refused only after that step had committed. | [promise-e2](bugs/late-clipping-commits-a-step.md), new, and fixed since |
 | `mistakes` 4004, 4010 | D63 | A device's error in `on_step` halted the run. | [promise-e3](bugs/a-full-disk-in-an-update-halts-the-run.md), new and fixed. 4004 then held. |
 | `mistakes` 4000, 4002 | D61 | A late `eval()` of a model that ignores its mode, and a late scaling of the loss, were not refused. Both train as in plain PyTorch. | The checker's mistake. The first now changes the loss, and is refused. The second is no longer drawn. |
 | `mistakes` 4001, 4003 | D61 | A mistake after `run.step` was refused after step 1, which was right. | The checker's mistake |
@@ -74,7 +74,19 @@ None of it is in CI's short run.
 - **The halt of a dispute** checks that the run halts or trains on, where the README said that it must halt. The check is right, since two older groups may train on, and the README now says so.
   It waits 795 s, so it would not have caught promises-d1. The times above were read from the records.
 
-The seeds of `run` and `launch` were judged again by the stricter rules, and held. Nobody else has read this check's own additions.
+The seeds of `run` and `launch` were judged again by the stricter rules, and held.
+
+## A second reading of this check's additions
+
+Someone who wrote none of them read the code, and asked of each whether it would notice a breach. The stricter check of an early stop is sound, and accepts nothing that the old one refused. Each of the six families would notice the breach that it is meant for, within these limits.
+
+| Family | What could pass unnoticed |
+|---|---|
+| `mistakes` | Status 3 counts as a refusal whatever its cause, so a mistake that only raised would pass. The step in which a mistake begins may commit, and only the replay shows whether it did harm, as it did for late clipping. After a disk's or a device's error, status 1 passes as well as 0. |
+| `restores` | Nothing checks that the stop or the fault fell inside the restore. With PyTorch, only the first weights of the run from the store are compared, and not its steps amid faults. |
+| `trainers` | If the hook that records each step never ran, only the final weights and the saved model would be compared. |
+| `slurm`, `pods` | The check that a lost run does not begin anew also holds if nothing starts within 40 s. If the stop of `pods` fails, the check of the restarted pods is left out. |
+| `tutorial` | The audit of a doctored record must exit 1, but its reason is not read. |
 
 ## What this does not show
 

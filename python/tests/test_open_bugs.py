@@ -17,7 +17,7 @@ from spareline.integrations import records
 from test_from_store import SAMPLES, train_body
 from test_launchers import Machines, machines  # noqa: F401
 from test_trainer_records import Climb, stub  # noqa: F401
-from trainer_faults import start_from_store, stopping_after
+from trainer_faults import start_from_store, stopping_after, use_stub
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
 
@@ -49,14 +49,18 @@ def test_noisy_hosts_that_all_lack_state_in_a_file_train_nothing_else(cluster: C
     ends_with_or_refuses(cluster, -4 - 8 / 2)
 
 
-@open_bug("promise-e2")
-@pytest.mark.parametrize("steps", [5, 8])
-def test_clipping_that_begins_at_a_later_step_is_refused_before_that_step(cluster: Cluster, steps):
-    options = "--groups 2 --min-groups 2 --spares 0 --coordinators 1"
-    cluster.launch(options, SCRIPT, cluster.out, "clip", str(steps))
-    ends_with_or_refuses(cluster, -steps)
-    if "clips its gradient" in cluster.output() and 5 in cluster.commits():
-        raise BugShows("the refusal came after the step had committed")
+@open_bug("promise-e4")
+def test_late_clipping_of_one_gradient_through_data_commits_nothing(monkeypatch, tmp_path):
+    use_stub(monkeypatch, tmp_path)
+    model = torch.nn.Linear(2, 1)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    with suppress(spareline.BadInputError):
+        for inputs in run.batches(lambda _: torch.ones(2), steps=3):
+            model(inputs).sum().backward()
+            if run.current_step == 3:
+                model.weight.grad.data.clamp_(-0.5, 0.5)
+            if run.step() and run.current_step == 3:
+                raise BugShows
 
 
 @open_bug("known-16")
