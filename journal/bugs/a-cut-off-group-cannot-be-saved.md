@@ -14,5 +14,9 @@ The status names a lone group's host that a returning host cannot reach, and say
 
 **Cost.** Such a stop takes over a minute. Without a store it still ends unsaved.
 
-**Attack.** Only by its author. In 20 staged stops with groups of one host or two, the store got the last step also if the leader or the lone host restarted meanwhile.
+**Attack.** By its author: in 20 staged stops with groups of one host or two, the store got the last step also if the leader or the lone host restarted meanwhile.
 With the store down, the disks got their second copy once the cut healed, and no checkpoint was listed if it did not.
+
+A second reader staged five stops with older checkpoints on the disks, and found nothing. With the store down, the log listed the saves with one holder, but they did not count as complete, and both older checkpoints stayed.
+So it was after a change of leader, and after a resume. When the lone host then lost its disk, the run restored an older checkpoint, replayed and saved its last step. With a sound store, the older ones were retired and the store had both new ones.
+By reading, the history records such a checkpoint only once the store has it, or a second disk.

@@ -28,4 +28,5 @@ A fourth reader attacked saves2-d2 on real processes, with stand-ins for Slurm, 
 After a failed launcher, the script exited 0 with a sound store and 1 with a deleted one. So did `spareline run` on a finished run. A change of leader at the end was only read: the launcher then looks itself.
 By reading, one gap was left (stalls-e6). If all hosts of a held run die while their launchers drain, those exit 0 before the run has ended, and the script did not look. It had to ask for the status only after the stop had ended, over a second later.
 A fifth reader reproduced that with a job step that ends late: the job exited 0 with its store deleted. The script now also looks if the status says that no host has, or if the leader has changed during the job, since a later leader cannot say.
-`test_a_job_looks_at_the_store_if_its_launchers_have_left_before_the_stop` failed in both ways before that. The cost is that a job with a change of leader fails if its batch script cannot read the store. Only its author has attacked this, with a sound store and with the other tests of the script.
+`test_a_job_looks_at_the_store_if_its_launchers_have_left_before_the_stop` failed in both ways before that. The cost is that a job with a change of leader fails if its batch script cannot read the store. Its author attacked this with a sound store and with the other tests of the script.
+A sixth reader only read the script, and found no way to a false success. If the job's first status had no term, or an older one, the terms differ and the script looks.

@@ -12,4 +12,5 @@ Ids: checks-e2.
 
 **Cost.** In such a run, the trial of a fatal batch may add two passes to its step.
 
-**Attack.** Only by its author, by reading. With a smaller share, a sample that is due comes in the next step without a trial.
+**Attack.** By its author, by reading: with a smaller share, a sample that is due comes in the next step without a trial.
+A second reader only read the rule, and ran its test, and found no way to a wrong commit. The trial of a fatal batch in such a run is still untested, because the simulator has no such batches.

@@ -1,6 +1,6 @@
 # After failed trials the run halts late, and blames the machines
 
-Ids: checks-e3.
+Ids: checks-e3, reader-e2.
 
 **How it showed.** Two new processes that lacked a value failed their [trials](a-return-is-a-pass-late.md), and the only older one then died with no spare to take its slot. Nothing committed. But the step was retried 19 times,
 with two passes each, and the halt advised a spare or a higher tolerance. Neither would have mended the script.
@@ -11,6 +11,10 @@ with two passes each, and the halt advised a spare or a higher tolerance. Neithe
 
 **Tests.** `new_processes_that_agree_after_failed_trials_halt_the_run_for_the_script`, which failed before.
 
-**Cost.** None is known.
+**Cost.** By reading, the run also halts and names the script if it was the older process that erred in the trials, and it leaves before that is shown.
 
-**Attack.** Only by its author, by reading. If the process that failed has left too, the others' agreement says nothing about the script, so the earlier halt remains.
+**Attack.** By its author, by reading: if the process that failed has left too, the others' agreement says nothing about the script, so the earlier halt remains.
+
+A second reader found in the simulator that the fix had caused a new bug (reader-e2). One new process erred in its trial only, the other passed its own, and the older one died. All 12 such runs halted and named the script, and all went on without the fix.
+The failed trial had made the run forget the passed one. A process that has passed now counts as one that has trained, if no second older group is there to give an opinion.
+`a_process_that_has_passed_its_trial_stands_in_for_the_older_one` failed before that. Only its author has attacked this, by reading: with a second older group the trials have different batches, so a pass still counts for nothing there.

@@ -1,6 +1,6 @@
 # Noise explains an error of eight times
 
-Ids: sums-d1, stops-e2, stops-e5.
+Ids: sums-d1, stops-e2, stops-e5, reader-e1.
 
 **How it showed.** In the simulator, two groups had kernels with a noise of up to 5%, and both erred grossly for a while. One machine then went on with gradients that were too large by a fixed factor, but no outliers.
 Of 40 seeds, the step committed in 25 with a factor of 4, in 6 with a factor of 8, and in none with 16 or 64.
@@ -32,3 +32,9 @@ None halted. With three groups one seed lost a healthy host, with or without the
 A rank that is zero in most passes, and not in some others of the same batch, gets its host blamed either way.
 
 `remembered_noise_does_not_excuse_a_rank_that_a_majority_shows_to_be_far_too_small` now covers the majority, and commits a wrong gradient without that part. The first test moved into a helper with the same shape, seeds, factors and time, so it is as strict.
+
+A fourth reader attacked stops-e5 in the simulator. One host that was four times too large or too small, on and off, got no wrong gradient committed in 50 runs with two or three groups of one to four ranks.
+But if one host's error lasted, and the same rank of the other group made the same error for 8 s, that one latest result excused it (reader-e1). It committed in 6 of 12 runs, and in none before stops-e5.
+Most of a process's results must now be within reach too, which costs a run two more tries after a slip. `a_slip_of_the_sound_machine_does_not_excuse_a_lasting_error_like_it` failed before that.
+By reading, the same error in both groups still commits if it lasts for three tries, because the log keeps only three results of a process. With exact kernels these faults committed in all 12 runs, with or without stops-e5:
+that is an error which all groups make alike. Only its author has attacked the new rule. The same reader found that [two slips can be remembered as noise](two-slips-are-remembered-as-noise.md).

@@ -12,4 +12,6 @@ Ids: checks-e1.
 
 **Cost.** A trial beyond those bounds fails, and its step is reviewed as if there had been none.
 
-**Attack.** Only by its author. With `sample_share = 0` the same gradient still commits, after a trial as after a check, because that setting says that passes are meant to differ.
+**Attack.** By its author: with `sample_share = 0` the same gradient still commits, after a trial as after a check, because that setting says that passes are meant to differ.
+A second reader only read the rule, and ran its test. In a step's first try it is at least as strict as a check. In a retry it also uses a level of noise that a check would doubt,
+but a trial is judged in its first try unless the older group's pass has failed, and that was not staged. A level that [two slips have raised](two-slips-are-remembered-as-noise.md) weakens a trial as it does a check.
