@@ -35,6 +35,6 @@ A rank that is zero in most passes, and not in some others of the same batch, ge
 
 A fourth reader attacked stops-e5 in the simulator. One host that was four times too large or too small, on and off, got no wrong gradient committed in 50 runs with two or three groups of one to four ranks.
 But if one host's error lasted, and the same rank of the other group made the same error for 8 s, that one latest result excused it (reader-e1). It committed in 6 of 12 runs, and in none before stops-e5.
-Most of a process's results must now be within reach too, which costs a run two more tries after a slip. `a_slip_of_the_sound_machine_does_not_excuse_a_lasting_error_like_it` failed before that.
+Most of a process's results must now be within reach too, which costs a run up to two more tries after a slip. `a_slip_of_the_sound_machine_does_not_excuse_a_lasting_error_like_it` failed before that.
 By reading, the same error in both groups still commits if it lasts for three tries, because the log keeps only three results of a process. With exact kernels these faults committed in all 12 runs, with or without stops-e5:
 that is an error which all groups make alike. Only its author has attacked the new rule. The same reader found that [two slips can be remembered as noise](two-slips-are-remembered-as-noise.md).
