@@ -29,6 +29,6 @@ Two to four groups of one host or two returned at 80 and 200 kbit/s, also under 
 (`a_group_joins_a_lone_one_on_a_narrow_link_if_late_max_is_raised`).
 The reader found no rule for stalls-e3. The last sum must cross the link between two commits, so any join makes one step late by that time, and a standby's own bad link would get the same wait.
 
-A third reader only read stalls-e4 and ran its tests, and found no flaw beyond the costs above. That reader also checked the assertion that was added to the test of the return, whose step was raised by one after it had failed.
+A third reader only read stalls-e4, and found no flaw beyond the costs above. That reader also checked the assertion that was added to the test of the return, whose step was raised by one after it had failed.
 The earlier assertions, the shapes and the seed are unchanged, so the test is stricter than it was before the addition. In a trace, each run's first step after the return left the group out, and the second and at least four more summed it.
 For two groups the assertion is at that second step, which is the earliest possible. For four it is one step later. The step without the group is by design, and [a drain has it too](a-drain-keeps-a-group-out-of-a-step.md).

@@ -25,4 +25,4 @@ If they never come, such a stop takes twice `final_save_s`, as it did before. By
 That reader checked the changed test. It keeps the old case and its demand, but adds the launcher's command, so it no longer asks anything for hosts without a launcher. The old form could only be met by waiting in every stop,
 and the bug had shown under a launcher. The test with real launchers covers what was added, and was seen to fail when they do not send the command. Together they are as strict for that bug.
 
-A third reader only read stops-e4 and ran its test, and found nothing. The replay's clock stands still only while hosts are awaited. Under one leader that ends `final_save_s` after the first such wait of a stop, and at once if the job is ending.
+A third reader only read stops-e4, and found nothing. The replay's clock stands still only while hosts are awaited. Under one leader that ends `final_save_s` after the first such wait of a stop, and at once if the job is ending.
