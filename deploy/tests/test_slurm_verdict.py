@@ -253,6 +253,8 @@ def project(spareline):
 
         def as_owner(*arguments: str, group: int = OWNER) -> subprocess.CompletedProcess[str]:
             user = f"setpriv --reuid={OWNER} --regid={OWNER} --groups={group}"
+            # The tests' own path to the program may be relative, or closed to that user.
+            user = f"env -u SPARELINE_PROGRAM {user}"
             script = f'mount --bind "$0" /srv && cd /srv && exec {user} ./spareline "$@"'
             line = ["unshare", "--mount", "sh", "-c", script, name, *arguments]
             return subprocess.run(line, capture_output=True, text=True, timeout=180)
