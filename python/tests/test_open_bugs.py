@@ -5,18 +5,20 @@ The fix moves its test to the file of its subject. `testing/bugs/` has the other
 """
 
 from contextlib import suppress
+from copy import copy
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 import torch
+import transformers
 
 import spareline
 from cluster import PATIENCE_S, Cluster
 from spareline.integrations import records
 from test_from_store import SAMPLES, train_body
 from test_launchers import Machines, machines  # noqa: F401
-from test_trainer_records import Climb, stub  # noqa: F401
+from test_trainer_records import PLAIN_SAVE, Climb, die_after_commit, stub  # noqa: F401
 from trainer_faults import start_from_store, stopping_after, use_stub
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
@@ -127,6 +129,19 @@ def test_a_hang_in_a_trainers_save_is_left_behind(tmp_path):
         raise BugShows
 
 
+@open_bug("known-16")
+def test_a_hang_in_the_repeat_of_an_evaluation_is_left_behind(stub, monkeypatch, tmp_path):  # noqa: F811
+    climb = Climb(tmp_path / "out", 3, aim=4)
+    die_after_commit(monkeypatch, stub, 2, climb.huggingface)
+    monkeypatch.setattr(spareline.Run, "_waited_for_only_at_work", takes_back := MagicMock())
+    watched = {}
+    climb._replace(
+        while_evaluating=lambda step, _: watched.setdefault(step, takes_back.called)
+    ).huggingface()
+    if not watched[2]:
+        raise BugShows
+
+
 @open_bug("samples-b2")
 def test_hidden_state_that_wobbles_beside_noisy_kernels_is_not_taken_for_noise(cluster: Cluster):
     options = "--groups 2 --min-groups 2 --spares 1 --coordinators 1"
@@ -158,13 +173,63 @@ def test_a_body_that_begins_to_sample_by_the_step_later_repeats_nothing(stub, mo
 
 
 @open_bug("samples-e2")
-@pytest.mark.filterwarnings("ignore:::lightning")
-def test_a_save_in_which_the_main_process_dies_is_made_up_for(stub, monkeypatch, tmp_path):  # noqa: F811
-    climb = Climb(tmp_path / "out", 8, aim=4)
-    with stopping_after(monkeypatch, stub, 3):
-        climb.lightning()
-    with stopping_after(monkeypatch, stub, 4), monkeypatch.context() as patch:
-        patch.setattr(records.Records, "catch_up", lambda *_: False)
-        climb.lightning()
-    if (weight := climb.lightning().best_weight) != 4:
-        raise BugShows(f"the best model is that of step {weight:.0f}")
+def test_a_body_gets_the_step_in_which_the_main_process_has_died(stub, monkeypatch):  # noqa: F811
+    """`test_trainer_records.py` shows that `run.on_takeover` does."""
+
+    def train() -> list[int]:
+        torch.manual_seed(0)
+        model, saved = torch.nn.Linear(2, 1), []
+        run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+        for batch in run.batches(lambda it: SAMPLES[it.batch], steps=4):
+            model(batch).sum().backward()
+            if (commit := run.step()) and run.is_main:
+                saved.append(commit.step)
+        return saved
+
+    with stopping_after(monkeypatch, stub, 2):
+        train()
+    if 2 not in train():
+        raise BugShows("a save of step 2 that the first process had not finished is lost")
+
+
+@open_bug("saves-f1")
+def test_a_hook_after_an_evaluation_runs_in_one_process_at_a_time(stub, monkeypatch, tmp_path):  # noqa: F811
+    """The first process is paused in that hook, or wakes just before the next one's claim."""
+
+    class Export(transformers.TrainerCallback):
+        def on_evaluate(self, args, state, control, **_):
+            calls.append(state.global_step)
+            if calls == [2]:
+                with monkeypatch.context() as patch:
+                    patch.setattr(transformers.Trainer, "_save_checkpoint", PLAIN_SAVE)
+                    patch.setattr("spareline.run.Connection", successor.connect)
+                    train(tmp_path / "out")
+
+    def train(folder: Path) -> None:
+        Climb(folder, 4, aim=4).huggingface(prepare=lambda it: it.add_callback(Export()))
+
+    calls, start = [0], copy(stub)
+    with stopping_after(monkeypatch, stub, 2):
+        train(tmp_path / "elsewhere")
+    calls, successor = [], copy(stub)
+    vars(stub).update(vars(start))
+    with stopping_after(monkeypatch, stub, 2):
+        train(tmp_path / "out")
+    if calls.count(2) > 1:
+        raise BugShows("the second call came before the first had returned")
+
+
+@open_bug("saves-f2")
+def test_a_pass_that_was_called_off_is_not_begun(stub, monkeypatch):  # noqa: F811
+    """The task has waited while its process was left behind."""
+    is_off, passes = iter([True]), []
+    monkeypatch.setattr("stub_host._Host.cancelled", lambda _: next(is_off, False), raising=False)
+    model = torch.nn.Linear(2, 1)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    with suppress(AttributeError):  # The stub expects a gradient from each task.
+        for batch in run.batches(lambda it: SAMPLES[it.batch], steps=1):
+            passes += [] if run.is_warmup_pass else [batch]
+            model(batch).sum().backward()
+            run.step()
+    if len(passes) == 2:
+        raise BugShows("the body ran for both of the stub's attempts")

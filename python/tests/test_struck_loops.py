@@ -4,6 +4,7 @@ They were written to break the rule on values outside the state, by somebody who
 Each runs as two groups of real processes. `make test-struck-loops` sets FULL_FAULTS and runs them.
 """
 
+import json
 import os
 import subprocess
 import sys
@@ -216,3 +217,74 @@ def test_a_loop_is_refused_before_step_1_and_its_remedy_works(cluster: Cluster, 
     assert f"`{value}`" in cluster.output()
     assert not cluster.commits()
     strike_and_compare(cluster, write(cluster, *remedied))
+
+
+# The main process dies in the body of step 3. Its argument is a folder.
+TAKING_OVER = """
+import signal, sys, torch, spareline
+from pathlib import Path
+from torch.distributed.fsdp import fully_shard
+spareline.init_process_group()
+torch.manual_seed(0)
+out, model = Path(sys.argv[1]), fully_shard(torch.nn.Linear(4, 4))
+run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+
+def save():
+    weight = model.weight.full_tensor()
+    if run.is_main and run.current_step >= 3 and not (out / "died").exists():
+        torch.save((run.current_step, weight), out / "died")
+        signal.raise_signal(signal.SIGKILL)
+    if run.is_main:
+        torch.save(weight, out / f"step-{run.current_step}")
+
+def step(batch):
+    model(batch).sum().backward()
+    if run.step():
+        save()
+
+run.on_takeover = save
+run.train(step, lambda _: torch.rand(4), steps=6)
+"""
+# A trainer's main process dies between the commit of the best step and its evaluation.
+DYING_TRAINER = """
+import json, signal, sys
+from pathlib import Path
+sys.path.append(sys.argv[3])
+from test_trainer_records import Climb, Plain, Records
+out, library, plain = Path(sys.argv[1]), sys.argv[2], Records.catch_up
+
+def catch_up(records, step):
+    if step == 4 and records._run.is_main and not (out / "died").exists():
+        (out / "died").touch()
+        signal.raise_signal(signal.SIGKILL)
+    return plain(records, step)
+
+Records.catch_up = catch_up
+if library.startswith("plain "):
+    result = sorted(Plain(library.split()[1], out / "model")().items())
+else:
+    result = getattr(Climb(out / "model", 20, aim=4, patience=3), library)()[:3]
+(out / "result").write_text(json.dumps(result))
+"""
+
+
+def test_the_next_main_group_has_the_weights_of_a_save_that_has_died(cluster: Cluster):
+    (script := cluster.out / "taking_over.py").write_text(TAKING_OVER)
+    options = "--groups 2 --hosts-per-group 2 --spares 0 --coordinators 1"
+    cluster.launch(options, script, cluster.out)
+    cluster.finish()
+    step, weight = torch.load(cluster.out / "died")
+    assert torch.load(cluster.out / f"step-{step}").equal(weight)
+
+
+@pytest.mark.parametrize("only_saves", [False, True])
+@pytest.mark.parametrize("library", ["huggingface", "lightning"])
+def test_a_trainers_next_main_group_finishes_the_step(cluster: Cluster, library: str, only_saves):
+    (script := cluster.out / "dying.py").write_text(DYING_TRAINER)
+    options = "--groups 2 --min-groups 1 --spares 0 --coordinators 1"
+    name = "plain " * only_saves + library
+    cluster.launch(options, script, cluster.out, name, Path(__file__).parent)
+    cluster.finish()
+    assert (cluster.out / "died").exists()
+    expected = [[it, it] for it in (2, 4, 6, 8)] if only_saves else [10, 0, 4]
+    assert json.loads((cluster.out / "result").read_text()) == expected

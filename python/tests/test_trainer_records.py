@@ -3,7 +3,7 @@
 import json
 import os
 import shutil
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from copy import copy
 from pathlib import Path
 from typing import NamedTuple
@@ -228,13 +228,160 @@ def test_a_kill_at_any_moment_of_a_save(stub, monkeypatch, tmp_path, train, step
         shutil.rmtree(folder)
         left.rename(folder)
         vars(stub).update(vars(killed))
-        has_begun = any(folder.glob("_spareline-*/note"))
         result = train(steps, aim=4)
         found.add((result.best_score, result.best_weight))
         assert result.weights == [result.best_weight]
-        assert result.best_weight == 4 or not has_begun
-    # A save whose evaluation had not begun is made up for only in the last step.
-    assert found == ({(0, 4)} if steps == 4 else {(0, 4), (2, 2)})
+    assert found == {(0, 4)}
+
+
+def die_after_commit(monkeypatch, stub, step: int, train) -> None:
+    with trainer_faults.stopping_after(monkeypatch, stub, step), monkeypatch.context() as patch:
+        plain = Records.catch_up
+        patch.setattr(Records, "catch_up", lambda self, it: it < step and plain(self, it))
+        train()
+
+
+@pytest.mark.parametrize("died_in", [4, 5])
+def test_a_step_whose_main_process_dies_before_its_evaluation_is_made_up_for(
+    stub, monkeypatch, train, died_in: int
+):
+    die_after_commit(monkeypatch, stub, died_in, lambda: train(12, aim=4, patience=2, keep=9))
+    assert train(12, aim=4, patience=2, keep=9) == (8, 0, 4, [2, 4, 6, 8])
+
+
+def test_the_save_at_an_epochs_end_is_made_up_for(stub, monkeypatch, tmp_path):
+    climb = Climb(tmp_path / "out", 8, aim=4)
+    epochs = {"limit_train_batches": 2, "val_check_interval": 1.0}
+    die_after_commit(monkeypatch, stub, 4, lambda: climb.lightning(**epochs))
+    assert climb.lightning(**epochs) == (8, 0, 4, [4])
+    assert [it.name for it in climb.folder.glob("*.ckpt")] == ["epoch=1-step=4.ckpt"]
+
+
+class Dies(GroupBroken):
+    """It leaves the folder as a kill would."""
+
+
+class Plain(NamedTuple):
+    """A trainer that saves in every other step and never evaluates. Its epochs have four steps."""
+
+    library: str
+    folder: Path
+    #: Gets the step and the model.
+    while_saving: object = lambda step, model: None
+    callbacks: tuple = ()
+
+    def __call__(self) -> dict[int, float]:
+        class Model(pl.LightningModule):
+            epoch = 0
+
+            def forward(model, labels):
+                return {"loss": -model.weight}
+
+            def training_step(model, *_):
+                model.log("height", model.weight, on_epoch=True)
+                return -model.weight
+
+            def on_train_epoch_start(model):
+                model.epoch = model.current_epoch
+
+            def configure_optimizers(model):
+                return torch.optim.SGD(model.parameters(), 1.0)
+
+            def on_save_checkpoint(model, _):
+                self.while_saving(model.global_step, model)
+
+        class Trainer(huggingface.Trainer):
+            def _save(trainer, *arguments, **options):
+                self.while_saving(trainer.state.global_step, model)
+                super()._save(*arguments, **options)
+
+        class Epochs(transformers.TrainerCallback):
+            def on_epoch_begin(self, args, state, control, **_):
+                model.epoch = state.global_step // 4
+
+        (model := Model()).weight, model.epoch = torch.nn.Parameter(torch.zeros(())), 0
+        data = [{"labels": 0}] * 4
+        if self.library == "lightning":
+            callbacks = self.callbacks or [ModelCheckpoint(self.folder, "{step}", save_top_k=-1)]
+            callbacks[0]._every_n_train_steps = 0 if self.callbacks else 2
+            options = {"logger": False, "accelerator": "cpu", "default_root_dir": self.folder}
+            options |= {"max_steps": 8, "callbacks": list(callbacks)}
+            pl.Trainer(strategy=SparelineStrategy(), **options).fit(model, DataLoader(data))
+            saved = [torch.load(it, weights_only=False) for it in self.folder.glob("*.ckpt")]
+            return {it["global_step"]: it["state_dict"]["weight"].item() for it in saved}
+        options = {"use_cpu": True, "max_steps": 8, "save_steps": 2, "max_grad_norm": 0}
+        options |= {"optim": "sgd", "learning_rate": 1.0, "lr_scheduler_type": "constant"}
+        options |= {"per_device_train_batch_size": 1, "dataloader_pin_memory": False}
+        arguments = huggingface.TrainingArguments(str(self.folder), **options)
+        Trainer(model, arguments, train_dataset=data, callbacks=[Epochs()]).train()
+        files = self.folder.glob("checkpoint-*/model.safetensors")
+        return {int(it.parent.name[-1]): load_file(it)["weight"].item() for it in files}
+
+
+@pytest.mark.parametrize("library", ["huggingface", "lightning"])
+def test_a_save_without_an_evaluation_is_made_up_for_once(stub, monkeypatch, tmp_path, library):
+    """Step 4 ends an epoch, and its save must not see what the start of the next one has set."""
+    saves, train = [], Plain(library, tmp_path / "out")
+    train = train._replace(while_saving=lambda step, model: saves.append((step, model.epoch)))
+    die_after_commit(monkeypatch, stub, 4, train)
+    with trainer_faults.stopping_after(monkeypatch, stub, 6):
+        train()
+    assert train() == {2: 2, 4: 4, 6: 6, 8: 8}
+    assert saves == [(2, 0), (4, 0), (6, 1), (8, 1)]
+
+
+@pytest.mark.parametrize("error", [Dies, OSError])
+def test_a_save_that_always_fails_costs_a_second_process_only_once(
+    stub, monkeypatch, tmp_path, error
+):
+    saves = []
+
+    def fail(step: int, _) -> None:
+        saves.append(step)
+        raise error("no room")
+
+    for step in 2, 3, 4, 5:
+        left = copy(stub)
+        with trainer_faults.stopping_after(monkeypatch, stub, step):
+            Plain("huggingface", tmp_path / "elsewhere")()
+        after = copy(stub)
+        vars(stub).update(vars(left))
+        with suppress(error), trainer_faults.stopping_after(monkeypatch, stub, step):
+            Plain("huggingface", tmp_path / "out", fail)()
+        vars(stub).update(vars(after))
+    assert saves == ([2, 2, 4] if error is Dies else [2, 4])
+
+
+def test_an_epoch_without_a_validation_counts_once_for_an_early_stop(stub, monkeypatch, tmp_path):
+    """The first save of that epoch's end has put the count into the records."""
+
+    def train() -> int:
+        stop = EarlyStopping("height_step", 0, 9, check_on_train_epoch_end=True)
+        stop.best_score = torch.tensor(-1.0)
+        Plain("lightning", folder, callbacks=(ModelCheckpoint(folder), stop))()
+        return stop.wait_count
+
+    folder = tmp_path / "out"
+    with trainer_faults.stopping_after(monkeypatch, stub, 4), monkeypatch.context() as patch:
+        patch.setattr(Records, "write", lambda *_, **__: None)
+        patch.setattr(Records, "_discard", lambda *_: None)
+        train()
+    assert train() == 2
+
+
+def test_a_loop_can_make_up_for_the_step_before_its_first_as_the_main_one(stub, monkeypatch):
+    def train() -> list:
+        torch.nn.init.zeros_((model := torch.nn.Linear(1, 1, bias=False)).weight)
+        run, saved = spareline.Run(model, torch.optim.SGD(model.parameters(), 1.0)), []
+        run.on_takeover = lambda: saved.append((run.current_step, model.weight.item(), run.is_main))
+        for batch in run.batches(lambda _: torch.ones(1), steps=4):
+            (-model(batch)).sum().backward()
+            run.step()
+        return saved
+
+    with trainer_faults.stopping_after(monkeypatch, stub, 2):
+        train()
+    assert train() == [(2, 2, True)]
 
 
 @pytest.mark.parametrize(("aim", "patience"), [(4, 2), (2, 2), (2, 1)])
@@ -255,14 +402,15 @@ def test_the_next_main_process_finishes_an_evaluation(
     assert train(20, aim=aim, patience=patience)[:3] == (max(5, aim + 2 * patience), 0, aim)
 
 
+@pytest.mark.parametrize("hook", ["on_prediction_step", "on_step_end"])
 def test_a_process_that_wakes_after_its_evaluation_calls_no_hook_for_it(
-    stub, monkeypatch, tmp_path
+    stub, monkeypatch, tmp_path, hook: str
 ):
     """Only the main group calls these under Hugging Face, so they need not ask who is the main."""
     folder, calls = tmp_path / "out", []
 
-    def lose_the_records(step: int, _) -> None:
-        if step == 4:
+    def lose_the_records(self, args, state, control, **_) -> None:
+        if state.global_step == 4:
             shutil.rmtree(next(folder.glob("_spareline-*/claim-*")))
 
     class Export(transformers.TrainerCallback):
@@ -271,13 +419,15 @@ def test_a_process_that_wakes_after_its_evaluation_calls_no_hook_for_it(
 
         on_save = on_evaluate
 
+    setattr(Export, hook, lose_the_records)
+
     def prepare(trainer) -> None:
         trainer.add_callback(Export())
         save = trainer._save_checkpoint
         trainer._save_checkpoint = lambda *it: (calls.append(trainer.state.global_step), save(*it))
 
     with trainer_faults.stopping_after(monkeypatch, stub, 4):
-        Climb(folder, 8, aim=4, while_evaluating=lose_the_records).huggingface(prepare=prepare)
+        Climb(folder, 8, aim=4).huggingface(prepare=prepare)
     assert calls == [2, 2, 2]
 
 

@@ -6,8 +6,8 @@ inside the commit instead, on every host, and what it changes is part of the run
 """
 
 from collections.abc import Callable, Collection, Iterable, Iterator
-from contextlib import AbstractContextManager, contextmanager
-from functools import wraps
+from contextlib import AbstractContextManager, contextmanager, nullcontext
+from functools import partial, wraps
 from itertools import islice
 from typing import Any, ParamSpec, TypeVar
 
@@ -112,6 +112,10 @@ class HookChecks:
         """For changes that a host which joins later makes too. It notes their names."""
         return self._run._trainer.checks.on_every_host(changed)
 
+    def undoing(self) -> Callable[[], AbstractContextManager[None]]:
+        """Gives blocks in which the changes since `accept_changes` are undone."""
+        return partial(self._attributes.put_back, self._expected, self._attributes.read())
+
     def changed_attributes(self) -> list[str]:
         changed = differences(self._expected, self._attributes.read())
         return [name for name in changed if name.rpartition(".")[2] not in _TRAINERS_OWN]
@@ -151,6 +155,10 @@ class EpochStarts:
     def __init__(self, checks: HookChecks, begin: Callable[[int], None], *, latest: int) -> None:
         self._checks, self._begin, self._latest = checks, begin, latest
         self.have_changed_the_model = False
+        #: Such a change cannot be undone for an evaluation of the epoch before.
+        self.have_set_variables = False
+        #: Gives a block in which the model's attributes are as before the latest start.
+        self.undone: Callable[[], AbstractContextManager[None]] = nullcontext
 
     def reach(self, epoch: int) -> None:
         if epoch < self._latest:
@@ -164,6 +172,8 @@ class EpochStarts:
             with self._checks.on_every_host(changed):
                 self._begin(self._latest)
             self.have_changed_the_model |= bool(changed or self._checks.changed_attributes())
+            self.have_set_variables |= bool(changed)
+            self.undone = self._checks.undoing()
             self._checks.accept_changes()
             if self._latest == epoch:
                 self._checks.check("a hook at the start of an epoch", thorough=True)

@@ -14,10 +14,12 @@ The trainer's files change only by a replacement of that file, and only its owne
   to the present weights apply, and the files of the other steps are set aside.
 - They have the digest of their step's state. If `accept-loss` or `accept_divergence` gives that
   step another, it and all later ones count as abandoned too. So do the steps after the run's end.
-- Before an evaluation, the owner leaves a *note* with the records as they are, until that step's
-  work is over. If it is left behind or killed, the next main group finds the note while it still
-  has that step's weights. It evaluates and saves in the owner's place, and is waited for.
-  After a repeat that did not end, there is no note until an evaluation has ended.
+- A group that becomes the main one still has the weights of the step before. It finishes that
+  step's evaluation and saves, and is waited for, unless the records say that they are over.
+  It starts from the *note*, if the owner has left one: the records as they were before an
+  evaluation, so that nothing counts twice. Otherwise it starts from the records.
+- What has raised is not repeated. After a repeat that did not end there is none, until such work
+  has ended once, since it may be what ends the processes.
 """
 
 import json
@@ -44,6 +46,7 @@ from spareline.integrations.branch import Branch
 from spareline.run import Run
 
 _TAKE_OVERS_MAX = 4
+_EVALUATION, _SAVE = b"evaluation", b"save"
 
 _log = logging.getLogger(__name__)
 
@@ -66,8 +69,14 @@ class Keeper(Protocol):
 
     def resign(self) -> None: ...
 
-    def resume(self, records: dict[str, Any], place: dict[str, Any]) -> None:
-        """Goes on from `Records.note_evaluation`, where another process had these records."""
+    def unfinished(self, *, has_seen: bool) -> dict[str, Any] | None:
+        """The place at which a step's work begins, if the step has any. It changes nothing.
+
+        `has_seen` says that all ranks have computed that step.
+        """
+
+    def resume(self, records: dict[str, Any] | None, place: dict[str, Any]) -> None:
+        """Goes on from `unfinished`, or from `Records.note`, where another had these records."""
 
 
 class _File(NamedTuple):
@@ -116,8 +125,12 @@ class Records:
         self._counters, self._keeper = counters, keeper
         # A process that is left behind loses the records to the next main one, and so its save.
         run.evaluating_s = math.inf
-        run._before_main_update = self._resume_evaluation
-        self._has_note = self._has_evaluated = self._is_resuming = False
+        run.on_takeover = self._finish_previous_step
+        self._has_note = self._is_resuming = False
+        #: The kinds of work that this process has begun in this step.
+        self._begun: set[bytes] = set()
+        #: Whether the latest records are from the middle of their step's work.
+        self.is_midway = False
         #: The latest step that this process computed, by its number in the log and by its updates.
         self._latest = self._updates = 0
         self._branch = Branch([])
@@ -196,46 +209,51 @@ class Records:
         except BaseException as error:
             sharding = self._run._trainer.sharding
             has_lost_a_rank = sharding is not None and sharding.is_caused_by_a_lost_rank(error)
-            if self._has_note and not (has_lost_a_rank or isinstance(error, GroupBroken)):
+            if self._begun and not (has_lost_a_rank or isinstance(error, GroupBroken)):
                 self._discard(self._note)
+                with suppress(OSError):
+                    if self._claim is not None and self._claim.exists():
+                        self._raised.write_text(str(self._latest))
             raise
         else:
-            if self._has_evaluated:
+            if self._begun:
                 self._discard(self._note)
-                self._discard(self._taken_note)
+                fatal = _read_if_there(self._repeat)
+                if fatal in self._begun or fatal not in (_EVALUATION, _SAVE):
+                    self._discard(self._repeat)
         finally:
-            self._has_note = self._has_evaluated = False
+            self._has_note, self._begun = False, set()
 
-    def note_evaluation(self, place: dict[str, Any]) -> None:
-        """All ranks call it. `place` tells `Keeper.resume` how far the step has got."""
+    def note(self, place: dict[str, Any], *, evaluates: bool = True) -> None:
+        """All ranks call it before what must not count twice. `place` is for `Keeper.resume`."""
 
         def write() -> bytes:
             with suppress(FileNotFoundError):
-                if self._owns() and not self._taken_note.exists():
+                if self._owns() and not self._repeat.exists():
                     values = {"records": self._keeper.save_records(), "place": place}
                     header = {"step": self._latest, "digest": self._digest}
                     self._replace(self._note, values, header)
                     return b"written"
             return b""
 
-        if self._run.is_main_group and not self._is_resuming:
-            self._has_note, self._has_evaluated = bool(self._from_rank_0(write)), True
+        if self._run.is_main_group:
+            self._begin(_EVALUATION if evaluates else b"hooks")
+            self._has_note = not self._is_resuming and bool(self._from_rank_0(write))
 
     @contextmanager
     def repeatable(self, *, is_declared: bool = False) -> Iterator[None]:
-        """For an evaluation's batches. After `note_evaluation`, they are left behind if silent.
+        """For an evaluation's batches. After a `note`, they are left behind if silent.
 
         `is_declared` says that the script has put a `run.evaluating()` of its own around them.
         """
-        if not self._has_note:
+        is_watched = self._has_note and not is_declared
+        with self._run._waited_for_only_at_work() if is_watched else nullcontext():
             yield
-            return
-        with nullcontext() if is_declared else self._run._waited_for_only_at_work():
-            yield
-            # The time that one rank declares from here on would cover another that still hangs.
-            self._wait_for_ranks()
+            if self._has_note:
+                # The time that one rank declares from here on would cover another that still hangs.
+                self._wait_for_ranks()
         # The hooks that follow must not log and save in two processes.
-        if not self._from_rank_0(lambda: b"ours" * self._owns()):
+        if _EVALUATION in self._begun and not self._from_rank_0(lambda: b"ours" * self._owns()):
             self._is_superseded = True
             self._keeper.resign()
 
@@ -247,9 +265,9 @@ class Records:
             if self._branch.has(it.step, it.log_step)
         )
 
-    def write(self, *, keep: bool = False) -> None:
+    def write(self, *, keep: bool = False, is_midway: bool = False) -> None:
         """`keep` lets a rewind return to these records."""
-        self._commit(_Moves(), keep=keep)
+        self._commit(_Moves(), keep=keep, is_midway=is_midway)
 
     def save(self, path: str, write: Callable[[str], None], *, in_place: bool = False) -> bool:
         """All ranks call it. `write` gets another path, unless the storage cannot rename.
@@ -261,6 +279,7 @@ class Records:
             if is_due := bool(self._from_rank_0(self._flag_unless_passed)):
                 write(path)
             return is_due
+        self._begin(_SAVE)
         scratch = self._from_rank_0(lambda: self._make_scratch(None if in_place else path)).decode()
         if scratch:
             staged = path if in_place else os.path.join(scratch, os.path.basename(path))
@@ -289,38 +308,66 @@ class Records:
         elif scratch := self._make_scratch(path).decode():
             self._commit(_Moves([(path, os.path.join(scratch, "removed"))], scratch))
 
-    def _resume_evaluation(self, step: int) -> None:
-        """This step has committed, but the weights are still those of the one before."""
+    def _finish_previous_step(self) -> None:
+        """For `Run.on_takeover`."""
+        step, updates = self._run.current_log_step, self._counters["step"]
+        if step - updates != Branch(self._counters.get("rewinds", ())).unused_at(updates):
+            return  # That number is a rewind's.
+
+        def has_note() -> bool:
+            header = self._header(self._note)
+            ours = json.dumps(step), json.dumps(self._run._trainer.digest)
+            return (header.get("step"), header.get("digest")) == ours
 
         def find() -> bytes:
-            header, ours = self._header(self._note), (step - 1, self._run._trainer.digest)
-            return b"due" * all(
-                header.get(key) == json.dumps(value)
-                for key, value in zip(("step", "digest"), ours, strict=True)
-            )
+            if has_note():
+                return b"begun"
+            header = self._header()
+            recorded = int(header.get("step", 0))
+            # Without any records, the folder is not shared, and nothing is known of that step.
+            is_unknown = not header and step > 1
+            has_raised = _read_if_there(self._raised) == str(step).encode()
+            if recorded > step or is_unknown or has_raised or self._repeat.exists():
+                return b""
+            return b"unknown" if recorded < step else b"begun" * (header.get("midway") == "true")
 
         def take() -> bytes:
+            """The former owner may have got further before it lost its claim."""
+            if self._claim is None or not find():
+                return b""
+            # A second attempt could cost a third group, if the work ends its process.
+            self._repeat.write_bytes(b"")
             with suppress(FileNotFoundError):
-                # A second attempt could cost a third group, if the evaluation ends its process.
-                assert self._claim is not None
-                ours = self._note.replace(self._claim / "note")
-                return ours.replace(self._taken_note).read_bytes()
-            return b""
+                if has_note():
+                    return self._note.replace(self._claim / "note").read_bytes()
+            return b"no note"
 
-        was_main = self._has_claimed and not self._is_superseded and step == self._latest + 1
-        if was_main or not self._from_rank_0(find):
+        if not (found := self._from_rank_0(find)):
             return
-        with self._run._after_previous_step():
-            self._note_step(step - 1)
+        place = self._keeper.unfinished(has_seen=step == self._latest)
+        if place is None and found != b"begun":
+            return
+        # In the first step there may be no records yet, to undo what this process has counted.
+        self._is_resuming, self._is_superseded = True, step == 1
+        try:
+            self._note_step(step)
             self._read(warn=False)
+            self._compare_with_recorded_step()
             if self._has_claimed and (content := self._from_rank_0(take)):
-                _log.warning("this group finishes the evaluation of step %d", self._updates)
-                self._is_resuming = True
-                try:
+                if content != b"no note":
                     self._keeper.resume(**self._decode(content)[1])
-                finally:
-                    self._is_resuming = False
-                self._discard(self._taken_note)
+                elif place is not None:
+                    self._keeper.resume(None, place)
+                if self._begun:
+                    _log.warning("this group has finished the work of step %d", updates)
+                self._discard(self._repeat)
+        finally:
+            self._is_resuming, self._begun = False, set()
+
+    def _begin(self, work: bytes) -> None:
+        self._begun.add(work)
+        if self._is_resuming and self._owns():
+            self._repeat.write_bytes(work)
 
     def _discard(self, note: Path) -> None:
         if self._claim is not None:
@@ -407,10 +454,12 @@ class Records:
         self._claim = None
         if not self._run.is_main or (self._step_in_file() > self._latest and not is_lost):
             return b""
-        claim = self._own_folder / f"claim-{self._latest}-{uuid4().int}"
+        # A process that wakes in the step before must not take the records from its successor.
+        main_in = self._latest + self._is_resuming
+        claim = self._own_folder / f"claim-{main_in}-{uuid4().int}"
         claim.mkdir(parents=True)
         others = [it for it in self._own_folder.glob("claim-*") if it != claim]
-        if any(_numbers(it)[0] > self._latest for it in others) and not is_lost:
+        if any(_numbers(it)[0] > main_in for it in others) and not is_lost:
             shutil.rmtree(claim, ignore_errors=True)
             return b""
         for other in others:
@@ -446,7 +495,7 @@ class Records:
             os.makedirs(scratch, exist_ok=True)
         return scratch.encode()
 
-    def _commit(self, moves: _Moves, *, keep: bool = False) -> bool:
+    def _commit(self, moves: _Moves, *, keep: bool = False, is_midway: bool = True) -> bool:
         """Returns whether this process still owns the records."""
         if self._claim is None:
             return False
@@ -455,6 +504,7 @@ class Records:
                 self._keeper.stop_if_asked()
             header: dict[str, Any] = {"step": self._latest, "updates": self._updates}
             header |= {"files": self._files, "moves": moves, "rewinds": self._branch.rewinds}
+            self.is_midway = header["midway"] = is_midway
             self._replace(self._path, self._keeper.save_records(), header)
             if keep:
                 name = f"step-{self._latest}-{self._updates}"
@@ -508,8 +558,13 @@ class Records:
         return self._own_folder / "note"
 
     @property
-    def _taken_note(self) -> Path:
-        return self._own_folder / "taken-note"
+    def _repeat(self) -> Path:
+        """It is there until a repeat has ended, and names the work that this began last."""
+        return self._own_folder / "repeat"
+
+    @property
+    def _raised(self) -> Path:
+        return self._own_folder / "raised"
 
     def _header(self, path: Path | None = None) -> dict[str, str]:
         with suppress(FileNotFoundError), (path or self._path).open("rb") as file:
@@ -574,6 +629,12 @@ def _move_objects(source: str, target: str) -> None:
         with suppress(FileNotFoundError):  # Another process has made this move.
             storage.makedirs(os.path.dirname(new), exist_ok=True)
             storage.mv(each, new)
+
+
+def _read_if_there(path: Path) -> bytes:
+    with suppress(FileNotFoundError):
+        return path.read_bytes()
+    return b""
 
 
 def _names_in(folder: str) -> list[str]:

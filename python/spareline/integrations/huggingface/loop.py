@@ -10,7 +10,7 @@ import math
 import os
 import time
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from copy import copy
 from functools import partial
 from operator import attrgetter
@@ -18,7 +18,7 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
-from transformers import TrainerCallback
+from transformers import DefaultFlowCallback, TrainerCallback, TrainerControl
 from transformers.trainer_callback import ExportableState
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
 
@@ -105,6 +105,8 @@ class Loop:
         self._stops_at = 1 if trainer.control.should_training_stop else 0
         #: What the coming evaluation notes for a process that may have to resume it.
         self._place: dict[str, bool] | None = None
+        #: The latest step that this process has observed, and what the callbacks asked for in it.
+        self._own_requests: dict[int, dict[str, bool]] = {}
         self.is_running = False
 
         self._call_at_commit("on_epoch_begin")
@@ -162,25 +164,50 @@ class Loop:
         with self.run.evaluating(), self._inputs.loading():
             place, self._place = self._place, None
             if place is not None:
-                requests = {it: bool(getattr(self._trainer.control, it)) for it in _REQUESTS}
-                self.records.note_evaluation(place | requests)
+                self.records.note(place | _requests(self._trainer.control))
             with self.records.repeatable(is_declared=is_declared):
                 yield
         self._checks.accept_changes()
 
-    def resume(self, records: dict[str, Any], place: dict[str, Any]) -> None:
+    def unfinished(self, *, has_seen: bool) -> dict[str, Any] | None:
+        step = self._totals["step"]
+        is_new = not (has_seen and step in self._own_requests)
+        if is_new:
+            self._seek(step)
+            DefaultFlowCallback().on_step_end(self._args, self._state, usual := TrainerControl())
+        requests = _requests(usual) if is_new else self._own_requests[step]
+        is_due = requests["should_evaluate"] or requests["should_save"]
+        if is_due or step % self._steps_per_epoch == 0:
+            return requests | {"has_ended_epoch": False, "is_new": is_new}
+        return None
+
+    def resume(self, records: dict[str, Any] | None, place: dict[str, Any]) -> None:
         trainer, step = self._trainer, self._totals["step"]
+        if self._would_differ(step):
+            return
         of_next_step = copy(trainer.control)
-        self.load_records(records)
-        self.forget_after(step)  # The former owner may have got as far as to remove the best one.
+        if records is not None:
+            self.load_records(records)
+            self.forget_after(step)  # The former owner may have removed the best one already.
         self._seek(step)
-        with self._inputs.unchanged():
+        ends_epoch = step % self._steps_per_epoch == 0
+        with self._inputs.unchanged(), self._epochs.undone() if ends_epoch else nullcontext():
             self._elect(self.run.is_main)
             self._checks.accept_changes()
-            vars(trainer.control).update({it: place[it] for it in _REQUESTS}, should_log=False)
+            if place.get("is_new"):
+                vars(trainer.control).update(dict.fromkeys(_REQUESTS, False))
+                self._call("on_step_end")
+                self._checks.check("on_step_end")
+            else:
+                vars(trainer.control).update({it: place[it] for it in _REQUESTS})
+            trainer.control.should_log = False
             commit = Commit(step, groups=0, loss=math.nan, grad_norm=None)
             self._record(commit, has_news=True, has_ended_epoch=place["has_ended_epoch"])
         trainer.control = of_next_step
+
+    def _would_differ(self, step: int) -> bool:
+        """The next main group will have run the hooks that begin the next epoch."""
+        return step % self._steps_per_epoch == 0 and self._epochs.have_set_variables
 
     def _step(self, batches: list[Any]) -> None:
         with self._inputs.unchanged():
@@ -279,6 +306,7 @@ class Loop:
         self._call("on_step_end")
         self._steps_observed += 1
         self._checks.check("on_step_end", thorough=self._steps_observed <= _THOROUGH_STEPS)
+        self._own_requests = {commit.step: _requests(self._trainer.control)}
         with self.records.observing():
             self._record(commit, has_news=is_first_record)
 
@@ -319,13 +347,10 @@ class Loop:
             # otherwise count those steps again in the next one.
             if "loss" in logs:
                 self._logged_totals.append((commit.step, trainer._total_loss_scalar))
-                self.records.write()
+                self.records.write(is_midway=True)
             return on_log(args, state, control, logs, **options)
 
-        # The next main group will have run the hooks that begin the next epoch.
-        would_differ = commit.step % self._steps_per_epoch == 0
-        would_differ &= self._epochs.have_changed_the_model
-        can_repeat = control.should_evaluate and not would_differ
+        can_repeat = control.should_evaluate and not self._would_differ(commit.step)
         with (
             self.run.evaluating(),
             replaced(self._handler, "on_log", record_and_log),
@@ -483,6 +508,10 @@ def _saved_states(callbacks: list[Any]) -> dict[str, Any]:
         elif isinstance(callback, ExportableState):
             states[name] = _Exported(callback)
     return states
+
+
+def _requests(control: TrainerControl) -> dict[str, bool]:
+    return {it: bool(getattr(control, it)) for it in _REQUESTS}
 
 
 def _is_evaluation(line: Mapping[str, Any]) -> bool:

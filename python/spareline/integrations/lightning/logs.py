@@ -57,6 +57,11 @@ class HeldLogs:
     def discard(self) -> None:
         self._held = []
 
+    def has_logged(self, metric: str) -> bool:
+        """Whether the latest pass has a value for it."""
+        names = {call.name for call in self._of_pass}
+        return any(metric.removesuffix(it) in names for it in ("", "_step", "_epoch"))
+
     def end_pass(self) -> dict[str, Tensor]:
         """Returns the `stats` for `Run.step`."""
         self._of_pass, self._held = self._held, []

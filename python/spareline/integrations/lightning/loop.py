@@ -123,8 +123,10 @@ class Loop:
         #: Whether this process has missed a step since its latest validation.
         self._may_lack_metrics = False
         self._loaded_metrics: dict[str, Any] = {}
-        #: The latest step that this process has validated, and the metrics after it.
+        #: The latest validation or end of an epoch in this process, and the metrics after it.
         self._own_metrics: dict[int, dict[str, Any]] = {}
+        #: The latest step that it has observed, the metrics after its batch, and if it validated.
+        self._own_step: dict[int, tuple[dict[str, Any], bool]] = {}
         #: The checkpoints that the callbacks have kept so far, and those that the latest replaces.
         self._kept: set[str] = set()
         self._replaced: list[str] = []
@@ -219,45 +221,77 @@ class Loop:
         self.is_running = True
         self._remove_replaced()
         with self._tolerating_missing_metrics():
-            for callback in trainer.checkpoint_callbacks:
-                callback._last_global_step_saved = step - 1
-                if isinstance(callback, ModelCheckpoint):
-                    callback.on_train_batch_end(
-                        trainer, self._module, None, None, self._fit.batch_idx
-                    )
+            self._save_after_batch(step)
             with self.records.observing():
                 self._observe(step, fetcher)
         self.is_running = False
 
-    def resume(self, records: dict[str, Any], place: dict[str, Any]) -> None:
+    def _save_after_batch(self, step: int) -> None:
+        trainer = self._trainer
+        for callback in trainer.checkpoint_callbacks:
+            callback._last_global_step_saved = step - 1
+            if isinstance(callback, ModelCheckpoint):
+                callback.on_train_batch_end(trainer, self._module, None, None, self._fit.batch_idx)
+
+    def unfinished(self, *, has_seen: bool) -> dict[str, Any] | None:
+        step = self._progress["step"]
+        fetcher = _MicroBatches([], ends_epoch=self._position.ends_epoch(step))
+        if has_seen and step in self._own_step:
+            metrics, validates = self._own_step[step]
+        else:
+            self._position.after_batch(step)
+            metrics, validates = None, self._fit.epoch_loop._should_check_val_fx(fetcher)
+        intervals = [it._every_n_train_steps for it in self._checkpointers()]
+        if validates or fetcher.done or any(it and step % it == 0 for it in intervals):
+            return {"should_stop": False, "validates": validates, "metrics": metrics}
+        return None
+
+    def resume(self, records: dict[str, Any] | None, place: dict[str, Any]) -> None:
         """It runs in the middle of the next step's last batch."""
         trainer, loop, step = self._trainer, self._fit.epoch_loop, self._progress["step"]
         connector, checkpointers = trainer._logger_connector, self._checkpointers()
-        # The former owner may have got as far as to change the files.
-        records["callbacks"] |= {it.state_key: it.state_dict() for it in checkpointers}
-        records["latest_files"] |= self.save_records()["latest_files"]
-        records["replaced_files"] = self._replaced
-        self.load_records(records)
-        # The means of an epoch are complete only after its validation.
-        connector._callback_metrics.update(self._own_metrics.get(step, {}))
+        fetcher = _MicroBatches([], ends_epoch=self._position.ends_epoch(step))
+        if self._would_differ(fetcher):
+            return
+        if records is not None:
+            # The former owner may have got as far as to change the files.
+            records["callbacks"] |= {it.state_key: it.state_dict() for it in checkpointers}
+            records["latest_files"] |= self.save_records()["latest_files"]
+            records["replaced_files"] = self._replaced
+            self.load_records(records)
+        metrics, stale = connector._callback_metrics, {}
+        if records is None and place["metrics"] is None:
+            # What training has logged in an earlier step must not rank this one's weights.
+            stale = {it: metrics.pop(it) for it in list(metrics) if self._logs.has_logged(it)}
+        metrics.update(place.get("metrics") or {})
         trainer.should_stop |= place["should_stop"]
         for callback in trainer.checkpoint_callbacks:
             callback._last_global_step_saved = step - 1
         self._position.after_batch(step)
         with (
             self._inputs.unchanged(),
+            self._epochs.undone() if fetcher.done else nullcontext(),
             self._logs.passing_on(),
             self._tolerating_missing_metrics(),
-            replaced(loop, "_should_check_val_fx", lambda _: True),
+            replaced(loop, "_should_check_val_fx", lambda _: place.get("validates", True)),
             replaced(connector, "_first_loop_iter", connector._first_loop_iter),
         ):
             self._elect(self.run.is_main)
             self._remove_replaced()
             self._checks.accept_changes()
-            self._observe(step, _MicroBatches([], ends_epoch=self._position.ends_epoch(step)))
+            if records is None:
+                self._save_after_batch(step)
+            # The means of an epoch are complete only after its validation.
+            connector._callback_metrics.update(self._own_metrics.get(step, {}))
+            self._observe(step, fetcher)
+        connector._callback_metrics = stale | connector._callback_metrics
         for callback in trainer.checkpoint_callbacks:
             callback._last_global_step_saved = step
         self.stop_if_asked()
+
+    def _would_differ(self, fetcher: _MicroBatches) -> bool:
+        """The next main group will have run the hooks that begin the next epoch."""
+        return fetcher.done and self._epochs.have_set_variables
 
     @contextmanager
     def _tolerating_missing_metrics(self) -> Iterator[None]:
@@ -400,7 +434,9 @@ class Loop:
         self._steps_observed += 1
         self._checks.check("on_train_batch_end", thorough=self._steps_observed <= _THOROUGH_STEPS)
         has_logged = trainer._logger_connector.should_update_logs
-        if validates := loop._should_check_val_fx(fetcher):
+        validates = loop._should_check_val_fx(fetcher)
+        self._own_step = {step: (dict(trainer._logger_connector._callback_metrics), validates)}
+        if validates:
             self._validate(fetcher)
             self._may_lack_metrics = False
         else:
@@ -408,19 +444,27 @@ class Loop:
         if ends_epoch := fetcher.done or step == self._last_step or self._is_stopping():
             lenient = self._tolerating_missing_metrics if self._may_lack_metrics else nullcontext
             with self.run.evaluating(), lenient():
+                if not validates:
+                    self._note(fetcher, validates=False)
                 self._fit.on_advance_end()
                 self._checks.check("on_train_epoch_end", thorough=True)
-        if validates:
+        if validates or ends_epoch:
             self._own_metrics = {step: dict(trainer._logger_connector._callback_metrics)}
         if self.run.is_main_group and ends_epoch:
             self._observed = step
         if self.run.is_main:
             # Tensors print with few digits, so this alone could miss a change.
             records = repr(self.save_records() | {"metrics": None})
-            if has_logged or validates or ends_epoch or records != self._recorded:
+            has_news = has_logged or self.records.is_midway or records != self._recorded
+            if has_news or validates or ends_epoch:
                 with self.run.evaluating():
                     self.records.write(keep=validates or ends_epoch)
             self._recorded = records
+
+    def _note(self, fetcher: _MicroBatches, *, validates: bool) -> None:
+        if not self._would_differ(fetcher):
+            place = {"should_stop": bool(self._trainer.should_stop), "validates": validates}
+            self.records.note(place, evaluates=validates)
 
     def _validate(self, fetcher: _MicroBatches) -> None:
         trainer, loop = self._trainer, self._fit.epoch_loop
@@ -438,9 +482,7 @@ class Loop:
                     return on_run_end()
 
                 marked.enter_context(replaced(loop.val_loop, "on_run_end", end_batches))
-                # The next main group will have run the hooks that begin the next epoch.
-                if not (fetcher.done and self._epochs.have_changed_the_model):
-                    self.records.note_evaluation({"should_stop": bool(trainer.should_stop)})
+                self._note(fetcher, validates=True)
                 batches.enter_context(self.records.repeatable())
                 loop.on_advance_end(fetcher)
         finally:
