@@ -29,6 +29,7 @@ from spareline.integrations.lightning import SparelineStrategy
 from spareline.integrations.records import Records, _Moves
 
 pytestmark = pytest.mark.filterwarnings("ignore:::lightning", "ignore:Detected call of")
+SLOW = pytest.mark.skipif("FULL_FAULTS" not in os.environ, reason="`make test-struck-loops` has it")
 PLAIN_SAVE = transformers.Trainer._save_checkpoint
 
 
@@ -241,6 +242,7 @@ def die_after_commit(monkeypatch, stub, step: int, train) -> None:
         train()
 
 
+@SLOW
 @pytest.mark.parametrize("died_in", [4, 5])
 def test_a_step_whose_main_process_dies_before_its_evaluation_is_made_up_for(
     stub, monkeypatch, train, died_in: int
@@ -249,6 +251,7 @@ def test_a_step_whose_main_process_dies_before_its_evaluation_is_made_up_for(
     assert train(12, aim=4, patience=2, keep=9) == (8, 0, 4, [2, 4, 6, 8])
 
 
+@SLOW
 def test_the_save_at_an_epochs_end_is_made_up_for(stub, monkeypatch, tmp_path):
     climb = Climb(tmp_path / "out", 8, aim=4)
     epochs = {"limit_train_batches": 2, "val_check_interval": 1.0}
@@ -272,17 +275,15 @@ class Plain(NamedTuple):
 
     def __call__(self) -> dict[int, float]:
         class Model(pl.LightningModule):
-            epoch = 0
-
             def forward(model, labels):
-                return {"loss": -model.weight}
+                return {"loss": -model.weight + (model.epoch or 0)}
 
             def training_step(model, *_):
                 model.log("height", model.weight, on_epoch=True)
-                return -model.weight
+                return -model.weight + (model.epoch or 0)
 
             def on_train_epoch_start(model):
-                model.epoch = model.current_epoch
+                model.epoch = model.current_epoch or None
 
             def configure_optimizers(model):
                 return torch.optim.SGD(model.parameters(), 1.0)
@@ -297,9 +298,9 @@ class Plain(NamedTuple):
 
         class Epochs(transformers.TrainerCallback):
             def on_epoch_begin(self, args, state, control, **_):
-                model.epoch = state.global_step // 4
+                model.epoch = state.global_step // 4 or None
 
-        (model := Model()).weight, model.epoch = torch.nn.Parameter(torch.zeros(())), 0
+        (model := Model()).weight, model.epoch = torch.nn.Parameter(torch.zeros(())), None
         data = [{"labels": 0}] * 4
         if self.library == "lightning":
             callbacks = self.callbacks or [ModelCheckpoint(self.folder, "{step}", save_top_k=-1)]
@@ -327,9 +328,10 @@ def test_a_save_without_an_evaluation_is_made_up_for_once(stub, monkeypatch, tmp
     with trainer_faults.stopping_after(monkeypatch, stub, 6):
         train()
     assert train() == {2: 2, 4: 4, 6: 6, 8: 8}
-    assert saves == [(2, 0), (4, 0), (6, 1), (8, 1)]
+    assert saves == [(2, None), (4, None), (6, 1), (8, 1)]
 
 
+@SLOW
 @pytest.mark.parametrize("error", [Dies, OSError])
 def test_a_save_that_always_fails_costs_a_second_process_only_once(
     stub, monkeypatch, tmp_path, error
@@ -352,6 +354,7 @@ def test_a_save_that_always_fails_costs_a_second_process_only_once(
     assert saves == ([2, 2, 4] if error is Dies else [2, 4])
 
 
+@SLOW
 def test_an_epoch_without_a_validation_counts_once_for_an_early_stop(stub, monkeypatch, tmp_path):
     """The first save of that epoch's end has put the count into the records."""
 

@@ -6,8 +6,8 @@ inside the commit instead, on every host, and what it changes is part of the run
 """
 
 from collections.abc import Callable, Collection, Iterable, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext
-from functools import partial, wraps
+from contextlib import AbstractContextManager, contextmanager
+from functools import wraps
 from itertools import islice
 from typing import Any, ParamSpec, TypeVar
 
@@ -96,13 +96,13 @@ class HookChecks:
 
     def __init__(self, run: Run, model: nn.Module, observers: Iterable[object]) -> None:
         self._run, self._model, self._observers = run, model, list(observers)
-        self._attributes = Attributes(model, [])
-        self._expected = self._attributes.read()
+        self.attributes = Attributes(model, [])
+        self._expected = self.attributes.read()
         self._check_no_copies()
 
     def accept_changes(self) -> None:
         """Call it after code that may set attributes, such as a forward pass or a commit."""
-        self._expected = self._attributes.read()
+        self._expected = self.attributes.read()
 
     def watch_variables(self, owners: Iterable[object], hooks: Iterable[str]) -> None:
         """Names the methods through which a pass reaches the script's own code."""
@@ -112,12 +112,8 @@ class HookChecks:
         """For changes that a host which joins later makes too. It notes their names."""
         return self._run._trainer.checks.on_every_host(changed)
 
-    def undoing(self) -> Callable[[], AbstractContextManager[None]]:
-        """Gives blocks in which the changes since `accept_changes` are undone."""
-        return partial(self._attributes.put_back, self._expected, self._attributes.read())
-
     def changed_attributes(self) -> list[str]:
-        changed = differences(self._expected, self._attributes.read())
+        changed = differences(self._expected, self.attributes.read())
         return [name for name in changed if name.rpartition(".")[2] not in _TRAINERS_OWN]
 
     def check(self, hooks: str, *, thorough: bool = False) -> None:
@@ -155,10 +151,14 @@ class EpochStarts:
     def __init__(self, checks: HookChecks, begin: Callable[[int], None], *, latest: int) -> None:
         self._checks, self._begin, self._latest = checks, begin, latest
         self.have_changed_the_model = False
-        #: Such a change cannot be undone for an evaluation of the epoch before.
+        #: Whether they have changed something that training reads, and that `undone` leaves.
         self.have_set_variables = False
-        #: Gives a block in which the model's attributes are as before the latest start.
-        self.undone: Callable[[], AbstractContextManager[None]] = nullcontext
+        #: The model's attributes that the latest start has set, as they were before.
+        self._earlier: dict[str, Any] = {}
+
+    def undone(self) -> AbstractContextManager[None]:
+        """For an evaluation or a save that belongs to the end of the epoch before."""
+        return self._checks.attributes.put_back(self._earlier)
 
     def reach(self, epoch: int) -> None:
         if epoch < self._latest:
@@ -169,11 +169,13 @@ class EpochStarts:
             self._latest += 1
             self._checks.accept_changes()
             changed: list[str] = []
-            with self._checks.on_every_host(changed):
+            self._earlier = {}
+            noting = self._checks.attributes.noting_replaced(self._earlier)
+            with self._checks.on_every_host(changed), noting:
                 self._begin(self._latest)
             self.have_changed_the_model |= bool(changed or self._checks.changed_attributes())
-            self.have_set_variables |= bool(changed)
-            self.undone = self._checks.undoing()
+            attributes = {name.rpartition(".")[2] for name in self._earlier}
+            self.have_set_variables |= not attributes.issuperset(changed)
             self._checks.accept_changes()
             if self._latest == epoch:
                 self._checks.check("a hook at the start of an epoch", thorough=True)

@@ -399,6 +399,7 @@ class Loop:
             self.resign()
             self._modes.forget()
             self._may_lack_metrics |= step > 1
+            self._own_metrics = {}
             trainer.should_stop = False
         self._logs.discard()
         if not run.is_warmup_pass or run.id is None:
