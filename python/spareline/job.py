@@ -9,11 +9,15 @@ import hashlib
 import json
 import os
 import sys
+import threading
 import time
+import warnings
 from contextlib import suppress
+from importlib.machinery import SourceFileLoader
 from pathlib import Path
+from types import FrameType
 
-from spareline import script
+from spareline import loaded, script
 from spareline._native import UnavailableError
 from spareline.heuristics import Check, host_locals
 
@@ -26,14 +30,18 @@ _CONFIGURATION_SUFFIXES = (".toml", ".yaml", ".yml")
 _imported_at = time.monotonic()
 # Argument parsers may take from `sys.argv` what they have read.
 _command_line = sys.argv[1:]
-#: Each file as it was first seen. It may be edited while this process still runs the old code.
+_loaded = loaded.watch()
+#: Each file as it was loaded. It may be edited while this process still runs the old code.
 _sources: dict[str, tuple[Path, bytes]] = {}
+#: The modules that may run other code than their entry in `_sources`.
+_unknown: set[str] = set()
 
 
 def describe() -> tuple[float, list[tuple[str, int]], list[int]]:
     """The age of this process in seconds, a digest of each module, and one of each `Trait`."""
     read_modules()
     _read_later_imports()
+    _refuse_unknown_code()
     modules = _modules()
     skipped = [check.value for check in Check if not check.is_on]
     code: list[object] = [skipped, sorted(host_locals)]
@@ -46,9 +54,22 @@ def describe() -> tuple[float, list[tuple[str, int]], list[int]]:
 
 def note_warm() -> None:
     """Records the code with which this launcher's hosts train, for those that it starts later."""
+    _refuse_unknown_code()
     if (record := _launch_record()) and not _modules_at_launch():
         with suppress(OSError):
             record.write_text(json.dumps({os.environ[_LAUNCH]: dict(_modules())}))
+
+
+def _refuse_unknown_code() -> None:
+    for name, (file, source) in _sources.items() if Check.SAME_SCRIPT.is_on else ():
+        if name in _unknown or _loaded.get(os.path.abspath(file), source) != source:
+            raise UnavailableError(
+                f"the script's module `{name}` was written while this process was starting, so it "
+                "is not known which code the process runs\n\n"
+                "hint: start the process again. If it writes the module itself, import spareline "
+                "and then write and import the module, before the loop; if the module does not "
+                'affect training, call spareline.skip_checks("same-script")'
+            )
 
 
 def _refuse_edits_since_launch(modules: list[tuple[str, int]]) -> None:
@@ -91,7 +112,36 @@ def read_modules() -> None:
 def _read(name: str, file: Path) -> None:
     if name not in _sources and file.suffix != ".so":
         with suppress(OSError, ValueError):
-            _sources[name] = file, file.read_bytes()
+            text = _loaded.get(os.path.abspath(file))
+            _sources[name] = file, file.read_bytes() if text is None else text
+            if frame := _main_frame(file) if name == "__main__" else None:
+                is_known = _runs(frame, _sources[name][1])
+            else:
+                is_known = text is not None or not _was_written_since_start(name, file)
+            if not is_known:
+                _unknown.add(name)
+
+
+def _main_frame(file: Path) -> FrameType | None:
+    frame = sys._current_frames().get(threading.main_thread().ident or 0)
+    while frame and (frame.f_code.co_name, Path(frame.f_code.co_filename)) != ("<module>", file):
+        frame = frame.f_back
+    return frame
+
+
+def _runs(frame: FrameType, source: bytes) -> bool:
+    with warnings.catch_warnings(action="ignore"), suppress(SyntaxError, ValueError):
+        return compile(source, frame.f_code.co_filename, "exec", dont_inherit=True) == frame.f_code
+    return False
+
+
+def _was_written_since_start(name: str, file: Path) -> bool:
+    """This is all that can be said of a module that was loaded before anybody watched."""
+    loader = getattr(sys.modules.get(name), "__dict__", {}).get("__loader__")
+    # The kernel rounds the start of a process down to a hundredth of a second.
+    since_start_s = _age_s() - 0.01
+    age_s = time.time() - file.stat().st_ctime
+    return type(loader) is SourceFileLoader and -1 < age_s < since_start_s
 
 
 def _read_later_imports() -> None:

@@ -1,6 +1,7 @@
 """A restart is not an operator's word, and a changed script is."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -31,8 +32,9 @@ for batch in run.batches(lambda it: torch.ones(2) * (1 + it.group), steps=STEPS)
 
 def write_script(cluster: Cluster, steps: int = 10**9, at_step_3: str = "pass"):
     text = SCRIPT.replace("STEPS", str(steps)).replace("AT_STEP_3", at_step_3)
-    (file := cluster.out / "train.py").write_text(text)
-    return file
+    # A host that starts just now must not find the file empty.
+    (draft := cluster.out / "train.new").write_text(text)
+    return draft.replace(cluster.out / "train.py")
 
 
 @pytest.fixture
@@ -178,6 +180,47 @@ def test_a_restarted_host_does_not_train_an_edited_script(cluster: Cluster):
     cluster.train(groups=1)
     write_script(cluster)
     cluster.train(groups=2)
+
+
+@pytest.mark.parametrize("name", ["train", "early"])
+def test_an_edit_that_is_taken_back_while_a_host_starts_is_not_trained(cluster: Cluster, name: str):
+    """Python has read the file long before the script gets to `import spareline`."""
+    script = write_script(cluster)
+    text = script.read_text().replace(", spareline", ", early")
+    script.write_text(text.replace("torch.manual_seed", "import spareline\ntorch.manual_seed"))
+    (cluster.out / "early.py").touch()
+    cluster.launch("--coordinators 1", script)
+    cluster.train(groups=2)
+    text = (file := cluster.out / f"{name}.py").read_text()
+    file.write_text(f"{text}EDIT = 1")
+    (slow := cluster.out / "h1.slow").touch()
+    cluster.send(SIGKILL, "h1")
+    cluster.until("it was starting", (cluster.out / "h1.slow.seen").exists)
+    file.write_text(text)
+    slow.unlink()
+    cluster.until("it had ended or joined", lambda: re.search("same as|is back", cluster.output()))
+    assert "is not the same as when this job began" in cluster.output()
+
+
+@pytest.mark.parametrize("name", ["train", "early", "late", "lazy"])
+def test_without_a_launcher_a_script_is_known_by_what_it_runs_or_refused(tmp_path, name: str):
+    edit = f"time.sleep(0.1); open('{name}.py', 'a').write('\\nEDIT = 1')"
+    (tmp_path / "train.py").write_text(
+        "import time, early\n"
+        f"{edit if name in ('train', 'early') else ''}\n"
+        "import spareline.job, late\n"
+        f"{edit if name == 'late' else ''}\n"
+        "print(dict(spareline.job.describe()[1])['late'] == spareline.job._digest(b''))\n"
+        f"{edit if name == 'lazy' else ''}\n"
+        "import lazy\n"
+        "spareline.job.note_warm()"
+    )
+    [(tmp_path / f"{it}.py").touch() for it in ("early", "late", "lazy")]
+    end = subprocess.run([sys.executable, "train.py"], cwd=tmp_path, text=True, capture_output=True)
+    if name == "late":
+        assert (end.returncode, end.stdout) == (0, "True\n"), end.stderr
+    else:
+        assert "was written while this process was starting" in end.stderr
 
 
 def test_a_crash_of_all_hosts_does_not_bring_in_an_edited_script(cluster: Cluster):

@@ -1,6 +1,7 @@
 """Does what cannot wait for `import spareline`. The launcher has Python load this module first.
 
-It keeps the store of a process group that the script makes on loopback.
+It keeps the store of a process group that the script makes on loopback, and the text of the
+script's files as Python loads them.
 
 It also notes whether a sharded script reads `RANK` before `spareline.init_process_group`. A process
 learns its rank only there, so the launcher's `RANK` is a guess. If the guess is wrong, a process
@@ -45,19 +46,20 @@ def _load_hidden_module():
         sys.modules.setdefault(__name__, this)
 
 
-def _keep_stores_on_loopback():
+def _call(name, function):
     """Loads only the one module, because the package looks at the script when it is imported."""
     package = find_spec("spareline")
     # A wrapper may run another Python first.
     if package and package.origin:
-        file = os.path.join(os.path.dirname(package.origin), "master_store.py")
-        spec = spec_from_file_location("spareline.master_store", file)
+        file = os.path.join(os.path.dirname(package.origin), f"{name}.py")
+        spec = spec_from_file_location(f"spareline.{name}", file)
         module = module_from_spec(spec)
         spec.loader.exec_module(module)
-        module.keep_on_loopback()
+        getattr(module, function)()
 
 
 if os.environ.get("WORLD_SIZE") != "1":
     os.environ.__class__ = _WatchedEnviron
 _load_hidden_module()
-_keep_stores_on_loopback()
+_call("master_store", "keep_on_loopback")
+_call("loaded", "watch_from_the_start")

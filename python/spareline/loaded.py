@@ -1,0 +1,52 @@
+"""Keeps the text of each of the script's files as Python loaded it.
+
+Minutes may pass before a host joins, and by then a file may hold other code than the host runs.
+The launchers' `sitecustomize` loads this module by itself, so it imports nothing of the package.
+"""
+
+import os
+import sys
+from contextlib import suppress
+from importlib.machinery import SourceFileLoader
+from types import CodeType
+
+_STANDARD_LIBRARY = os.path.dirname(os.__file__) + os.sep
+_LIBRARY_FOLDERS = {"site-packages", "dist-packages"}
+
+
+def watch() -> dict[str, bytes]:
+    """The text of each file that has been loaded since the first call, by its absolute path."""
+    load = SourceFileLoader.get_code
+    # Another copy of this module may have been first.
+    texts: dict[str, bytes] = getattr(SourceFileLoader, "spareline_texts", {})
+    if hasattr(SourceFileLoader, "spareline_texts"):
+        return texts
+
+    def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
+        path = os.fspath(loader.path)
+        if path.startswith(_STANDARD_LIBRARY) or _LIBRARY_FOLDERS & set(path.split(os.sep)):
+            return load(loader, name)
+        while True:
+            text, code = _text(path), load(loader, name)
+            if text == _text(path):
+                if text is not None:
+                    texts.setdefault(os.path.abspath(path), text)
+                return code
+
+    for name, value in ("get_code", get_code), ("spareline_texts", texts):
+        setattr(SourceFileLoader, name, value)
+    return texts
+
+
+def watch_from_the_start() -> None:
+    """Python reads the file that its command line names without a loader, and does so next."""
+    texts = watch()
+    if (text := _text(sys.argv[0])) is not None:
+        texts[os.path.abspath(sys.argv[0])] = text
+
+
+def _text(path: str) -> bytes | None:
+    if os.path.isfile(path):
+        with suppress(OSError), open(path, "rb") as file:
+            return file.read()
+    return None
