@@ -1,6 +1,6 @@
 # A trainer's evaluation holds all groups
 
-Ids: known-16. It stays open for saves, and for the hooks after an evaluation.
+Ids: known-16. It stays open for saves, and for the hooks after an evaluation. Its neighbours saves-f1 and saves-f2 are open too.
 
 **How it showed.** Under Hugging Face and Lightning, one group slept in an evaluation's batch, and nothing committed for 30 minutes. Under Lightning every group validates, so any of them could do that.
 
@@ -11,14 +11,21 @@ A group hears that it is the main one with the commit of the next step, when it 
 It starts from the note's records, so nothing counts twice if the former owner had got further. A former owner that wakes resigns before its hooks run.
 
 **Still open.** We did not give saves and the hooks after an evaluation the same treatment. A save is often silent, as in one large write or an upload, and a hook writes where it likes, so two live processes would write one file.
+The trainer's own save is staged, and [could now be repeated](an-evaluation-dies-with-its-process.md). But a healthy write that is silent cannot be told from a hung one. We [once left such saves behind](a-long-save-is-taken-for-a-hang.md),
+and each would now run twice and cost a resync. Lower `user_code_s` if saves are short.
 The last step has no next commit. The repeat itself is waited for, or an evaluation that is always silent would never count.
 
+A process that is paused in such a hook is left behind all the same, and finishes it beside the repeat when it wakes (saves-f1). So does one that wakes between its eviction and the next group's claim.
+No check can close that, since a pause may follow any check, and a paused process looks like a dead one. Not to repeat the hook would lose it after each kill.
+A process that wakes may also begin a pass that was called off (saves-f2). It could look before it begins, but a late batch is deliberately run and kept in that case, and we have not tried to change that.
+
 **Tests.** `test_a_silent_evaluation_is_left_behind_and_costs_no_save` and `test_the_next_main_process_finishes_an_evaluation`. `test_a_kill_at_any_moment_of_a_save` has one more assertion, and all its former ones.
-For what is open, `test_a_hang_in_a_trainers_save_is_left_behind` is the former expected failure under another name.
+For what is open, `test_a_hang_in_a_trainers_save_is_left_behind` is the former expected failure under another name. The others are `test_a_hang_in_the_repeat_of_an_evaluation_is_left_behind`,
+`test_a_hook_after_an_evaluation_runs_in_one_process_at_a_time` and `test_a_pass_that_was_called_off_is_not_begun`.
 
 **Cost.** Each evaluation writes one more file with an fsync, and each change of the main group reads a header. An evaluation that is silent for 20 s without declaring it runs twice, and costs its group a resync.
 A kill in an evaluation is made up for too, for which the run waits. So an evaluation that crashes its process now ends two, once, and with only two groups that forces a restore. An exception removes the note, and costs one as before.
-[The guide](../../docs/TRAINERS.md#an-evaluation-that-hangs) lists what differs in a repeat. The repeat would see what a hook at the start of the next epoch has changed. Such a change is noticed only once it has happened, so the first is not guarded against.
+[The guide](../../docs/TRAINERS.md#when-the-main-process-dies) lists what differs in a repeat. The repeat once saw the first change that a hook at the start of an epoch had made, which is [now undone for it](an-evaluation-dies-with-its-process.md).
 
 **Attack.** Its author ran Hugging Face with FSDP2, whose log and weights then equalled the plain trainer's, and Lightning at the end of an epoch, with an EMA and with FSDP2.
 A second reader found and mended [seven holes](the-repeat-of-an-evaluation-has-holes.md). These then ran with real processes and shortened limits, and were right:

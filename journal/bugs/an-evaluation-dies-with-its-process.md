@@ -1,16 +1,27 @@
 # An evaluation dies with its process
 
-Ids: samples-e2. It is open, and a neighbour of [DATA-8](a-skipped-batch-hides-a-step.md).
+Ids: samples-e2, a neighbour of [DATA-8](a-skipped-batch-hides-a-step.md). It stays open for a loop that does not set `run.on_takeover`.
 
 **How it showed.** Lightning's main process ended after the commit of step 4 and before its validation. Step 4 had the best weights, and the run ended with step 2 as its best model.
 
 **Cause.** The other groups have left that step's body when the main process dies. They learn that they are the main one with the next commit, which replaces the weights.
 
-**Fix.** Hugging Face and Lightning make up for [an evaluation that had begun](a-trainers-evaluation-holds-all-groups.md), and for its save. Still lost are a step whose main process dies before that, a save without an evaluation, and the work of any other script.
-For those, a new main group could hold that commit back and evaluate first, as it repeats its pass for DATA-8. That covers neither a sharded group, whose ranks would have to agree on it, nor a restore, which replays the step from its stored sum without a body.
-A whole fix must have the log say which step's body has finished, and a way to hand a script a `Commit` without a batch. Evaluating one step late would not give the plain trainer's model either.
+**Fix.** A group that did not have the step before as the main one holds that commit back, and calls `run.on_takeover`. It has just computed a gradient from that step's weights, so it has no others.
+Hugging Face and Lightning then finish that step, unless their records say that it is over. [The repeat of a silent evaluation](a-trainers-evaluation-holds-all-groups.md) is now a case of this rule, and its note only says where to start.
 
-An attempt did hold that commit back, and had the two trainers make up for the step before from their records. It worked with real processes, also with FSDP2 and after a restore, which leaves the same weights. Commit 87f600c5 has it, and 6bb54a42 takes it out again, since the fix for hung evaluations holds back the same commit. That fix would have to take it in.
-For a plain body it can only be a function that the script offers. Nothing tells whether the dead process had finished the body, so each new main process would get the step before once more. That would repeat log lines, and a process that was only left behind would write the same file as its successor.
+- The records say whether they are from the middle of a step. Lightning also leaves a note before the end of an epoch, where early stopping may count.
+- A group that computed the step knows what its callbacks asked for. Any other goes by the trainer's intervals.
+- The claim counts as one of the next step, so a process that wakes cannot take the records back. One that lost them before its evaluation now resigns after it too.
+- What the start of the next epoch has set on the model is undone meanwhile. Other variables cannot be, so that step is then lost rather than measured wrongly.
 
-**Tests.** `test_a_save_in_which_the_main_process_dies_is_made_up_for` is expected to fail.
+**What is open.** A plain body cannot be given the step again. It is one piece of code with a pass before `run.step`, that step's batch belongs to weights that are gone, and its `Commit` has been returned once in this process already.
+Nothing outside the script tells whether the dead process had finished the body. So either a finished body runs twice, with its log lines, its counts and its patience, or an unfinished one never does. Only the script can say what is safe to repeat, which is what the function is for.
+A second loss during the repeat loses the step too, on purpose: the work may be what ends the processes. [The guide](../../docs/TRAINERS.md#when-the-main-process-dies) has the other exceptions.
+
+**Tests.** `test_a_kill_at_any_moment_of_a_save` now demands the best model after every kill, where it allowed an older one before the evaluation had begun. The seven tests after it are new, and replace the former expected failure.
+`test_a_process_that_wakes_after_its_evaluation_calls_no_hook_for_it` has a second case, and its first now loses the records in a callback after the batch. The last two tests of `test_struck_loops.py` have real processes.
+`test_a_body_gets_the_step_in_which_the_main_process_has_died` is expected to fail.
+
+**Cost.** Each change of the main group reads two headers. The others wait for a repeat, and a save that crashes its process now ends two, once. Lightning writes one more file at the end of an epoch without a validation.
+
+**Attack.** Only by its author. An attribute that training reads was at first taken for a variable that cannot be undone, and one that had been `None` would have been deleted. Both are in a test.

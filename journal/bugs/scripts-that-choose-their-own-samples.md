@@ -43,3 +43,6 @@ The test that replaces the warning's has both of that test's inputs, and demands
 No rule can close it and keep what the documents offer. Take two bodies that pass `table[run.current_step]` to the model beside the batch. In one the table holds samples, and in the other a schedule's values, and the numbers may be the same.
 Spareline sees the same program, but the first needs a step that counts on, and the second one that begins anew, as `rates[run.current_step - 1]` does. Any rule gives both the same step, or refuses both.
 So a step that counts on from the origin would only move the wrong answer to every schedule. To refuse each body that reads the step until its script says which kind it is would be safe, but would refuse the recipes for schedules and the trainers' own.
+
+A second reader went over that argument, by reading only, and it holds for a table beside the batch. It does not cover the expected failure's own body, which drops its batch from step 3 on: the same test at a later step would show that.
+But such a test at chosen steps only moves the gap, one at every step would multiply the passes, and a pass for a step that has not come sets variables that the run cannot take back.
