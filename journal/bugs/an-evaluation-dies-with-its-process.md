@@ -25,3 +25,6 @@ A second loss during the repeat loses the step too, on purpose: the work may be 
 **Cost.** Each change of the main group reads two headers. The others wait for a repeat, and a save that crashes its process now ends two, once. Lightning writes one more file at the end of an epoch without a validation.
 
 **Attack.** Only by its author. An attribute that training reads was at first taken for a variable that cannot be undone, and one that had been `None` would have been deleted. Both are in a test.
+Both trainers ran with real processes under FSDP2, and lost rank 0 or rank 1 right after the commit of a step that evaluates. With rank 0 the run had to wait for that same group.
+Each had all of the plain trainer's evaluations, and Lightning its best checkpoints. In one process, a plain loop with a batch norm and dropout measured the same in `on_takeover` as in its body.
+A rewind beside a death, a save in place by a `CheckpointIO` of the script's, and a GPU were not run.
