@@ -1,7 +1,6 @@
 """A restart is not an operator's word, and a changed script is."""
 
 import os
-import re
 import shutil
 import subprocess
 import sys
@@ -198,8 +197,8 @@ def test_an_edit_that_is_taken_back_while_a_host_starts_is_not_trained(cluster: 
     cluster.until("it was starting", (cluster.out / "h1.slow.seen").exists)
     file.write_text(text)
     slow.unlink()
-    cluster.until("it had ended or joined", lambda: re.search("same as|is back", cluster.output()))
-    assert "is not the same as when this job began" in cluster.output()
+    refusal = "is not the same as when this job began"
+    cluster.until("it was refused", lambda: refusal in cluster.output())
 
 
 @pytest.mark.parametrize("name", ["train", "early", "late", "lazy"])

@@ -405,6 +405,27 @@ def test_the_next_main_process_finishes_an_evaluation(
     assert train(20, aim=aim, patience=patience)[:3] == (max(5, aim + 2 * patience), 0, aim)
 
 
+def test_an_evaluation_is_finished_after_a_replay_that_computes_its_step(
+    stub, monkeypatch, tmp_path
+):
+    """The records have the loss that step 6 has logged, so its body does nothing in the replay."""
+    climb, left = Climb(tmp_path / "out", 8, aim=6), tmp_path / "left"
+
+    def die(step: int, _) -> None:
+        if step == 6:
+            shutil.copytree(climb.folder, left)
+
+    with trainer_faults.stopping_after(monkeypatch, stub, 5):
+        climb.huggingface()
+    restored = copy(stub)
+    with trainer_faults.stopping_after(monkeypatch, stub, 6):
+        climb._replace(while_evaluating=die).huggingface()
+    vars(stub).update(vars(restored))
+    shutil.rmtree(climb.folder)
+    left.rename(climb.folder)
+    assert climb.huggingface()[:3] == (8, 0, 6)
+
+
 @pytest.mark.parametrize("hook", ["on_prediction_step", "on_step_end"])
 def test_a_process_that_wakes_after_its_evaluation_calls_no_hook_for_it(
     stub, monkeypatch, tmp_path, hook: str

@@ -174,6 +174,8 @@ class Records:
             self._read(warn=is_main_group and not self._has_claimed and step > 1)
         if is_main_group:
             self._compare_with_recorded_step()
+        if step == self._recorded:  # A replay does none of this step's work, which may not be over.
+            self._run._main_in = 0
         return step > self._recorded and (self._has_claimed or not is_main_group)
 
     def take_over(self, make_up: Callable[[], None]) -> None:
