@@ -24,7 +24,12 @@ A second loss during the repeat loses the step too, on purpose: the work may be 
 
 **Cost.** Each change of the main group reads two headers. The others wait for a repeat, and a save that crashes its process now ends two, once. Lightning writes one more file at the end of an epoch without a validation.
 
-**Attack.** Only by its author. An attribute that training reads was at first taken for a variable that cannot be undone, and one that had been `None` would have been deleted. Both are in a test.
+**Attack.** Its author found two mistakes. An attribute that training reads was at first taken for a variable that cannot be undone, and one that had been `None` would have been deleted. Both are in a test.
 Both trainers ran with real processes under FSDP2, and lost rank 0 or rank 1 right after the commit of a step that evaluates. With rank 0 the run had to wait for that same group.
 Each had all of the plain trainer's evaluations, and Lightning its best checkpoints. In one process, a plain loop with a batch norm and dropout measured the same in `on_takeover` as in its body.
-A rewind beside a death, a save in place by a `CheckpointIO` of the script's, and a GPU were not run.
+
+A second reader found [three faults](a-repeat-finds-an-epochs-lists-empty.md), and none in the weights. Both trainers ran in one process with a batch norm, dropout, AdamW, a scheduler, early stopping and attributes that each epoch sets.
+Lightning also had `WeightAveraging`, or a `CheckpointIO` that writes in place. After five deaths, and after deaths on both sides of a rewind, every evaluation and checkpoint was that of a run without them.
+Both did so on the fake GPU too, for the deaths alone. So did stops and resumes, and deaths after `--from-store`, on the CPU.
+With real processes, a repeat that was silent for eight times `late_max_s` evicted nobody, and group 0 then returned without a second evaluation. An early stop in a repeat ended the run, and a lone group finished its evaluation after a restore.
+A drain, and ranks that disagree on whether to take over, were only read. The two changed tests are stricter than before.

@@ -6,6 +6,7 @@ import shutil
 from contextlib import nullcontext, suppress
 from copy import copy
 from pathlib import Path
+from types import SimpleNamespace
 from typing import NamedTuple
 from unittest.mock import MagicMock
 
@@ -23,6 +24,7 @@ from torch.utils.data import DataLoader
 import spareline
 import trainer_faults
 from cluster import Cluster
+from spareline._native import Task
 from spareline.errors import GroupBroken
 from spareline.integrations import huggingface
 from spareline.integrations.lightning import SparelineStrategy
@@ -314,7 +316,7 @@ class Plain(NamedTuple):
         options |= {"optim": "sgd", "learning_rate": 1.0, "lr_scheduler_type": "constant"}
         options |= {"per_device_train_batch_size": 1, "dataloader_pin_memory": False}
         arguments = huggingface.TrainingArguments(str(self.folder), **options)
-        Trainer(model, arguments, train_dataset=data, callbacks=[Epochs()]).train()
+        Trainer(model, arguments, train_dataset=data, callbacks=[Epochs(), *self.callbacks]).train()
         files = self.folder.glob("checkpoint-*/model.safetensors")
         return {int(it.parent.name[-1]): load_file(it)["weight"].item() for it in files}
 
@@ -370,6 +372,58 @@ def test_an_epoch_without_a_validation_counts_once_for_an_early_stop(stub, monke
         patch.setattr(Records, "_discard", lambda *_: None)
         train()
     assert train() == 2
+
+
+@pytest.mark.parametrize("hook", ["on_before_backward", "on_train_batch_end"])
+def test_a_repeat_ranks_an_epoch_by_what_its_end_has_logged_the_first_time(
+    stub, monkeypatch, tmp_path, hook: str
+):
+    """By the time of the repeat, the list has only a value of the next epoch, or none."""
+
+    class Model(pl.LightningModule):
+        def training_step(model, *_):
+            return -model.weight
+
+        def on_train_epoch_end(model):
+            model.log("lowest", min(heights))
+            heights.clear()
+
+        def configure_optimizers(model):
+            return torch.optim.SGD(model.parameters(), 1.0)
+
+    def train() -> dict:
+        heights.clear()
+        (model := Model()).weight = torch.nn.Parameter(torch.zeros(()))
+        best = ModelCheckpoint(tmp_path / "out", "{step}", "lowest", save_top_k=-1)
+        options = {"logger": False, "accelerator": "cpu", "default_root_dir": tmp_path / "out"}
+        trainer = pl.Trainer(strategy=SparelineStrategy(), max_epochs=3, callbacks=best, **options)
+        trainer.fit(model, DataLoader(torch.ones(2)))
+        return {Path(path).stem: float(score) for path, score in best.best_k_models.items()}
+
+    def apply(step: int, total, norm, whole, is_participant, _, unused):
+        """Another group is the main one in step 4, and dies."""
+        return Task.Apply(step, total, norm, whole, is_participant, step != 4, unused)
+
+    heights: list[int] = []
+    setattr(Model, hook, lambda model, *_: heights.append(model.current_epoch))
+    if hook == "on_train_batch_end":  # A new process has no first time, and so no rank for it.
+        start = copy(stub)
+        die_after_commit(monkeypatch, stub, 4, train)
+        assert train() == {"step=2": 0, "step=6": 2}
+        vars(stub).update(vars(start))
+        shutil.rmtree(tmp_path / "out")
+    monkeypatch.setattr("stub_host.Task", SimpleNamespace(**{**vars(Task), "Apply": apply}))
+    assert train() == {"step=2": 0, "step=4": 1, "step=6": 2}
+
+
+def test_an_epochs_end_that_raises_in_a_repeat_ends_no_process(stub, monkeypatch, tmp_path):
+    class Lowest(transformers.TrainerCallback):
+        def on_epoch_end(self, args, state, control, **_):
+            min([] if state.global_step == 4 else [0])
+
+    train = Plain("huggingface", tmp_path / "out")
+    die_after_commit(monkeypatch, stub, 4, train)
+    assert train._replace(callbacks=(Lowest(),))() == {2: 2, 4: 4, 6: 6, 8: 8}
 
 
 def test_a_loop_can_make_up_for_the_step_before_its_first_as_the_main_one(stub, monkeypatch):

@@ -5,6 +5,7 @@ steps, so such a hook may observe the model but not change it. A hook that chang
 inside the commit instead, on every host, and what it changes is part of the run's state.
 """
 
+import logging
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from functools import wraps
@@ -13,6 +14,7 @@ from typing import Any, ParamSpec, TypeVar
 
 from torch import Tensor, nn
 
+from spareline._native import SparelineError
 from spareline.errors import RestartRequired, refusal
 from spareline.run import Run
 from spareline.state.attributes import Attributes, differences
@@ -33,6 +35,8 @@ _SEARCH_DEPTH = 4
 _SEARCH_WIDTH = 64
 
 _are_deferred = False
+
+_log = logging.getLogger(__name__)
 
 
 def at_commit(hook: Callable[_P, _R]) -> Callable[_P, _R | None]:
@@ -127,6 +131,20 @@ class HookChecks:
                 )
             if thorough:
                 self._check_no_copies()
+
+    @contextmanager
+    def forgiving(self) -> Iterator[None]:
+        """For the end of an epoch in a repeat. Its hooks may find their lists empty by then.
+
+        Other ranks could be left waiting in a collective, so only a lone rank can go on.
+        """
+        try:
+            yield
+        except Exception as error:
+            is_fatal = isinstance(error, SparelineError) or self._run._trainer.sharding is not None
+            if is_fatal or self.changed_attributes() or self._run.find_changes():
+                raise
+            _log.exception("a hook has failed in the repeat of an epoch's end, which goes on")
 
     def _check_no_copies(self) -> None:
         shapes = {p.shape for p in self._model.parameters() if p.dim() > 1}

@@ -202,7 +202,8 @@ class Loop:
                 vars(trainer.control).update({it: place[it] for it in _REQUESTS})
             trainer.control.should_log = False
             commit = Commit(step, groups=0, loss=math.nan, grad_norm=None)
-            self._record(commit, has_news=True, has_ended_epoch=place["has_ended_epoch"])
+            has_ended_epoch = place["has_ended_epoch"]
+            self._record(commit, has_news=True, has_ended_epoch=has_ended_epoch, is_repeat=True)
         trainer.control = of_next_step
 
     def _would_differ(self, step: int) -> bool:
@@ -310,7 +311,14 @@ class Loop:
         with self.records.observing():
             self._record(commit, has_news=is_first_record)
 
-    def _record(self, commit: Commit, *, has_news: bool, has_ended_epoch: bool = False) -> None:
+    def _record(
+        self,
+        commit: Commit,
+        *,
+        has_news: bool,
+        has_ended_epoch: bool = False,
+        is_repeat: bool = False,
+    ) -> None:
         trainer = self._trainer
         is_milestone = trainer.control.should_evaluate or trainer.control.should_save
         has_news |= self._log_evaluate_save(commit, has_ended_epoch=has_ended_epoch)
@@ -322,7 +330,8 @@ class Loop:
         ends_epoch = commit.step % self._steps_per_epoch == 0
         if (ends_epoch or trainer.control.should_training_stop) and not has_ended_epoch:
             with self.run.evaluating():
-                self._call("on_epoch_end")
+                with self._checks.forgiving() if is_repeat else nullcontext():
+                    self._call("on_epoch_end")
                 self._checks.check("on_epoch_end", thorough=True)
             self._log_evaluate_save(commit, has_ended_epoch=True)
             has_news = is_milestone = True

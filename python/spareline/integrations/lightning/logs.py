@@ -46,12 +46,18 @@ class HeldLogs:
         self._held: list[_Call] = []
         self._of_pass: list[_Call] = []
         self._is_holding = True
+        #: The names that the latest end of an epoch has logged, and those that its repeat must not.
+        self.of_epochs_end: set[str] = set()
+        self._muted: set[str] = set()
 
     def log(self, hook: str, name: str, value: Any, **options: Any) -> None:
         call = _Call(hook, name, value, options, self._results.batch)
         if self._is_holding:
             self._held.append(call._replace(value=_detached(value)))
-        else:
+        elif hook != "on_train_epoch_end":
+            self._pass_on(call)
+        elif name not in self._muted:
+            self.of_epochs_end.add(name)
             self._pass_on(call)
 
     def discard(self) -> None:
@@ -102,8 +108,10 @@ class HeldLogs:
             yield
 
     @contextmanager
-    def passing_on(self) -> Iterator[None]:
+    def passing_on(self, *, has_ended_epoch: bool = False) -> Iterator[None]:
+        """A second `on_train_epoch_end` may find that the first has emptied its lists."""
         self._is_holding = False
+        self._muted = set(self.of_epochs_end) if has_ended_epoch else set()
         try:
             yield
         finally:

@@ -9,7 +9,7 @@ import math
 import os
 import shutil
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from functools import partial
 from operator import attrgetter
 from pathlib import Path
@@ -19,6 +19,7 @@ import torch
 from lightning.pytorch import Callback, LightningModule
 from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint, WeightAveraging
 from lightning.pytorch.loggers.utilities import _log_hyperparams
+from lightning.pytorch.trainer import call as hook_calls
 from torch import Tensor
 from torchmetrics import Metric
 
@@ -271,8 +272,10 @@ class Loop:
         with (
             self._inputs.unchanged(),
             self._epochs.undone() if fetcher.done else nullcontext(),
-            self._logs.passing_on(),
+            self._logs.passing_on(has_ended_epoch=step in self._own_metrics),
             self._tolerating_missing_metrics(),
+            self._forgiving("_call_callback_hooks"),
+            self._forgiving("_call_lightning_module_hook"),
             replaced(loop, "_should_check_val_fx", lambda _: place.get("validates", True)),
             replaced(connector, "_first_loop_iter", connector._first_loop_iter),
         ):
@@ -288,6 +291,24 @@ class Loop:
         for callback in trainer.checkpoint_callbacks:
             callback._last_global_step_saved = step
         self.stop_if_asked()
+
+    def _forgiving(self, caller: str) -> AbstractContextManager[None]:
+        """The callbacks that save and stop are called after the others, and are not forgiven."""
+        plain = getattr(hook_calls, caller)
+
+        def call(trainer: Any, hook: str, *args: Any, **options: Any) -> Any:
+            is_forgiven = hook == "on_train_epoch_end" and not options.get("monitoring_callbacks")
+            with self._checks.forgiving() if is_forgiven else nullcontext():
+                return plain(trainer, hook, *args, **options)
+            # What that hook would have logged may still be there from an earlier epoch.
+            own = self._own_metrics.get(self._progress["step"], {})
+            metrics = trainer._logger_connector._callback_metrics
+            for name, value in self._loaded_metrics.items():
+                if name not in own and metrics.get(name) is value:
+                    del metrics[name]
+            return None
+
+        return replaced(hook_calls, caller, call)
 
     def _would_differ(self, fetcher: _MicroBatches) -> bool:
         """The next main group will have run the hooks that begin the next epoch."""
@@ -447,6 +468,7 @@ class Loop:
             with self.run.evaluating(), lenient():
                 if not validates:
                     self._note(fetcher, validates=False)
+                self._logs.of_epochs_end.clear()
                 self._fit.on_advance_end()
                 self._checks.check("on_train_epoch_end", thorough=True)
         if validates or ends_epoch:
