@@ -40,6 +40,8 @@ ORDERED = [
     "flip",
     "pause in an evaluation",
 ]
+# From docs/CHECKPOINTS.md, "A restore": the wait for the store if the alternative is step 0.
+STORE_WAIT_S = 120
 
 
 # These are drawn only when asked for, so that every seed keeps its family.
@@ -300,14 +302,27 @@ class Driver:
             with lock:
                 pass
 
-    def settle(self, why="recovery"):
+    def moves_on(self, excused):
+        """Waits for two commits. Up to `excused` seconds of an announced wait before step 0 do not count."""
+        c = self.c
+        step, left, last = c.step, self.patience, now()
+        while c.step <= step + 1 and left > 0:
+            time.sleep(0.05)
+            passed, last = now() - last, now()
+            is_waiting = "replays from step 0 instead" in (c.latest.get("summary") or "")
+            if is_waiting and excused > 0:
+                excused -= passed
+            else:
+                left -= passed
+        return c.step > step + 1
+
+    def settle(self, why="recovery", excused=0):
         """Undoes every fault, and waits until all groups train again."""
         c = self.c
         self.quieten()
         c.heal()
         resumed = c.until(lambda: c.ask("resume", limit=10)["code"] == 0, 60, 1)
-        began, step = now(), c.step
-        moved = c.until(lambda: c.step > step + 1, self.patience)
+        began, moved = now(), self.moves_on(excused)
         whole = moved and c.until(
             lambda: c.is_whole() and all(map(c.is_ready, c.coordinators)), self.patience, 0.2
         )
@@ -910,7 +925,7 @@ class Driver:
         for name in c.coordinators:
             c.back_up(name)
         c.ask("resume", "--wait")
-        for _ in range(self.rng.choice([1, 4, 8])):
+        for _ in range(self.plan.get("lost_saves", self.rng.choice([1, 4, 8]))):
             time.sleep(0.5)
             c.ask("checkpoint", "save", *["--durable"] * self.plan["store"])
         c.kill(*c.coordinators, *(c.hosts if self.rng.random() < 0.5 else []))
@@ -928,7 +943,9 @@ class Driver:
             lambda: "forget-store" in str(c.latest) and c.step <= len(kept), 10
         ):
             c.ask("checkpoint", "forget-store", "--yes")
-        whole = self.settle("an accepted loss")
+        # The lost steps may have removed every checkpoint that the old log lists.
+        is_bare = all(step > len(kept) for step in c.steps_in_store())
+        whole = self.settle("an accepted loss", STORE_WAIT_S * is_bare)
         c.ask("checkpoint", "save")
         c.ask("hold", "--wait")
         exports = {
