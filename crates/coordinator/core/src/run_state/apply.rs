@@ -81,6 +81,7 @@ impl RunState {
                 let change = self.catalog.apply(log_id, entry);
                 if let Some(CatalogChange::Complete { step, .. }) = change {
                     self.catalog.classify(
+                        log_id,
                         step,
                         self.steps.rewinds(),
                         self.spec.pin_checkpoint_every_steps,

@@ -289,6 +289,7 @@ impl Rig {
         match self.catalog.apply(Default::default(), entry) {
             Some(CatalogChange::Complete { step, .. }) => {
                 self.catalog.classify(
+                    Default::default(),
                     step,
                     &Default::default(),
                     self.spec.pin_checkpoint_every_steps,
