@@ -729,6 +729,20 @@ class Judge:
 
     # Time, and what each round saw
 
+    def must_stay(self, name, e):
+        """Whether a drain still waits as RUNBOOK says: the quorum needs the host's group, and no spare can take its slot."""
+        status = e["status"]
+        staying = [it for host, it in status["hosts"].items() if host not in e["codes"]]
+        groups = [group for _, group in staying]
+        whole = {it for it in groups if groups.count(it) == self.plan["run"]["hosts_per_group"]}
+        return (
+            e["codes"][name] is None
+            and status["hosts"][name][0] == "training"
+            and None not in groups
+            and len(whole) < status["min_groups"]
+            and any(it.startswith(f"{name} stays because the quorum") for it in status["warnings"])
+        )
+
     def rounds(self):
         for e in self.kinds["no-start"]:
             self.check(
@@ -828,7 +842,7 @@ class Judge:
         for e in self.kinds["departed"]:
             self.check(
                 "D44",
-                set(e["codes"].values()) == {0},
+                all(code == 0 or self.must_stay(name, e) for name, code in e["codes"].items()),
                 e,
                 f"the drains ended with {e['codes']}: {e['status']['summary']}",
             )
@@ -1077,9 +1091,8 @@ class Judge:
             if e["promise"] == "D61":
                 is_named = "BadInputError" in said["text"]
                 # A mistake after `run.step` follows a commit. Other groups may go on when a loop is left.
-                steps = self.committed.before(e["t"]) - max(
-                    e["first"] or 1, self.committed.before(e["t0"])
-                )
+                before = self.committed.before(e["t0"]) + (e.get("place") == "after the step")
+                steps = self.committed.before(e["t"]) - max(e["first"] or 1, before)
                 self.check("D61", e["codes"] == [3] or (e["codes"] == [1] and is_named), e, why)
                 self.check(
                     "D61",

@@ -107,7 +107,8 @@ class Mistakes(jobs.Scheduler):
     def mistake(self, name, first=None):
         setup, place, line = MISTAKES[name]
         line = f"if run.current_step >= {first}: {line}" if first else line
-        self.wrong_job(name, ("setup", setup), (place, line), promise="D61", first=first)
+        facts = {"promise": "D61", "first": first, "place": place}
+        self.wrong_job(name, ("setup", setup), (place, line), **facts)
 
     def raising(self, place, error, **how):
         """From a few steps on, the script raises for as long as a file exists."""
