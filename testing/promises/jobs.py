@@ -168,7 +168,8 @@ class Scheduler:
         """Kills one training process or all of them. The launchers must start them again."""
         c, step = self.c, self.c.step
         if self.while_it_runs(lambda: c.step >= step + 15) and c.step < self.plan["steps"] - 40:
-            files = sorted((c.dir / "scripts").iterdir())
+            # A script that has recorded nothing yet has not told its pid.
+            files = sorted(it for it in (c.dir / "scripts").iterdir() if it.stat().st_size)
             victims = self.rng.choice([files, [self.rng.choice(files)]])
             for file in victims:
                 with contextlib.suppress(ProcessLookupError, ValueError):
