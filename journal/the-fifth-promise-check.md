@@ -1,0 +1,54 @@
+# The fifth promise check
+
+About sixty fixes came after [the fourth check](the-fourth-promise-check.md). Someone who wrote none of them ran the [checker](../testing/promises/README.md) again at commit 17f4196f,
+with a debug build, on new seeds and against [the same list](../testing/promises/PROMISES.md). Seven seeds at a time shared ten cores with a compiler, on a machine whose load was about 110.
+
+No seed gave a wrong answer or lost a committed step. One open bug still breaks B12. One bug is new, and is fixed: a checkpoint that a rewind had abandoned lacked its pin.
+
+## The seeds
+
+| Family | Seeds | Broke nothing |
+|---|---|---|
+| By the last digit | 5000 to 5019 | All but 5015 |
+| `losses` | 5000 to 5005 | All but 5000 |
+| `restores` | 5000 to 5005 | All 6 |
+| `mistakes` | 5000 to 5004 | All but 5002 |
+| `trainers` | 5000 to 5003 | All 4 |
+| `machines` | 5000 to 5002 | All 3 |
+| `run` | 5000, 5002, 5004 | All 3 |
+| `launch` | 5001, 5003, 5005 | All 3 |
+| `slurm`, `pods`, `tutorial` | 5000 and 5001 of each | All 6 |
+
+That is 56 runs, with 12,000 steps, 48,000 commands and 640 faults. For five seconds the folder held the Python of fb2b4774 by mistake, which a process that started just then may have loaded.
+
+| Seed | Promise | What the record shows | Verdict |
+|---|---|---|---|
+| 5015 | B12 | Two of three coordinators were killed, and one came back. Nothing committed for 40 s. | promises-10, open |
+| `losses` 5000 | D23 | A rewind overtook the save of step 1380, a multiple of 60. It was listed without a pin, and expired. | [promise-f1](bugs/a-rewind-takes-a-checkpoints-pin.md), new and fixed |
+| `losses` 5000 | D44 | Twice, five of nine hosts were drained at once, and the last drain had not returned after 90 s. The quorum needed its group, there was no spare, and the status said so. | The checker's mistake |
+| `mistakes` 5002 | D61 | Three jobs in a row had a mistake after `run.step`. Each committed one step, which was right, and was then refused. | The checker's mistake |
+
+## Three changes to the checker
+
+- **The wait before step 0.** The fourth check left `losses` 4015 broken: it trained after 135 s, and the checker allowed 120 s. B14 says "within minutes", and the documents name a wait of two minutes if no checkpoint is left. So the checker was wrong.
+  Its limit is still 120 s. It now leaves out up to 120 s in which the status announces that wait, and only after an accepted loss that left no checkpoint of the old log in the store. It would still catch promise-e1, whose waits were for another fallback.
+  Seed 4015 held when it was run again, but did not meet the case. With `--plan '{"lost_saves": 8, "rounds": ["departures"]}'` it did, and held: the run waited its two minutes once, and trained 4 s later. The checker's clock began 10 s into that wait, so the old rule would have passed this run too.
+- **A drain that must wait.** D44 says when a drain may return, and the runbook says that a host whose group the quorum needs stays until a spare can take its slot. The checker assumed that any four hosts make two groups, but one of them held a slot of a third.
+  A drain may now be unfinished only if its host still trains, no host that stays is a spare, those hosts fill fewer than `min_groups` groups, and the status names the host. The kept record then broke only D23.
+- **A mistake after `run.step`** follows a commit. The checker allowed for that only in a run's first job, and now does so in each, for those mistakes alone. `mistakes` 5002 then held.
+
+## With the fix
+
+These ran with the fix on top of fb2b4774.
+
+| Seeds | Verdict |
+|---|---|
+| 5100, 5101 and 5103 to 5109; `mistakes` 5103 and 5104; `losses` 5100, 5101 and 5104; `restores` and `trainers` 5100 and 5101; `launch` 5101; `run`, `machines`, `pods` and `tutorial` 5100 | All 23 held. |
+| `slurm` 5100 | The checker crashed, when it looked for the pid of a spare that had recorded nothing. It now passes over such a script, and the seed then held. |
+| 5020 and 5021, with forced rolling restarts and evaluations | Both held. They exercised D7, D18 and D64, the only rows that the 56 runs had missed. |
+| `losses` 5000 | Held. |
+| `losses` 4015, forced as above and with steps of 0.5 s | Held, and met the wait before step 0. It trained after 124 s. |
+
+## What this does not show
+
+The limits of [the fourth check](the-fourth-promise-check.md#what-this-does-not-show) stand. No seed was seen to meet promise-f1's race again, so only its unit test shows that fix.
