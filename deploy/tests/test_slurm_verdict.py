@@ -428,13 +428,12 @@ def test_a_job_does_not_begin_in_tmp(tmp_path):
     assert "working folder is /tmp" in done.stderr
 
 
-def test_a_strangers_run_in_a_store_that_all_share_is_not_taken_for_ones_own(
+def test_a_strangers_run_in_a_store_that_all_shared_is_not_taken_for_ones_own(
     job, spareline, tmp_path, monkeypatch
 ):
     if os.geteuid() != 0:
         pytest.skip("only root can give a folder to another user")
     (store := tmp_path / "run/store").mkdir()
-    store.chmod(0o1777)
     assert job(f"{HOST} --steps 5") == 0
     (planted,) = store.iterdir()
     os.chown(planted, STRANGER, -1)
@@ -443,6 +442,9 @@ def test_a_strangers_run_in_a_store_that_all_share_is_not_taken_for_ones_own(
         line = [spareline, "checkpoint", "export", "--store", store, *flags, tmp_path / "weights"]
         return subprocess.run(line, capture_output=True, text=True, timeout=180)
 
+    store.chmod(0o1777)
+    assert "cannot be a store" in export().stderr
+    store.chmod(0o1775)
     assert "no complete checkpoint" in export().stderr
     by_id = export("--run", planted.name)
     assert by_id.returncode != 0
@@ -456,15 +458,45 @@ def test_a_strangers_run_in_a_store_that_all_share_is_not_taken_for_ones_own(
     assert job(f"{HOST} --steps 3") == 0
 
 
-def test_a_closed_run_of_another_user_keeps_nobody_from_a_store_that_all_share(project):
+def test_a_closed_run_of_another_user_keeps_nobody_from_a_store_inside_a_public_one(project):
     run, as_owner = project
     (run.parent / "store").mkdir()
     (run.parent / "store").chmod(0o1777)
     (theirs := run.parent / "store/00000000000000ab").mkdir(mode=0o700)
     (run.parent / "store/loop").symlink_to("loop")
+    (run.parent / "store/mine").mkdir(mode=0o700)
+    os.chown(run.parent / "store/mine", OWNER, -1)
     for user in (STRANGER, 0):
         os.chown(theirs, user, -1)
-        assert as_owner("checkpoint", "list", "--store", "store").returncode == 0
+        assert "mkdir -m 700" in as_owner("checkpoint", "list", "--store", "store").stderr
+        assert as_owner("checkpoint", "list", "--store", "store/mine").returncode == 0
+
+
+def test_below_a_public_folder_only_a_listed_colleagues_store_is_read(project, monkeypatch):
+    run, as_owner = project
+    (run.parent / "store/00000000000000ab").mkdir(parents=True)
+    for path in (run.parent / "store", run.parent / "store/00000000000000ab"):
+        os.chown(path, STRANGER, -1)
+    line = ("checkpoint", "list", "--store", "store")
+    assert as_owner(*line).returncode == 0
+    run.parent.chmod(0o1777)
+    assert f"uid {STRANGER}" in as_owner(*line).stderr
+    monkeypatch.setenv("SPARELINE_STORE_USERS", str(STRANGER))
+    assert as_owner(*line).returncode == 0
+
+
+@pytest.mark.parametrize("volumes_mode", [0o755, 0o777, 0o1777])
+def test_a_teams_store_on_a_volume_may_hold_the_runs_of_its_group(project, volumes_mode):
+    """The name service does not know their owner, as in a pod with an `fsGroup`."""
+    run, as_owner = project
+    run.parent.chmod(volumes_mode)
+    (theirs := run.parent / "store/00000000000000ab").mkdir(parents=True)
+    os.chown(theirs, 4244, -1)
+    os.chown(theirs.parent, 0, 65532)
+    theirs.parent.chmod(0o2775)
+    listed = as_owner("checkpoint", "list", "--store", "store", group=65532)
+    assert listed.returncode == 0
+    assert "passing over" not in listed.stderr
 
 
 def test_a_colleagues_closed_run_does_not_hide_the_one_whose_id_is_given(project):
@@ -483,7 +515,7 @@ def test_a_false_record_of_a_stranger_does_not_stop_a_run(job, tmp_path, taken):
         pytest.skip("only root can give a folder to another user")
     tmp_path.chmod(0o1777)
     (store := tmp_path / "store").mkdir()
-    store.chmod(0o755 if taken == "the store" else 0o1777)
+    store.chmod(0o755)
     settings = tmp_path / "run/run.toml"
     settings.write_text(settings.read_text().replace("/run/store", "/store").replace("= 5", "= 1"))
     assert job(f"{HOST} --steps 5") == 0

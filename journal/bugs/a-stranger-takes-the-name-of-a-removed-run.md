@@ -25,4 +25,8 @@ Each job on a folder store looks at its path once more, and each read of a recor
 **Attack.** Only by its author, with the real script, stand-ins for Slurm's commands, and two users who are not root. The deletion, the halt and the false export showed before the fix.
 After it the file stayed, the job trained to its end and named the stranger's folder, and the export was refused. The origin, and the store that was made again, were staged only in the tests, by a change of owner.
 The rest was only read, and no NFS or Kubernetes was tried. A folder that is removed and taken between a job's check and its last request still gets that request.
-A command or an origin still reads a whole store that a stranger has made again in a public folder, since nothing tells it from a colleague's. SECURITY.md says so.
+A command or an origin still reads a whole store that a stranger has made again in a public folder, since nothing tells it from a colleague's.
+
+A second reader **broke the fix** with those two cases, and [one rule for all stores](a-reader-takes-a-strangers-store.md) has replaced it, along with some of the tests named here.
+They also read the last changes to two tests. `test_a_strangers_run_in_a_store_that_all_share_is_not_taken_for_ones_own` had become stricter: it turned a success into a refusal, added a case, and kept every other assertion.
+The `project` fixture only drops `SPARELINE_PROGRAM`, so that the program starts its own copy; no user, mode or assertion changed. Neither was weakened.

@@ -8,11 +8,14 @@
 //! owners of the parents, and they are trusted.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    env,
+    ffi::OsString,
     fs::{self, DirBuilder, File, Metadata, Permissions},
     io::{self, Read},
     os::{
-        fd::{AsRawFd, IntoRawFd},
+        fd::{AsRawFd, IntoRawFd, OwnedFd},
+        unix::ffi::OsStringExt,
         unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt},
     },
     path::{self, Component, Path, PathBuf},
@@ -21,7 +24,8 @@ use std::{
 };
 
 use rustix::{
-    io::Errno,
+    fs::{Mode, OFlags, readlinkat},
+    io::{DupFlags, Errno, dup3},
     process::{getegid, geteuid, getgroups},
 };
 use spareline_protocol::Refusal;
@@ -32,6 +36,9 @@ const ALL_WRITE: u32 = 0o002;
 const STICKY: u32 = 0o1000;
 const UNMAPPED_UID: u32 = 65534;
 const LINKS_MAX: u32 = 40;
+/// The variable that lists the uids of other users who may own a store, or what is on its path.
+const STORE_USERS: &str = "SPARELINE_STORE_USERS";
+const DESCRIPTORS: &str = "/proc/self/fd/";
 pub(crate) const PROBE_PREFIX: &str = ".spareline-probe-";
 
 enum Failure {
@@ -69,7 +76,7 @@ impl Failure {
 /// Refuses early a path that another user may have prepared. One that cannot be followed passes,
 /// though that user can make it a moment later. So reach it only through the functions below.
 pub fn check_path(path: &Path) -> Result<(), Refusal> {
-    match resolve(path, false, 0) {
+    match resolve(path, false) {
         Err(Failure::Unsafe(refusal)) => Err(refusal),
         Ok(_) | Err(Failure::Io(_)) => Ok(()),
     }
@@ -77,7 +84,7 @@ pub fn check_path(path: &Path) -> Result<(), Refusal> {
 
 /// Like [`check_path`], but the path must exist. Returns it without links.
 pub fn existing_path(path: &Path) -> io::Result<PathBuf> {
-    Ok(resolve(path, false, 0)?)
+    Ok(resolve(path, false)?)
 }
 
 /// Reads a file or a pipe, unless another user may have prepared it.
@@ -85,7 +92,7 @@ pub fn read_checked(path: &Path) -> io::Result<Vec<u8>> {
     let (mut file, mut bytes) = (File::open(path)?, Vec::new());
     // What was opened counts, because another user can take it away again before the check.
     let opened = file.metadata()?;
-    match resolve(path, false, 0) {
+    match resolve(path, false) {
         Ok(reached) if reached.metadata()?.uid() == opened.uid() => {}
         // A pipe belongs to the shell that has made it, which under sudo is another user's.
         Err(Failure::Io(_)) if is_descriptor(path) && opened.file_type().is_fifo() => {}
@@ -123,7 +130,7 @@ fn is_descriptor(path: &Path) -> bool {
 
 /// Like [`make_folder`], for a running node, which must be able to tell a full disk.
 pub fn remake_folder(path: &Path) -> io::Result<PathBuf> {
-    Ok(resolve(path, true, 0)?)
+    Ok(resolve(path, true)?)
 }
 
 /// Refuses a folder in which any user could take a file's name first, or put a link there. Call it
@@ -150,7 +157,7 @@ pub fn check_shared_folder(folder: &Path, names: &[PathBuf]) -> Result<(), Refus
         let mut writers = BTreeSet::from([metadata.uid(), geteuid().as_raw()]);
         let mut folders = vec![folder.to_owned()];
         for path in names.iter().map(|name| folder.join(name)) {
-            match resolve(&path, false, 0) {
+            match resolve(&path, false) {
                 Ok(reached) => check_closed(&reached, &reached.metadata()?)?,
                 Err(Failure::Io(_)) => continue,
                 Err(failure) => return Err(failure),
@@ -238,7 +245,7 @@ fn check_closed(path: &Path, metadata: &Metadata) -> Result<(), Failure> {
 /// Like [`check_path`], but it makes the folders that are missing, for this user alone. Returns the
 /// path without links.
 pub fn make_folder(path: &Path) -> Result<PathBuf, Refusal> {
-    resolve(path, true, 0).map_err(|failure| failure.at(path))
+    resolve(path, true).map_err(|failure| failure.at(path))
 }
 
 /// Like [`make_folder`], but wherever the folder is, it must not belong to another user.
@@ -290,6 +297,157 @@ fn pin(folder: &Path) -> Result<PathBuf, Failure> {
     Ok(pinned)
 }
 
+/// A store's folder that no stranger has made, can add to, or can replace.
+#[derive(Debug)]
+pub struct StoreFolder {
+    name: PathBuf,
+    /// Its descriptor's path below a public folder, where a stranger may take the name at any time.
+    pinned: Option<PathBuf>,
+}
+
+impl StoreFolder {
+    /// Opens a store for a reader or a writer. If it cannot be reached, the error is the outer one.
+    pub fn open(path: &Path) -> io::Result<Result<Self, Refusal>> {
+        let open = || {
+            let trusted = store_users();
+            let name = follow(path, false, &trusted, 0).map_err(or_trust_them)?;
+            let open = open_name(&name, OFlags::DIRECTORY)?;
+            let found = open.metadata()?;
+            let is_exposed = is_below_public(&name);
+            // What was opened counts, because the name may have changed hands since the check.
+            if is_exposed && descriptor_path(&open).read_link()? != name {
+                return Err(io::Error::other("it has just been moved").into());
+            } else if is_exposed && !trusted.contains(&found.uid()) {
+                check_owner(&name, &found)?;
+            }
+            if found.mode() & ALL_WRITE != 0 {
+                return Err(open_store(&name, &found));
+            }
+            let pinned = is_exposed.then(|| keep_open(&name, open.into())).transpose()?;
+            Ok(Self { name, pinned })
+        };
+        match open() {
+            Ok(folder) => Ok(Ok(folder)),
+            Err(Failure::Unsafe(refusal)) => Ok(Err(refusal)),
+            Err(Failure::Io(error)) => Err(error),
+        }
+    }
+
+    /// The path by which to reach the folder. It holds only in this process.
+    pub fn path(&self) -> &Path {
+        self.pinned.as_ref().unwrap_or(&self.name)
+    }
+
+    /// Whether [`Self::path`] is safe only as long as nobody resolves it.
+    pub fn is_pinned(&self) -> bool {
+        self.pinned.is_some()
+    }
+
+    /// Puts the folder's own name into a message that quotes its [`Self::path`].
+    pub fn with_names(message: &str) -> String {
+        let mut parts = message.split(DESCRIPTORS);
+        let first = parts.next().unwrap_or_default().to_owned();
+        parts.fold(first, |done, part| {
+            let rest = part.trim_start_matches(|it: char| it.is_ascii_digit());
+            let path = format!("{DESCRIPTORS}{}", &part[..part.len() - rest.len()]);
+            let name = fs::read_link(&path).unwrap_or_else(|_| path.into());
+            format!("{done}{}{rest}", name.display())
+        })
+    }
+
+    /// Whether an entry's owner cannot have put it here, as the store's mode is now. Closing a
+    /// store does not remove what was put there while it was open.
+    pub fn is_foreign(&self, entry: &str) -> io::Result<bool> {
+        let (store, path) = (self.path().metadata()?, self.path().join(entry));
+        let found = path.symlink_metadata()?;
+        let (owner, user) = (found.uid(), geteuid().as_raw());
+        // A container knows none of those with whom it shares a volume through a group.
+        let may_be_member =
+            || store.uid() != user && is_written_by_our_group(&store) && is_unknown(owner);
+        Ok(!([user, store.uid()].contains(&owner)
+            || store_users().contains(&owner)
+            || is_roots(&found)
+            || may_be_member()
+            || writes_as_member(owner, &store)
+            || is_ours(&path, &found)))
+    }
+
+    /// Refuses a run's folder that a stranger has left here or can write to. Returns its path.
+    pub fn entry(&self, entry: &str) -> io::Result<PathBuf> {
+        let (path, name) = (self.path().join(entry), self.name.join(entry));
+        let found = path.symlink_metadata()?;
+        let checked = if self.is_foreign(entry)? {
+            Err(or_trust_them(left_behind(&name, &found)))
+        } else if found.is_symlink() {
+            // Requests follow the link by name, so its end must be a store that needs no pin.
+            match Self::open(&self.name.join(path.read_link()?))? {
+                Ok(Self { pinned: None, .. }) => Ok(()),
+                Ok(_) => Err(Failure::Unsafe(Refusal::new(
+                    format!("{} is a link to a name that any user could take", name.display()),
+                    "move the run's folder into the store, or the store to the run's folder",
+                ))),
+                Err(refusal) => Err(Failure::Unsafe(refusal)),
+            }
+        } else if self.path().metadata()?.mode() & 0o011 != 0 && found.mode() & ALL_WRITE != 0 {
+            Err(Failure::Unsafe(Refusal::new(
+                format!("every user can write to {}", name.display()),
+                "run `chmod -R o-w` on it, and see that nobody has changed what it holds",
+            )))
+        } else {
+            Ok(())
+        };
+        checked.map(|()| path).map_err(|failure| match failure {
+            Failure::Unsafe(Refusal { cause, hint, .. }) => {
+                io::Error::new(io::ErrorKind::PermissionDenied, format!("{cause}; {hint}"))
+            }
+            Failure::Io(error) => error,
+        })
+    }
+}
+
+fn descriptor_path(open: &impl AsRawFd) -> PathBuf {
+    format!("{DESCRIPTORS}{}", open.as_raw_fd()).into()
+}
+
+/// Returns a path that leads to the last folder that has passed under this name. Its number is
+/// never given up, because a request that was cancelled may still use it.
+fn keep_open(name: &Path, open: OwnedFd) -> io::Result<PathBuf> {
+    static KEPT: Mutex<BTreeMap<PathBuf, OwnedFd>> = Mutex::new(BTreeMap::new());
+    match KEPT.lock().expect("nothing panics under this lock").entry(name.into()) {
+        Entry::Vacant(free) => Ok(descriptor_path(free.insert(open))),
+        Entry::Occupied(mut kept) => {
+            dup3(open, kept.get_mut(), DupFlags::CLOEXEC)?;
+            Ok(descriptor_path(kept.get()))
+        }
+    }
+}
+
+fn store_users() -> Vec<u32> {
+    let listed = env::var(STORE_USERS).unwrap_or_default();
+    listed.split(',').filter_map(|it| it.trim().parse().ok()).collect()
+}
+
+fn or_trust_them(failure: Failure) -> Failure {
+    match failure {
+        Failure::Unsafe(Refusal { cause, hint, .. }) if cause.contains("(uid ") => {
+            let trust =
+                format!("if that is a colleague whom you trust, list the uid in {STORE_USERS}");
+            Failure::Unsafe(Refusal::new(cause, format!("{hint}; {trust}")))
+        }
+        other => other,
+    }
+}
+
+fn open_store(folder: &Path, metadata: &Metadata) -> Failure {
+    let harm = if metadata.mode() & STICKY == 0 { "replace what is in" } else { "add files to" };
+    Failure::Unsafe(Refusal::new(
+        format!("every user can {harm} {}, so it cannot be a store", folder.display()),
+        "if it is yours alone, run `chmod 700` on it; or make a store inside it with `mkdir -m 700`, \
+         and move there the folders of your own runs, whose owner `ls -l` shows; if its file system \
+         has no modes, mount it closed to other users",
+    ))
+}
+
 fn close(folder: &Path) -> Result<(), Failure> {
     let before = folder.metadata()?;
     if before.mode() & 0o077 == 0 {
@@ -326,7 +484,17 @@ fn check_contents(folder: &Path) -> Result<(), Failure> {
 }
 
 /// Follows a path as the kernel would, and checks each step before it takes the next.
-fn resolve(path: &Path, makes_folders: bool, links: u32) -> Result<PathBuf, Failure> {
+fn resolve(path: &Path, makes_folders: bool) -> Result<PathBuf, Failure> {
+    follow(path, makes_folders, &[], 0)
+}
+
+/// Like [`resolve`], after so many `links`. The `trusted` users may own any step.
+fn follow(
+    path: &Path,
+    makes_folders: bool,
+    trusted: &[u32],
+    links: u32,
+) -> Result<PathBuf, Failure> {
     let mut reached = PathBuf::new();
     for component in path::absolute(path)?.components() {
         let next = reached.join(component);
@@ -349,17 +517,15 @@ fn resolve(path: &Path, makes_folders: bool, links: u32) -> Result<PathBuf, Fail
             }
         }
         let metadata = next.symlink_metadata()?;
-        let is_public =
-            |folder: &Path| folder.metadata().is_ok_and(|it| it.mode() & ALL_WRITE != 0);
-        if reached.ancestors().any(is_public) {
-            check_owner(&next, &metadata)?;
-        } else {
-            check_in_place(&reached.metadata()?, &next, &metadata)?;
+        match is_below_public(&next) {
+            _ if trusted.contains(&metadata.uid()) => {}
+            true => check_owner(&next, &metadata)?,
+            false => check_in_place(&reached.metadata()?, &next, &metadata)?,
         }
         reached = match metadata.is_symlink() {
             true if links == LINKS_MAX => return Err(io::Error::from(Errno::LOOP).into()),
             // A link that leads nowhere may be one to a volume that is not mounted.
-            true => resolve(&reached.join(next.read_link()?), false, links + 1)?,
+            true => follow(&reached.join(read_link(&next, &metadata)?), false, trusted, links + 1)?,
             false => next,
         };
     }
@@ -367,6 +533,26 @@ fn resolve(path: &Path, makes_folders: bool, links: u32) -> Result<PathBuf, Fail
         return Err(io::Error::from(Errno::NOTDIR).into());
     }
     Ok(reached)
+}
+
+/// Reads a link, unless another user's has taken the place of the one that was `checked`.
+fn read_link(path: &Path, checked: &Metadata) -> io::Result<PathBuf> {
+    let link = open_name(path, OFlags::empty())?;
+    if link.metadata()?.uid() != checked.uid() {
+        return Err(io::Error::other("it has just been moved"));
+    }
+    Ok(OsString::from_vec(readlinkat(link, "", [])?.into_bytes()).into())
+}
+
+/// Opens what has this very name, be it a link, and needs no right to read it.
+fn open_name(path: &Path, flags: OFlags) -> io::Result<File> {
+    let flags = flags | OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    Ok(rustix::fs::open(path, flags, Mode::empty())?.into())
+}
+
+/// Whether any user can take a name on this path, at least once a cleaner has removed what has it.
+fn is_below_public(path: &Path) -> bool {
+    path.ancestors().skip(1).any(|it| it.metadata().is_ok_and(|it| it.mode() & ALL_WRITE != 0))
 }
 
 /// Refuses an entry that is out of place, unless it counts as root's or this user's. An owner who has
@@ -412,12 +598,12 @@ fn is_unknown(user: u32) -> bool {
 /// Whether a folder is this user's, or a colleague's that this user may write to through its group.
 /// The owner of any other counts as an administrator.
 fn is_teams(folder: &Metadata) -> bool {
-    let is_member = || {
-        let others = getgroups().unwrap_or_default();
-        others.into_iter().chain([getegid()]).any(|it| it.as_raw() == folder.gid())
-    };
-    folder.uid() != 0
-        && (folder.uid() == geteuid().as_raw() || folder.mode() & GROUP_WRITES != 0 && is_member())
+    folder.uid() != 0 && (folder.uid() == geteuid().as_raw() || is_written_by_our_group(folder))
+}
+
+fn is_written_by_our_group(folder: &Metadata) -> bool {
+    let mut groups = getgroups().unwrap_or_default().into_iter().chain([getegid()]);
+    folder.mode() & GROUP_WRITES != 0 && groups.any(|it| it.as_raw() == folder.gid())
 }
 
 /// Whether only its owner can reach what is in a folder.
@@ -464,7 +650,7 @@ fn check_owner(path: &Path, metadata: &Metadata) -> Result<(), Failure> {
 
 /// Whether this belongs to root. In a user namespace, as in a rootless container, all users from
 /// outside show as one. Root is among them, but so is every stranger.
-pub fn is_roots(metadata: &Metadata) -> bool {
+fn is_roots(metadata: &Metadata) -> bool {
     let unmapped = fs::read_to_string("/proc/sys/kernel/overflowuid").ok();
     let unmapped = unmapped.and_then(|it| it.trim().parse().ok()).unwrap_or(UNMAPPED_UID);
     may_be_roots(metadata) && metadata.uid() != unmapped
@@ -478,7 +664,7 @@ fn may_be_roots(metadata: &Metadata) -> bool {
 }
 
 /// Whether this user has made what is at `path`, which `metadata` describes.
-pub fn is_ours(path: &Path, metadata: &Metadata) -> bool {
+fn is_ours(path: &Path, metadata: &Metadata) -> bool {
     // NFS and FUSE may give this user's files another owner, which a new file shows.
     let owner_of_new_file = || {
         let folder = if metadata.is_dir() { path } else { path.parent()? };
@@ -598,6 +784,16 @@ mod tests {
         fs::remove_file(temp.path().join("link")).unwrap();
         drop(File::options().write(true).open(pipe).unwrap());
         assert_eq!(reader.join().unwrap().unwrap_err().kind(), io::ErrorKind::NotFound);
+    }
+
+    #[test]
+    fn a_link_that_is_swapped_after_its_check_is_not_followed() {
+        let temp = tempfile::tempdir().unwrap();
+        let link = temp.path().join("link");
+        symlink("somewhere", &link).unwrap();
+        let checked = link.symlink_metadata().unwrap();
+        assert_eq!(read_link(&link, &checked).unwrap(), Path::new("somewhere"));
+        assert!(!give_away(&link) || read_link(&link, &checked).is_err());
     }
 
     #[test]

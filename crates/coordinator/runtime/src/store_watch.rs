@@ -125,7 +125,7 @@ impl Watcher {
     /// What the store has of this coordinator's run or, while it has no log, of every run with the
     /// same name. A store that another user may have prepared is no evidence.
     async fn read(&mut self) -> Result<Vec<StoredRun>, Refusal> {
-        let Some(store) = self.open(Store::open_for_uploads)? else { return Ok(Vec::new()) };
+        let Some(store) = self.open(Store::open)? else { return Ok(Vec::new()) };
         let runs = match self.peers.run.get() {
             Some(&run) => self.index.read(&store, run).await.map(Vec::from_iter),
             None => {
@@ -155,8 +155,7 @@ impl Watcher {
 
     /// Refuses with bad input if the store has the run, and as unavailable if it cannot tell.
     async fn check(&mut self, may_create: bool, own: Option<RunId>) -> Result<(), Refusal> {
-        let opened =
-            self.open(if may_create { Store::open_for_new_run } else { Store::open_for_uploads });
+        let opened = self.open(if may_create { Store::open_for_new_run } else { Store::open });
         let opened = opened.map_err(|why| Refusal::unavailable(why.cause, why.hint));
         let Some(store) = opened? else { return Ok(()) };
         let (mut runs, failure) =

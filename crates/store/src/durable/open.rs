@@ -2,6 +2,7 @@
 
 use std::{
     fs::File,
+    io,
     os::unix::fs::MetadataExt,
     path::{Component, Path},
     sync::Arc,
@@ -9,30 +10,24 @@ use std::{
 };
 
 use object_store::{
-    RetryConfig,
+    ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     limit::LimitStore,
     local::LocalFileSystem,
     prefix::PrefixStore,
 };
-use spareline_node::Hooks;
+use spareline_node::{Hooks, StoreFolder};
 use spareline_protocol::{Refusal, RunSpec};
 
 use super::Store;
 
 const HINT: &str = "give a folder that all hosts share, or a URL such as s3://bucket/prefix";
 
-/// The path to a run's checkpoints leads through the store, so its own mode counts too.
-fn check_store(folder: &std::path::Path) -> Result<(), Refusal> {
-    spareline_node::check_path(folder)?;
-    spareline_node::check_path(&folder.join("any-run")).map_err(|refusal| {
-        let hint = format!("{}; only `chmod 700` keeps others from reading it", refusal.hint);
-        Refusal::new(refusal.cause, hint)
-    })
-}
-
 impl Store {
     /// Opens a folder, or `s3://bucket/prefix` with the settings of the `AWS_` variables.
+    ///
+    /// It refuses a folder that a stranger may have made, or can write to. Open a folder again for
+    /// each piece of work, because it may have been moved or mounted again.
     pub fn open(location: &str) -> Result<Self, Refusal> {
         Self::open_with(location, &[])
     }
@@ -41,9 +36,9 @@ impl Store {
     /// the parent folder is not empty. An unmounted volume looks like an empty or missing folder,
     /// and may hold this run's checkpoints.
     pub fn open_for_new_run(location: &str) -> Result<Self, Refusal> {
-        folder_of(location).map(check_store).transpose()?;
         let missing = folder_of(location).filter(|folder| folder.symlink_metadata().is_err());
         if let Some(folder) = missing {
+            spareline_node::check_path(folder)?;
             let folder = std::path::absolute(folder).map_err(|error| refuse(location, &error))?;
             let siblings = folder.parent().and_then(|parent| parent.read_dir().ok());
             if siblings.is_none_or(|mut siblings| siblings.next().is_none()) {
@@ -63,29 +58,19 @@ impl Store {
         Self::open(location)
     }
 
-    /// Like [`Self::open`], but it refuses a folder that another user may have prepared. Readers do
-    /// without that, because they may be given a colleague's store.
-    pub fn open_for_uploads(location: &str) -> Result<Self, Refusal> {
-        let store = Self::open(location)?;
-        folder_of(location).map(check_store).transpose()?;
-        let checked = folder_of(location).map(spareline_node::existing_path).transpose();
-        if checked.map_err(|error| refuse(location, &error))? != store.folder {
-            return Err(refuse(location, &"it has just been moved"));
-        }
-        Ok(store)
-    }
-
     /// Like [`Self::open`], with settings that override the environment variables of the same
     /// names.
     pub fn open_with(location: &str, settings: &[(&str, &str)]) -> Result<Self, Refusal> {
         if let Some(folder) = folder_of(location) {
-            let folder = folder.canonicalize().map_err(|error| refuse(location, &error))?;
-            let files = LocalFileSystem::new_with_prefix(&folder);
-            let files = files.map_err(|error| refuse(location, &error))?.with_fsync(true);
+            let folder = StoreFolder::open(folder).map_err(|error| match error.kind() {
+                io::ErrorKind::NotFound => refuse(location, &format!("{error}; is it mounted?")),
+                _ => refuse(location, &error),
+            })??;
+            let files = files_in(&folder).map_err(|error| refuse(location, &error))?;
             // Each request takes a blocking thread, so only one runs at a time. Otherwise a slow
             // mount could occupy all of the host's blocking threads.
             let objects = Arc::new(LimitStore::new(files, 1));
-            return Ok(Self { objects, folder: Some(folder), hooks: Hooks::default() });
+            return Ok(Self { objects, folder: Some(Arc::new(folder)), hooks: Hooks::default() });
         }
         RunSpec::check_store_url(location)?;
         let rest = location.strip_prefix("s3://");
@@ -128,6 +113,15 @@ pub fn is_same_store(one: &str, other: &str) -> bool {
         }
         _ => one.trim_end_matches('/') == other.trim_end_matches('/'),
     }
+}
+
+fn files_in(folder: &StoreFolder) -> object_store::Result<Box<dyn ObjectStore>> {
+    if folder.is_pinned() {
+        // `new_with_prefix` would resolve the path, and go by the folder's name from then on.
+        let prefix = object_store::path::Path::from_absolute_path(folder.path())?;
+        return Ok(Box::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix)));
+    }
+    Ok(Box::new(LocalFileSystem::new_with_prefix(folder.path())?.with_fsync(true)))
 }
 
 fn s3_builder(bucket: &str, settings: &[(&str, &str)]) -> object_store::Result<AmazonS3Builder> {

@@ -2,24 +2,22 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    env,
-    fs::{DirBuilder, File, Metadata},
+    fs::{DirBuilder, File},
     io,
     os::unix::fs::{DirBuilderExt, MetadataExt},
 };
 
 use object_store::{ObjectStoreExt, path::Path};
+use spareline_node::StoreFolder;
 use spareline_protocol::{LogId, RunId, RunRecord, Step};
 
 use super::{
     manifest::{check_checksum, with_checksum},
-    store::{Store, StoreError, is_shared_by_all, unavailable},
+    store::{Store, StoreError, unavailable},
 };
 use crate::blocking::blocking;
 
 const RECORD: &str = "run.json";
-/// The variable that lists the uids whose runs count as this user's in a store that all share.
-const STORE_USERS: &str = "SPARELINE_STORE_USERS";
 
 /// A run of which the store has a complete checkpoint, or a record that it has begun.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -91,32 +89,25 @@ impl RunIndex {
 }
 
 impl Store {
-    /// Whether all users share this store, and the run's folder is not this user's. Anybody can have
-    /// put it there, under any run's name, and it may be closed. So a search must pass over it.
+    /// Whether the run's folder is left from a time when other users could write to the store. It
+    /// can have any run's name, so a search must pass over it.
     pub async fn is_foreign(&self, run: RunId) -> Result<bool, StoreError> {
         let Some(store) = self.folder.clone() else { return Ok(false) };
-        let look = move || {
-            if !is_shared_by_all(&store.metadata()?) {
-                return Ok(false);
-            }
-            let folder = store.join(run.to_string());
-            match folder.symlink_metadata() {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
-                found => found.map(|it| !counts_as_ours(&folder, &it)),
-            }
-        };
-        blocking(look).await.map_err(unavailable)
+        match blocking(move || store.is_foreign(&run.to_string())).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            found => found.map_err(unavailable),
+        }
     }
 
-    /// Whether anything of this run may be here. Call it before reading what no log vouches for.
-    ///
-    /// In a store that all share, an id proves nothing: once the run's folder has been removed, anybody
-    /// can take its name. So another user's is an error. If there is none, read nothing, because
-    /// theirs can appear at any moment.
+    /// Whether anything of this run may be here. A folder that a stranger has left in the store, or
+    /// can write to, is an error.
     pub(super) async fn may_have(&self, run: RunId) -> Result<bool, StoreError> {
         self.client()?;
         let Some(store) = self.folder.clone() else { return Ok(true) };
-        blocking(move || may_have(&store, run)).await
+        match blocking(move || store.entry(&run.to_string())).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            found => found.map(|_| true).map_err(unavailable),
+        }
     }
 
     /// The run's record, if the store has one.
@@ -159,45 +150,17 @@ impl Store {
     }
 }
 
-fn counts_as_ours(folder: &std::path::Path, found: &Metadata) -> bool {
-    let listed = env::var(STORE_USERS).unwrap_or_default();
-    listed.split(',').any(|it| it.trim().parse() == Ok(found.uid()))
-        || spareline_node::is_ours(folder, found)
-}
-
-fn may_have(store: &std::path::Path, run: RunId) -> Result<bool, StoreError> {
-    if !store.metadata().is_ok_and(|it| is_shared_by_all(&it)) {
-        return Ok(true);
-    }
-    let folder = store.join(run.to_string());
-    match folder.symlink_metadata() {
-        Ok(it) if spareline_node::is_roots(&it) || counts_as_ours(&folder, &it) => Ok(true),
-        Ok(it) => Err(unavailable(format!(
-            "{} belongs to another user (uid {}), and anybody can take a run's name in this store; \
-             if that user has made the run and you trust them, add their uid to {STORE_USERS} to \
-             read it, and otherwise move to a store of your own",
-            folder.display(),
-            it.uid()
-        ))),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-        Err(error) => Err(unavailable(error)),
-    }
-}
-
-/// A store's own mode says who may read it, except in one that all users share, as they do `/tmp`.
-/// A run in a private store gets a private folder too, which stays so when it is copied elsewhere.
-fn make_run_folder(store: &std::path::Path, run: RunId) -> Result<(), StoreError> {
+/// A run's folder is no more open than its store, and stays so when it is copied elsewhere.
+fn make_run_folder(store: &StoreFolder, run: RunId) -> Result<(), StoreError> {
     // A write would recreate the folder if it has disappeared, as on an unmounted volume.
-    let found = store.metadata().ok().filter(|it| it.is_dir());
+    let found = store.path().metadata().ok().filter(|it| it.is_dir());
     let found = found.ok_or_else(|| unavailable("its folder does not exist; is it mounted?"))?;
-    spareline_node::existing_path(store).map_err(unavailable)?;
-    let is_private = found.mode() & 0o077 == 0;
-    let mode = if is_private || is_shared_by_all(&found) { 0o700 } else { 0o777 };
-    match DirBuilder::new().mode(mode).create(store.join(run.to_string())) {
+    let mode = found.mode() & 0o075 | 0o700;
+    match DirBuilder::new().mode(mode).create(store.path().join(run.to_string())) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-        made => made.and_then(|()| File::open(store)?.sync_all()).map_err(unavailable)?,
+        made => made.and_then(|()| File::open(store.path())?.sync_all()).map_err(unavailable)?,
     }
-    spareline_node::existing_path(&store.join(run.to_string())).map(drop).map_err(unavailable)
+    store.entry(&run.to_string()).map(drop).map_err(unavailable)
 }
 
 fn decode(bytes: &[u8]) -> Result<RunRecord, String> {

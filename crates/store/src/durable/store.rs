@@ -2,18 +2,17 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{File, Metadata},
+    fs::File,
     io,
     ops::Range,
     os::unix::fs::MetadataExt,
-    path::PathBuf,
     sync::Arc,
 };
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
-use spareline_node::Hooks;
+use spareline_node::{Hooks, StoreFolder};
 use spareline_protocol::{CheckpointId, LogId, Manifest, RunId, STORE_PART_BYTES, Shard, Step};
 
 use super::{manifest, rate_limit::RateLimit};
@@ -55,9 +54,9 @@ impl From<object_store::Error> for StoreError {
     fn from(error: object_store::Error) -> Self {
         match error {
             object_store::Error::NotFound { path, .. } => {
-                Self::Missing(format!("the store lacks {path}"))
+                Self::Missing(StoreFolder::with_names(&format!("the store lacks {path}")))
             }
-            error => Self::Unavailable(error.to_string()),
+            error => unavailable(error),
         }
     }
 }
@@ -65,14 +64,14 @@ impl From<object_store::Error> for StoreError {
 /// Converts the error of a request for which "not found" refers to the bucket or the folder, and
 /// not to a checkpoint.
 pub(super) fn unavailable(error: impl ToString) -> StoreError {
-    StoreError::Unavailable(error.to_string())
+    StoreError::Unavailable(StoreFolder::with_names(&error.to_string()))
 }
 
 /// A folder or a bucket that holds the checkpoints of any number of runs.
 #[derive(Clone)]
 pub struct Store {
     pub(super) objects: Arc<dyn ObjectStore>,
-    pub(super) folder: Option<PathBuf>,
+    pub(super) folder: Option<Arc<StoreFolder>>,
     pub(super) hooks: Hooks,
 }
 
@@ -99,7 +98,7 @@ impl Store {
     /// An unmounted mount point, an emptied folder and a bucket that answers 404 all look like a
     /// working store that is empty. Only the log's knowledge tells them apart.
     ///
-    /// A folder that another user has made in the place of the run's is refused. Its links would lead
+    /// A folder that another user has left in the place of the run's is refused. Its links would lead
     /// a write or a sweep to any of this user's files.
     pub async fn check_present(&self, run: RunId, listed: &[Step]) -> Result<(), StoreError> {
         let absent = || {
@@ -112,12 +111,8 @@ impl Store {
                     .into(),
             })
         };
-        self.client()?;
-        if let Some(folder) = self.folder.as_ref().map(|it| it.join(run.to_string())) {
-            match blocking(move || spareline_node::existing_path(&folder)).await {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(absent()),
-                checked => checked.map_err(unavailable)?,
-            };
+        if !self.may_have(run).await? {
+            return Err(absent());
         }
         for &step in listed.iter().rev() {
             if self.is_published(run, step).await? {
@@ -155,23 +150,7 @@ impl Store {
 
     /// The runs that have anything here.
     pub async fn runs(&self) -> Result<Vec<RunId>, StoreError> {
-        let run_of = |name: &str| manifest::hex(name).map(RunId);
-        self.client()?;
-        // Anybody can add a name to a store that all share, and one odd name fails the usual listing.
-        let folder = self.folder.clone();
-        let list_shared = move || {
-            let shared = folder.filter(|it| it.metadata().is_ok_and(|it| is_shared_by_all(&it)));
-            let Some(shared) = shared else { return Ok(None) };
-            let mut runs = BTreeSet::new();
-            for entry in shared.read_dir()? {
-                runs.extend(entry?.file_name().to_str().and_then(run_of));
-            }
-            Ok::<_, io::Error>(Some(runs))
-        };
-        match blocking(list_shared).await.map_err(unavailable)? {
-            Some(runs) => Ok(runs.into_iter().collect()),
-            None => self.folders(None, run_of).await,
-        }
+        self.folders(None, |name| manifest::hex(name).map(RunId)).await
     }
 
     /// The steps for which a run has any object here, oldest first. Unfinished uploads are
@@ -242,7 +221,6 @@ impl Store {
         mut read: impl FnMut(Range<u64>) -> F,
         rate_limit: &RateLimit,
     ) -> Result<(), E> {
-        // Another user may have made the folder again, after a cleaner has removed it.
         let before = self.checked_folder(run).await?;
         let (path, size_bytes) = (object(run, shard), shard.size_bytes);
         if self.folder.is_none() && size_bytes <= self.part_bytes() {
@@ -279,12 +257,12 @@ impl Store {
         Ok(())
     }
 
-    /// Opens the run's own folder, because others may have the right to add folders to the store.
+    /// Opens the run's own folder, to notice if its volume is unmounted under an upload.
     /// That is made with the run's record, so a store without it is absent.
     async fn checked_folder(&self, run: RunId) -> Result<Option<OpenFolder>, StoreError> {
         let Some(folder) = self.folder.clone() else { return Ok(None) };
         let open = move || {
-            let open = File::open(spareline_node::existing_path(&folder.join(run.to_string()))?)?;
+            let open = File::open(folder.entry(&run.to_string())?)?;
             let identity = open.metadata().map(|it| (it.dev(), it.ino()))?;
             Ok::<_, io::Error>(Some(OpenFolder { identity, _open: open }))
         };
@@ -437,17 +415,12 @@ impl Store {
         }
         if let Some(root) = self.folder.as_ref().filter(|_| set_aside.is_empty()) {
             // A listing hides the staging files that a killed upload leaves in a folder.
-            let path = root.join(folder.as_ref());
+            let path = root.path().join(folder.as_ref());
             return blocking(|| std::fs::remove_dir_all(path)).await.map_err(unavailable);
         }
         let paths = stream::iter(paths).map(Ok).boxed();
         objects.delete_stream(paths).map_ok(drop).try_collect().await.map_err(unavailable)
     }
-}
-
-pub(super) fn is_shared_by_all(store: &Metadata) -> bool {
-    const STICKY_AND_ALL_WRITE: u32 = 0o1002;
-    store.mode() & STICKY_AND_ALL_WRITE == STICKY_AND_ALL_WRITE
 }
 
 struct OpenFolder {

@@ -207,9 +207,11 @@ impl ShardStore {
         }
         // `spareline init` created the folder, so a missing one is an error and is not created here.
         let at = location.clone();
-        let store = blocking(move || Store::open_for_uploads(&at)).await;
+        let store = blocking(move || Store::open(&at)).await;
         let store = store.map_err(|refusal| Outcome::StoreFailed(refusal.cause))?;
         let store = store.with_hooks(self.0.config.hooks.clone());
-        Ok(opened.insert((location, store)).1.clone())
+        // A bucket's connections are reused. A folder is checked and opened anew each time.
+        *opened = location.starts_with("s3://").then(|| (location, store.clone()));
+        Ok(store)
     }
 }

@@ -4,6 +4,8 @@ use std::{
     io::{self, Read, Write},
     net::{SocketAddr, TcpListener, TcpStream},
     ops::Range,
+    os::unix::fs::{PermissionsExt, chown, lchown, symlink},
+    path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     time::{Duration, Instant},
 };
@@ -209,62 +211,98 @@ fn ranges_of(bytes: Bytes) -> impl Fn(Range<u64>) -> Ready<Result<Bytes, StoreEr
     move |range| ready(Ok(bytes.slice(range.start as usize..range.end as usize)))
 }
 
-#[tokio::test]
-async fn no_shard_goes_to_a_folder_that_another_user_has_made_again() {
-    use std::os::unix::fs::{PermissionsExt, chown};
-    let public = tempdir().unwrap();
-    fs::set_permissions(public.path(), fs::Permissions::from_mode(0o1777)).unwrap();
-    let folder = public.path().join("store");
-    fs::create_dir(&folder).unwrap();
-    let location = folder.to_str().unwrap();
-    let store = Store::open_for_uploads(location).unwrap();
-    if chown(&folder, Some(4242), None).is_err() {
+fn folder(path: PathBuf, mode: u32) -> PathBuf {
+    fs::create_dir_all(&path).unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+    path
+}
+
+fn open(folder: &Path) -> Store {
+    Store::open(folder.to_str().unwrap()).unwrap()
+}
+
+async fn save_step_1(store: &Store) -> Result<(), StoreError> {
+    let (shard, snapshot) = shard(1, 1000);
+    store.write_record(&crate::record()).await?;
+    store.upload(RUN, &shard, ranges_of(snapshot.bytes), &RateLimit::unlimited()).await?;
+    store.publish(&manifest(shard), &[], None).await
+}
+
+#[test]
+fn nobody_opens_a_store_that_another_user_has_made_again() {
+    let temp = tempdir().unwrap();
+    let public = folder(temp.path().join("public"), 0o1777);
+    let [theirs, ours] = ["theirs", "ours"].map(|it| folder(public.join(it), 0o755));
+    folder(theirs.join("inner"), 0o700);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(save_step_1(&open(&theirs))).unwrap();
+    symlink(&theirs, temp.path().join("our-link")).unwrap();
+    symlink(&ours, public.join("their-link")).unwrap();
+    if [theirs, public.join("their-link")].iter().any(|it| lchown(it, Some(4242), None).is_err()) {
         return;
     }
-    let (shard, snapshot) = shard(1, 1000);
-    let sent = store.upload(RUN, &shard, ranges_of(snapshot.bytes), &RateLimit::unlimited()).await;
-    assert!(matches!(sent, Err(StoreError::Unavailable(why)) if why.contains("uid 4242")));
-    assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
-    assert!(Store::open_for_uploads(location).is_err());
-    assert!(Store::open(location).is_ok(), "a colleague's store can be read");
+    let names = ["theirs", "theirs/inner", "ours/../theirs/.", "their-link", "../our-link"];
+    for path in names.map(|it| public.join(it).display().to_string()) {
+        for store in [format!("file://{path}"), path] {
+            for opened in [Store::open(&store), Store::open_for_new_run(&store)] {
+                assert!(opened.err().unwrap().cause.contains("uid 4242"), "{store}");
+            }
+            let origin = Origin { store, run: RUN, step: Step(1) };
+            let read = read_origin(&origin, |_| true, |_, _| Ok(()));
+            assert!(format!("{:#}", read.unwrap_err()).contains("uid 4242"));
+        }
+    }
+}
+
+/// A cleaner removes the store just after it has passed, and a stranger takes its name.
+#[tokio::test]
+async fn an_open_store_never_reaches_the_folder_that_has_taken_its_name() {
+    let temp = tempdir().unwrap();
+    let public = folder(temp.path().join("public"), 0o1777);
+    let [name, theirs] = ["store", "theirs"].map(|it| folder(public.join(it), 0o755));
+    save_step_1(&open(&theirs)).await.unwrap();
+    let store = open(&name);
+    fs::remove_dir(&name).unwrap();
+    fs::rename(&theirs, &name).unwrap();
+    assert!(store.manifest(RUN, Step(1)).await.is_err());
+    assert!(!store.is_published(RUN, Step(1)).await.unwrap());
+    let why = save_step_1(&store).await.unwrap_err().to_string();
+    assert!(!why.contains("/proc"), "{why}");
 }
 
 #[tokio::test]
-async fn no_shard_goes_to_another_users_folder_in_a_store_that_all_share() {
-    use std::os::unix::fs::{PermissionsExt, chown};
-    let public = tempdir().unwrap();
-    fs::set_permissions(public.path(), fs::Permissions::from_mode(0o1777)).unwrap();
-    let store = Store::open_for_uploads(public.path().to_str().unwrap()).unwrap();
-    let folder = public.path().join(RUN.to_string());
-    fs::create_dir(&folder).unwrap();
-    if chown(&folder, Some(4242), None).is_err() {
-        return;
+async fn a_store_that_all_may_write_to_is_refused_and_its_remedy_loses_nothing() {
+    for mode in [0o1777, 0o777, 0o733] {
+        let temp = tempdir().unwrap();
+        let old = folder(temp.path().join("store"), 0o700);
+        save_step_1(&open(&old)).await.unwrap();
+        let refusal = Store::open(folder(old.clone(), mode).to_str().unwrap()).err().unwrap();
+        assert!(refusal.cause.contains("every user can") && refusal.hint.contains("mkdir -m 700"));
+        fs::set_permissions(temp.path(), fs::Permissions::from_mode(0o700)).unwrap();
+        let new = folder(old.join("mine"), 0o700);
+        fs::rename(old.join(RUN.to_string()), new.join(RUN.to_string())).unwrap();
+        open(&new).check_present(RUN, &[Step(1)]).await.unwrap();
     }
-    let (shard, snapshot) = shard(1, 1000);
-    let sent = store.upload(RUN, &shard, ranges_of(snapshot.bytes), &RateLimit::unlimited()).await;
-    assert!(matches!(sent, Err(StoreError::Unavailable(why)) if why.contains("uid 4242")));
-    assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
 }
 
 #[tokio::test]
-async fn a_runs_folder_is_private_in_a_store_that_all_share() {
-    use std::os::unix::fs::PermissionsExt;
-    let mode = |path: std::path::PathBuf| path.metadata().unwrap().permissions().mode() & 0o777;
-    for store_mode in [0o1777, 0o2775] {
+async fn a_runs_folder_is_no_more_open_than_its_store() {
+    let mode = |path: PathBuf| path.metadata().unwrap().permissions().mode() & 0o777;
+    for store_mode in [0o750, 0o2775] {
         let dir = tempdir().unwrap();
-        fs::set_permissions(dir.path(), fs::Permissions::from_mode(store_mode)).unwrap();
-        let store = Store::open(dir.path().to_str().unwrap()).unwrap();
+        let store = open(&folder(dir.path().into(), store_mode));
         store.write_record(&crate::record()).await.unwrap();
         fs::create_dir(dir.path().join("plain")).unwrap();
-        let expected = if store_mode == 0o1777 { 0o700 } else { mode(dir.path().join("plain")) };
-        assert_eq!(mode(dir.path().join(RUN.to_string())), expected);
+        let run = dir.path().join(RUN.to_string());
+        assert_eq!(mode(run.clone()), mode(dir.path().join("plain")) & store_mode);
+        folder(run, 0o777);
+        assert!(store.record(RUN).await.unwrap_err().to_string().contains("every user can"));
     }
 }
 
 /// A refusal says to copy the contents of a store, and the new one may be open to all.
 #[tokio::test]
 async fn a_run_of_a_private_store_is_private_wherever_it_is_copied() {
-    use std::os::unix::fs::PermissionsExt;
     let dir = tempdir().unwrap();
     fs::set_permissions(dir.path(), fs::Permissions::from_mode(0o700)).unwrap();
     let store = Store::open(dir.path().to_str().unwrap()).unwrap();
@@ -277,7 +315,7 @@ async fn a_run_of_a_private_store_is_private_wherever_it_is_copied() {
 #[tokio::test]
 async fn an_upload_leaves_a_bare_mount_point_empty() {
     let dir = tempdir().unwrap();
-    let store = Store::open_for_uploads(dir.path().to_str().unwrap()).unwrap();
+    let store = Store::open(dir.path().to_str().unwrap()).unwrap();
     let (shard, snapshot) = shard(1, 1000);
     let sent = store.upload(RUN, &shard, ranges_of(snapshot.bytes), &RateLimit::unlimited()).await;
     assert!(matches!(sent, Err(StoreError::Unavailable(why)) if why.contains("is it mounted?")));
@@ -287,7 +325,6 @@ async fn an_upload_leaves_a_bare_mount_point_empty() {
 /// The folder is replaced at each of the points at which an upload waits.
 #[tokio::test]
 async fn no_shard_goes_to_a_folder_that_is_replaced_during_its_upload() {
-    use std::os::unix::fs::{PermissionsExt, chown};
     for (size_bytes, waits) in (1..5).flat_map(|waits| [(1000, waits), (3 << 20, waits)]) {
         let public = tempdir().unwrap();
         fs::set_permissions(public.path(), fs::Permissions::from_mode(0o1777)).unwrap();
@@ -298,7 +335,7 @@ async fn no_shard_goes_to_a_folder_that_is_replaced_during_its_upload() {
         if chown(&theirs, Some(4242), None).is_err() {
             return;
         }
-        let store = Store::open_for_uploads(folder.to_str().unwrap()).unwrap();
+        let store = Store::open(folder.to_str().unwrap()).unwrap();
         let ((shard, snapshot), unlimited) = (shard(1, size_bytes), RateLimit::unlimited());
         let mut upload = Box::pin(store.upload(RUN, &shard, ranges_of(snapshot.bytes), &unlimited));
         let mut polls = 0..;
@@ -310,7 +347,8 @@ async fn no_shard_goes_to_a_folder_that_is_replaced_during_its_upload() {
             upload.as_mut().poll(context)
         })
         .await;
-        assert!(theirs.exists() || !store.has(RUN, &shard).await.unwrap(), "{size_bytes} {waits}");
+        let steps = folder.join(RUN.to_string()).read_dir().unwrap().count();
+        assert!(theirs.exists() || steps == 0, "{size_bytes} {waits}");
     }
 }
 
@@ -365,49 +403,28 @@ async fn every_change_of_one_bit_in_a_record_is_caught_and_an_old_record_is_read
     assert_eq!(store.record(RUN).await.unwrap(), Some(crate::record()));
 }
 
-/// The run's folder, or a whole store in a public folder, is removed, and a stranger makes it again.
+/// The stranger has taken the run's name while the store was open to all, and it is closed now.
 #[tokio::test]
-async fn a_host_touches_nothing_in_a_folder_whose_name_a_stranger_has_taken() {
-    use std::os::unix::fs::{PermissionsExt, chown};
-    for (name, taken) in [(".", RUN.to_string()), ("store", "store".into())] {
-        let public = tempdir().unwrap();
-        fs::set_permissions(public.path(), fs::Permissions::from_mode(0o1777)).unwrap();
-        let folder = public.path().join(name);
-        fs::create_dir_all(&folder).unwrap();
-        let store = Store::open_for_uploads(folder.to_str().unwrap()).unwrap();
-        store.write_record(&crate::record()).await.unwrap();
-        store.check_present(RUN, &[]).await.unwrap();
-        if chown(public.path().join(taken), Some(4242), None).is_err() {
+async fn what_a_stranger_has_left_in_a_store_gets_no_request_and_gives_no_evidence() {
+    for mode in [0o700, 0o1775] {
+        let temp = tempdir().unwrap();
+        let store = open(&folder(temp.path().into(), mode));
+        save_step_1(&store).await.unwrap();
+        if chown(temp.path().join(RUN.to_string()), Some(4242), None).is_err() {
             return;
         }
-        for done in
-            [store.check_present(RUN, &[]).await, store.write_record(&crate::record()).await]
-        {
+        let (shard, snapshot) = shard(2, 1000);
+        for done in [
+            store.check_present(RUN, &[]).await,
+            store.write_record(&crate::record()).await,
+            store.upload(RUN, &shard, ranges_of(snapshot.bytes), &RateLimit::unlimited()).await,
+            store.manifest(RUN, Step(1)).await.map(drop),
+            store.record(RUN).await.map(drop),
+            RunIndex::default().read(&store, RUN).await.map(drop),
+        ] {
             assert!(matches!(done, Err(StoreError::Unavailable(why)) if why.contains("uid 4242")));
         }
+        assert!(store.is_foreign(RUN).await.unwrap());
+        assert_eq!(temp.path().join(RUN.to_string()).read_dir().unwrap().count(), 2);
     }
-}
-
-#[test]
-fn a_stranger_who_takes_a_runs_name_gives_neither_evidence_nor_weights() {
-    use std::os::unix::fs::{PermissionsExt, chown};
-    let public = tempdir().unwrap();
-    fs::set_permissions(public.path(), fs::Permissions::from_mode(0o1777)).unwrap();
-    let origin = Origin { store: public.path().to_str().unwrap().into(), run: RUN, step: Step(1) };
-    let store = Store::open(&origin.store).unwrap();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    runtime.block_on(async {
-        let ((shard, snapshot), rate_limit) = (shard(1, 1000), RateLimit::unlimited());
-        store.write_record(&crate::record()).await.unwrap();
-        store.upload(RUN, &shard, ranges_of(snapshot.bytes), &rate_limit).await.unwrap();
-        store.publish(&manifest(shard), &[], None).await.unwrap();
-    });
-    let read = || read_origin(&origin, |_| true, |_, _| Ok(()));
-    read().unwrap();
-    if chown(public.path().join(RUN.to_string()), Some(4242), None).is_err() {
-        return;
-    }
-    assert!(format!("{:#}", read().unwrap_err()).contains("uid 4242"));
-    assert!(runtime.block_on(store.record(RUN)).is_err());
-    assert!(runtime.block_on(RunIndex::default().read(&store, RUN)).is_err());
 }

@@ -126,7 +126,7 @@ impl Location {
 
 impl Locator {
     /// If a run's id has been `chosen`, no other run is read. Otherwise it passes over the runs of
-    /// other users in a store that all share.
+    /// users who may not write to the store.
     pub async fn of_store(location: &str, chosen: Option<&str>) -> anyhow::Result<Self> {
         let (store, mut locator) = (Store::open(location)?, Self::default());
         let context = || format!("cannot read the store {location}");
@@ -135,7 +135,8 @@ impl Locator {
         for run in by_id.map_or(runs, |it| vec![it]) {
             if by_id.is_none() && store.is_foreign(run).await.with_context(context)? {
                 eprintln!(
-                    "passing over the run {run}: its owner is not you, nor in SPARELINE_STORE_USERS"
+                    "passing over the run {run}: its owner may not write to this store, and is not in \
+                     SPARELINE_STORE_USERS"
                 );
                 continue;
             }

@@ -236,6 +236,7 @@ async fn check_new_store(before: &RunSpec, now: &RunSpec, id: Option<&str>) -> a
     let is_it = |run: &RunId| id.is_none_or(|id| id == run.to_string());
     match Store::open(now) {
         Ok(store) if store.runs().await?.iter().any(is_it) => Ok(()),
+        Err(refusal) if Path::new(now).is_dir() => Err(refusal.into()),
         _ => Err(Refusal::new(
             format!("--store is {now}, but the run in this folder has {before}"),
             "leave it out to resume that run, copy the store there first (under `umask 077`, unless \
