@@ -485,6 +485,15 @@ def test_below_a_public_folder_only_a_listed_colleagues_store_is_read(project, m
     assert as_owner(*line).returncode == 0
 
 
+def test_the_hosts_of_a_local_run_trust_the_listed_colleagues_too(project, monkeypatch):
+    run, as_owner = project
+    (run.parent / "host").write_text("#!/bin/sh\necho $SPARELINE_STORE_USERS >>run/env\nexit 2\n")
+    (run.parent / "host").chmod(0o755)
+    monkeypatch.setenv("SPARELINE_STORE_USERS", "4244")
+    as_owner("run", "--dir", "run/new", "--coordinators", "1", "--python", "/srv/host", "run/env")
+    assert "4244" in (run / "env").read_text()
+
+
 @pytest.mark.parametrize("volumes_mode", [0o755, 0o777, 0o1777])
 def test_a_teams_store_on_a_volume_may_hold_the_runs_of_its_group(project, volumes_mode):
     """The name service does not know their owner, as in a pod with an `fsGroup`."""

@@ -37,7 +37,7 @@ const STICKY: u32 = 0o1000;
 const UNMAPPED_UID: u32 = 65534;
 const LINKS_MAX: u32 = 40;
 /// The variable that lists the uids of other users who may own a store, or what is on its path.
-const STORE_USERS: &str = "SPARELINE_STORE_USERS";
+pub(crate) const STORE_USERS: &str = "SPARELINE_STORE_USERS";
 const DESCRIPTORS: &str = "/proc/self/fd/";
 pub(crate) const PROBE_PREFIX: &str = ".spareline-probe-";
 
@@ -441,7 +441,11 @@ fn or_trust_them(failure: Failure) -> Failure {
 fn open_store(folder: &Path, metadata: &Metadata) -> Failure {
     let harm = if metadata.mode() & STICKY == 0 { "replace what is in" } else { "add files to" };
     Failure::Unsafe(Refusal::new(
-        format!("every user can {harm} {}, so it cannot be a store", folder.display()),
+        // A host's warning has only the cause.
+        format!(
+            "every user can {harm} {}, so it cannot be a store, though a private folder inside it can",
+            folder.display()
+        ),
         "if it is yours alone, run `chmod 700` on it; or make a store inside it with `mkdir -m 700`, \
          and move there the folders of your own runs, whose owner `ls -l` shows; if its file system \
          has no modes, mount it closed to other users",

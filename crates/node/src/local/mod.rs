@@ -48,7 +48,8 @@ impl Listing {
     }
 }
 
-/// A command for a node that takes nothing from the user's shell but the settings of its log.
+/// A command for a node that takes nothing from the user's shell but the settings of its log, and
+/// the users who are trusted with stores.
 ///
 /// The shell's variables may point at a real run, which this node must never join. The node gets
 /// its own process group, so that it does not receive the Ctrl-C meant for its parent.
@@ -56,7 +57,8 @@ pub fn node_command(program: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new(program);
     for (name, _) in env::vars_os() {
         let text = name.to_string_lossy();
-        if text.starts_with("SPARELINE_") && !text.starts_with("SPARELINE_LOG") {
+        let is_kept = text.starts_with("SPARELINE_LOG") || text == crate::ownership::STORE_USERS;
+        if text.starts_with("SPARELINE_") && !is_kept {
             command.env_remove(&name);
         }
     }
