@@ -14,7 +14,7 @@ And a file was read although the link that led to it had gone before the check, 
 Settings, credentials and the script's files must not be writable by everyone. The store's check reaches down to the run's own folder. A file whose path leads nowhere is read only if that path names a descriptor.
 
 **Tests.** `test_a_run_dir_that_was_once_open_keeps_nothing_of_a_stranger`, `test_a_run_dir_may_hold_the_files_of_a_colleague_who_may_write_to_it`, `test_a_job_uses_nothing_that_everyone_may_change`, `test_no_node_obeys_a_config_that_a_stranger_may_have_written`,
-`test_no_run_begins_in_a_store_in_which_everyone_may_replace_it`, `no_shard_goes_to_another_users_folder_in_a_store_that_all_share`, `a_file_is_not_read_through_a_link_that_has_gone`.
+`test_no_run_begins_in_a_store_in_which_everyone_may_replace_it`, `what_a_stranger_has_left_in_a_store_gets_no_request_and_gives_no_evidence`, `a_file_is_not_read_through_a_link_that_has_gone`.
 
 **Cost.** A `RUN_DIR` is refused if it holds a file of a colleague who has left its group, who may write only by an access control list, or whom the node's name service does not know. The refusal names the file.
 So is a path through another user's folder that an administrator has put into a closed one of yours. A run whose store has mode 0777 and is not root's uploads nothing until that is changed.

@@ -12,7 +12,7 @@ Below the folder of a colleague whom the name service does not know, every check
 **Fix.** The run's folder is made only with its record, and with mode 0700 if everyone may add to the store. An upload needs that folder, and never makes it.
 The hints say to make credentials anew, and that only `chmod 700` keeps readers out of a store. A process remembers that a colleague is unknown, so a path that has passed never runs `id` again.
 
-**Tests.** `a_runs_folder_is_private_in_a_store_that_all_share`, `an_upload_leaves_a_bare_mount_point_empty`, `test_no_remedy_keeps_what_a_stranger_knows_or_can_read`, `test_a_path_that_has_passed_asks_the_name_service_no_more`.
+**Tests.** `a_runs_folder_is_no_more_open_than_its_store`, `an_upload_leaves_a_bare_mount_point_empty`, `test_no_remedy_keeps_what_a_stranger_knows_or_can_read`, `test_a_path_that_has_passed_asks_the_name_service_no_more`.
 Three older tests uploaded to a store without a record, and now make the run's folder first: `a_transfer_is_never_faster_than_its_pace`, `no_shard_goes_to_a_folder_that_is_replaced_during_its_upload` and `a_later_manifest_does_not_hide_the_log_id_of_a_lost_one`. Their assertions are the same.
 
 **Cost.** Colleagues cannot read a new run in a store of mode 1777 until its owner opens the run's folder. The folder of a run that has begun already keeps its mode.

@@ -14,9 +14,9 @@ Beside that, `id` ran at every check for an owner whom it does not know and who 
 In a store that all share, nobody reads a record or a manifest from a folder that is not theirs or root's, unless `SPARELINE_STORE_USERS` lists its owner.
 An owner who has passed is remembered, and a command that is given an id reads no other run.
 
-**Tests.** `a_host_touches_nothing_in_a_folder_whose_name_a_stranger_has_taken`, `a_stranger_who_takes_a_runs_name_gives_neither_evidence_nor_weights`, `test_a_false_record_of_a_stranger_does_not_stop_a_run`,
+**Tests.** `what_a_stranger_has_left_in_a_store_gets_no_request_and_gives_no_evidence`, `nobody_opens_a_store_that_another_user_has_made_again`, `test_a_false_record_of_a_stranger_does_not_stop_a_run`,
 `test_the_name_service_is_asked_once_for_the_programs_owner`, `test_a_colleagues_closed_run_does_not_hide_the_one_whose_id_is_given`.
-`test_a_strangers_run_in_a_store_that_all_share_is_not_taken_for_ones_own` expected that an id selects a stranger's run. It now expects a refusal, and success with the variable.
+`test_a_strangers_run_in_a_store_that_all_shared_is_not_taken_for_ones_own` expected that an id selects a stranger's run. It now expects a refusal, and success with the variable.
 
 **Cost.** Root, a colleague, or an operator's pod with another uid needs the variable to read a run in a store of mode 1777 or 3777.
 A host that may not upload to a run's folder no longer restores from it either. A coordinator with another uid than its hosts may get no evidence from a store that everyone may write to, and then has only the hosts' reports.
@@ -27,6 +27,6 @@ After it the file stayed, the job trained to its end and named the stranger's fo
 The rest was only read, and no NFS or Kubernetes was tried. A folder that is removed and taken between a job's check and its last request still gets that request.
 A command or an origin still reads a whole store that a stranger has made again in a public folder, since nothing tells it from a colleague's.
 
-A second reader **broke the fix** with those two cases, and [one rule for all stores](a-reader-takes-a-strangers-store.md) has replaced it, along with some of the tests named here.
-They also read the last changes to two tests. `test_a_strangers_run_in_a_store_that_all_share_is_not_taken_for_ones_own` had become stricter: it turned a success into a refusal, added a case, and kept every other assertion.
+A second reader **broke the fix** with those two cases, and [one rule for all stores](a-reader-takes-a-strangers-store.md) has replaced it. The tests are named here as they are now.
+They also read the last changes to two tests. `test_a_strangers_run_in_a_store_that_all_shared_is_not_taken_for_ones_own` had become stricter: it turned a success into a refusal, added a case, and kept every other assertion.
 The `project` fixture only drops `SPARELINE_PROGRAM`, so that the program starts its own copy; no user, mode or assertion changed. Neither was weakened.

@@ -10,7 +10,7 @@ An owner moved a run from a private store to such a store, and copied the conten
 
 **Fix.** In a store that all users share, a search passes over what is not this user's, unless a flag gives that run's id. A run's folder in a private store gets mode 0700, and the two hints that say to copy a store name `umask 077`.
 
-**Tests.** `test_a_strangers_run_in_a_store_that_all_share_is_not_taken_for_ones_own`, `test_a_closed_run_of_another_user_keeps_nobody_from_a_store_that_all_share`, `a_run_of_a_private_store_is_private_wherever_it_is_copied`.
+**Tests.** `test_a_strangers_run_in_a_store_that_all_shared_is_not_taken_for_ones_own`, `test_a_closed_run_of_another_user_keeps_nobody_from_a_store_inside_a_public_one`, `a_run_of_a_private_store_is_private_wherever_it_is_copied`.
 
 **Cost.** A colleague, or root, must give the id of a run in a store of mode 1777. The command names the runs that it has passed over. Whoever opens a private store to colleagues must open the run's folder too.
 The folder of a run that has begun already keeps its mode.

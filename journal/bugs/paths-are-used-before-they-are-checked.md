@@ -29,7 +29,7 @@ A check passed a path that was missing, so another user could put it there betwe
 `write_atomically` no longer writes through a link, and `initialized` must be 1, 3 or 5. The Kubernetes manifests name only a pod's own volumes.
 
 **Tests.** `test_a_job_uses_nothing_that_another_user_has_prepared`, `test_no_node_obeys_a_folder_of_another_user`, `test_a_launcher_refuses_logs_to_which_everyone_can_add`, `test_a_host_keeps_no_note_in_a_folder_of_another_user`,
-`no_shard_goes_to_a_folder_that_another_user_has_made_again`, `a_file_is_judged_as_it_was_opened`, `a_file_is_not_written_through_a_link`, `an_open_folder_is_not_pinned_as_it_is`.
+`nobody_opens_a_store_that_another_user_has_made_again`, `a_file_is_judged_as_it_was_opened`, `a_file_is_not_written_through_a_link`, `an_open_folder_is_not_pinned_as_it_is`.
 
 **Cost.** Below a public folder such as `/scratch`, a node refuses a colleague's `run.toml`, as it did their credentials. Each upload to a folder takes a few more `stat` calls.
 
