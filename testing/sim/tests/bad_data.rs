@@ -1685,3 +1685,35 @@ fn a_slip_of_the_sound_machine_does_not_excuse_a_lasting_error_like_it() {
         assert_eq!(world.run_for(Duration::from_secs(25)), Ok(()), "seed {seed}");
     }
 }
+
+/// Each group has one rank that is several times too small for a moment, and later one stays so.
+#[test]
+fn slips_of_two_groups_are_not_remembered_as_noise() {
+    for (seed, doublings) in [(0, -2), (1, -2), (0, -1), (1, -1)] {
+        let mut world = always_checked(2, 4, seed);
+        let nodes = ["g1r0", "g0r1"].map(|slot| holder(&world, slot));
+        world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
+        assert_eq!(world.run_for(Duration::from_secs(12 + seed)), Ok(()));
+        for node in nodes {
+            world.inflict(Fault::Scale(node, doublings), Duration::from_secs(6));
+        }
+        assert_eq!(world.run_for(Duration::from_secs(30)), Ok(()), "seed {seed}");
+        assert!(world.run_state().unwrap().reviews().noise < 0.25, "seed {seed}");
+        world.inflict(Fault::Scale(nodes[0], -2), FOR_GOOD);
+        assert_eq!(world.run_for(Duration::from_secs(15)), Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_faint_rank_may_vary_widely_but_excuses_no_other() {
+    for groups in [2, 3] {
+        let mut world = always_checked(groups, 4, 0);
+        for group in 0..groups {
+            world.inflict(Fault::Faint(holder(&world, &format!("g{group}r0"))), FOR_GOOD);
+        }
+        assert_eq!(blamed(&commit(&mut world, 10)), []);
+        assert!(world.run_state().unwrap().reviews().noise > 0.25);
+        world.inflict(Fault::Scale(holder(&world, "g1r1"), -2), FOR_GOOD);
+        assert_eq!(world.run_for(Duration::from_secs(15)), Ok(()), "{groups} groups");
+    }
+}

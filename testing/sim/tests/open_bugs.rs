@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::{Command, Step, StoredSumsMode};
-use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
+use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 
 fn crash(node: Node, disk: Disk) -> Fault {
@@ -174,23 +174,20 @@ fn changes_of_leader_do_not_prolong_a_replay_after_an_operators_stop_and_signals
     assert!(ends_in_time_with_new_leaders(world), "stops-e6");
 }
 
-/// Each group has one rank that is four times too small for a moment, and later one stays so.
+/// The same reports come from a sound g1r0, and a g0r0 that errs in the first tries only.
 #[test]
-#[should_panic(expected = "reader-e3")]
-fn slips_of_two_groups_are_not_remembered_as_noise() {
-    for seed in 0..2 {
-        let mut shape = Shape { has_collectives: true, ..without_spares(2, 4) };
-        (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 1.0);
-        shape.determinism = Determinism::Never;
-        let mut world = at_step(shape, seed, 3);
-        let nodes = ["g1r0", "g0r1"].map(|slot| holder(&world, slot));
-        world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
-        assert_eq!(world.run_for(secs(12 + seed)), Ok(()));
-        nodes.into_iter().for_each(|node| world.inflict(Fault::Scale(node, -2), secs(6)));
-        assert!(world.run_for(secs(30)).is_ok(), "reader-e3");
-        world.inflict(Fault::Scale(nodes[0], -2), FOR_GOOD);
-        assert!(world.run_for(secs(15)).is_ok(), "reader-e3");
-    }
+#[should_panic(expected = "reader-e1")]
+fn a_lasting_error_does_not_commit_when_the_other_group_begins_to_make_it_too() {
+    let mut shape = without_spares(2, 1);
+    (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 1.0);
+    let mut world = at_step(shape, 0, 3);
+    world.inflict(Fault::Scale(holder(&world, "g1r0"), -2), FOR_GOOD);
+    let is_disputed = |it: &World| it.run_state().unwrap().reviews().back_offs > 1;
+    assert_eq!(world.run_until(secs(30), is_disputed), Ok(true));
+    world.inflict(Fault::Scale(holder(&world, "g0r0"), -2), FOR_GOOD);
+    let verdict = world.run_for(secs(30));
+    assert!(!verdict.as_ref().is_err_and(|it| it.what.contains("not the replay's")), "reader-e1");
+    assert_eq!(verdict, Ok(()));
 }
 
 /// The replacement's last sum makes its first step too late for its check.

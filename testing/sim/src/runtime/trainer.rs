@@ -512,6 +512,7 @@ impl World {
         let unrepeatable = [
             (Fault::Noisy(node), 0.95 + draw as f64 / 1e4),
             (Fault::Erratic(node), 3_f64.powf(draw as f64 / 500.0 - 1.0)),
+            (Fault::Faint(node), 3_f64.powf(draw as f64 / 500.0 - 1.0) / 1e3),
             (Fault::Drifting(node), 1.03_f64.powf(self.now.as_secs_f64())),
             (
                 Fault::Parting(node),

@@ -99,6 +99,8 @@ pub enum Fault {
     Noisy(Node),
     /// The same by up to a factor of three, as if each pass read on in a file of its own.
     Erratic(Node),
+    /// The same for a gradient of a thousandth of the usual size, which is mostly rounding.
+    Faint(Node),
     /// What the host reports of each pass grows by 3% a second, as with a schedule of its own.
     Drifting(Node),
     /// The same by 1%, but it shrinks for the batches of every other group.
@@ -175,6 +177,7 @@ impl Fault {
             | Self::Scale(node, _)
             | Self::Noisy(node)
             | Self::Erratic(node)
+            | Self::Faint(node)
             | Self::Drifting(node)
             | Self::Parting(node)
             | Self::Wobbling(node)

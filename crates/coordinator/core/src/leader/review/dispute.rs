@@ -225,10 +225,11 @@ pub fn size_max(view: View) -> f64 {
 }
 
 /// Whether any noise could put two results this far apart. An error is a share of the larger gradient,
-/// so ten times a noise of a tenth would otherwise explain every difference in size. One rank can be
-/// noisier than any whole gradient, and if `noise` shows that, only the whole is bounded.
+/// so ten times a noise of a tenth would otherwise explain every difference in size. A faint rank can
+/// be noisier than any whole gradient, and if `noise` shows that, only the other ranks are bounded.
 pub fn is_within_reach(view: View, a: &GroupResult, b: &GroupResult, noise: f64) -> bool {
-    size_max(view) > NOISE_MAX || a.is_near(b) && (noise > NOISE_MAX || a.is_near_in_every_rank(b))
+    let is_bounded = |(is_near, is_faint)| is_near || is_faint && noise > NOISE_MAX;
+    size_max(view) > NOISE_MAX || a.is_near(b) && a.are_near(b).zip(a.are_faint(b)).all(is_bounded)
 }
 
 /// The result of a spare that has just taken over may settle the dispute.

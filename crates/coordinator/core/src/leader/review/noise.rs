@@ -51,14 +51,19 @@ impl Noise {
         let (reviews, policy) = (view.run_state.reviews(), view.run_state.spec().checks);
         let by_batch = Vec::from_iter(step.batches.iter().map(|it| repeats(view, step, it)));
         let repeats = by_batch.concat();
-        let level = spread(&repeats, GroupResult::clone);
+        let level = spread(&repeats, width);
         let (is_exact, matters) = (is_exact(view, step), level * MARGIN > policy.tolerance);
         let doubt = if matters && is_exact {
             Some(Doubt::Exact)
         } else if matters && by_batch.iter().all(|it| has_direction(it)) {
             Some(Doubt::Drift)
         } else {
-            (spread(&repeats, whole) > size_max(view)).then_some(Doubt::Size)
+            (spread(&repeats, width_of_whole) > size_max(view)).then_some(Doubt::Size)
+        };
+        let level = if doubt.is_none() && level > size_max(view) {
+            spread(&repeats, |it| width_without_slips(it, size_max(view)))
+        } else {
+            level
         };
         let is_hidden_state = doubt.is_some()
             && reviews.back_offs >= BACK_OFFS_TO_RULE_OUT_CHANCE
@@ -91,7 +96,7 @@ pub fn is_measured(view: View) -> bool {
 }
 
 pub fn is_too_wide_for_noise(view: View, batch: &Batch) -> bool {
-    width(&Vec::from_iter(results(view, batch).iter().map(whole))) > size_max(view)
+    width_of_whole(&results(view, batch)) > size_max(view)
 }
 
 /// Whether noise would explain the batch's results, if its level has come out too low by chance.
@@ -126,21 +131,37 @@ fn repeats(view: View, step: &StepResults, batch: &Batch) -> Vec<Repeats> {
 
 /// One machine alone that cannot repeat its result may be faulty, so this is the spread of the second
 /// worst group.
-fn spread(repeats: &[Repeats], measure: fn(&GroupResult) -> GroupResult) -> f64 {
-    let of = |it: &Repeats| (width(&Vec::from_iter(it.iter().map(measure))), it[0].by);
-    let mut spreads = Vec::from_iter(repeats.iter().map(of));
+fn spread(repeats: &[Repeats], width: impl Fn(&[GroupResult]) -> f64) -> f64 {
+    let mut spreads = Vec::from_iter(repeats.iter().map(|it| (width(it), it[0].by)));
     spreads.sort_by(|a, b| b.0.total_cmp(&a.0));
     spreads.iter().find(|it| it.1 != spreads[0].1).map_or(0.0, |it| it.0)
 }
 
 /// The largest difference between two of these, as a share of the larger.
 fn width(results: &[GroupResult]) -> f64 {
-    let pairs = results.iter().flat_map(|a| results.iter().map(move |b| (a, b)));
-    pairs.map(|(a, b)| a.error(b).min(b.error(a))).fold(0.0, f64::max)
+    width_by(results, GroupResult::error)
 }
 
-/// The gradient as one rank's. The worst of many ranks is far noisier than that.
-fn whole(result: &GroupResult) -> GroupResult {
-    let summary = result.ranks.iter().filter_map(|it| it.summary()).sum();
-    GroupResult { by: result.by, ranks: vec![PassOutcome::Finite(summary)] }
+/// The same without the ranks that are further apart than `size_max`. Unless they are faint, they have
+/// erred, and that must not excuse other errors.
+fn width_without_slips(results: &[GroupResult], size_max: f64) -> f64 {
+    width_by(results, |a, b| {
+        let ranks = a.errors(b).zip(a.are_faint(b));
+        let sound = ranks.filter(|&(error, is_faint)| error <= size_max || is_faint);
+        sound.map(|it| it.0).fold(0.0, f64::max)
+    })
+}
+
+/// The same for each gradient as one rank's. The worst of many ranks is far noisier than that.
+fn width_of_whole(results: &[GroupResult]) -> f64 {
+    let whole = |result: &GroupResult| {
+        let summary = result.ranks.iter().filter_map(|it| it.summary()).sum();
+        GroupResult { by: result.by, ranks: vec![PassOutcome::Finite(summary)] }
+    };
+    width(&Vec::from_iter(results.iter().map(whole)))
+}
+
+fn width_by(results: &[GroupResult], error: impl Fn(&GroupResult, &GroupResult) -> f64) -> f64 {
+    let pairs = results.iter().flat_map(|a| results.iter().map(move |b| (a, b)));
+    pairs.map(|(a, b)| error(a, b).min(error(b, a))).fold(0.0, f64::max)
 }
