@@ -37,6 +37,10 @@ Two that were wrong alike still counted as new processes that agree against an o
 Then all processes end, and new ones start without the file. Nothing that Spareline can read differs between the runs: the log, the checkpoints, the sums, and every pass that a new process can compute. So it must do the same in both.
 Going on is wrong in the first, and refusing is wrong in the second, which is every correct script after a stop. A blackout leaves no time to compute a further batch on the old processes, and that batch would only move the example by one step.
 
-If the value changed before the last committed pass and that step is replayed, [the run now halts](a-replay-hides-that-new-processes-differ.md). So it does [after a clean stop](a-stop-hides-that-new-processes-differ.md).
+With kernels that may be noisy, no fix is possible even if the value changed earlier. Such a run is promised that its passes, its loader and their code may differ from one job to the next. A correct script whose loader gives the second job other inputs
+reports the same norms as one that lacks a value. The comparison with the log was first built for all kernels, and [it halted correct runs](a-replay-hides-that-new-processes-differ.md).
+A wider bound for such kernels, such as 25%, was not built. It would break the same promise, as `passes_that_need_not_repeat_may_differ_from_the_log` has it with a factor of two, and would miss every smaller difference.
+
+With exact kernels, if the value changed before the last committed pass and that step is replayed, [the run now halts](a-replay-hides-that-new-processes-differ.md). So it does [after a clean stop](a-stop-hides-that-new-processes-differ.md).
 
 A hidden value that every pass advances makes each host differ from itself. That has [its own page](hidden-state-is-taken-for-noise.md).

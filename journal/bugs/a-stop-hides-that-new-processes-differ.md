@@ -36,6 +36,7 @@ And by reading, a stream that has ended computes a stand-in batch, which a job w
 
 A second reader found that an operator's stop did not save until an evaluation after its last step was over, because it waited for a pass that the evaluation held up (newhosts-e3). SIGTERM on `spareline run` is such a stop, so a grace period could end unsaved.
 The save now waits 2 s for an evaluation (`test_a_stop_saves_during_an_evaluation_that_holds_up_the_next_pass`).
+A third reader only read that rule, against a group in which one rank evaluates, a host that dies meanwhile and a change of leader, and found no hole.
 
 That reader found no correct run that it halts. In the simulator, 261 stops by an operator, a script and a scheduler met bad batches in the extra step, a drain, a resize, a rewind, new settings, and the trial of a returning group, also with a kill in it. Each saved and went on.
 Real jobs with BatchNorm and dropout were stopped and resumed with another number of threads: with a stream, with loader workers, in bfloat16, with FSDP2, at the end of an epoch, and with more steps on which the loss depends.

@@ -21,4 +21,5 @@ What a loop has assigned now follows the branches as any assignment does. The te
 The other four renamed, rescaled or printed the loss between the inner loop and `run.step`, or passed it in `stats`. A third reader mended those. A statement may now read what an inner loop has assigned if its result
 reaches only logs and the figures of `run.step`. One that computes the variable from its own value leaves it as stale as it was. `stats` count as such figures unless training reads `Commit.stats`.
 The same test has the four loops. The controls are `test_what_an_empty_inner_loop_leaves_must_not_reach_training_by_a_detour` and `test_stats_that_an_empty_inner_loop_leaves_are_refused_if_the_update_reads_them`.
-Only its author has attacked that rule. To test such a loss in an `if` before `run.step` is still refused, and `loss = None` before the inner loop avoids that.
+A fourth reader ran 24 loops in which the stale value reached training by another way, such as an alias of the batch or of a gradient, `out=`, a container, a lambda, a hook, a seed or a branch. All were refused.
+To test such a loss in an `if` before `run.step` is still refused, and `loss = None` before the inner loop avoids that.

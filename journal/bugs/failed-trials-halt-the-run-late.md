@@ -17,4 +17,8 @@ with two passes each, and the halt advised a spare or a higher tolerance. Neithe
 
 A second reader found in the simulator that the fix had caused a new bug (reader-e2). One new process erred in its trial only, the other passed its own, and the older one died. All 12 such runs halted and named the script, and all went on without the fix.
 The failed trial had made the run forget the passed one. A process that has passed now counts as one that has trained, if no second older group is there to give an opinion.
-`a_process_that_has_passed_its_trial_stands_in_for_the_older_one` failed before that. Only its author has attacked this, by reading: with a second older group the trials have different batches, so a pass still counts for nothing there.
+`a_process_that_has_passed_its_trial_stands_in_for_the_older_one` failed before that. With a second older group the trials have different batches, so a pass still counts for nothing there.
+
+A third reader ran 288 cases with three and four groups, with and without spares. One new process kept erring, by a factor of two, a wrong sign or NaNs, and the older one died at one of eight moments.
+Then the process that had passed died too, or the faulty one restarted, or the leader changed. No wrong gradient of the disputed step committed.
+In four runs the faulty machine was caught, both others died afterwards, and it then trained alone and unchecked, as `min_groups = 1` allows. BAD-DATA.md now says so.

@@ -14,4 +14,4 @@ Ids: checks-e1.
 
 **Attack.** By its author: with `sample_share = 0` the same gradient still commits, after a trial as after a check, because that setting says that passes are meant to differ.
 A second reader only read the rule, and ran its test. In a step's first try it is at least as strict as a check. In a retry it also uses a level of noise that a check would doubt,
-but a trial is judged in its first try unless the older group's pass has failed, and that was not staged. A level that [two slips have raised](two-slips-are-remembered-as-noise.md) weakens a trial as it does a check.
+but a trial is judged in its first try unless the older group's pass has failed, and that was not staged. [Two slips](two-slips-are-remembered-as-noise.md) could raise the level for a trial as for a check, which is mended.

@@ -1,13 +1,23 @@
 # Two slips are remembered as noise
 
-Ids: reader-e3, which is open.
+Ids: reader-e3.
 
 **How it showed.** In the simulator, two groups had noisy kernels, and one rank of each was four times too small for 6 s. The run went on, and remembered a noise of 75%.
 One rank then stayed four times too small, and its gradient committed. That happened in 5 of 6 seeds with four ranks in a group, and in 1 of 6 with two. In the sixth seed with four ranks, a wrong gradient committed even earlier.
 It is the same without [the fix for one slip](noise-explains-an-error-of-eight-times.md).
 
-**Cause.** Noise is how far the worst ranks of two groups differ from themselves. Only the whole gradient's is limited to 25%, and above that level the bound on each rank is lifted.
+**Cause.** Noise was how far the worst ranks of two groups differed from themselves. Only the whole gradient's was limited to 25%, and above that level the bound on each rank was lifted for all ranks.
 
-**Fix.** None has been tried. A healthy rank with a tiny gradient can give the same reports, so a bound on each rank's noise would halt correct runs. Weighing a rank's noise by its share of the gradient might tell them apart.
+**Fix.** A healthy rank can vary that much only if its gradient is mostly rounding, and then it is *faint*: its norm is under a tenth of the root mean square of all ranks' norms, in both results.
+If any other rank differs from itself by over 25%, that difference is left out of the noise. And a noise of over 25% lifts the factor of two only for faint ranks. Nothing changes while the noise is under 25%.
 
-**Tests.** `slips_of_two_groups_are_not_remembered_as_noise` is expected to fail.
+**Tests.** `slips_of_two_groups_are_not_remembered_as_noise`, which was the expected failure. It now also has a factor of two, and asserts the level. `a_faint_rank_may_vary_widely_but_excuses_no_other` has a healthy run with such ranks, and then a faulty rank beside them.
+
+**Cost.** Without a spare, large slips of two groups in one step halt the run more often, because the log keeps results that no noise explains. With two groups of two ranks that was so in 27 of 30 runs, and before in 19.
+Kernels that change a rank with a real share of the gradient by over 25% in every pass may halt the run or cost a host, unless other ranks are noisy enough to explain that. A larger `tolerance`, or `sample_share = 0`, lifts the bound as it does for the whole gradient.
+
+**Attack.** Only by its author, in the simulator, with two groups of two to eight ranks and three groups of four. Two ranks slipped by a factor of 2, 1/2 or 1/4, and one later stayed four times too small.
+Of 120 runs, 83 committed a wrong gradient before the fix, and none after it. None of 240 healthy runs halted or lost a host, before or after. They had two to four groups, with no, one or all but one rank faint and varying by up to a factor of three. The fix has not run on a GPU.
+
+Two limits remain, which BAD-DATA.md states. An error that leaves a rank faint goes unseen once faint ranks of two groups have varied, since a healthy run gives the same reports. And an error below ten times the noise goes unseen.
+A wrong sign is often such an error, because it shows only in the sum of the elements, so it committed in many of these runs with and without the fix.

@@ -31,5 +31,6 @@ But a machine that goes on with gradients four or eight times too large [passed 
 **Still open.** If the kernels may be noisy and every group errs like this in every pass, now more and now less, the step commits. The leader gets the same reports from noisy kernels whose weights make every gradient an outlier, as in `noise_gets_no_real_outlier_skipped`,
 so no rule over the reports can pass both. Refusing both would halt a correct noisy script at a real spike, or skip batches until it halts.
 The noise of earlier steps is no bound, since a spike is where rounding is amplified most. Nor would a pass with a known answer help: a fault may depend on the values, and earlier weights are gone.
-No sound machine is left to compare with, as with the error that all groups make alike. `max_grad_norm` keeps such a step from committing.
+No participant is sound, as with the error that all groups make alike. A spare may be, but it may as well share a fault that all others have, and a run need not have one.
+To ask one would hold up every real spike for a resync, and that was not built. `max_grad_norm` keeps such a step from committing.
 The expected failure is `gross_errors_that_every_group_makes_and_that_vary_do_not_commit`.
