@@ -39,7 +39,7 @@ Most of a process's results must now be within reach too, which costs a run up t
 The same reader found that [two slips can be remembered as noise](two-slips-are-remembered-as-noise.md). Since that fix, only faint ranks are exempt from the bound.
 
 A fifth reader attacked the rule of reader-e1 with slips of 2, 5 and 9 s in one rank, half of them with a change of leader. With two groups and no spare, all 30 runs went on, and none committed a wrong gradient.
-With spares, 9 of 60 such runs halted, and none committed one. The reader did not trace those halts, and supposes that a process which a spare has replaced cannot outweigh its slip with later results.
+With spares, 9 of 60 such runs halted, and none committed one. The reader did not trace those halts, but found that [a spare settles nothing among noisy kernels](noise-keeps-a-spare-from-settling-a-dispute.md).
 
 **Still open: the rest of reader-e1, for which no fix is possible.** The same error in both groups commits if it lasts for three tries, or for one if the results then agree within the tolerance, as with exact kernels.
 Take two runs of two groups. In the first, one group always gets the gradient A, which is wrong. The other gets the right one, B, in the first tries, and then begins to get A too. In the second run A is right, and B is a fault that passes.

@@ -13,7 +13,7 @@ If any other rank differs from itself by over 25%, that difference is left out o
 
 **Tests.** `slips_of_two_groups_are_not_remembered_as_noise`, which was the expected failure. It now also has a factor of two, and asserts the level. `a_faint_rank_may_vary_widely_but_excuses_no_other` has a healthy run with such ranks, and then a faulty rank beside them.
 
-**Cost.** Without a spare, large slips of two groups in one step halt the run more often, because the log keeps results that no noise explains. With two groups of two ranks that was so in 27 of 30 runs, and before in 19.
+**Cost.** Without a spare, large slips of two groups in one step halt the run more often, because the log keeps results that no noise explains. With two groups of two ranks and a factor of four, that was so in 9 of 10 runs, and before in 6 to 8.
 Kernels that change a rank with a real share of the gradient by over 25% in every pass may halt the run or cost a host, unless other ranks are noisy enough to explain that. A larger `tolerance`, or `sample_share = 0`, lifts the bound as it does for the whole gradient.
 
 **Attack.** Only by its author, in the simulator, with two groups of two to eight ranks and three groups of four. Two ranks slipped by a factor of 2, 1/2 or 1/4, and one later stayed four times too small.

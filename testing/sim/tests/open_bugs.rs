@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::{Command, Step, StoredSumsMode};
-use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
+use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 
 fn crash(node: Node, disk: Disk) -> Fault {
@@ -206,4 +206,18 @@ fn a_drain_on_a_narrow_link_keeps_no_group_out_of_a_step() {
         assert!(summed.len() == 3, "reader-e4");
     }
     assert_ne!(holder(&world, "g1r0"), drained);
+}
+
+/// The spare and the sound group differ only by noise, but that is more than the tolerance.
+#[test]
+#[should_panic(expected = "noise-f1")]
+fn a_spare_settles_a_dispute_between_groups_with_noisy_kernels() {
+    let mut shape = Shape { has_collectives: true, spares_per_domain: 2, ..Shape::plain(2, 4) };
+    (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 1.0);
+    shape.determinism = Determinism::Never;
+    let mut world = at_step(shape, 0, 3);
+    world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
+    train(&mut world, 3);
+    world.inflict(Fault::Scale(holder(&world, "g1r0"), -2), FOR_GOOD);
+    assert!((0..2).all(|_| commits_within(&mut world, secs(45))), "noise-f1");
 }

@@ -1,0 +1,11 @@
+# Noise keeps a spare from settling a dispute
+
+Ids: noise-f1, which is open.
+
+**How it showed.** In the simulator, two groups of four ranks had kernels with a noise of up to 5%, and one rank stayed four times too small. Spares took a slot of each side in turn, but nobody was caught, and the run halted. Nothing wrong committed.
+
+**Cause.** A result is outvoted only by two that agree within the tolerance. Noisy results of several ranks hardly ever do, and the faulty machine's results stay in the dispute after it has left.
+
+**Fix.** None has been tried. Two results that differ only by the measured noise could count as agreeing. But they may be ten times that noise apart, so such a majority could also outvote a sound machine, and the halt loses nothing.
+
+**Tests.** `a_spare_settles_a_dispute_between_groups_with_noisy_kernels` is expected to fail.
