@@ -50,31 +50,34 @@ def test_noisy_hosts_that_all_lack_state_in_a_file_train_nothing_else(cluster: C
 
 
 @open_bug("promise-e4")
-def test_late_clipping_of_one_gradient_through_data_commits_nothing(monkeypatch, tmp_path):
+def test_late_clipping_that_looks_like_a_tested_scaling_commits_nothing(monkeypatch, tmp_path):
     use_stub(monkeypatch, tmp_path)
     model = torch.nn.Linear(2, 1)
     run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
     with suppress(spareline.BadInputError):
         for inputs in run.batches(lambda _: torch.ones(2), steps=3):
             model(inputs).sum().backward()
-            if run.current_step == 3:
-                model.weight.grad.data.clamp_(-0.5, 0.5)
+            gradient = model.weight.grad
+            gradient.clamp_(-0.5, 0.5) if run.current_step == 3 else gradient.div_(2)
             if run.step() and run.current_step == 3:
                 raise BugShows
 
 
-@open_bug("promise-e8")
-def test_clipping_that_the_warmup_passes_leave_out_commits_nothing(monkeypatch, tmp_path):
+@open_bug("newhosts-e2")
+def test_the_loss_of_an_inner_loop_may_decide_about_the_gradient(monkeypatch, tmp_path):
     use_stub(monkeypatch, tmp_path)
     model = torch.nn.Linear(2, 1)
     run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
-    with suppress(spareline.BadInputError):
-        for inputs in run.batches(lambda _: torch.ones(2), steps=3):
-            model(inputs).sum().backward()
-            if not run.is_warmup_pass:
-                torch.nn.utils.clip_grad_norm_(model.parameters(), 0.5)
-            if run.step():
-                raise BugShows
+    try:
+        for inputs in run.batches(lambda _: torch.ones(3, 2), steps=3):
+            for piece in inputs:
+                loss = model(piece).sum()
+                loss.backward()
+            if loss > 100:
+                model.zero_grad()
+            run.step(loss)
+    except spareline.BadInputError as error:
+        raise BugShows from error
 
 
 @open_bug("promise-e7")

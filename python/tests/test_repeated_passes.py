@@ -1,9 +1,18 @@
 """A pass that edits its gradient in a new way is dropped, tested and repeated."""
 
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
 import torch
 
 import spareline
+from cluster import Cluster
 from trainer_faults import use_stub
+
+TROUBLES = Path(__file__).with_name("open_bugs_script.py")
+
+Edit = Callable[[spareline.Run, torch.nn.Module, torch.Tensor], None]
 
 
 def test_a_nan_is_handed_in_even_if_its_pass_has_a_new_edit(monkeypatch, tmp_path):
@@ -20,3 +29,113 @@ def test_a_nan_is_handed_in_even_if_its_pass_has_a_new_edit(monkeypatch, tmp_pat
         run.step()
     # The stub commits whatever it is given.
     assert model.weight.isnan().all()
+
+
+def train(edit: Edit, model: torch.nn.Module, steps: int = 4) -> list[int]:
+    """Returns the step of each pass that followed the first warm-up."""
+    run, passes = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1)), []
+    for inputs in run.batches(lambda it: torch.full([2], it.batch + 1.0), steps=steps):
+        passes += [run.current_step] if run.id else []
+        model(inputs).sum().backward()
+        edit(run, model, inputs)
+        run.step()
+    return passes
+
+
+def outside_the_warmup(run, model, inputs):
+    if run.current_step == 3 and not run.is_warmup_pass:
+        torch.nn.utils.clip_grad_norm_(model.parameters(), 0.5)
+
+
+def once_the_limit_is_reached(run, model, inputs):
+    if not run.is_warmup_pass:
+        torch.nn.utils.clip_grad_value_(model.parameters(), 2.999)
+
+
+def for_one_batch(run, model, inputs):
+    if inputs[0] == 3 and run.batch_id.batch == 2:
+        model.weight.grad.clamp_(-1, 1)
+
+
+def through_data(run, model, inputs):
+    if run.current_step == 3:
+        model.weight.grad.data.clamp_(-1, 1)
+
+
+def in_the_last_element_through_numpy(run, model, inputs):
+    if run.current_step == 3:
+        last = model.weight.grad.numpy()[-1]
+        last[-1] = min(last[-1], 1)
+
+
+def a_little_beside_a_scaling(run, model, inputs):
+    model.weight.grad.div_(2)
+    if run.current_step == 3 and not run.is_warmup_pass:
+        model.weight.grad.data.clamp_(max=1.45)
+
+
+@pytest.mark.parametrize(
+    "clip",
+    [
+        outside_the_warmup,
+        once_the_limit_is_reached,
+        for_one_batch,
+        through_data,
+        in_the_last_element_through_numpy,
+        a_little_beside_a_scaling,
+    ],
+)
+def test_clipping_is_refused_before_it_commits(clip: Edit, monkeypatch, tmp_path):
+    use_stub(monkeypatch, tmp_path)
+    torch.nn.init.zeros_((model := torch.nn.Linear(2, 10_000)).bias)
+    with pytest.raises(spareline.BadInputError, match="the loop clips"):
+        train(clip, model)
+    assert model.bias[0].item() == pytest.approx(-0.2)
+
+
+def test_clipping_after_many_harmless_edits_is_refused_at_once(monkeypatch, tmp_path):
+    def edit(run, model, inputs):
+        model.weight.grad.div_(2**run.current_step)
+        if run.current_step == 11:
+            model.weight.grad.clamp_(max=1e-6)
+
+    use_stub(monkeypatch, tmp_path)
+    with pytest.raises(spareline.BadInputError, match="the loop clips"):
+        train(edit, torch.nn.Linear(2, 1), steps=12)
+
+
+def test_a_mask_outside_the_warmup_is_tested_once(monkeypatch, tmp_path):
+    def mask(run, model, inputs):
+        if not run.is_warmup_pass:
+            model.weight.grad[0] = 0
+
+    use_stub(monkeypatch, tmp_path)
+    before = (model := torch.nn.Linear(2, 2)).weight.detach().clone()
+    assert train(mask, model)[-4:] == [2, 3, 3, 4]  # The stub repeats every other pass.
+    torch.testing.assert_close(before - model.weight, torch.tensor([[0.0, 0], [1, 1]]))
+
+
+def test_a_loop_that_scales_by_its_batch_may_assert_outside_the_warmup(monkeypatch, tmp_path):
+    def scale(run, model, inputs):
+        model.weight.grad.div_(inputs[0])
+        assert run.is_warmup_pass or model.weight.grad.max() == 1
+
+    use_stub(monkeypatch, tmp_path)
+    assert train(scale, torch.nn.Linear(2, 1), steps=20)[-4:] == [18, 19, 19, 20]
+
+
+def test_a_varying_number_of_backward_passes_is_no_edit(monkeypatch, tmp_path):
+    def accumulate(run, model, inputs):
+        for _ in range(run.current_step):
+            model(inputs).sum().backward()
+
+    use_stub(monkeypatch, tmp_path)
+    assert train(accumulate, torch.nn.Linear(2, 1)) == [1, 1, 2, 3, 3, 4]
+
+
+def test_a_ranks_nan_is_handed_in_even_if_another_rank_has_a_new_edit(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 0 --coordinators 1"
+    cluster.launch(options, TROUBLES, cluster.out, "halve-beside-a-nan", "6")
+    cluster.finish()
+    print(cluster.output())
+    assert "not finite" in cluster.output()

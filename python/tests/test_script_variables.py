@@ -341,11 +341,24 @@ def among_the_stats(model: torch.nn.Module, run: spareline.Run) -> None:
             print(commit.stats["last"])
 
 
+def after_testing_it(model: torch.nn.Module, run: spareline.Run) -> None:
+    for batch in run.batches(ones, steps=5):
+        for piece in batch:
+            loss = model(piece).square().mean()
+            loss.backward()
+        assert loss >= 0
+        if not torch.isfinite(loss):
+            raise FloatingPointError(f"the loss is {loss}")
+        elif loss > 10:
+            print("a spike")
+        run.step(loss)
+
+
 SPLIT = in_nested_loops, in_a_while_loop, only_if_it_is_large, with_a_conversion
 REPORTED = under_another_name, after_rescaling, after_printing, among_the_stats
 
 
-@pytest.mark.parametrize("accumulate", SPLIT + REPORTED)
+@pytest.mark.parametrize("accumulate", [*SPLIT, *REPORTED, after_testing_it])
 def test_that_loss_may_be_reported_however_the_batch_is_split(accumulate):
     model, run = build()
     accumulate(model, run)
@@ -403,9 +416,33 @@ def passed_to_a_log_that_trains(model: torch.nn.Module, run: spareline.Run, size
         run.step()
 
 
-@pytest.mark.parametrize(
-    "train", [renamed_into_the_gradient, rescaled_into_the_divisor, passed_to_a_log_that_trains]
-)
+def asked_for_a_weight(model: torch.nn.Module, run: spareline.Run, size: float) -> None:
+    for batch in run.batches(ones, steps=20):
+        for piece in batch[: run.current_step == 10]:
+            size = piece.numel()
+        weight = 1
+        if size > 1:
+            weight = 2
+        (model(batch).square().mean() * weight).backward()
+        run.step()
+
+
+def asked_for_a_pass(model: torch.nn.Module, run: spareline.Run, size: float) -> None:
+    for batch in run.batches(ones, steps=20):
+        model(batch).square().mean().backward()
+        for piece in batch[: run.current_step == 10]:
+            size = piece.numel()
+        if size < 2:
+            print(size)
+        else:
+            model(batch).square().mean().backward()
+        run.step()
+
+
+DETOURS = renamed_into_the_gradient, rescaled_into_the_divisor, passed_to_a_log_that_trains
+
+
+@pytest.mark.parametrize("train", [*DETOURS, asked_for_a_weight, asked_for_a_pass])
 def test_what_an_empty_inner_loop_leaves_must_not_reach_training_by_a_detour(train):
     with pytest.raises(BadInputError, match="the variable `size`"):
         train(*build(), 1.0)

@@ -75,9 +75,9 @@ class Flows:
 
     def only_reports(self, node: ast.stmt) -> bool:
         """Whether what this statement reads goes only into logs and the figures of `run.step`."""
-        is_simple = isinstance(node, ast.Assign | ast.AnnAssign | ast.AugAssign | ast.Expr)
+        kinds = ast.Assign, ast.AnnAssign, ast.AugAssign, ast.Expr, ast.If, ast.Assert, ast.Raise
         reached = self.effects.get(node, frozenset()).union(self.passed_to.get(node, ()))
-        return is_simple and reached.isdisjoint(self._computed)
+        return isinstance(node, kinds) and reached.isdisjoint(self._computed)
 
     def sources_of(self, symbols: Iterable[str]) -> set[str]:
         """These symbols, and all that may flow into them."""

@@ -11,14 +11,15 @@ proportion too, so any edit must also leave of a sum of two gradients the sum of
 each.
 
 An edit may begin at any step. So `EditWatch` looks in every pass for one that has not been tested.
-The gradient of such a pass is not handed in. The test comes first, and then the pass once more.
+The gradient of such a pass is not handed in. The test comes first, on the same batch, and then the
+pass once more.
 """
 
 import math
 from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from functools import partial, reduce
-from itertools import compress
+from typing import NamedTuple
 
 import numpy as np
 import torch
@@ -32,7 +33,9 @@ _LARGE_NORM = 2.0**40
 _LARGE_NORM_FLOAT16 = 2.0**12
 # Noise is smaller than this.
 _NOISE_MAX = 2.0**8
-_WATCHED_ELEMENTS = 1 << 14
+_DRAWN_ELEMENTS = (1 << 14) + 1
+#: Into how many grades an octave of factors is divided. Rounding to bfloat16 spans a fine one.
+FINE_GRADES, COARSE_GRADES = 128, 2
 
 
 class Enlarged:
@@ -86,63 +89,97 @@ class Enlarged:
         return [np.asarray(each).tobytes() for each in (keys, position, *map(Tensor.numpy, states))]
 
 
-class EditWatch:
-    """Describes what the loop does to its gradients, cheaply enough for every step.
+class Edit(NamedTuple):
+    """What the loop has done to one gradient since autograd last added to it."""
 
-    Autograd counts the writes to each gradient, which shows torch's own clipping functions at once.
-    It misses `.data` and numpy, so each step also compares a part of one gradient before and after.
-    """
+    #: Autograd's count. It shows clipping below the limit, but misses `.data` and numpy.
+    writes: int
+    #: The norms.
+    before: float = 0.0
+    after: float = 0.0
+
+    @property
+    def has_changed(self) -> bool:
+        return self.before != self.after and math.isfinite(self.after)
+
+    @property
+    def octaves(self) -> float:
+        """The binary logarithm of the factor. A gradient that is or was zero has none."""
+        has_factor = 0 < self.before < math.inf and 0 < self.after < math.inf
+        return math.log2(self.after / self.before) if has_factor else math.inf
+
+
+def kinds_of(edits: Mapping[str, Edit], grades: Collection[int]) -> set[Hashable]:
+    """Two factors are of a kind if they round alike, with so many grades in each octave."""
+    kinds: set[Hashable] = {(name, it.writes) for name, it in edits.items() if it.writes}
+    for name, it in edits.items():
+        if it.has_changed:
+            kinds |= {(name, it.writes, n, round(n * it.octaves, 0)) for n in grades}
+    return kinds
+
+
+def are_alike(edits: Mapping[str, Edit], again: Mapping[str, Edit]) -> bool:
+    """Whether a second pass on the same batch has made each change that the first has."""
+    pairs = [(it, again.get(name, Edit(0))) for name, it in edits.items()]
+    # Kernels that are not deterministic give the edit another gradient to work on.
+    spreads = (abs(Edit(0, ours.before, theirs.before).octaves) for ours, theirs in pairs)
+    tolerance = 1 / FINE_GRADES + 4 * max(filter(math.isfinite, spreads), default=0)
+    return all(
+        theirs.has_changed
+        and theirs.writes == ours.writes
+        and math.isclose(theirs.octaves, ours.octaves, abs_tol=tolerance)
+        for ours, theirs in pairs
+        if ours.has_changed
+    )
+
+
+class EditWatch:
+    """Compares each gradient at `run.step` with what autograd had made of it."""
 
     def __init__(self, parameters: Mapping[str, nn.Parameter]) -> None:
-        self._parameters, self._names = parameters, list(parameters)
+        self._parameters = parameters
         #: The parameters whose `grad` the script assigns, from `torch.autograd.grad`.
         self.assigned: set[str] = set()
-        self._writes: set[Hashable] = set()
-        self._norms: list[tuple[Tensor, Tensor | None]] = []
+        #: Each gradient's count of writes and its norm, when autograd had last added to it.
+        self._accumulated: dict[str, tuple[int, Tensor]] = {}
+        self._writes: dict[str, int] = {}
+        #: A row of those norms, and one of the norms at `run.step`.
+        self._norms: Tensor | None = None
+        # Under compiled autograd, Dynamo would otherwise trace it.
+        self._hook = torch.compiler.disable(self._note_accumulated)
 
     @contextmanager
-    def body(self, step: int | None) -> Iterator[None]:
-        """Without a step, it watches every gradient."""
-        names = self._names if step is None else [self._names[step % len(self._names)]]
-        watched = {name: self._parameters[name] for name in names}
-        before: dict[str, Tensor] = {}
-        accumulated: dict[str, int] = {}
-
-        def measure(name: str, parameter: nn.Parameter, values: Tensor) -> None:
-            before[name], accumulated[name] = _norm_of_part(values), _count_writes(parameter)
-
-        with _on_gradients(watched, self.assigned, measure):
+    def body(self, *, is_first: bool) -> Iterator[None]:
+        self._accumulated, self._writes, self._norms = {}, {}, None
+        with _on_gradients(self._parameters, self.assigned, self._hook):
             yield
-        writes = list(map(_count_writes, self._parameters.values()))
-        self._writes = set(compress(enumerate(writes), writes))
-        # Otherwise clipping would look like one more backward pass, which other steps may have.
-        later = (_count_writes(watched[name]) - count for name, count in accumulated.items())
-        self._writes |= {("after backward", count) for count in later if count > 0}
-        after = {name: _values(each.grad) for name, each in watched.items()}
-        self._norms = [
-            (norm, None if (values := after[name]) is None else _norm_of_part(values))
-            for name, norm in before.items()
-        ]
-        if step is None:
-            self.assigned |= {k for k in watched if after[k] is not None and k not in before}
+        self._writes = {name: _count_writes(each) for name, each in self._parameters.items()}
+        before, after = [], []
+        for name, (writes, norm) in self._accumulated.items():
+            self._writes[name] = max(0, self._writes[name] - writes)
+            values = _values(self._parameters[name].grad)
+            before.append(norm)
+            after.append(torch.zeros_like(norm) if values is None else _norm(values))
+        if before:
+            self._norms = torch.stack(before + after).view(2, -1)
+        if is_first:
+            others = (it for it in self._parameters.items() if it[0] not in self._accumulated)
+            self.assigned |= {name for name, each in others if _values(each.grad) is not None}
+
+    def _note_accumulated(self, name: str, parameter: nn.Parameter, values: Tensor) -> None:
+        self._accumulated[name] = _count_writes(parameter), _norm(values)
 
     def may_have_other_than(self, known: set[Hashable]) -> Tensor | bool:
-        """If not, `take_edits` will find nothing new. This does not wait for the device."""
-        if not self._writes <= known:
+        """If not, the latest pass has no new kind of edit. This does not wait for the device."""
+        if any(count and (name, count) not in known for name, count in self._writes.items()):
             return True
-        changes = [before != (0 if after is None else after) for before, after in self._norms]
-        return reduce(torch.logical_or, changes) if changes else False
+        return self._norms is not None and (self._norms[0] != self._norms[1]).any()
 
-    def take_edits(self) -> set[Hashable]:
-        """The kinds of edit in the latest pass. This waits for the device."""
-        edits = self._writes
-        for norms in self._norms:
-            before, after = (0.0 if each is None else float(each) for each in norms)
-            if before != after and math.isfinite(before + after):
-                # Factors within a half power of two of one another count as the same edit.
-                edits.add(round(2 * math.log2(after / before)) if before and after else "masked")
-        self._writes, self._norms = set(), []
-        return edits
+    def edits(self) -> dict[str, Edit]:
+        """Those of the latest pass. This waits for the device."""
+        rows = [] if self._norms is None else self._norms.T.tolist()
+        norms = dict(zip(self._accumulated, rows, strict=True))
+        return {name: Edit(count, *norms.get(name, ())) for name, count in self._writes.items()}
 
 
 @contextmanager
@@ -188,9 +225,7 @@ def _values(gradient: Tensor | None) -> Tensor | None:
 def _random_like(values: Tensor, seed: int) -> Tensor:
     """Its tails are long, so that a limit at some multiple of its mean is reached."""
     generator = torch.Generator("cpu").manual_seed(seed)
-    drawn = torch.randn(
-        min(values.numel(), _WATCHED_ELEMENTS + 1), generator=generator, device="cpu"
-    )
+    drawn = torch.randn(min(values.numel(), _DRAWN_ELEMENTS), generator=generator, device="cpu")
     repeated = drawn.pow(3).to(values.device).repeat(-(-values.numel() // len(drawn)))
     return repeated[: values.numel()].view(values.shape)
 
@@ -198,10 +233,6 @@ def _random_like(values: Tensor, seed: int) -> Tensor:
 def _norm(values: Tensor) -> Tensor:
     norm: Tensor = torch.linalg.vector_norm(values, dtype=torch.float32)
     return norm
-
-
-def _norm_of_part(values: Tensor) -> Tensor:
-    return _norm(values.flatten()[:_WATCHED_ELEMENTS])
 
 
 def _large_norm(parameter: nn.Parameter) -> float:
