@@ -96,10 +96,10 @@ def step(inputs: torch.Tensor) -> None:
     if is_edited and is_sharded and dist.get_rank() == 1:
         shard = model.weight.grad.to_local().data
         shard.clamp_(-1, 1) if trouble.startswith("clip") else shard.div_(2)
-    if is_edited and trouble == "halve-beside-a-nan" and dist.get_rank() == 0:
-        is_first = run.group == 1 and not (out / "struck").exists()
-        model.weight.grad.to_local().data.mul_(torch.nan if is_first else 1)
-        (out / ("struck" if is_first else "spared")).touch()
+    is_due = is_edited and "nan" in trouble and run.group == 1 and dist.get_rank() == 0
+    if is_due and not (out / "struck").exists():
+        (out / "struck").touch()
+        model.weight.grad.to_local().fill_(torch.nan)
     time.sleep(0.05)
     if trouble == "evaluation" and run.current_step == 3 and not run.is_warmup_pass:
         wait_for("stopped")

@@ -62,10 +62,10 @@ def through_data(run, model, inputs):
         model.weight.grad.data.clamp_(-1, 1)
 
 
-def in_the_last_element_through_numpy(run, model, inputs):
+def in_the_last_row_through_numpy(run, model, inputs):
     if run.current_step == 3:
         last = model.weight.grad.numpy()[-1]
-        last[-1] = min(last[-1], 1)
+        last /= max(1, (last**2).sum() ** 0.5)
 
 
 def a_little_beside_a_scaling(run, model, inputs):
@@ -81,7 +81,7 @@ def a_little_beside_a_scaling(run, model, inputs):
         once_the_limit_is_reached,
         for_one_batch,
         through_data,
-        in_the_last_element_through_numpy,
+        in_the_last_row_through_numpy,
         a_little_beside_a_scaling,
     ],
 )
@@ -121,7 +121,7 @@ def test_a_loop_that_scales_by_its_batch_may_assert_outside_the_warmup(monkeypat
         assert run.is_warmup_pass or model.weight.grad.max() == 1
 
     use_stub(monkeypatch, tmp_path)
-    assert train(scale, torch.nn.Linear(2, 1), steps=20)[-4:] == [18, 19, 19, 20]
+    assert train(scale, torch.nn.Linear(2, 1), steps=12)[-4:] == [10, 11, 11, 12]
 
 
 def test_a_varying_number_of_backward_passes_is_no_edit(monkeypatch, tmp_path):
@@ -135,7 +135,7 @@ def test_a_varying_number_of_backward_passes_is_no_edit(monkeypatch, tmp_path):
 
 def test_a_ranks_nan_is_handed_in_even_if_another_rank_has_a_new_edit(cluster: Cluster):
     options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 0 --coordinators 1"
-    cluster.launch(options, TROUBLES, cluster.out, "halve-beside-a-nan", "6")
+    cluster.launch(options, TROUBLES, cluster.out, "halve-beside-a-nan-on-one-rank", "6")
     cluster.finish()
     print(cluster.output())
     assert "not finite" in cluster.output()

@@ -37,18 +37,26 @@ _DRAWN_ELEMENTS = (1 << 14) + 1
 #: Into how many grades an octave of factors is divided. Rounding to bfloat16 spans a fine one.
 FINE_GRADES, COARSE_GRADES = 128, 2
 
+#: It is called with what the loop has left of a gradient.
+Look = Callable[[str, Tensor], None]
+
 
 class Enlarged:
     """One pass whose gradients are made large. `size` is a share of the largest safe norm."""
 
-    def __init__(self, device: torch.device, size: float, seeds: Collection[int] = ()) -> None:
+    def __init__(
+        self, device: torch.device, size: float, seeds: Collection[int], look: Look | None
+    ) -> None:
         """With `seeds`, each gradient is replaced by a sum of random ones, one for each seed."""
-        self._device, self._size, self._seeds = device, size, seeds
-        self._enlarged: dict[str, nn.Parameter] = {}
+        self._device, self._size, self._seeds, self._look = device, size, seeds, look
+        #: Each parameter whose gradient was enlarged, and the norm that this gave.
+        self._enlarged: dict[str, tuple[nn.Parameter, Tensor]] = {}
         self._generators = self._read_generators()
         #: The norm that the loop has left of each gradient, as a share of the largest safe norm.
         self.left: dict[str, float] = {}
         self.noisy: list[str] = []
+        #: The gradients whose norm the loop has changed at all.
+        self.changed: list[str] = []
 
     @contextmanager
     def body(
@@ -58,11 +66,14 @@ class Enlarged:
         with _on_gradients(parameters, assigned, self._enlarge):
             yield
         has_drawn = self._read_generators() != self._generators
-        for name, parameter in self._enlarged.items():
+        for name, (parameter, before) in self._enlarged.items():
             if (values := _values(parameter.grad)) is None:
                 self.left[name] = 0.0
                 continue
-            self.left[name] = float(_norm(values)) / _large_norm(parameter)
+            self.left[name] = (norm := float(_norm(values))) / _large_norm(parameter)
+            self.changed += [name] if norm != float(before) else []
+            if self._look is not None:
+                self._look(name, values)
             if has_drawn and values.numel() > 1 and 0 < abs(float(_first(values))) < _NOISE_MAX:
                 self.noisy.append(name)
 
@@ -73,13 +84,13 @@ class Enlarged:
             size = self._size * _large_norm(parameter) / math.sqrt(values.numel())
             parts = [_random_like(values, seed) for seed in self._seeds]
             values.copy_(reduce(torch.add, parts) * size)
-            self._enlarged[name] = parameter
+            self._enlarged[name] = parameter, _norm(values)
             return
         if values.numel() > 1:
             _first(values).zero_()
         if 0 < (norm := float(_norm(values))) < math.inf:
             values.copy_(values.float().div(norm).mul_(self._size * _large_norm(parameter)))
-            self._enlarged[name] = parameter
+            self._enlarged[name] = parameter, _norm(values)
 
     def _read_generators(self) -> list[bytes]:
         states = [torch.get_rng_state()]
@@ -87,6 +98,41 @@ class Enlarged:
             states.append(torch.cuda.get_rng_state(self._device))
         _, keys, position, *_ = np.random.get_state()
         return [np.asarray(each).tobytes() for each in (keys, position, *map(Tensor.numpy, states))]
+
+
+class Limits:
+    """Finds elements that are held at a limit, even if they are too few to show in a norm.
+
+    Such an element stays as it is when the gradient is halved. So does one that the loop masks and
+    then adds something to, but that one also keeps its sign when the gradient is negated.
+    """
+
+    def __init__(self, names: Collection[str]) -> None:
+        self._names = names
+        #: In host memory, since a GPU has no room for a second gradient.
+        self._whole: dict[str, Tensor] = {}
+        self._stuck: dict[str, Tensor] = {}
+        self.limited: list[str] = []
+
+    @property
+    def has_suspects(self) -> bool:
+        return bool(self._stuck)
+
+    def see_whole(self, name: str, values: Tensor) -> None:
+        if name in self._names:
+            self._whole[name] = values.to("cpu", copy=True)
+
+    def see_halved(self, name: str, values: Tensor) -> None:
+        if (held := self._whole.pop(name, None)) is not None:
+            # Halving may also leave a number as it is because that has no bits to spare.
+            has_no_bits = (held.abs() < torch.finfo(held.dtype).tiny) | ~held.isfinite()
+            held.masked_fill_((held != values.cpu()) | has_no_bits, 0)
+            if held.any():
+                self._stuck[name] = held
+
+    def see_negated(self, name: str, values: Tensor) -> None:
+        if name in self._stuck and (self._stuck[name].sign() * values.cpu() < 0).any():
+            self.limited.append(name)
 
 
 class Edit(NamedTuple):
