@@ -230,6 +230,13 @@ class Float16WithAFixedLossScale(Stepped):
         torch._foreach_div_([each.grad for each in self.model.parameters()], 1024)
 
 
+@supported
+class Float16WithADecayAfterUnscaling(Float16WithAFixedLossScale):
+    def after_backward(self):
+        super().after_backward()
+        self.model[0].weight.grad.add_(self.model[0].weight.data, alpha=0.5)
+
+
 @refused(r"clips or normalizes the gradient of `0\.weight`")
 class ClippingFloat16(Float16WithAFixedLossScale):
     def after_backward(self):
