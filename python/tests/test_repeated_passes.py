@@ -96,12 +96,14 @@ def test_clipping_is_refused_before_it_commits(clip: Edit, monkeypatch, tmp_path
 def test_clipping_after_many_harmless_edits_is_refused_at_once(monkeypatch, tmp_path):
     def edit(run, model, inputs):
         model.weight.grad.div_(2**run.current_step)
-        if run.current_step == 11:
+        if run.current_step == 13:
             model.weight.grad.clamp_(max=1e-6)
 
     use_stub(monkeypatch, tmp_path)
+    torch.nn.init.zeros_((model := torch.nn.Linear(2, 1)).bias)
     with pytest.raises(spareline.BadInputError, match="the loop clips"):
-        train(edit, torch.nn.Linear(2, 1), steps=12)
+        train(edit, model, steps=14)
+    assert model.bias.item() == pytest.approx(-1.2)
 
 
 def test_a_mask_outside_the_warmup_is_tested_once(monkeypatch, tmp_path):
