@@ -96,7 +96,7 @@ def step(inputs: torch.Tensor) -> None:
     if is_edited and is_sharded and dist.get_rank() == 1:
         shard = model.weight.grad.to_local().data
         shard.clamp_(-1, 1) if trouble.startswith("clip") else shard.div_(2)
-    is_due = is_edited and "nan" in trouble and run.group == 1 and dist.get_rank() == 0
+    is_due = is_edited and "nan" in trouble and run.group == 0 and dist.get_rank() == 0
     if is_due and not (out / "struck").exists():
         (out / "struck").touch()
         model.weight.grad.to_local().fill_(torch.nan)

@@ -96,14 +96,14 @@ def test_clipping_is_refused_before_it_commits(clip: Edit, monkeypatch, tmp_path
 def test_clipping_after_many_harmless_edits_is_refused_at_once(monkeypatch, tmp_path):
     def edit(run, model, inputs):
         model.weight.grad.div_(2**run.current_step)
-        if run.current_step == 13:
+        if run.current_step == 21:
             model.weight.grad.clamp_(max=1e-6)
 
     use_stub(monkeypatch, tmp_path)
     torch.nn.init.zeros_((model := torch.nn.Linear(2, 1)).bias)
     with pytest.raises(spareline.BadInputError, match="the loop clips"):
-        train(edit, model, steps=14)
-    assert model.bias.item() == pytest.approx(-1.2)
+        train(edit, model, steps=22)
+    assert model.bias.item() == pytest.approx(-2)
 
 
 def test_a_mask_outside_the_warmup_is_tested_once(monkeypatch, tmp_path):
@@ -139,5 +139,4 @@ def test_a_ranks_nan_is_handed_in_even_if_another_rank_has_a_new_edit(cluster: C
     options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 0 --coordinators 1"
     cluster.launch(options, TROUBLES, cluster.out, "halve-beside-a-nan-on-one-rank", "6")
     cluster.finish()
-    print(cluster.output())
-    assert "not finite" in cluster.output()
+    assert "its gradient was not finite" in cluster.output()
