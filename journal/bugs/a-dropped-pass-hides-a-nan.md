@@ -8,8 +8,11 @@ Ids: promise-e9.
 
 **Fix.** A gradient that is not finite is handed in at once. It cannot commit, and its edit is tested when a pass with a finite gradient shows it. The test is unchanged.
 
-**Tests.** `test_a_nan_is_handed_in_even_if_its_pass_has_a_new_edit`.
+In a sharded group, no rank drops its pass if any rank's gradient is not finite. That travels in the collective in which the ranks agree on a test.
 
-**Cost.** None. In a sharded group, a rank's NaN can still be dropped with a pass whose edit a finite rank has reported. A finite error in a dropped pass goes unnoticed too. Neither commits.
+**Tests.** `test_a_nan_is_handed_in_even_if_its_pass_has_a_new_edit` and `test_a_ranks_nan_is_handed_in_even_if_another_rank_has_a_new_edit`.
 
-**Attack.** Only by its author, by reading.
+**Cost.** None. A finite error in a dropped pass goes unnoticed, and does not commit.
+
+**Attack.** A second reader gave one rank of FSDP2 a NaN while the other rank showed a new edit. The pass was dropped and no host was blamed, which is now mended.
+By reading, a NaN in the loss alone also makes the norm NaN, so that pass is handed in too, and an edit that came with a NaN does not count as tested. Since [promise-e4](late-clipping-through-data-commits-steps.md), a loop that edits nothing has no dropped passes.

@@ -1,6 +1,6 @@
 # An accumulated loss is refused
 
-Ids: logged-d1, newhosts-e2.
+Ids: logged-d1, and newhosts-e2, which is open for a loss that reaches training.
 
 **How it showed.** A `for` loop split its batch, called `loss.backward()` on each piece and then `run.step(loss)`, as the documents suggest. It was refused, because "the loop has changed the variable `loss`".
 
@@ -21,4 +21,8 @@ What a loop has assigned now follows the branches as any assignment does. The te
 The other four renamed, rescaled or printed the loss between the inner loop and `run.step`, or passed it in `stats`. A third reader mended those. A statement may now read what an inner loop has assigned if its result
 reaches only logs and the figures of `run.step`. One that computes the variable from its own value leaves it as stale as it was. `stats` count as such figures unless training reads `Commit.stats`.
 The same test has the four loops. The controls are `test_what_an_empty_inner_loop_leaves_must_not_reach_training_by_a_detour` and `test_stats_that_an_empty_inner_loop_leaves_are_refused_if_the_update_reads_them`.
-Only its author has attacked that rule. To test such a loss in an `if` before `run.step` is still refused, and `loss = None` before the inner loop avoids that.
+Only its author has attacked that rule.
+
+The rule now also holds for an `assert`, a `raise` and an `if` whose branches do nothing to training. The loop `after_testing_it` fails without that, and `asked_for_a_weight` and `asked_for_a_pass` are its controls.
+An `if` that changes the gradient is still refused. The source cannot show that the inner loop always has an item, and without one a new host would decide otherwise. `loss = None` before the inner loop avoids the refusal.
+`test_the_loss_of_an_inner_loop_may_decide_about_the_gradient` is expected to fail.

@@ -1,12 +1,18 @@
 # Clipping that the warm-up passes leave out is not refused
 
-Ids: promise-e8, which is open.
+Ids: promise-e8.
 
 **How it showed.** A second reader of [promise-e2](late-clipping-commits-a-step.md) put `clip_grad_norm_` under `if not run.is_warmup_pass`. The step committed. A script may well do that to log the norm, which the documents advise against in warm-up passes.
 
-**Cause.** The real pass shows a new edit, but the test of it is a warm-up pass, with the warm-up's batch and `batch_id`. That pass makes no edit, and the edit then counts as tested. By the code, it was so before that fix too.
+**Cause.** The real pass showed a new edit, but the test of it was a warm-up pass, with the warm-up's batch and `batch_id`. That pass made no edit, and the edit then counted as tested.
 
-**Fix.** None has been tried yet. To refuse an edit that its test does not show would also refuse correct scripts, which scale or mask the gradient for only some batches.
-What is left to try is to run the test on the step's own batch, with `is_warmup_pass` false. A script would then log the enlarged gradients, or trip its assertions on them.
+**Fix.** The test repeats the pass that showed the edit, with its batch, its `batch_id` and its seed. If the edit has changed a norm, one plain warm-up pass shows whether the loop makes the same edit there. If it does not, the test runs with `is_warmup_pass` false.
+Clipping below its limit changes nothing, and the first pass that reaches the limit is a new kind of edit.
 
-**Tests.** `test_clipping_that_the_warmup_passes_leave_out_commits_nothing` is expected to fail.
+**Tests.** `test_clipping_is_refused_before_it_commits` fails without the fix in all six cases. `test_a_mask_outside_the_warmup_is_tested_once` and `test_a_loop_that_scales_by_its_batch_may_assert_outside_the_warmup` are its controls.
+The script `GradientNoiseThatIsMeantForEachGroup` had used this bug to get past the check. It now calls `skip_checks("gradient-edits")`, as the documents say, and must still give plain PyTorch's weights.
+
+**Cost.** A test takes one more pass, and loads its batch for each pass. A loop that edits its gradient in another way outside warm-up passes sees huge gradients there, after a warning. If it asserts on them, its process ends.
+
+**Attack.** Only by its author. Eleven harmless edits, among them centring, a projection, random masks and a decay, began in step 2 in float32, bfloat16 and float16. One was refused, which is [clip-f2](a-decay-in-float16-is-taken-for-clipping.md). Clipping of one row was not, which is [clip-f1](clipping-of-a-few-rows-is-not-refused.md).
+The scripts that edit gradients got the same verdicts on the fake GPU. No real GPU was used.

@@ -22,4 +22,4 @@ A sharded model whose loop scales its gradients makes one more small collective 
 A second reader ran two groups with several buckets and momentum, whose loop scales its gradient by a new factor in each step from the fifth to the last, on all groups, on one, or on one rank of FSDP2. In 15 runs the weights and buffers were those of plain PyTorch, bit for bit.
 Among them were a batch norm and dropout, accumulation, a stream, a body that writes into its batch, a `for` loop, and `run.stop()` after the dropped pass. A process was killed in the test, in the repeated pass, and while it waited for another group's test. One host replayed both groups' batches without stored sums, and kept the first through the test of the second.
 Three of the runs were on the fake GPU, without dropout. With passes of 1.5 s and `late_max_s = 3`, no group was evicted for its extra passes. A counter in `state` that `on_step` advances stayed right. `is_main` keeps its value through the dropped pass, as through a check, so a loop must test the `Commit` too, as the documents show. No real GPU and no pipeline was tried.
-The reader found two older bugs, [promise-e7](a-body-writes-into-the-dataset.md), which the repeated pass reaches in more steps, and [promise-e8](clipping-that-skips-the-warm-up.md). [promise-e4](late-clipping-through-data-commits-steps.md) is left too.
+The reader found two older bugs, [promise-e7](a-body-writes-into-the-dataset.md), which the repeated pass reaches in more steps, and [promise-e8](clipping-that-skips-the-warm-up.md). [promise-e4](late-clipping-through-data-commits-steps.md) was left too. Their fixes have replaced the pauses and the kinds of edit that are described here.

@@ -1,12 +1,23 @@
 # Late clipping of one gradient through `.data` commits steps
 
-Ids: promise-e4, which is open.
+Ids: promise-e4, which is open for clipping that looks like an edit that has been tested.
 
-**How it showed.** It is what the fix of [promise-e2](late-clipping-commits-a-step.md) leaves. A loop that begins to clamp `grad.data` of one parameter trains on until that parameter's turn comes, which takes up to as many steps as the model has parameter tensors.
-A process whose loop has shown more than eight new kinds of edit also lets steps pass between two tests.
+**How it showed.** It is what the fix of [promise-e2](late-clipping-commits-a-step.md) left. A loop that began to clamp `grad.data` of one parameter trained on until that parameter's turn came.
+A process whose loop had shown more than eight new kinds of edit also let steps pass between two tests.
 
-**Cause.** Autograd does not count writes through `.data` or numpy, so they show only in the values. Each step compares a part of one gradient before and after the loop's code.
+**Cause.** Autograd does not count writes through `.data` or numpy, so they show only in the values. Each step compared only a part of one gradient before and after the loop's code.
 
-**Fix.** There is none. To compare all gradients would add kernels for each parameter to every backward pass of every script. Without the pauses, a loop whose passes all look different would run three or more passes for each step.
+**Fix.** Each pass compares every gradient's norm at `run.step` with the one that autograd left. An edit's kind is its parameter, its writes since then and its factor. Every new kind is tested before it is handed in, so the turns, the pauses and the exception for the last step are gone.
+A varying number of backward passes is no edit any more. Factors are told apart to 0.5% in a process's first eight tests, and then to half an octave, which bounds the number of tests.
 
-**Tests.** `test_late_clipping_of_one_gradient_through_data_commits_nothing` is expected to fail.
+**What is left.** A loop may halve a gradient in one step, and clip it to half its size in the next. Both passes have the same gradients before and after, so nothing in them shows whether the factor depends on the gradient. Only another pass can.
+To run that in every step would make each correct loop that scales its gradient at least twice as slow. To refuse every factor that varies would refuse a division by the number of tokens. A change that is lost in the rounding of a float32 norm is not seen either.
+
+**Tests.** Three cases of `test_clipping_is_refused_before_it_commits` write through `.data` or numpy. They, `test_clipping_after_many_harmless_edits_is_refused_at_once` and `test_a_varying_number_of_backward_passes_is_no_edit` fail without the fix.
+`test_late_clipping_that_looks_like_a_tested_scaling_commits_nothing` is expected to fail.
+
+**Cost.** Every script reads its gradient once more in each backward pass, and once at `run.step`, with one kernel for each tensor. On one core, a step with one backward pass took 12 ms more with 1,134 small tensors, and 6 ms more with a gradient of 64 MiB. It is not measured on a GPU.
+The norms come to the host in one copy, after the wait that each step has anyway. `skip_checks("gradient-edits")` saves all of that.
+A loop that masks other parameters in each step is tested until each has had its turn. Loops whose factor varies ran 75 to 136 passes for their first 30 steps, where a loop without edits ran 50.
+
+**Attack.** Only by its author, together with [promise-e8](clipping-that-skips-the-warm-up.md).
