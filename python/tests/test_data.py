@@ -134,51 +134,108 @@ def test_a_step_that_raises_on_the_warmups_batch_does_not_prevent_the_start(
     assert stub.step == 3
 
 
-@pytest.mark.parametrize("kind", ["slice", "array", "list", "loader", "refilled"])
-def test_a_body_that_writes_into_a_slice_of_the_data_changes_it_once(monkeypatch, tmp_path, kind):
+class Sample:
+    def __init__(self, x: torch.Tensor) -> None:
+        self.x = x
+
+
+def train_on(source, before, after=lambda *_: None, **options) -> list[list[float]]:
+    """The inputs of the steps that commit. `before` makes them from the batch and the step."""
+    model, seen = torch.nn.Linear(2, 1), []
+    run = Run(model, torch.optim.SGD(model.parameters(), 0.1), **options)
+    try:
+        for batch in run.batches(source, steps=4):
+            inputs = torch.as_tensor(before(batch, run.current_step)).float()
+            model(inputs).sum().backward()
+            if run.step():
+                seen.append(inputs.flatten()[:2].tolist())
+                after(batch)
+    except SparelineError as error:
+        error.add_note(f"after {len(seen)} steps")
+        raise
+    return seen
+
+
+def doubled(batch, _):
+    batch["x"] *= 2
+    return batch["x"]
+
+
+def replaced(batch, _):
+    batch["x"] = batch["x"] * 2
+    return batch["x"]
+
+
+@pytest.mark.parametrize(
+    "kind",
+    ["slice", "array", "loader", "stream", "class", "data", "replaced", "late", "after", "large"],
+)
+def test_a_body_that_changes_the_dataset_is_refused_before_that_commits(
+    monkeypatch, tmp_path, kind
+):
+    """The data has two batches, so plain PyTorch would see the change in step 3."""
     use_stub(monkeypatch, tmp_path)
-    model, data = torch.nn.Linear(2, 1), torch.arange(128.0).view(64, 2)
-    rows, buffer, seen = [{"x": it} for it in data], torch.empty(2), []
-    source = {
-        "slice": lambda it: {"x": data[it.batch]},
-        "array": lambda it: {"x": data.numpy()[it.batch]},
-        "list": lambda it: rows[it.batch],
-        "loader": DataLoader(rows, 1, collate_fn=lambda it: it[0]),
-        "refilled": lambda it: {"x": buffer.copy_(data[it.batch])},
+    data, large = torch.arange(1.0, 5).view(2, 2), torch.ones(1 << 20, 2)
+    rows = [{"x": it} for it in data]
+
+    def sliced(it: BatchId):
+        return {"x": data[it.batch % 2]}
+
+    steps, *script = {
+        "slice": (0, sliced, doubled),
+        "array": (0, lambda it: {"x": data.numpy()[it.batch % 2]}, doubled),
+        "loader": (0, DataLoader(rows, 1, collate_fn=lambda it: it[0]), doubled),
+        "stream": (0, Stream(lambda it: rows[it.index % 2 :]), doubled),
+        "class": (0, lambda it: Sample(data[it.batch % 2]), lambda it, _: it.x.mul_(2)),
+        "data": (0, sliced, lambda it, _: it["x"].data.mul_(2)),
+        "replaced": (0, lambda it: rows[it.batch % 2], replaced),
+        "late": (1, sliced, lambda it, step: it["x"].mul_(2 if step == 2 else 1)),
+        "after": (1, sliced, lambda it, _: it["x"], lambda it: it["x"].mul_(2)),
+        "large": (0, lambda _: large[:], lambda it, _: it[1].mul_(2)),
     }[kind]
-    run = Run(model, torch.optim.SGD(model.parameters(), 0.1))
-    for batch in run.batches(source, steps=3):
-        batch["x"] *= 2
-        model(torch.as_tensor(batch["x"])).sum().backward()
-        if run.step():
-            seen.append(batch["x"].tolist())
-    assert seen[0] == [0, 2]
+    with pytest.raises(SparelineError, match=rf"(?s)clone\(\).*batch-writes.*after {steps} steps"):
+        train_on(*script)
+
+
+@pytest.mark.parametrize(
+    "kind", ["copy", "loader", "beside", "buffer", "array", "ring", "dict", "stream", "container"]
+)
+def test_a_body_may_change_a_batch_that_its_source_does_not_keep(monkeypatch, tmp_path, kind):
+    use_stub(monkeypatch, tmp_path)
+    data, ring, holder = torch.arange(128.0).view(64, 2), torch.empty(2, 2).numpy(), {}
+    buffer = torch.empty(2)
+
+    def filled(index: int, batch: int):
+        ring[index] = data[batch].numpy()
+        return {"x": ring[index]}
+
+    source = {
+        "copy": lambda it: {"x": data[it.batch].clone()},
+        "loader": DataLoader([{"x": it} for it in data], 1),
+        "beside": lambda it: {"x": data[it.batch] + 0, "y": data[it.batch]},
+        "buffer": lambda it: {"x": buffer.copy_(data[it.batch])},
+        "array": lambda it: filled(0, it.batch),
+        "ring": lambda it: filled(it.batch % 2, it.batch),
+        "dict": lambda it: holder.update(x=data[it.batch].clone()) or holder,
+        "stream": Stream(lambda it: ({"x": buffer.copy_(x)} for x in data[it.index :: it.count])),
+        "container": lambda it: {"x": data[it.batch]},
+    }[kind]
+    seen = train_on(source, replaced if kind == "container" else doubled)
+    assert seen == (2 * data[:4]).tolist()
     assert data.flatten().tolist() == list(range(128))
 
 
-@pytest.mark.parametrize("writes", [False, True])
-def test_only_the_batches_of_a_body_that_writes_are_copied(writes):
-    data, table = np.arange(64.0).reshape(2, 32), torch.ones(3)
-    weight = torch.nn.Parameter(torch.ones(1))
+def test_a_body_may_reshape_and_convert_what_its_source_keeps(monkeypatch, tmp_path):
+    use_stub(monkeypatch, tmp_path)
+    data, table = torch.arange(128).view(64, 1, 2), np.zeros(1)
+    rows = [{"x": it, "table": table} for it in data]
 
-    def windows(it: BatchId):
-        inputs = torch.from_numpy(data)[:, it.batch : it.batch + 4]
-        return inputs, [data[:, it.batch + 1 : it.batch + 5]], table, weight
+    def converted(batch, _):
+        batch["x"] = batch["x"].squeeze_().clamp_(min=0).float()
+        return batch["x"]
 
-    source, first = BatchFunction(windows), BatchId(0, 0, 0, 1, 1, 0)
-    inputs = source.probe(first)[0][0]
-    if writes:
-        inputs[inputs < 0] = 0
-    source.end_first_pass()
-    inputs, [targets], *others = source(replace(first, batch=3))
-    assert inputs.tolist() == data[:, 3:7].tolist()
-    assert targets.tolist() == data[:, 4:8].tolist()
-    assert inputs.stride() == (32, 1)
-    assert others[0] is table
-    assert others[1] is weight
-    targets[0, 0] = -1
-    assert inputs[0, 1] == -1
-    assert data[0, 4] == (4 if writes else -1)
+    seen = train_on(lambda it: rows[it.batch], converted, on_step=lambda it: table.fill(it.step))
+    assert seen == data[:4, 0].tolist()
 
 
 def test_a_write_into_a_slice_of_a_buffer_lasts(monkeypatch, tmp_path):

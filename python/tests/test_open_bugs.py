@@ -78,44 +78,15 @@ def test_clipping_that_the_warmup_passes_leave_out_commits_nothing(monkeypatch, 
 
 
 @open_bug("promise-e7")
-def test_a_body_that_begins_to_write_into_a_slice_later_leaves_the_data(monkeypatch, tmp_path):
+def test_a_write_into_a_slice_is_refused_if_the_first_batch_was_a_copy(monkeypatch, tmp_path):
     use_stub(monkeypatch, tmp_path)
-    model, data = torch.nn.Linear(2, 1), torch.ones(64, 2)
+    model, data = torch.nn.Linear(2, 1), torch.ones(2)
     run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
     with suppress(spareline.BadInputError):
-        for inputs in run.batches(lambda it: data[it.batch * it.groups + it.group], steps=3):
-            model(inputs.mul_(2) if run.current_step == 3 else inputs).sum().backward()
+        for inputs in run.batches(lambda it: data if it.batch > 4 else data.clone(), steps=6):
+            model(inputs.mul_(2)).sum().backward()
             if run.step() and (data != 1).any():
                 raise BugShows
-
-
-class CountingSchedule:
-    updates = 0
-
-    def advance(self, optimizer: torch.optim.Optimizer) -> None:
-        self.updates += 1
-        optimizer.param_groups[0]["lr"] = 0.01 / self.updates
-
-
-@open_bug("ports-e4")
-@pytest.mark.usefixtures("stub")
-def test_a_hook_may_set_a_schedules_count_before_it_advances_it():
-    model, schedule = torch.nn.Linear(4, 2), CountingSchedule()
-    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
-
-    def before_update(*_: object) -> None:
-        schedule.updates = run.current_step - 1
-        schedule.advance(optimizer)
-
-    optimizer.register_step_pre_hook(before_update)
-    run = spareline.Run(model, optimizer)
-    try:
-        for batch in run.batches(lambda _: torch.ones(3, 4), steps=3):
-            model(batch).square().mean().backward()
-            run.step()
-    except spareline.BadInputError as error:
-        assert "`updates`" in str(error)
-        raise BugShows from error
 
 
 @open_bug("known-16")

@@ -733,6 +733,64 @@ def test_what_a_hook_keeps_from_the_warmups_update_is_undone_or_refused(edit, is
     assert torch.equal(model.weight, expected.weight)
 
 
+class CountingSchedule:
+    def __init__(self, group: dict, key: str) -> None:
+        self.group, self.key, self.updates = group, key, 0
+
+    def step(self) -> None:
+        self.updates += 1
+        self.group[self.key] = 0.01 / self.updates
+
+
+@pytest.mark.parametrize("way", ["both", "in a loop", "one", "too late", "another", "at times"])
+def test_a_hook_may_set_each_schedules_count_before_it_advances_that(way: str):
+    model = torch.nn.Linear(4, 2)
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+    rate, decay = (CountingSchedule(optimizer.param_groups[0], it) for it in ("lr", "weight_decay"))
+
+    def both(*_: object) -> None:
+        rate.updates = decay.updates = run.current_step - 1
+        rate.step()
+        decay.step()
+
+    def in_a_loop(*_: object) -> None:
+        for each in rate, decay:
+            each.updates = run.current_step - 1
+            each.step()
+
+    def one(*_: object) -> None:
+        rate.updates = run.current_step - 1
+        rate.step()
+        decay.step()
+
+    def too_late(*_: object) -> None:
+        rate.updates = run.current_step - 1
+        rate.step()
+        decay.step()
+        decay.updates = run.current_step
+
+    def another(*_: object) -> None:
+        each = rate
+        each.updates = run.current_step - 1
+        each = decay
+        each.step()
+
+    def at_times(*_: object) -> None:
+        if run.current_step % 2:
+            rate.updates = run.current_step - 1
+        rate.step()
+
+    hooks = both, in_a_loop, one, too_late, another, at_times
+    optimizer.register_step_pre_hook({it.__name__: it for it in hooks}[way.replace(" ", "_")])
+    run, is_right = spareline.Run(model, optimizer), way in ("both", "in a loop")
+    with nullcontext() if is_right else pytest.raises(BadInputError, match="`updates`"):
+        for batch in run.batches(ones, steps=3):
+            model(batch).square().mean().backward()
+            if run.step():
+                assert is_right
+                assert optimizer.param_groups[0]["lr"] == 0.01 / run.current_step
+
+
 def test_a_cache_that_a_hook_fills_may_be_named():
     model, masks = torch.nn.Linear(4, 2), {}
     optimizer = torch.optim.SGD(model.parameters(), lr=0.01)

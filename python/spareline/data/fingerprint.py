@@ -44,7 +44,7 @@ def tensors_of(
     if isinstance(value, Tensor):
         yield path, value
     elif depth > 0 and not isinstance(value, np.ndarray):
-        for key, item in _items(value):
+        for key, item in items_of(value):
             with unless_unreadable:
                 yield from tensors_of(item, f"{path}[{key!r}]", depth - 1)
 
@@ -66,12 +66,12 @@ def _leaves(value: object, path: str, depth: int) -> Iterator[tuple[str, Leaf]]:
     elif isinstance(value, int | float | str | bytes | np.generic):
         yield path, Leaf(None, repr(value))
     elif depth > 0:
-        for key, item in _items(value):
+        for key, item in items_of(value):
             with unless_unreadable:
                 yield from _leaves(item, f"{path}[{key!r}]", depth - 1)
 
 
-def _items(value: object) -> list[tuple[object, object]]:
+def items_of(value: object) -> list[tuple[object, object]]:
     if isinstance(value, Mapping):
         return list(value.items())
     if isinstance(value, list | tuple | np.ndarray):

@@ -1,177 +1,167 @@
-"""Keeps a body that writes into its batch from changing a dataset of which that is a slice."""
+"""Refuses a body that changes what the source of its batch keeps, such as a slice of a dataset.
 
-import copy
-from collections import UserDict
-from collections.abc import Callable, Iterable
-from dataclasses import is_dataclass
-from types import SimpleNamespace
+Plain PyTorch would train on the changed data in the next epoch, which a new host could not. And a
+batch that is computed twice, as the first is after the warm-up, would be changed twice.
+"""
+
+import math
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import suppress
+from itertools import islice
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
-from spareline.data.fingerprint import checksum
-from spareline.heuristics import unless_unreadable
-from spareline.tensors import local
-from spareline.torch_compat import count_all_writes
+from spareline.data.fingerprint import items_of
+from spareline.heuristics import Check, unless_unreadable
+from spareline.tensors import have_same_bytes, local
+from spareline.torch_compat import count_writes
 
 _DEPTH_MAX = 6
-# A kernel may round differently at another alignment.
-_ALIGNMENT = 64
+# These bound the cost of a step whose batch refers to a whole table or dataset.
+_PARTS_MAX = 256
+_ELEMENTS_MAX = 1 << 20
+
+_Path = tuple[Any, ...]
 
 
-class _Span(NamedTuple):
-    device: str
-    start: int
-    end: int
+class _Part(NamedTuple):
+    holder: object
+    values: Tensor | np.ndarray
 
 
 class KeptMemory:
-    """The first pass gets a copy of such a batch. Later ones do if that pass has written."""
-
     def __init__(self) -> None:
-        #: The run's state. A write into a slice of that is meant to last.
+        #: The run's state, which other checks guard.
         self.state: Callable[[], Iterable[Tensor]] = tuple
-        self._is_copying = False
-        #: What all batches refer to, such as a table or a model's buffer. It is never copied.
-        self._common: dict[int, Any] = {}
-        self._watched: list[tuple[list[Any], object]] | None = []
+        #: Where a batch has memory that its source keeps, and whether that keeps the holder too.
+        self._paths: dict[_Path, bool] = {}
+        self._marks: list[_Mark] = []
 
-    def probe(
-        self, first: Any, again: Any, load: Callable[[], Any], load_other: Callable[[], Any]
-    ) -> Any:
-        """Takes two loads of one batch, and returns the batch for the first pass."""
-        leaves = _leaves(again)
-        shared = set(map(_span, _leaves(first).values())) & set(map(_span, leaves.values()))
-        if shared:
+    def probe(self, first: object, again: object, load_others: Callable[[], object]) -> bool:
+        """Takes two loads of one batch. Returns whether it has called `load_others`."""
+        earlier = dict(_parts(first))
+        for path, part in _parts(again):
             with unless_unreadable:
-                self._common = {k: it for k, it in _leaves(load_other()).items() if k in leaves}
-            self._is_copying = any(_span(it) in shared for it in self._own(again))
-            again = load()  # The other batch may have refilled a buffer that this one is in.
-        return self.watched(self.protected(again))
-
-    def watched(self, batch: Any) -> Any:
-        if self._is_copying and self._watched is not None:
-            copies = self._own(batch)
-            self._watched.append((copies, _state(copies)))
-        return batch
-
-    def end_first_pass(self) -> None:
-        watched, self._watched = self._watched or [], None
-        self._is_copying = any(_state(copies) != before for copies, before in watched)
-
-    def protected(self, batch: Any) -> Any:
-        if not self._is_copying:
-            return batch
-        copies: dict[int, Any] = {}
-        for group in _overlapping(self._own(batch)):
-            copies.update(zip(map(id, group), _copied(group), strict=True))
-        return _mapped(batch, lambda it: copies.get(id(it), it))
-
-    def _own(self, batch: Any) -> list[Any]:
+                if _memory(part.values).start == _memory(earlier[path].values).start:
+                    self._paths[path] = part.holder is earlier[path].holder
+        if not self._paths:
+            return False
         state = []
         for tensor in self.state():
             with unless_unreadable:
-                state.append(_span(local(tensor)))
+                state.append(_memory(tensor))
+        self.watch(again, is_thorough=True)
+        load_others()
+        # A buffer that the source fills for each batch keeps nothing.
+        kept = [it for it in self._marks if not it.is_changed(by_count=False)]
+        starts = {it.path: _memory(it.values).start for it in kept}
+        self._paths = {k: self._paths[k] for k in starts if all(starts[k] not in s for s in state)}
+        self._marks = []
+        return True
 
-        def is_state(span: _Span) -> bool:
-            return any(it.device == span.device and it.start <= span.start < it.end for it in state)
+    def watch(self, batch: object, *, is_thorough: bool = False) -> None:
+        """Unless it `is_thorough`, only a write that PyTorch counts makes it wait for a GPU."""
+        self._marks = []
+        paths = self._paths.items() if Check.BATCH_WRITES.is_on else ()
+        for path, is_holder_kept in islice(paths, _PARTS_MAX):
+            with unless_unreadable:
+                self._marks.append(_Mark(batch, path, is_holder_kept, is_thorough))
 
-        leaves = _leaves(batch).items()
-        return [it for key, it in leaves if key not in self._common and not is_state(_span(it))]
+    def check(self) -> None:
+        for mark in (it for it in self._marks if it.is_changed()):
+            Check.BATCH_WRITES.refuse(
+                f"the loop changed `batch{''.join(f'[{it!r}]' for it in mark.path)}`, which is no "
+                "copy but a part of the dataset: a batch that is computed again would be changed "
+                "twice, and a new host would lack the change",
+                "leave the batch as it is, as with `inputs = x / 255` for `x /= 255`, or have the "
+                "source return a new container with a clone() of each tensor",
+            )
+
+    def renew(self) -> None:
+        """What a commit has done, such as `on_step` to a table, is not the body's doing."""
+        marks, self._marks = self._marks, []
+        for mark in marks:
+            with unless_unreadable:
+                self._marks.append(mark.renewed())
 
 
-def _state(leaves: list[Any]) -> object:
-    """A mask may select nothing in the first batch, and the version counts that write too."""
-    tensors = (it for it in leaves if isinstance(it, Tensor) and not it.is_inference())
-    return checksum(leaves), count_all_writes(tensors)
+class _Mark:
+    """One part of a batch, as it is now."""
 
+    def __init__(self, batch: Any, path: _Path, is_holder_kept: bool, is_thorough: bool) -> None:
+        self._batch, self.path = batch, path
+        self._is_holder_kept, self._is_thorough = is_holder_kept, is_thorough
+        self._original = _at(batch, path)
+        # `squeeze_` does not reshape this view.
+        is_tensor = isinstance(self._original, Tensor)
+        self.values = local(self._original) if is_tensor else self._original.view()
+        self._writes, self._sample = self._count_writes(), _sample(self.values)
 
-def _is_plain(value: Any) -> bool:
-    if type(value) in (np.ndarray, np.memmap):
-        is_writable = value.flags.writeable and value.dtype.kind in "biufc"
-        return bool(is_writable and value.size and min(value.strides, default=0) >= 0)
-    if type(value) is not Tensor or value.layout != torch.strided or value.is_nested:
-        return False
-    is_special = value.requires_grad or value.is_quantized or value.is_conj() or value.is_neg()
-    return not (is_special or value.is_meta or vars(value)) and value.numel() > 0
+    def renewed(self) -> "_Mark":
+        return _Mark(self._batch, self.path, self._is_holder_kept, self._is_thorough)
 
-
-def _mapped(value: Any, change: Callable[[Any], Any], depth: int = _DEPTH_MAX) -> Any:
-    """`value` with each plain tensor and array changed. The containers around those are new."""
-    if _is_plain(value):
-        return change(value)
-    is_record = isinstance(value, SimpleNamespace) or is_dataclass(type(value))
-    is_tuple = type(value) is tuple or (isinstance(value, tuple) and hasattr(value, "_fields"))
-    if depth and isinstance(value, dict | UserDict):
-        items = dict(value.items())
-    elif depth and (is_tuple or isinstance(value, list)):
-        items = dict(enumerate(value))
-    elif depth and is_record:
-        items = getattr(value, "__dict__", {})
-    else:
-        return value
-    new = {key: _mapped(it, change, depth - 1) for key, it in items.items()}
-    if changed := {key: it for key, it in new.items() if it is not items[key]}:
+    def is_changed(self, *, by_count: bool = True) -> bool:
+        """A write may miss the sample of a large part, so there PyTorch's count decides too."""
         with unless_unreadable:
-            if is_tuple:
-                return tuple.__new__(type(value), new.values())
-            result = copy.copy(value)
-            target = result if isinstance(value, dict | UserDict | list) else vars(result)
-            for key, item in changed.items():
-                target[key] = item
-            return result
+            if self._is_holder_kept and self._is_replaced():
+                return True
+            is_written, shape = self._count_writes() != self._writes, self.values.shape
+            is_large = math.prod(shape) > _ELEMENTS_MAX and self._original.shape == shape
+            if by_count and is_written and is_large:
+                return True
+            if self._is_thorough or self._sample.is_cpu or is_written:
+                return not have_same_bytes(self._sample, _sample(self.values))
+        return False
+
+    def _is_replaced(self) -> bool:
+        """The same values may be put on another device, or in another type or shape."""
+        with suppress(LookupError, AttributeError, TypeError):
+            if (now := _at(self._batch, self.path)) is self._original:
+                return False
+            sample = _sample(now)
+            return not have_same_bytes(sample, self._sample.to(sample.dtype))
+        return True
+
+    def _count_writes(self) -> int:
+        values = self.values
+        return (
+            0 if not isinstance(values, Tensor) or values.is_inference() else count_writes(values)
+        )
+
+
+def _parts(value: object, path: _Path = (), holder: object = ()) -> Iterator[tuple[_Path, _Part]]:
+    if isinstance(value, Tensor | np.ndarray):
+        if not value.is_quantized if isinstance(value, Tensor) else value.flags.writeable:
+            yield path, _Part(holder, value)
+    elif len(path) < _DEPTH_MAX and not isinstance(value, nn.Module):
+        with unless_unreadable:
+            for key, item in items_of(value):
+                yield from _parts(item, (*path, key), value)
+
+
+def _at(value: Any, path: _Path) -> Any:
+    for key in path:
+        value = value[key] if isinstance(value, Mapping | list | tuple) else getattr(value, key)
     return value
 
 
-def _leaves(batch: Any) -> dict[int, Any]:
-    found: dict[int, Any] = {}
-    with unless_unreadable:
-        _mapped(batch, lambda it: found.setdefault(id(it), it))
-    return found
+def _memory(values: Tensor | np.ndarray) -> range:
+    """Its first element's address, up to the end of the memory if that is dense."""
+    if isinstance(values, Tensor):
+        values = local(values)
+    start = values.data_ptr() if isinstance(values, Tensor) else values.ctypes.data
+    if not (start and values.nbytes):
+        raise LookupError("it has no memory")
+    return range(start, start + values.nbytes)
 
 
-def _span(leaf: Any) -> _Span:
-    if isinstance(leaf, Tensor):
-        device, start = str(leaf.device), leaf.data_ptr()
-        strides = [it * leaf.itemsize for it in leaf.stride()]
-    else:
-        device, start, strides = "cpu", leaf.ctypes.data, leaf.strides
-    last = sum((size - 1) * stride for size, stride in zip(leaf.shape, strides, strict=True))
-    return _Span(device, start, start + last + leaf.itemsize)
-
-
-def _overlapping(leaves: list[Any]) -> list[list[Any]]:
-    groups: list[list[Any]] = []
-    reached = "", 0
-    for leaf in sorted(leaves, key=_span):
-        device, start, end = _span(leaf)
-        if (device, start) >= reached:
-            groups.append([])
-        groups[-1].append(leaf)
-        reached = max(reached, (device, end))
-    return groups
-
-
-def _copied(group: list[Any]) -> list[Any]:
-    """Copies that have the same strides, and overlap as these do."""
-    spans = list(map(_span, group))
-    base = spans[0].start // _ALIGNMENT * _ALIGNMENT
-    is_pinned = any(isinstance(it, Tensor) and it.is_cpu and it.is_pinned() for it in group)
-    size, device = max(it.end for it in spans) - base, spans[0].device
-    memory = torch.empty(size, dtype=torch.uint8, device=device, pin_memory=is_pinned)
-    copies: list[Any] = []
-    for leaf, (_, start, end) in zip(group, spans, strict=True):
-        count = (end - start) // leaf.itemsize
-        if isinstance(leaf, Tensor):
-            # Each has a version counter of its own, and a view would share that of `memory`.
-            storage, offset = memory.untyped_storage(), (start - base) // leaf.itemsize
-            flat = leaf.new_empty(0).set_(storage, offset, (count,), (1,))
-            flat.copy_(leaf.as_strided((count,), (1,)))
-            copies.append(flat.set_(storage, offset, leaf.shape, leaf.stride()))
-        else:
-            array = np.ndarray(leaf.shape, leaf.dtype, memory.numpy(), start - base, leaf.strides)
-            array[...] = leaf
-            copies.append(array)
-    return copies
+def _sample(values: Any) -> Tensor:
+    """A copy of the elements, or of some from all over."""
+    while math.prod(shape := values.shape) > _ELEMENTS_MAX:
+        values = values[(slice(None),) * shape.index(max(shape)) + (slice(None, None, 3),)]
+    if isinstance(values, Tensor):
+        return local(values).clone(memory_format=torch.contiguous_format)
+    return torch.from_numpy(np.array(values, order="C"))

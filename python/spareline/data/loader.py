@@ -13,7 +13,6 @@ from torch.utils import data
 from spareline._native import take_sigterm_only_from_parent
 from spareline.data.batch import BatchId, seed_everything
 from spareline.data.fingerprint import BATCH_SIZES, Leaf, checksum, describe_size, fingerprint
-from spareline.data.kept_memory import KeptMemory
 from spareline.data.resume_points import Reading, ResumePoints
 from spareline.data.source import Source
 from spareline.data.stream import Stream, is_streaming_loader
@@ -39,6 +38,8 @@ _USE_A_FUNCTION = (
 COUNTS_EPOCHS = "spareline_counts_epochs"
 
 _TURNS_MAX = 16
+# A source may fill so many buffers in turn.
+_BUFFERS_MAX = 4
 
 _T = TypeVar("_T")
 
@@ -79,14 +80,22 @@ def open_source(source: object, resume_points: ResumePoints, epochs: int | None 
 
 class _RandomAccess(Source):
     def __init__(self, points: ResumePoints | None) -> None:
+        super().__init__()
         self._points = points or ResumePoints()
-        self.kept = KeptMemory()
 
-    def warmup_batch(self, batch_id: BatchId) -> Any:
-        return self.kept.watched(super().warmup_batch(batch_id))
+    def next_unlike(self, batch_id: BatchId) -> BatchId:
+        return batch_id.following()
 
-    def end_first_pass(self) -> None:
-        self.kept.end_first_pass()
+    def _probe_memory(self, batch_id: BatchId, earlier: Any, batch: Any) -> Any:
+        """Takes two loads of that batch, and returns one that no other has overwritten."""
+
+        def load_others() -> None:
+            other = self.next_unlike(batch_id)
+            for nth in range(_BUFFERS_MAX):
+                with suppress(Exception):
+                    self(replace(other, batch=other.batch + nth))
+
+        return self(batch_id) if self.kept.probe(earlier, batch, load_others) else batch
 
     def place(self, batch_id: BatchId) -> BatchId:
         batch = self._points.first_batch(batch_id.group) + batch_id.batch
@@ -119,7 +128,7 @@ class BatchFunction(_RandomAccess):
 
     def __call__(self, batch_id: BatchId) -> Any:
         seed_everything(batch_id.seed_for("data"))
-        return self.kept.protected(self._function(batch_id))
+        return self._function(batch_id)
 
     def probe(self, batch_id: BatchId) -> tuple[Any, list[tuple[str, str]]]:
         # Between the two loads of the first, this one would hide an iterator that has two batches.
@@ -135,9 +144,7 @@ class BatchFunction(_RandomAccess):
             )
         self._probed, noted = batch_id, (batch_id.batch, checksum(batch))
         self._points.reading = Reading(batch_id.rank, batch_id.ranks, None, first_batch=noted)
-        batch = self.kept.probe(
-            earlier, batch, partial(self, batch_id), lambda: self(self.next_unlike(batch_id))
-        )
+        batch = self._probe_memory(batch_id, earlier, batch)
         # The function's batch size is not known, but a change of it shows in the batches.
         return batch, list(zip(BATCH_SIZES, [describe_size(first), *second_size], strict=False))
 
@@ -308,10 +315,7 @@ class BatchLoader(_RandomAccess):
                 "from them in each call: Spareline seeds them for each batch",
             )
         self._points.reading = Reading(batch_id.rank, batch_id.ranks, None)
-        batch = self.kept.probe(
-            earlier, batch, partial(self, batch_id), lambda: self(batch_id.following())
-        )
-        return batch, list(self.facts.items())
+        return self._probe_memory(batch_id, earlier, batch), list(self.facts.items())
 
     @property
     def facts(self) -> dict[str, str]:
@@ -347,7 +351,7 @@ class BatchLoader(_RandomAccess):
             self._start()
             raise
         self._expected = batch_id.following()
-        return self.kept.protected(batch)
+        return batch
 
 
 class _Upcoming(data.Sampler[BatchId]):

@@ -9,6 +9,7 @@ from typing import Any
 from spareline._native import SparelineError
 from spareline.data.batch import BatchId
 from spareline.data.fingerprint import fingerprint
+from spareline.data.kept_memory import KeptMemory
 
 _WARMUP_TRIES_MAX = 8
 
@@ -32,6 +33,9 @@ class Source(ABC):
     has_replaced_warmup_batch = False
     _first_try = 0
 
+    def __init__(self) -> None:
+        self.kept = KeptMemory()
+
     @abstractmethod
     def __call__(self, batch_id: BatchId) -> Any: ...
 
@@ -48,9 +52,6 @@ class Source(ABC):
         The `following` batch of that one gives some other batch.
         """
         return self._first_readable(batch_id)[1]
-
-    def end_first_pass(self) -> None:  # noqa: B027
-        """The loop's body has run, so it shows whether that writes into its batch."""
 
     def replace_warmup_batch(self) -> None:
         """The loop's body has raised on that batch, so all later warm-up passes get another."""

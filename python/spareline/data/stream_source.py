@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Mapping
 from contextlib import closing, suppress
 from dataclasses import dataclass, replace
+from functools import cache, partial
 from typing import Any
 
 from torch import Tensor
@@ -58,6 +59,7 @@ class StreamSource(Source):
     has_random_access = False
 
     def __init__(self, stream: Stream, points: ResumePoints) -> None:
+        super().__init__()
         self._stream = stream
         self._points = points
         #: By group. There are several only while this host computes absent groups' batches.
@@ -82,7 +84,10 @@ class StreamSource(Source):
                     point = _extended(point, reader.read())
             has_all_shards = reader.has_all_shards
         with closing(ShardReader(self._stream, first)) as reader:
-            if _first_batch(reader)[1] != self._first_checksum or not reader.matches(point):
+            again, checksum_again = _first_batch(reader)
+            matches = cache(partial(reader.matches, point))  # This reads on.
+            self.kept.probe(batch, again, matches)
+            if checksum_again != self._first_checksum or not matches():
                 raise refusal(
                     "the stream gave other batches when it was read a second time, so a host that "
                     "takes over could not find its place in it",

@@ -80,7 +80,27 @@ class Order:
         self._has_entered = False
         self._enter_model(self._call(scopes.loop, set()) if scopes.loop else set())
         self.carried |= self.latched & self._loose
-        self.carried.update(*(self._targets.get(each, ()) for each in self._loose))
+        targets = (self._targets.get(each, set()) for each in self._loose)
+        self.carried.update(*(it for it in targets if it and not self._is_set_for_each_call(it)))
+
+    def _is_set_for_each_call(self, symbols: set[str]) -> bool:
+        """Whether only methods read this attribute, and each caller has just assigned it."""
+        nodes = [(it, each) for each in self._flows.reached for it in each.nodes()]
+        nodes = [(it, each) for it, each in nodes if each.is_in_pass(it)]
+        methods = set()
+        for node, scope in (it for it in nodes if it[1].symbols(it[0]) & symbols):
+            if isinstance(node, ast.Attribute) and is_self(node.value):
+                methods.add(scope)
+            elif not _is_store(node):
+                return False
+        if not methods or methods & {*self._scopes.indirect, *self._scopes.updates}:
+            return False
+        known = {it for each in self._flows.reached for it in _after_setting(each, symbols)}
+        known |= {it.func for it, _ in nodes if isinstance(it, ast.Call) and is_run_step(it)}
+        callers = (
+            it for it, each in nodes if methods.intersection(self._scopes.named_by(it, each))
+        )
+        return self._scopes.loop not in methods and known.issuperset(callers)
 
     def _call(self, scope: Scope, assigned: set[str]) -> set[str]:
         """What is assigned after a call. It enters a function that may lead to the model."""
@@ -372,6 +392,23 @@ def assigned_in_time(scope: Scope) -> set[str]:
                     yield from scope.symbols(part)
 
     return set(walk(scope.body))
+
+
+def _after_setting(scope: Scope, symbols: set[str]) -> Iterator[ast.AST]:
+    """The methods that are called on an object whose attribute the same block has assigned."""
+    statements = (it for it in scope.nodes() if isinstance(it, ast.stmt))
+    for block in (scope.body, *(each for it in statements for each in blocks_of(it))):
+        owners: set[str] = set()
+        for statement in block:
+            stored = {ast.unparse(it) for it in ast.walk(statement) if _is_store(it)}
+            owners = {it for it in owners if not any(f"{it}.".startswith(f"{k}.") for k in stored)}
+            for node in () if blocks_of(statement) else ast.walk(statement):
+                match node:
+                    case ast.Call(ast.Attribute(base) as method) if ast.unparse(base) in owners:
+                        yield method
+            for target in statement.targets if isinstance(statement, ast.Assign) else ():
+                if isinstance(target, ast.Attribute) and scope.symbols(target) & symbols:
+                    owners.update(re.findall(r"^[\w.]+$", ast.unparse(target.value)))
 
 
 def _rescales(scope: Scope, node: ast.stmt, name: ast.Name, assigned: set[str]) -> bool:
