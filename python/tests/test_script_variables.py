@@ -9,6 +9,7 @@ import time
 import weakref
 from collections import deque
 from contextlib import nullcontext
+from functools import cache
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -554,6 +555,9 @@ class Baseline:
     def mean(self) -> float:
         return self.total / 10
 
+    def add_one(self) -> None:
+        self.total += 1
+
     def doubled(self) -> float:
         return 2 * self.mean()
 
@@ -565,6 +569,23 @@ class Annealer:
     @torch.no_grad()
     def step(self) -> float:
         return self.baseline.total
+
+
+class Proxy:
+    def __init__(self, inner: object) -> None:
+        self.inner = inner
+
+    def __getattr__(self, name: str):
+        return getattr(self.inner, name)
+
+
+def test_a_value_behind_a_proxy_is_refused():
+    (model, run), baseline = build(), Proxy(Baseline())
+    with pytest.raises(BadInputError, match="the variable `total`"):
+        for batch in run.batches(ones, steps=6):
+            (model(batch).square().mean() * (1 + baseline.mean())).backward()
+            if run.step():
+                baseline.add_one()
 
 
 @pytest.mark.parametrize("way", ["itself", "inside", "in a list", "as an argument", "step", "new"])
@@ -789,6 +810,24 @@ def test_a_hook_may_set_each_schedules_count_before_it_advances_that(way: str):
             if run.step():
                 assert is_right
                 assert optimizer.param_groups[0]["lr"] == 0.01 / run.current_step
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_a_cached_function_that_a_hook_calls_is_refused_unless_named(is_named: bool):
+    model = torch.nn.Linear(4, 2)
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+
+    @cache
+    def first_norm() -> float:
+        return model.weight.grad.norm().item()
+
+    def divide(*_: object) -> None:
+        model.weight.grad.div_(first_norm())
+
+    optimizer.register_step_pre_hook(divide)
+    spareline.host_local(*["first_norm"] * is_named)
+    with nullcontext() if is_named else pytest.raises(BadInputError, match="`first_norm`"):
+        with_a_function(spareline.Run(model, optimizer), lambda _: 1, print, 3, model, [])
 
 
 def test_a_cache_that_a_hook_fills_may_be_named():

@@ -126,10 +126,9 @@ class _Mark:
         return True
 
     def _count_writes(self) -> int:
-        values = self.values
-        return (
-            0 if not isinstance(values, Tensor) or values.is_inference() else count_writes(values)
-        )
+        if isinstance(self.values, Tensor) and not self.values.is_inference():
+            return count_writes(self.values)
+        return 0
 
 
 def _parts(value: object, path: _Path = (), holder: object = ()) -> Iterator[tuple[_Path, _Part]]:

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from inspect import CO_VARARGS
 from itertools import repeat
+from types import CodeType
 
 from spareline.heuristics import unless_unreadable
 from spareline.training.flows import results_of
@@ -53,11 +54,15 @@ class FirstPass:
         self._cached = {code: results() for code, results in search.caches.items()}
         #: The earlier value of each place that the warm-up's update has changed.
         self._before_update: dict[tuple[object, ...], object] = {}
+        #: The functions whose `functools.cache` it has filled.
+        self.cached_by_update: set[CodeType] = set()
 
     @contextmanager
     def trying_update(self) -> Iterator[None]:
-        before = self._read()
+        before, caches = self._read(), self._search.caches
+        cached = {code: results() for code, results in caches.items()}
         yield
+        self.cached_by_update |= {it for it in caches if caches[it]() > cached[it]}
         for each, now in self._read().items():
             if each in before and not is_same(before[each], now):
                 self._before_update.setdefault(_place(each), before[each])

@@ -97,9 +97,7 @@ class Order:
             return False
         known = {it for each in self._flows.reached for it in _after_setting(each, symbols)}
         known |= {it.func for it, _ in nodes if isinstance(it, ast.Call) and is_run_step(it)}
-        callers = (
-            it for it, each in nodes if methods.intersection(self._scopes.named_by(it, each))
-        )
+        callers = (it for it, each in nodes if methods & {*self._scopes.named_by(it, each)})
         return self._scopes.loop not in methods and known.issuperset(callers)
 
     def _call(self, scope: Scope, assigned: set[str]) -> set[str]:
