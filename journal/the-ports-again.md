@@ -39,7 +39,7 @@ The ports led to four bugs, of which two gave wrong weights.
 
 - I-JEPA's third refusal came [after a wrong first step](bugs/a-hook-remembers-the-warm-ups-update.md), and smaller scripts with that cause were not refused at all. That is fixed.
 - guided-diffusion's refusal was needless, and the same lines [hid a value that a script's own `mean()` returns](bugs/a-method-named-mean-hid-a-value.md). Both are fixed.
-- One of the three remedies for I-JEPA's schedulers [was refused again](bugs/a-count-that-a-hook-sets-is-refused.md). That is open.
+- One of the three remedies for I-JEPA's schedulers [was refused again](bugs/a-count-that-a-hook-sets-is-refused.md). That has been fixed since.
 
 After the fixes, the ports of nanoGPT, MAE, build-nanogpt, guided-diffusion and I-JEPA ran through the faults again, with equal weights. The others ran again only in one process, for at least 60 steps, and none was refused.
 

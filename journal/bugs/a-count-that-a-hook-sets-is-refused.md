@@ -1,11 +1,16 @@
 # A count that a hook sets is refused
 
-Ids: ports-e4. It is open.
+Ids: ports-e4.
 
 **How it showed.** [A port of I-JEPA](../the-ports-again.md) was told to compute its schedulers' count from `run.current_step`. Its hook then assigned `scheduler._step` and called `scheduler.step()`, which is right, and was refused again.
 
 **Cause.** The source does not show that `scheduler` in the hook is `self` in the method. So in an update, to assign another object's attribute does not count as coming before a read of it.
 
-**Fix.** None yet. The refusal comes before step 1, and its other two remedies work: `state=` and `host_local` each gave plain PyTorch's weights through all faults.
+**Fix.** It does count if only methods read the attribute, through `self`, and every call of such a method follows an assignment to that same object's attribute in the same block.
+Another spelling, such as a method that calls a second one which reads the count, is still taken for a count that the object keeps, and needs `state=` or `host_local`.
 
-**Tests.** `test_a_hook_may_set_a_schedules_count_before_it_advances_it` is expected to fail.
+**Tests.** In `test_a_hook_may_set_each_schedules_count_before_it_advances_that`, the two right hooks fail without the fix. It replaces the expected failure.
+
+**Cost.** None that we know of.
+
+**Attack.** Only by its author, with the test's four wrong hooks: one of two schedules is not set, is set too late, is set only in some steps, or the variable names another object at the call. Each is refused before step 1. The port was not run again.

@@ -1,6 +1,6 @@
 # A method named `mean` hid a value, and one named `step` showed too much
 
-Ids: ports-e2, ports-e3.
+Ids: ports-e2, ports-e3, batch-f2.
 
 **How it showed.**
 
@@ -17,5 +17,8 @@ Their controls are `test_a_count_named_step_that_training_reads_is_refused` and 
 
 **Cost.** None that we know of. A counter named `step` is still refused if training also uses an object of the script's own that has a method `step`.
 
-**Attack.** Only by its author, who reached the method through `self`, a list, an argument, a decorator and an object that the pass builds. Each is refused, and is a case of the test.
+**Attack.** Its author reached the method through `self`, a list, an argument, a decorator and an object that the pass builds. Each is refused, and is a case of the test.
 The first form of the fix lost a count by which `self.step()` decides about `run.stop()`, if the object has no name. `test_a_count_by_which_such_a_method_stops_the_run_is_refused` shows that.
+
+A second reader ran five ways in which training or a stop reads a counter named `step`, and each was refused. So were 15 of 16 further ways to such a method, among them a subclass, `super()`, class and static methods, a module, a lambda, a partial, a generator and a function's result.
+An object behind a proxy with `__getattr__` was missed (batch-f2). The search now follows the script's own objects that such a proxy holds. `test_a_value_behind_a_proxy_is_refused` fails without that.

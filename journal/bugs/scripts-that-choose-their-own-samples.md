@@ -38,6 +38,9 @@ The 13 cases of `testing/bugs` that start from the store pass.
 That reader also checked the changed tests. `test_a_function_repeats_nothing_in_another_shape` is stricter: where it allowed a gap it demands the refusal, and its last line implies the one that it lost.
 The test that replaces the warning's has both of that test's inputs, and demands no loss or a refusal where a warning would do. The two expected failures accepted a refusal. Their replacements have their cases, and demand it with its check's name.
 
+Another reader attacked samples-e8 with 15 bodies in one process, and found nothing new. Six correct schedules trained, among them a weight of zero in step 1, a growing length with its positions, and a write into the batch.
+Five bodies that sample only by the step were refused, also with bits, one vector, dropout, noise or an input that needs a gradient. Four that also use their batch were missed, with samples that are bits, one vector or only labels. Those belong to samples-e1.
+
 **What is open (samples-e1).** No finite number of passes shows a choice that begins at a later step. And beside a real batch, a sample that is chosen by the step and then augmented at random looks like noise whose size follows a schedule.
 `test_a_body_that_begins_to_sample_by_the_step_later_repeats_nothing` is expected to fail. 
 No rule can close it and keep what the documents offer. Take two bodies that pass `table[run.current_step]` to the model beside the batch. In one the table holds samples, and in the other a schedule's values, and the numbers may be the same.
