@@ -22,7 +22,6 @@ The other four renamed, rescaled or printed the loss between the inner loop and 
 reaches only logs and the figures of `run.step`. One that computes the variable from its own value leaves it as stale as it was. `stats` count as such figures unless training reads `Commit.stats`.
 The same test has the four loops. The controls are `test_what_an_empty_inner_loop_leaves_must_not_reach_training_by_a_detour` and `test_stats_that_an_empty_inner_loop_leaves_are_refused_if_the_update_reads_them`.
 A fourth reader ran 24 loops in which the stale value reached training by another way, such as an alias of the batch or of a gradient, `out=`, a container, a lambda, a hook, a seed or a branch. All were refused.
-Only its author has attacked that rule.
 
 The rule now also holds for an `assert`, a `raise` and an `if` whose branches do nothing to training. The loop `after_testing_it` fails without that, and `asked_for_a_weight` and `asked_for_a_pass` are its controls.
 An `if` that changes the gradient is still refused. The source cannot show that the inner loop always has an item, and without one a new host would decide otherwise. `loss = None` before the inner loop avoids the refusal.
