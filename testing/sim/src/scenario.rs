@@ -566,7 +566,7 @@ impl World {
     }
 
     /// Runs `accept-loss` against every coordinator that asks for it.
-    fn accept_loss(&mut self) {
+    pub(crate) fn accept_loss(&mut self) {
         for node in self.coordinator_nodes() {
             let machine = self.coordinator_mut(node).machine.as_ref();
             let gated = machine.and_then(|machine| machine.replica().gated());

@@ -193,6 +193,20 @@ fn slips_of_two_groups_are_not_remembered_as_noise() {
     }
 }
 
+/// A step of both groups takes 20 s. The one that is left then waits for the other's resync.
+#[test]
+#[should_panic(expected = "seeds-f2")]
+fn a_return_over_a_slow_link_costs_under_30_s() {
+    let mut shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..Shape::plain(2, 1) };
+    (shape.link_bytes_per_s, shape.compute_time) = (Some(60_000), secs(2));
+    (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 0.0);
+    let mut world = at_step(shape, 0, 2);
+    assert!(commits_within(&mut world, secs(21)));
+    world.inflict(crash(holder(&world, "g1r0"), Disk::Kept), FOR_GOOD);
+    assert!((0..20).all(|_| is_in_time(&mut world, secs(21))), "seeds-f2");
+    assert_eq!(world.run_state().unwrap().participants().len(), 2);
+}
+
 /// The replacement's last sum makes its first step too late for its check.
 #[test]
 #[should_panic(expected = "reader-e4")]

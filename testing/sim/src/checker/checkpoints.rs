@@ -85,8 +85,16 @@ impl World {
     /// After `accept-loss`, the log vouches for no files that the lost commits had removed.
     pub(crate) fn check_listed_after_loss(&mut self) {
         let Some(catalog) = self.run_state().map(RunState::catalog) else { return };
-        let is_on_a_disk =
-            |placed: &PlacedShard| self.hosts.iter().any(|host| host.disk.lists(&placed.shard));
+        let term = catalog.latest_loss().map(|it| it.term);
+        let first_of_term = self.checker.log.proposals.iter().find(|(it, _)| Some(it.term) == term);
+        // A file that was still listed when the loss's leader took office had not been removed.
+        let has_rotted_since = |shard: &Shard| {
+            let found_at = self.checker.found_damaged_at.get(shard);
+            found_at.zip(first_of_term).is_some_and(|(&at, (_, first))| at >= first.at)
+        };
+        let is_on_a_disk = |PlacedShard { shard, .. }: &PlacedShard| {
+            self.hosts.iter().any(|host| host.disk.lists(shard)) || has_rotted_since(shard)
+        };
         let is_gone = |it: &&Checkpoint| {
             let [unseen_on_disks, unseen_in_store] = it.is_unseen();
             it.on_disks && !unseen_on_disks && !it.shards.iter().all(is_on_a_disk)
@@ -203,4 +211,55 @@ pub fn are_apart(run_state: &RunState, hosts: [HostId; 2]) -> bool {
         && (a.domain != b.domain || !has_domains)
         && (a.machine != b.machine || !has_machines)
         && (!is_one_rank || run_state.spec().hosts_per_group == 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Detail, Disk, Fault, Shape, state::event::ShardStoreWork, time::secs};
+
+    /// A run that has accepted a loss, and whose hosts have since seen its only checkpoint.
+    fn after_a_loss() -> World {
+        let mut world =
+            World::new(Shape { coordinators: 1, ..Shape::plain(2, 1) }, 0, Detail::Nothing);
+        assert_eq!(world.run_until(secs(60), |it| it.committed() == Step(3)), Ok(true));
+        world.command(spareline_protocol::Command::Save);
+        assert_eq!(world.run_for(secs(5)), Ok(()));
+        world.back_up();
+        assert_eq!(world.run_for(secs(3)), Ok(()));
+        let node = world.leader().unwrap();
+        world.inflict(Fault::Crash { node, disk: Disk::Old, loses_power: false }, secs(1));
+        assert_eq!(world.run_for(secs(8)), Ok(()));
+        world.accept_loss();
+        assert_eq!(world.run_for(secs(5)), Ok(()));
+        for node in world.host_nodes() {
+            world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, secs(1));
+        }
+        assert_eq!(world.run_for(secs(30)), Ok(()));
+        let catalog = world.run_state().unwrap().catalog();
+        let oldest = catalog.iter().next().unwrap();
+        assert!(Some(oldest.log_id) < catalog.latest_loss() && oldest.is_unseen() == [false; 2]);
+        world
+    }
+
+    #[test]
+    fn only_a_shard_that_rots_after_a_loss_may_be_listed_and_gone() {
+        for case in ["rots after", "rotted before", "removed"] {
+            let mut world = after_a_loss();
+            for node in world.host_nodes() {
+                let disk = &mut world.hosts[node.0].disk.shard_store;
+                match case {
+                    "removed" => disk.shards.clear(),
+                    _ => disk.rotten = disk.shards.clone(),
+                }
+                world.keep(node, ShardStoreWork::Scrub);
+            }
+            if case == "rotted before" {
+                world.checker.found_damaged_at.values_mut().for_each(|at| *at = Time::ZERO);
+            }
+            world.check_listed_after_loss();
+            let is_gone = world.verdict().is_err_and(|it| it.what.contains("listed, but is gone"));
+            assert_eq!(is_gone, case != "rots after", "{case}");
+        }
+    }
 }

@@ -115,6 +115,8 @@ pub struct Checker {
     pub store_troubled_at: Option<Time>,
     /// When each shard last came into the store.
     pub uploaded_at: BTreeMap<Shard, Time>,
+    /// When a host last found its copy of each shard damaged.
+    pub found_damaged_at: BTreeMap<Shard, Time>,
     /// The shards of which a read from the store has gone wrong.
     pub misread: BTreeSet<Shard>,
     /// How many steps have had every group since a host died or lost its state to a fault.

@@ -47,8 +47,11 @@ impl World {
         let (mut sound, damaged): (Vec<_>, Vec<_>) =
             host.disk.shards().into_iter().partition(is_sound);
         work(&mut host.disk.shard_store, &mut self.store);
-        if !damaged.iter().all(|shard| host.disk.lists(shard)) {
+        for shard in damaged.into_iter().filter(|shard| !host.disk.lists(shard)) {
             host.found_damage_at = Some(self.now);
+            if host.disk.shard_store.damaged.contains(&shard) {
+                self.checker.found_damaged_at.insert(shard, self.now);
+            }
         }
         // A log that has lost its end may have forgotten that it has dismissed the host.
         let is_member = !host.is_handed_back || self.checker.log.tips.len() > 1;
@@ -174,7 +177,7 @@ impl World {
         })
     }
 
-    pub(super) fn keep(&mut self, node: Node, work: ShardStoreWork) {
+    pub(crate) fn keep(&mut self, node: Node, work: ShardStoreWork) {
         self.hosts[node.0].disk.shard_store.is_full = self.is_disk_full(node);
         (self.store.is_down, self.store.is_absent) = (self.is_store_down(), self.is_store_absent());
         self.store.is_origin_gone = self.is_origin_cleared;
