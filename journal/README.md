@@ -99,6 +99,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Checking the security page](checking-the-security-page.md) | Roles, clocks, checksums and admitted weaknesses, tried on running nodes. |
 | [The fixes on a real GPU](the-fixes-on-a-real-gpu.md) | Which cases, audits and tests have run there, and at which commit. |
 | [Fresh seeds after the fixes](seeds-after-the-fixes.md) | Each campaign of the simulator, and the cause of each failure. |
+| [Three limits that stay](limits-that-stay.md) | A stop without a launcher, a disk that stays full and a lone machine that crashes, and why no rule is right for each. |
 | **Speed** | |
 | [The baseline, and where the time went](baseline.md) | From the first whole version to this one. |
 | [Buckets during the backward pass](buckets-during-backward.md) | Early buckets as checked guesses, over NCCL or Gloo. |

@@ -23,4 +23,4 @@ These campaigns shared their machine with other work, which changes no result of
 A change of the product can deal a seed anew, so a seed that passes later does not by itself show a fix.
 
 In 30,000 more seeds from 61000000, at 1ac56f74, two failed. Seed 61004209 is checks-a1. In seed 61023742 the checker was wrong: after `accept-loss`, `check_listed_after_loss` takes a shard
-whose two copies have rotted for one that the lost commits removed. That check has not been changed.
+whose two copies have rotted for one that the lost commits removed. That check [has been mended](bugs/the-checker-takes-rot-for-a-removal.md).

@@ -9,4 +9,4 @@ Ids: seeds-f1. This was the simulator's mistake, and not the product's.
 
 **Fix.** The checker notes when each shard was last found damaged. It excuses a shard only if that was after the leader that logged the loss had taken office. A shard that was removed, or found damaged before then, is a breach as it was.
 
-**Tests.** `only_a_shard_that_rots_after_a_loss_may_be_listed_and_gone` has those three cases. The old check fails the first, and both checks report the other two.
+**Tests.** `only_a_shard_that_rots_after_a_loss_may_be_listed_and_gone` has those three cases. The seed fails at that commit, and passes there with only this change.

@@ -358,3 +358,22 @@ fn a_drained_host_of_a_sharded_model_fills_in_at_once_for_one_that_has_crashed()
     assert_eq!(world.run_until(SECOND * 30, |world| world.committed() >= next), Ok(true));
     assert_eq!(staging::holder(&world, "g1r0"), drained);
 }
+
+/// The quorum keeps the hosts that want to leave. The checker demands that copies do not stay in one rank.
+#[test]
+fn a_damaged_copy_is_made_again_on_a_leaving_host_if_no_other_is_far_enough() {
+    let mut shape = Shape { spares_per_domain: 0, parameters: 1 << 30, ..Shape::plain(2, 2) };
+    shape.spec.min_groups = 2;
+    let mut world = staging::at_step(shape, 0, 3);
+    world.command(Command::Save);
+    assert_eq!(world.run_for(SECOND * 5), Ok(()));
+    let [damaged, others @ ..] = ["g0r0", "g0r1", "g1r1"].map(|slot| staging::holder(&world, slot));
+    for node in others.into_iter().chain([damaged]) {
+        world.inflict(Fault::Terminate(node), Duration::ZERO);
+    }
+    assert_eq!(world.run_for(SECOND * 5), Ok(()));
+    (0..20).for_each(|_| world.inflict(Fault::Rot(damaged), Duration::ZERO));
+    assert_eq!(world.run_for(SECOND * 60), Ok(()));
+    assert_eq!(world.run_state().unwrap().participants().len(), 2);
+    assert_eq!(world.crowded_shard(), None);
+}

@@ -8,8 +8,8 @@ mod staging;
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::{Command, Step, StoredSumsMode};
-use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
+use spareline_protocol::{Command, GroupId, Step, StoredSumsMode};
+use spareline_sim::{Detail, Determinism, Disk, Fault, Flaw, Node, Shape, World};
 use staging::{FOR_GOOD, at_step, holder};
 
 fn crash(node: Node, disk: Disk) -> Fault {
@@ -67,6 +67,21 @@ fn the_return_of_a_group_that_owes_a_check_costs_under_30_s_with_passes_of_35_s(
     world.inflict(Fault::Nan(holder(&world, "g1r0")), secs(40));
     assert!(is_in_time(&mut world, secs(36)));
     assert!((0..5).all(|_| is_in_time(&mut world, secs(36))), "checks-a1");
+}
+
+/// The group on trial must show a sound gradient of its own, and only then check the outlier.
+#[test]
+#[should_panic(expected = "checks-a1")]
+fn an_outlier_of_the_only_older_group_costs_a_trial_under_30_s() {
+    let mut shape = Shape { compute_time: secs(18), ..Shape::plain(2, 1) };
+    (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 0.0);
+    let mut world = at_step(shape, 0, 2);
+    world.inflict(crash(holder(&world, "g1r0"), Disk::Kept), secs(5));
+    // The flaw is in the batch after the one in flight.
+    world.inflict(Fault::BadBatch(GroupId(0), Flaw::Outlier), FOR_GOOD);
+    assert!(is_in_time(&mut world, secs(19)));
+    assert!(!world.run_state().unwrap().reviews().on_trial.is_empty());
+    assert!(is_in_time(&mut world, secs(19)), "checks-a1");
 }
 
 /// A lane whose healthy connect takes 4 s gets 8 s to connect again, before the probe begins.
@@ -207,7 +222,7 @@ fn a_return_over_a_slow_link_costs_under_30_s() {
     assert_eq!(world.run_state().unwrap().participants().len(), 2);
 }
 
-/// The replacement's last sum makes its first step too late for its check.
+/// The exchange makes the steps so long that the replacement's first is a trial.
 #[test]
 #[should_panic(expected = "reader-e4")]
 fn a_drain_on_a_narrow_link_keeps_no_group_out_of_a_step() {

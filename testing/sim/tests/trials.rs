@@ -70,23 +70,15 @@ fn a_hang_in_the_step_of_a_return_costs_under_30_s_on_slow_disks() {
     assert!(is_in_time(&mut world, secs(23)));
 }
 
-/// Only a group with a gradient of its own can vouch for an outlier.
+/// Both machines are wrong alike for one pass. The checker allows no wrong step.
 #[test]
-fn an_outlier_of_the_only_older_group_costs_a_trial_one_more_pass() {
-    for flaw in [Flaw::Outlier, Flaw::FirstOfOutliers] {
-        let mut world = at_step(Shape { compute_time: secs(18), ..shape(2, 2, 1) }, 0, 2);
-        world.inflict(crash(holder(&world, "g1r0")), secs(5));
-        // The flaw is in the batch after the one in flight.
-        world.inflict(Fault::BadBatch(GroupId(0), flaw), FOR_GOOD);
-        until_on_trial(&mut world);
-        // If the other group's gradient is an outlier too, that needs a check of its own.
-        let passes = if flaw == Flaw::Outlier { 2 } else { 3 };
-        let step = world.committed();
-        assert_eq!(world.run_until(secs(19) * passes, |it| it.committed() > step), Ok(true));
-        let run_state = world.run_state().unwrap();
-        assert_eq!(run_state.steps().groups(world.committed()).unwrap().len(), 2, "{flaw:?}");
-        assert_eq!(run_state.reviews().counts.caught, 0);
+fn a_trial_does_not_vouch_for_an_outlier() {
+    let mut world = on_trial(Shape { compute_time: secs(18), ..shape(2, 1, 1) });
+    let step = world.committed();
+    for node in ["g0r0", "g1r0"].map(|slot| holder(&world, slot)) {
+        world.inflict(Fault::MiscomputeAlike(node), secs(20));
     }
+    assert_eq!(world.run_until(secs(200), |it| it.committed().0 > step.0 + 1), Ok(true));
 }
 
 /// The checker allows no wrong step.

@@ -66,11 +66,15 @@ impl CheckpointManager {
                 };
                 // The quorum may keep another leaving host for longer than this one.
                 let is_last = staying.is_empty() && leaving.len() == 1 && !checkpoint.is_durable();
+                // It may also keep them for long, and the copies must not share a rank meanwhile.
+                let is_crowded = !staying.is_empty()
+                    && !cluster.stopping
+                    && separation.pair(cluster, &holders).is_none();
                 let taker = is_anyone_staying
                     .then(|| apart_from(&staying))
                     .flatten()
                     .filter(|&host| !cluster.is_leaving(host))
-                    .or_else(|| is_last.then(|| apart_from(&leaving)).flatten());
+                    .or_else(|| (is_last || is_crowded).then(|| apart_from(&holders)).flatten());
                 if let Some(host) = taker {
                     allowed -= 1;
                     self.departures.copying_since = Some(since);

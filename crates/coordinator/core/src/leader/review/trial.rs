@@ -118,15 +118,3 @@ pub fn end_after_failure(view: View, step: &StepResults) -> Option<Entry> {
     let membership = Membership { ends_trials: true, tried, ..Membership::of(view.run_state) };
     Some(Entry::Review { generation: view.run_state.generation(), review, membership })
 }
-
-/// The entry that ends the trials, if the step's only batch is an outlier. A group can vouch for that
-/// only once it has a gradient of its own, and a retry would throw away what it has computed.
-pub fn end_for_witness(view: View, step: &StepResults) -> Option<Entry> {
-    let [batch] = &step.batches[..] else { return None };
-    let tried = passed(view, step);
-    (!tried.is_empty() && !step.limits.is_plausible(batch.own())).then(|| {
-        let membership = Membership { ends_trials: true, tried, ..Membership::of(view.run_state) };
-        let generation = view.run_state.generation();
-        Entry::Review { generation, review: Review::Check(Vec::new()), membership }
-    })
-}
