@@ -24,3 +24,23 @@ A change of the product can deal a seed anew, so a seed that passes later does n
 
 In 30,000 more seeds from 61000000, at 1ac56f74, two failed. Seed 61004209 is checks-a1. In seed 61023742 the checker was wrong: after `accept-loss`, `check_listed_after_loss` takes a shard
 whose two copies have rotted for one that the lost commits removed. That check [has been mended](bugs/the-checker-takes-rot-for-a-removal.md).
+
+## At 17f4196f
+
+| Seeds | Run | Failed |
+|---|--:|--:|
+| 70000000..70120000 | 120,000 | 2 |
+| Those with long steps in 70900000..70912000, 72000000..72120000 and 80000000..80800000 | 18,684 | 4 |
+
+Each of the six was traced. None is a wrong commit, lost data or a wedge.
+
+| Seed | What the checker said | Cause |
+|---|---|---|
+| 80011374 | The copies stay in one rank. | [seeds-f3](bugs/copies-stay-in-one-rank-beside-leaving-hosts.md), now fixed. The seed passes. |
+| 70037347 | No commit for 30 s | [An outlier in a trial](bugs/an-outlier-in-a-trial-takes-three-passes.md), which is checks-a1. A fix let a wrong gradient commit, and was taken back. |
+| 80017745 | The same | With passes of 17 s, one step had the check of a NaN and then that of a loss spike. That is checks-a1. |
+| 80028899 | The same | On disks that take 20 s, one lane had begun to sync the sum of a round in which another's loader raised. The redone round's sum [waited behind it](bugs/a-sum-queues-behind-a-redone-rounds.md). That is checks-a1. |
+| 80285977 | A host could take the second copy. | On links of 2 Mbit/s without `link_mbit`, a copy for an earlier save timed out during a stop, after that save had taken 60 s. The leader then took the store for the second node, [as documented](../docs/CHECKPOINTS.md#commands). The checker does not know that a copy to a healthy host can fail. |
+| 70119854 | Full strength did not come. | After 110 steps on full disks, the run replayed from step 0. It got on steadily, at 1.3 s a step, since each disk synced two files of 0.5 s for each. The simulator's limit for a recovery counts no syncs. |
+
+The last two are the simulator's demands and not the product's faults. We have not loosened either, so such seeds still fail.
