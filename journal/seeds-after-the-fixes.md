@@ -30,15 +30,17 @@ whose two copies have rotted for one that the lost commits removed. That check [
 | Seeds | Run | Failed |
 |---|--:|--:|
 | 70000000..70140000 | 140,000 | 2 |
-| Those with long steps in 70900000..70914000, 72000000..72120000 and 80000000..80900000 | 20,750 | 5 |
+| Those with long steps in 70900000..70914000, 72000000..72120000 and 80000000..81000000 | 22,775 | 7 |
 
-Each of the seven was traced. None is a wrong commit, lost data or a wedge.
+Each of the nine was traced. None is a wrong commit or a wedge. The first lost one of the two copies of a stored sum.
 
 | Seed | What the checker said | Cause |
 |---|---|---|
+| 80958255 | The run removes a stored sum. | [seeds-f4](bugs/a-zombie-gets-a-copy-of-a-sum-deleted.md), now fixed. The seed passes. |
 | 80011374 | The copies stay in one rank. | [seeds-f3](bugs/copies-stay-in-one-rank-beside-leaving-hosts.md), now fixed. The seed passes. |
 | 70037347, 80854611 | No commit for 30 s | [An outlier in a trial](bugs/an-outlier-in-a-trial-takes-three-passes.md), which is checks-a1. A fix let a wrong gradient commit, and was taken back. The second seed has the same entries, with two groups on trial; its gradients were not looked at. |
 | 80017745 | The same | With passes of 17 s, one step had the check of a NaN and then that of a loss spike. That is checks-a1. |
+| 80980399 | The same | With passes of 15 s, the check of a loss spike waited twice for disks that take 20 s. That is checks-a1. |
 | 80028899 | The same | On disks that take 20 s, one lane had begun to sync the sum of a round in which another's loader raised. The redone round's sum [waited behind it](bugs/a-sum-queues-behind-a-redone-rounds.md). That is checks-a1. |
 | 80285977 | A host could take the second copy. | On links of 2 Mbit/s without `link_mbit`, a copy for an earlier save timed out during a stop, after that save had taken 60 s. The leader then took the store for the second node, [as documented](../docs/CHECKPOINTS.md#commands). The checker does not know that a copy to a healthy host can fail. |
 | 70119854 | Full strength did not come. | After 110 steps on full disks, the run replayed from step 0. It got on steadily, at 1.3 s a step, since each disk synced two files of 0.5 s for each. The simulator's limit for a recovery counts no syncs. |

@@ -152,6 +152,22 @@ impl StoredSums {
         self.keeper_awaited_until = self.sender.deadline(view).filter(|&deadline| now < deadline);
     }
 
+    /// A peer offers a copy of its stripe. A host that was cut off may do so for rounds that are long
+    /// over, and must not get the copy of a committed sum written anew.
+    pub fn on_stripe(
+        &mut self,
+        view: &ClusterView,
+        sender: Peer,
+        file: SumFile,
+        sizes: (u32, u32, u64),
+        out: &mut Vec<Effect>,
+    ) {
+        if file.step < view.round.step && self.files.as_ref().is_some_and(|it| it.contains(&file)) {
+            return out.push(Effect::message(sender, PeerMessage::DoneKeeping(file)));
+        }
+        self.keeper.on_stripe(view, sender, file, sizes, out);
+    }
+
     /// Whether a whole file waits for this host's disk.
     pub fn is_syncing(&self) -> bool {
         self.writer.is_syncing()
@@ -291,6 +307,18 @@ mod tests {
         let has =
             |step| reports.contains(&SumReport::Written { file: sum_file(step), checksum: 0 });
         assert_eq!([1, 97, 98, 99, 100].map(has), [false, true, true, false, true]);
+    }
+
+    /// The first offer of a step that is over may only be late, so that one is taken.
+    #[test]
+    fn a_late_offer_does_not_replace_the_copy_of_a_committed_sum() {
+        let (mut sums, view) = (StoredSums::default(), view(&[0, 1], 3));
+        sums.on_disk_event(ms(0), &view, SumDiskEvent::Listed(vec![sum_file(1)]), &mut Vec::new());
+        for (step, is_written) in [(1, false), (2, true)] {
+            let mut out = Vec::new();
+            sums.on_stripe(&view, view.me(), sum_file(step), (2, 16, 32), &mut out);
+            assert_eq!(out.iter().any(|it| matches!(it, Effect::SumDisk(_))), is_written, "{step}");
+        }
     }
 
     /// A failure ends the leader's wait for the host, whichever file it was.
