@@ -29,10 +29,10 @@ whose two copies have rotted for one that the lost commits removed. That check [
 
 | Seeds | Run | Failed |
 |---|--:|--:|
-| 70000000..70140000 | 140,000 | 2 |
-| Those with long steps in 70900000..70914000, 72000000..72120000 and 80000000..81000000 | 22,775 | 7 |
+| 70000000..70180000 | 180,000 | 5 |
+| Those with long steps in 70900000..70916000, 72000000..72120000 and 80000000..81200000 | 26,806 | 9 |
 
-Each of the nine was traced. None is a wrong commit or a wedge. The first lost one of the two copies of a stored sum.
+The trace of each was read. None is a wrong commit. The first lost one copy of a stored sum, and one is a known bug that keeps groups out.
 
 | Seed | What the checker said | Cause |
 |---|---|---|
@@ -42,7 +42,9 @@ Each of the nine was traced. None is a wrong commit or a wedge. The first lost o
 | 80017745 | The same | With passes of 17 s, one step had the check of a NaN and then that of a loss spike. That is checks-a1. |
 | 80980399 | The same | With passes of 15 s, the check of a loss spike waited twice for disks that take 20 s. That is checks-a1. |
 | 80028899 | The same | On disks that take 20 s, one lane had begun to sync the sum of a round in which another's loader raised. The redone round's sum [waited behind it](bugs/a-sum-queues-behind-a-redone-rounds.md). That is checks-a1. |
-| 80285977 | A host could take the second copy. | On links of 2 Mbit/s without `link_mbit`, a copy for an earlier save timed out during a stop, after that save had taken 60 s. The leader then took the store for the second node, [as documented](../docs/CHECKPOINTS.md#commands). The checker does not know that a copy to a healthy host can fail. |
+| 70159506, 81076232, 81136067 | The same | A hang, a trial or a check on disks that take 30 s to sync a sum. They look like checks-a1, but their messages were not read. |
+| 70167368 | Full strength did not come. | The only group left could not send to any other host, for good. That is [stalls2-d5](bugs/a-cut-off-group-outlasts-a-late-one.md). The cut went one way, and the status did not name the host. |
+| 80285977, 70161460 | A host could take the second copy. | On links of 2 Mbit/s without `link_mbit`, a copy for an earlier save timed out during a stop, after that save had taken 60 s. The leader then took the store for the second node, [as documented](../docs/CHECKPOINTS.md#commands). The checker does not know that a copy to a healthy host can fail. The second seed, at 1 Mbit/s, also lists an earlier save during its stop; its messages were not read. |
 | 70119854 | Full strength did not come. | After 110 steps on full disks, the run replayed from step 0. It got on steadily, at 1.3 s a step, since each disk synced two files of 0.5 s for each. The simulator's limit for a recovery counts no syncs. |
 
-The last two are the simulator's demands and not the product's faults. We have not loosened either, so such seeds still fail. With the fix of seeds-f3, `72500000..72503000` passed.
+The last two rows are the simulator's demands and not the product's faults. We have not loosened either, so such seeds still fail. With the fix of seeds-f3, `72500000..72503000` passed, and with that of seeds-f4 too, `72600000..72603000`.
