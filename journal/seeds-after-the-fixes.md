@@ -23,4 +23,28 @@ These campaigns shared their machine with other work, which changes no result of
 A change of the product can deal a seed anew, so a seed that passes later does not by itself show a fix.
 
 In 30,000 more seeds from 61000000, at 1ac56f74, two failed. Seed 61004209 is checks-a1. In seed 61023742 the checker was wrong: after `accept-loss`, `check_listed_after_loss` takes a shard
-whose two copies have rotted for one that the lost commits removed. That check has not been changed.
+whose two copies have rotted for one that the lost commits removed. That check [has been mended](bugs/the-checker-takes-rot-for-a-removal.md).
+
+## At 17f4196f
+
+| Seeds | Run | Failed |
+|---|--:|--:|
+| 70000000..70180000 | 180,000 | 5 |
+| Those with long steps in 70900000..70916000, 72000000..72120000 and 80000000..81200000 | 26,806 | 9 |
+
+The trace of each was read. None is a wrong commit. The first lost one copy of a stored sum, and one is a known bug that keeps groups out.
+
+| Seed | What the checker said | Cause |
+|---|---|---|
+| 80958255 | The run removes a stored sum. | [seeds-f4](bugs/a-zombie-gets-a-copy-of-a-sum-deleted.md), now fixed. The seed passes. |
+| 80011374 | The copies stay in one rank. | [seeds-f3](bugs/copies-stay-in-one-rank-beside-leaving-hosts.md), now fixed. The seed passes. |
+| 70037347, 80854611 | No commit for 30 s | [An outlier in a trial](bugs/an-outlier-in-a-trial-takes-three-passes.md), which is checks-a1. A fix let a wrong gradient commit, and was taken back. The second seed has the same entries, with two groups on trial; its gradients were not looked at. |
+| 80017745 | The same | With passes of 17 s, one step had the check of a NaN and then that of a loss spike. That is checks-a1. |
+| 80980399 | The same | With passes of 15 s, the check of a loss spike waited twice for disks that take 20 s. That is checks-a1. |
+| 80028899 | The same | On disks that take 20 s, one lane had begun to sync the sum of a round in which another's loader raised. The redone round's sum [waited behind it](bugs/a-sum-queues-behind-a-redone-rounds.md). That is checks-a1. |
+| 70159506, 81076232, 81136067 | The same | A hang, a trial or a check on disks that take 30 s to sync a sum. They look like checks-a1, but their messages were not read. |
+| 70167368 | Full strength did not come. | The only group left could not send to any other host, for good. That is [stalls2-d5](bugs/a-cut-off-group-outlasts-a-late-one.md). The cut went one way, and the status did not name the host. |
+| 80285977, 70161460 | A host could take the second copy. | On links of 2 Mbit/s without `link_mbit`, a copy for an earlier save timed out during a stop, after that save had taken 60 s. The leader then took the store for the second node, [as documented](../docs/CHECKPOINTS.md#commands). The checker does not know that a copy to a healthy host can fail. The second seed, at 1 Mbit/s, also lists an earlier save during its stop; its messages were not read. |
+| 70119854 | Full strength did not come. | After 110 steps on full disks, the run replayed from step 0. It got on steadily, at 1.3 s a step, since each disk synced two files of 0.5 s for each. The simulator's limit for a recovery counts no syncs. |
+
+The last two rows are the simulator's demands and not the product's faults. We have not loosened either, so such seeds still fail. With the fix of seeds-f3, `72500000..72503000` passed, and with that of seeds-f4 too, `72600000..72603000`.
