@@ -19,4 +19,5 @@ replaces the file in one step.
 **Cost.** Each of the script's own files is read twice more. Without a launcher, a process that writes one of its modules and imports it before
 `import spareline` is refused.
 
-**Attack.** Only by its author.
+**Attack.** Only by its author. The first test once waited for the refusal or for any group's return, and took an earlier return for that of its host. It now waits for the refusal alone.
+A second reader found that as strict: it demands the same text, which only that refusal has, and a host that is let in makes the wait fail.

@@ -9,6 +9,7 @@ from copy import copy
 from pathlib import Path
 from unittest.mock import MagicMock, Mock
 
+import lightning.pytorch as pl
 import pytest
 import torch
 import transformers
@@ -18,7 +19,7 @@ from cluster import PATIENCE_S, Cluster
 from spareline.integrations import records
 from test_from_store import SAMPLES, train_body
 from test_launchers import Machines, machines  # noqa: F401
-from test_trainer_records import PLAIN_SAVE, Climb, die_after_commit, stub  # noqa: F401
+from test_trainer_records import PLAIN_SAVE, Climb, Plain, die_after_commit, stub  # noqa: F401
 from trainer_faults import start_from_store, stopping_after, use_stub
 
 SCRIPT = Path(__file__).with_name("open_bugs_script.py")
@@ -191,6 +192,24 @@ def test_a_hook_after_an_evaluation_runs_in_one_process_at_a_time(stub, monkeypa
         train(tmp_path / "out")
     if calls.count(2) > 1:
         raise BugShows("the second call came before the first had returned")
+
+
+@open_bug("saves-f8")
+def test_a_repeat_takes_no_value_from_the_next_epochs_list(stub, monkeypatch, tmp_path):  # noqa: F811
+    class Collect(pl.Callback):
+        def on_before_backward(self, trainer, *_):
+            steps.append(trainer.global_step + 1)
+
+        def on_train_epoch_end(self, *_):
+            epochs.append(set(steps))
+            steps.clear()
+
+    steps, epochs = [], []
+    train = Plain("lightning", tmp_path / "out", callbacks=(Collect(),))
+    die_after_commit(monkeypatch, stub, 4, train)
+    train._replace(callbacks=(Collect(),))()
+    if 5 not in epochs[-1]:
+        raise BugShows(f"the second epoch has the steps {epochs[-1]}")
 
 
 @open_bug("saves-f2")

@@ -406,23 +406,25 @@ def test_a_repeat_ranks_an_epoch_by_what_its_end_has_logged_the_first_time(
 
     heights: list[int] = []
     setattr(Model, hook, lambda model, *_: heights.append(model.current_epoch))
-    if hook == "on_train_batch_end":  # A new process has no first time, and so no rank for it.
-        start = copy(stub)
-        die_after_commit(monkeypatch, stub, 4, train)
-        assert train() == {"step=2": 0, "step=6": 2}
+    start = copy(stub)
+    for step, other in (4, {"step=6": 2}), (6, {"step=4": 1}):
+        die_after_commit(monkeypatch, stub, step, train)
+        # A new process has no first time, and so no rank for that epoch.
+        assert train() == {"step=2": 0, **other}
         vars(stub).update(vars(start))
         shutil.rmtree(tmp_path / "out")
     monkeypatch.setattr("stub_host.Task", SimpleNamespace(**{**vars(Task), "Apply": apply}))
     assert train() == {"step=2": 0, "step=4": 1, "step=6": 2}
 
 
-def test_an_epochs_end_that_raises_in_a_repeat_ends_no_process(stub, monkeypatch, tmp_path):
+@pytest.mark.parametrize("step", [4, 8])
+def test_an_epochs_end_that_raises_in_a_repeat_ends_no_process(stub, monkeypatch, tmp_path, step):
     class Lowest(transformers.TrainerCallback):
         def on_epoch_end(self, args, state, control, **_):
-            min([] if state.global_step == 4 else [0])
+            min([] if state.global_step == step else [0])
 
     train = Plain("huggingface", tmp_path / "out")
-    die_after_commit(monkeypatch, stub, 4, train)
+    die_after_commit(monkeypatch, stub, step, train)
     assert train._replace(callbacks=(Lowest(),))() == {2: 2, 4: 4, 6: 6, 8: 8}
 
 

@@ -155,7 +155,7 @@ class Loop:
             return
         history[:] = [it for it in history if it["step"] != step or not _is_evaluation(it)]
         self._trainer.control.should_training_stop = True
-        self._observe(Commit(self._totals["step"], groups=0, loss=math.nan, grad_norm=None))
+        self._observe(Commit(step, groups=0, loss=math.nan, grad_norm=None), is_repeat=True)
 
     @contextmanager
     def evaluating(self) -> Iterator[None]:
@@ -300,7 +300,7 @@ class Loop:
                 if commit.step < self._state.max_steps:
                     self._call_at_commit("on_epoch_begin")
 
-    def _observe(self, commit: Commit) -> None:
+    def _observe(self, commit: Commit, *, is_repeat: bool = False) -> None:
         self._seek(commit.step)
         is_first_record = self._elect(self.run.is_main)
         self._checks.accept_changes()
@@ -309,7 +309,7 @@ class Loop:
         self._checks.check("on_step_end", thorough=self._steps_observed <= _THOROUGH_STEPS)
         self._own_requests = {commit.step: _requests(self._trainer.control)}
         with self.records.observing():
-            self._record(commit, has_news=is_first_record)
+            self._record(commit, has_news=is_first_record, is_repeat=is_repeat)
 
     def _record(
         self,

@@ -40,15 +40,17 @@ class HeldLogs:
 
     def __init__(self, trainer: Any) -> None:
         self._results = trainer.fit_loop.epoch_loop._results
+        self._connector = trainer._logger_connector
         self._log = self._results.log
         self._room = _SYNCED_MAX * trainer.accumulate_grad_batches
         self._device = trainer.strategy.root_device
         self._held: list[_Call] = []
         self._of_pass: list[_Call] = []
         self._is_holding = True
-        #: The names that the latest end of an epoch has logged, and those that its repeat must not.
+        #: The names that the end of an epoch has logged in the latest step.
         self.of_epochs_end: set[str] = set()
-        self._muted: set[str] = set()
+        #: In a repeat, those that have their values from this process's first time.
+        self._standing: set[str] | None = None
 
     def log(self, hook: str, name: str, value: Any, **options: Any) -> None:
         call = _Call(hook, name, value, options, self._results.batch)
@@ -56,9 +58,11 @@ class HeldLogs:
             self._held.append(call._replace(value=_detached(value)))
         elif hook != "on_train_epoch_end":
             self._pass_on(call)
-        elif name not in self._muted:
+        elif self._standing is None:
             self.of_epochs_end.add(name)
             self._pass_on(call)
+        elif name not in self._standing:  # An earlier epoch's value must not stand in for it.
+            self._connector._callback_metrics.pop(name, None)
 
     def discard(self) -> None:
         self._held = []
@@ -104,14 +108,22 @@ class HeldLogs:
         for call in self._held:
             self._pass_on(call)
         self._results.batch, self._of_pass, self._held = batch, [], []
-        with self.passing_on():
+        with self._passing_on():
             yield
 
     @contextmanager
-    def passing_on(self, *, has_ended_epoch: bool = False) -> Iterator[None]:
-        """A second `on_train_epoch_end` may find that the first has emptied its lists."""
+    def repeating(self, *, has_seen: bool) -> Iterator[None]:
+        """What `on_train_epoch_end` logs now does not count, as its lists are not that epoch's."""
+        self._standing = set(self.of_epochs_end) if has_seen else set()
+        try:
+            with self._passing_on():
+                yield
+        finally:
+            self._standing = None
+
+    @contextmanager
+    def _passing_on(self) -> Iterator[None]:
         self._is_holding = False
-        self._muted = set(self.of_epochs_end) if has_ended_epoch else set()
         try:
             yield
         finally:

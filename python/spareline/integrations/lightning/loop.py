@@ -221,8 +221,9 @@ class Loop:
         self._checks.accept_changes()
         self.is_running = True
         self._remove_replaced()
-        with self._tolerating_missing_metrics():
+        with self._repeating(step):
             self._save_after_batch(step)
+            trainer._logger_connector._callback_metrics.update(self._own_metrics.get(step, {}))
             with self.records.observing():
                 self._observe(step, fetcher)
         self.is_running = False
@@ -272,10 +273,7 @@ class Loop:
         with (
             self._inputs.unchanged(),
             self._epochs.undone() if fetcher.done else nullcontext(),
-            self._logs.passing_on(has_ended_epoch=step in self._own_metrics),
-            self._tolerating_missing_metrics(),
-            self._forgiving("_call_callback_hooks"),
-            self._forgiving("_call_lightning_module_hook"),
+            self._repeating(step),
             replaced(loop, "_should_check_val_fx", lambda _: place.get("validates", True)),
             replaced(connector, "_first_loop_iter", connector._first_loop_iter),
         ):
@@ -291,6 +289,16 @@ class Loop:
         for callback in trainer.checkpoint_callbacks:
             callback._last_global_step_saved = step
         self.stop_if_asked()
+
+    @contextmanager
+    def _repeating(self, step: int) -> Iterator[None]:
+        with (
+            self._logs.repeating(has_seen=step in self._own_metrics),
+            self._tolerating_missing_metrics(),
+            self._forgiving("_call_callback_hooks"),
+            self._forgiving("_call_lightning_module_hook"),
+        ):
+            yield
 
     def _forgiving(self, caller: str) -> AbstractContextManager[None]:
         """The callbacks that save and stop are called after the others, and are not forgiven."""
@@ -454,6 +462,7 @@ class Loop:
     def _observe(self, step: int, fetcher: _MicroBatches) -> None:
         trainer, loop = self._trainer, self._fit.epoch_loop
         self._steps_observed += 1
+        self._logs.of_epochs_end.clear()
         self._checks.check("on_train_batch_end", thorough=self._steps_observed <= _THOROUGH_STEPS)
         has_logged = trainer._logger_connector.should_update_logs
         validates = loop._should_check_val_fx(fetcher)
@@ -468,7 +477,6 @@ class Loop:
             with self.run.evaluating(), lenient():
                 if not validates:
                     self._note(fetcher, validates=False)
-                self._logs.of_epochs_end.clear()
                 self._fit.on_advance_end()
                 self._checks.check("on_train_epoch_end", thorough=True)
         if validates or ends_epoch:
