@@ -2,7 +2,7 @@
 
 2027-01-01
 
-**The aim** was to end this round with fewer lines than at e478ea6, by removing mechanisms. We missed it by about 13,800 lines, or 25%.
+**The aim** was to have fewer lines than at e478ea6, by removing mechanisms. We missed it by about 13,800 lines, or 25%.
 
     experiments/count-lines.sh e478ea6
     experiments/count-lines.sh

@@ -1,5 +1,5 @@
 # Bugs
 
-This folder has one file for each bug that was found at commit 51cc3b88 or later, named after what went wrong. A file gives
-the bug's ids, how it showed, its cause, the fix, the test that shows it, what the fix cost, and how the fix was attacked.
-The [known issues](../../docs/KNOWN-ISSUES.md) list the bugs that are still open.
+This folder has the bugs that were found at commit 51cc3b88 or later. Each file is named after what went wrong, and has one bug or a few
+related ones. It gives their ids, how they showed, the cause, the fix, the tests and what the fix cost. Most also say how the fix was attacked.
+The [known issues](../../docs/KNOWN-ISSUES.md) list the bugs that are still open. Their files say what was tried, or why no fix is possible.
