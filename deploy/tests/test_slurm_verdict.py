@@ -472,6 +472,18 @@ def test_a_closed_run_of_another_user_keeps_nobody_from_a_store_inside_a_public_
         assert as_owner("checkpoint", "list", "--store", "store/mine").returncode == 0
 
 
+def test_a_closed_run_of_a_stranger_keeps_nobody_from_a_store_that_was_open(project):
+    run, as_owner = project
+    (theirs := run / "store/00000000000000ab").mkdir(mode=0o700, parents=True)
+    (run / "store/loop").symlink_to("loop")
+    (run / "store/odd\nname").mkdir()
+    os.chown(run / "store", OWNER, -1)
+    for user in (STRANGER, 0):
+        os.chown(theirs, user, -1)
+        listed = as_owner("checkpoint", "list", "--store", "run/store")
+        assert listed.returncode == 0, listed.stderr
+
+
 def test_below_a_public_folder_only_a_listed_colleagues_store_is_read(project, monkeypatch):
     run, as_owner = project
     (run.parent / "store/00000000000000ab").mkdir(parents=True)
@@ -519,7 +531,7 @@ def test_a_colleagues_closed_run_does_not_hide_the_one_whose_id_is_given(project
 
 
 @pytest.mark.parametrize("taken", ["the run's folder", "the store"])
-def test_a_false_record_of_a_stranger_does_not_stop_a_run(job, tmp_path, taken):
+def test_a_false_record_of_a_stranger_does_not_stop_a_run(job, tmp_path, capfd, taken):
     if os.geteuid() != 0:
         pytest.skip("only root can give a folder to another user")
     tmp_path.chmod(0o1777)
@@ -537,3 +549,49 @@ def test_a_false_record_of_a_stranger_does_not_stop_a_run(job, tmp_path, taken):
     os.chown(store if taken == "the store" else folder, STRANGER, -1)
     assert job(f"{HOST} --steps 9") == 1, "the last step cannot reach the store"
     assert steps_logged(tmp_path) == 9
+    warnings = capfd.readouterr().err.count("warning: no checkpoint can reach the store")
+    assert warnings == (2 if taken == "the store" else 0), "the script and the launcher warn"
+
+
+def test_a_job_does_not_resume_a_run_whose_store_all_may_write_to(job, tmp_path, capfd):
+    assert job(f"{HOST} --steps 5") == 0
+    (tmp_path / "run/store").chmod(0o1777)
+    (tmp_path / "run/ran").touch()
+    assert job(f"{HOST} --steps 9") == 2
+    assert "cannot be a store" in capfd.readouterr().err
+    assert steps_logged(tmp_path) == 5
+    (tmp_path / "run/store").chmod(0o700)
+    assert job(f"{HOST} --steps 9") == 0
+
+
+@pytest.fixture
+def local_run(spareline, tmp_path):
+    """Runs `spareline run` up to a step, with a store of mode 0755."""
+    (store := tmp_path / "store").mkdir()
+    store.chmod(0o755)
+    host = HOST.replace("spareline", str(spareline), 1)
+    (tmp_path / "host").write_text(f"#!/bin/sh\nexec {host} --parameters 1000 --steps $2\n")
+    (tmp_path / "host").chmod(0o755)
+
+    def run(steps: int, umask: int = 0o022) -> subprocess.CompletedProcess[str]:
+        line = [spareline, "run", "--dir", tmp_path / "run", "--coordinators", "1"]
+        line += ["--set", "timeouts.final_save_s=5", "--store", store]
+        line += ["--python", tmp_path / "host", tmp_path / "host", str(steps)]
+        return subprocess.run(line, capture_output=True, text=True, timeout=180, umask=umask)
+
+    return run
+
+
+def test_a_local_run_does_not_resume_while_all_may_write_to_its_store(local_run, tmp_path):
+    assert local_run(5).returncode == 0
+    (tmp_path / "store").chmod(0o777)
+    refused = local_run(9)
+    assert refused.returncode == 2
+    assert "cannot be a store" in refused.stderr
+    assert steps_logged(tmp_path) == 5
+
+
+def test_a_umask_of_000_opens_no_checkpoint_to_strangers(local_run, tmp_path):
+    assert local_run(5, umask=0).returncode == 0
+    (folder,) = (tmp_path / "store").iterdir()
+    assert folder.stat().st_mode & 0o777 == 0o700

@@ -21,9 +21,18 @@ They replace five tests of `durable.rs` that used a store of mode 1777, or expec
 Three tests of `test_slurm_verdict.py` had a store of mode 1777. Two now expect its refusal, and keep their other assertions for the store after the remedy. `test_a_false_record_of_a_stranger_does_not_stop_a_run` uses mode 0755 in both cases.
 
 **Cost.** A store of mode 0777 or 1777 must be closed, or its runs moved into a folder inside it, also for reading. A file system that shows mode 0777 for everything must be mounted closed to others.
-Below a public folder, a colleague or root needs `SPARELINE_STORE_USERS` to read a user's store, and that variable now holds for writers too. A process that has used a store there keeps its file system busy until it ends, so only `umount -l` works.
+Below a public folder, a colleague or root needs `SPARELINE_STORE_USERS` to read a user's store, and that variable now holds for writers too.
 A run's folder may not be a link to a place below a public folder. Each job of a host checks the store's path, and up to three of them use a folder at a time, instead of one.
 
-**Attack.** Only by its author, with the programs from before and after the fix, and two users who are not root. The false export and the swap showed before it. After it, none of 150 listings under the swap showed the stranger's run,
+**Attack.** First by its author, with the programs from before and after the fix, and two users who are not root. The false export and the swap showed before it. After it, none of 150 listings under the swap showed the stranger's run,
 and their store was refused by a `file://` URL, as `.`, through `/proc/self/cwd`, and for `--from-store`. A run that the old program had saved in a store of mode 1777 went on from its step after the remedy.
 Links and `..` were staged in the tests. By reading, a cancelled request could have used a descriptor's number after it had gone to another folder, so a name keeps its number for good. Hard links were only considered: a stranger can make none inside a store. No NFS or Kubernetes was tried.
+
+A second reader then attacked it with two users who are not root, and simulated hosts. **The rule itself held: no way was found to run code as the owner, to read a private store, or to pass off a stranger's store.**
+A stranger's store and one of mode 1777 were run against the Slurm script, and open stores against `spareline run`. The races on the path, the descriptor and the links were attacked by reading only.
+**The attack found one hole beside the rule**, [under a umask of 000](a-umask-of-000-opens-the-checkpoints.md), and [three faults that the fix had caused](the-rule-for-stores-harms-correct-runs.md). All four are fixed, and those fixes were attacked only by their author.
+These worked when run: umasks 022 and 002, a team's store of mode 2770 with two users, a linked store, a read-only one for `--from-store` and an export, and a volume's root with an `fsGroup` and `lost+found`. A hung store was only read.
+A store of mode 0777 inside a private folder stays refused, because another machine may mount it elsewhere.
+
+The second reader also compared the replaced tests with the old ones. Two assertions had been lost, and are back: that `--from-store` refuses a stranger's run in a store that passes,
+and that a stranger's closed run or looping link does not fail the listing of the store that holds it. The second one failed. The rest are as strict, or concern a store of mode 1777, which is now refused whole.

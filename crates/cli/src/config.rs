@@ -7,8 +7,9 @@ use std::{
 };
 
 use serde_json::Value;
+use spareline_node::StoreFolder;
 use spareline_protocol::{ConfigFile, Refusal, RunSpec};
-use spareline_store::absolute_store;
+use spareline_store::{Store, absolute_store};
 
 /// The list of nodes in a folder of `spareline run`.
 pub const NODES: &str = "nodes.json";
@@ -73,6 +74,21 @@ pub fn resolve_store(store: &str, folder: &Path) -> Result<String, Refusal> {
     base.map(|base| absolute_store(store, &base)).map_err(|error| {
         Refusal::new(format!("cannot tell where {store} is: {error}"), "give an absolute path")
     })
+}
+
+/// Refuses a job that could save nothing because of its store's mode. Any other refusal is only a
+/// warning, because a stranger who takes the store's name must not keep the run from training.
+pub fn check_store(store: Option<&str>) -> Result<(), Refusal> {
+    match store.and_then(Store::refusal_of) {
+        Some(refusal) if StoreFolder::is_for_mode(&refusal) => return Err(refusal),
+        Some(refusal) => warn_of_store(&refusal),
+        None => {}
+    }
+    Ok(())
+}
+
+pub fn warn_of_store(Refusal { cause, hint, .. }: &Refusal) {
+    eprintln!("warning: no checkpoint can reach the store: {cause}\n\nhint: {hint}");
 }
 
 /// Refuses what is not `host:port`. The name is looked up at each dial, as it may appear later.

@@ -20,7 +20,7 @@ use std::{
     },
     path::{self, Component, Path, PathBuf},
     process::{self, Command},
-    sync::Mutex,
+    sync::{Mutex, MutexGuard},
 };
 
 use rustix::{
@@ -333,7 +333,12 @@ impl StoreFolder {
         }
     }
 
-    /// The path by which to reach the folder. It holds only in this process.
+    /// Whether a refusal is for a folder's mode, and so is no stranger's doing.
+    pub fn is_for_mode(refusal: &Refusal) -> bool {
+        refusal.cause.starts_with("every user can")
+    }
+
+    /// The path by which to reach the folder. It holds only in this process, and while this lives.
     pub fn path(&self) -> &Path {
         self.pinned.as_ref().unwrap_or(&self.name)
     }
@@ -409,15 +414,37 @@ fn descriptor_path(open: &impl AsRawFd) -> PathBuf {
     format!("{DESCRIPTORS}{}", open.as_raw_fd()).into()
 }
 
-/// Returns a path that leads to the last folder that has passed under this name. Its number is
-/// never given up, because a request that was cancelled may still use it.
+/// The descriptor of each pinned store, by name, and how many use it. Its number is never given up,
+/// because a request that was cancelled may still use it.
+fn kept() -> MutexGuard<'static, BTreeMap<PathBuf, (OwnedFd, usize)>> {
+    static KEPT: Mutex<BTreeMap<PathBuf, (OwnedFd, usize)>> = Mutex::new(BTreeMap::new());
+    KEPT.lock().expect("nothing panics under this lock")
+}
+
+/// Returns a path that leads to the last folder that has passed under this name.
 fn keep_open(name: &Path, open: OwnedFd) -> io::Result<PathBuf> {
-    static KEPT: Mutex<BTreeMap<PathBuf, OwnedFd>> = Mutex::new(BTreeMap::new());
-    match KEPT.lock().expect("nothing panics under this lock").entry(name.into()) {
-        Entry::Vacant(free) => Ok(descriptor_path(free.insert(open))),
-        Entry::Occupied(mut kept) => {
-            dup3(open, kept.get_mut(), DupFlags::CLOEXEC)?;
-            Ok(descriptor_path(kept.get()))
+    match kept().entry(name.into()) {
+        Entry::Vacant(free) => Ok(descriptor_path(&free.insert((open, 1)).0)),
+        Entry::Occupied(kept) => {
+            let (descriptor, users) = kept.into_mut();
+            dup3(open, descriptor, DupFlags::CLOEXEC)?;
+            *users += 1;
+            Ok(descriptor_path(descriptor))
+        }
+    }
+}
+
+/// The last user leaves a descriptor that leads nowhere, or the volume could not be unmounted.
+impl Drop for StoreFolder {
+    fn drop(&mut self) {
+        let mut kept = kept();
+        let pinned = kept.get_mut(&self.name).filter(|_| self.pinned.is_some());
+        let Some((descriptor, users)) = pinned else { return };
+        *users -= 1;
+        if *users == 0
+            && let Ok(nowhere) = open_name(Path::new("/dev/null"), OFlags::empty())
+        {
+            let _ = dup3(nowhere, descriptor, DupFlags::CLOEXEC);
         }
     }
 }

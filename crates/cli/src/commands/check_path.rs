@@ -7,7 +7,7 @@ use std::{
 use spareline_node::{check_path, check_shared_folder, existing_path};
 use spareline_protocol::Refusal;
 
-use crate::exit::Exit;
+use crate::{config, exit::Exit};
 
 /// Print a folder's path without links, unless another user may have prepared it, for the Slurm script
 #[derive(clap::Args)]
@@ -26,6 +26,9 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         Refusal::new(cause, "choose a folder of your own")
     })?;
     check_shared_folder(&dir, &args.names)?;
+    // The coordinators say what is wrong with the file.
+    let spec = config::read_checked(&dir.join("run.toml")).ok().and_then(|file| file.run);
+    config::check_store(spec.and_then(|it| it.store).as_deref())?;
     io::stdout().write_all(&[dir.as_os_str().as_bytes(), b"\n"].concat())?;
     Ok(Exit::Success)
 }

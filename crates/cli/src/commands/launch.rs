@@ -22,6 +22,7 @@ use spareline_store::Store;
 use tokio::{sync::mpsc, time::timeout};
 
 use crate::{
+    config,
     exit::Exit,
     machine::{
         HOSTS_MAX, HostPlace, Machine, Node, SILENCE_MAX, Script, TICK, loopback_interfaces,
@@ -100,6 +101,11 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
             status = status_of(&client, args.cluster.addressee(&file)) => status?,
             () = signals.next() => return Ok(Exit::Success),
         };
+        // It is no refusal, because the run may be training and need these hosts.
+        if let Some(why) = status.checkpoints.store_location.as_deref().and_then(Store::refusal_of)
+        {
+            config::warn_of_store(&why);
+        }
         let addresses = Addresses::new(coordinators.clone(), &status);
         let mut script = args.script(coordinators, &status)?;
         script.more.push((variable.into(), launched_at.into()));

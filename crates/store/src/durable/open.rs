@@ -5,7 +5,8 @@ use std::{
     io,
     os::unix::fs::MetadataExt,
     path::{Component, Path},
-    sync::Arc,
+    sync::{Arc, mpsc},
+    thread,
     time::Duration,
 };
 
@@ -21,6 +22,7 @@ use spareline_protocol::{Refusal, RunSpec};
 
 use super::Store;
 
+const LOOK_MAX: Duration = Duration::from_secs(2);
 const HINT: &str = "give a folder that all hosts share, or a URL such as s3://bucket/prefix";
 
 impl Store {
@@ -56,6 +58,14 @@ impl Store {
             synced.map_err(|error| refuse(location, &error))?;
         }
         Self::open(location)
+    }
+
+    /// Why [`Self::open`] refuses this folder, unless it is only absent or slow, and may come later.
+    pub fn refusal_of(location: &str) -> Option<Refusal> {
+        let folder = folder_of(location)?.to_owned();
+        let (sender, opened) = mpsc::channel();
+        let _ = thread::Builder::new().spawn(move || sender.send(StoreFolder::open(&folder)));
+        opened.recv_timeout(LOOK_MAX).ok()?.ok()?.err()
     }
 
     /// Like [`Self::open`], with settings that override the environment variables of the same

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{DirBuilder, File},
+    fs::{self, DirBuilder, File},
     io,
     os::unix::fs::{DirBuilderExt, MetadataExt},
 };
@@ -155,12 +155,24 @@ fn make_run_folder(store: &StoreFolder, run: RunId) -> Result<(), StoreError> {
     // A write would recreate the folder if it has disappeared, as on an unmounted volume.
     let found = store.path().metadata().ok().filter(|it| it.is_dir());
     let found = found.ok_or_else(|| unavailable("its folder does not exist; is it mounted?"))?;
-    let mode = found.mode() & 0o075 | 0o700;
+    let mode = match found.mode() & 0o020 {
+        _ if !lets_all_write() => found.mode() & 0o075 | 0o700,
+        // Whoever can enter the folder could change what is made in it.
+        0 => 0o700,
+        _ => found.mode() & 0o070 | 0o700,
+    };
     match DirBuilder::new().mode(mode).create(store.path().join(run.to_string())) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
         made => made.and_then(|()| File::open(store.path())?.sync_all()).map_err(unavailable)?,
     }
     store.entry(&run.to_string()).map(drop).map_err(unavailable)
+}
+
+/// Whether this process's umask leaves new files open to every user.
+fn lets_all_write() -> bool {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let umask = status.lines().find_map(|line| line.strip_prefix("Umask:"));
+    umask.and_then(|it| u32::from_str_radix(it.trim(), 8).ok()).is_some_and(|it| it & 0o002 == 0)
 }
 
 fn decode(bytes: &[u8]) -> Result<RunRecord, String> {

@@ -150,7 +150,23 @@ impl Store {
 
     /// The runs that have anything here.
     pub async fn runs(&self) -> Result<Vec<RunId>, StoreError> {
-        self.folders(None, |name| manifest::hex(name).map(RunId)).await
+        let run_of = |name: &str| manifest::hex(name).map(RunId);
+        self.client()?;
+        let Some(store) = self.folder.clone() else { return self.folders(None, run_of).await };
+        // One odd name or link fails the usual listing, and a stranger may have left one.
+        let list = move || {
+            let mut runs = BTreeSet::new();
+            for entry in store.path().read_dir()? {
+                let entry = entry?;
+                let may_be_folder = |_: &RunId| match entry.path().metadata() {
+                    Ok(found) => found.is_dir(),
+                    Err(error) => error.kind() != io::ErrorKind::NotFound,
+                };
+                runs.extend(entry.file_name().to_str().and_then(run_of).filter(may_be_folder));
+            }
+            Ok::<_, io::Error>(runs.into_iter().collect())
+        };
+        blocking(list).await.map_err(unavailable)
     }
 
     /// The steps for which a run has any object here, oldest first. Unfinished uploads are
@@ -231,7 +247,7 @@ impl Store {
             return Ok(());
         }
         let upload = self.client()?.put_multipart(&path).await.map_err(unavailable)?;
-        let mut unfinished = AbortOnDrop(Some(upload));
+        let mut unfinished = AbortOnDrop(Some(upload), self.folder.clone());
         // In a folder, the file is open now and still empty. It gets bytes only if it lies in the
         // folder that was checked.
         let after = self.checked_folder(run).await?;
@@ -430,14 +446,19 @@ struct OpenFolder {
 }
 
 /// Aborts an upload that failed or was cancelled, whose parts S3 would keep and charge for.
-struct AbortOnDrop(Option<Box<dyn MultipartUpload>>);
+/// A folder must stay open until then.
+struct AbortOnDrop(Option<Box<dyn MultipartUpload>>, Option<Arc<StoreFolder>>);
 
 impl Drop for AbortOnDrop {
     fn drop(&mut self) {
         if let (Some(mut upload), Ok(runtime)) =
             (self.0.take(), tokio::runtime::Handle::try_current())
         {
-            runtime.spawn(async move { upload.abort().await });
+            let folder = self.1.take();
+            runtime.spawn(async move {
+                let _ = upload.abort().await;
+                drop(folder);
+            });
         }
     }
 }

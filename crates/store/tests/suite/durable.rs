@@ -270,6 +270,25 @@ async fn an_open_store_never_reaches_the_folder_that_has_taken_its_name() {
     assert!(!why.contains("/proc"), "{why}");
 }
 
+/// An open folder would keep its volume from being unmounted.
+#[tokio::test]
+async fn a_store_below_a_public_folder_is_let_go_by_its_last_user() {
+    let temp = tempdir().unwrap();
+    let public = folder(temp.path().canonicalize().unwrap().join("public"), 0o1777);
+    let name = folder(public.join("store"), 0o700);
+    let is_held = || {
+        let mut descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
+        descriptors.any(|it| it.path().read_link().is_ok_and(|it| it.starts_with(&name)))
+    };
+    let (first, second) = (open(&name), open(&name));
+    drop(first);
+    save_step_1(&second).await.unwrap();
+    assert!(is_held());
+    drop(second);
+    assert!(!is_held());
+    open(&name).manifest(RUN, Step(1)).await.unwrap();
+}
+
 #[tokio::test]
 async fn a_store_that_all_may_write_to_is_refused_and_its_remedy_loses_nothing() {
     for mode in [0o1777, 0o777, 0o733] {
@@ -424,6 +443,9 @@ async fn what_a_stranger_has_left_in_a_store_gets_no_request_and_gives_no_eviden
         ] {
             assert!(matches!(done, Err(StoreError::Unavailable(why)) if why.contains("uid 4242")));
         }
+        let origin = Origin { store: temp.path().display().to_string(), run: RUN, step: Step(1) };
+        let read = std::thread::spawn(move || read_origin(&origin, |_| true, |_, _| Ok(())));
+        assert!(format!("{:#}", read.join().unwrap().unwrap_err()).contains("uid 4242"));
         assert!(store.is_foreign(RUN).await.unwrap());
         assert_eq!(temp.path().join(RUN.to_string()).read_dir().unwrap().count(), 2);
     }

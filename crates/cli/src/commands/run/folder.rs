@@ -75,6 +75,7 @@ impl RunFolder {
                 check_same_run(earlier, &spec)?;
                 args.from_store.check(earlier.origin.as_ref(), &path).await?;
                 check_new_store(earlier, &spec, before.run_id.as_deref()).await?;
+                config::check_store(spec.store.as_deref())?;
             }
             // An attempt may have been killed just after it had begun the run. `init` tells c0 first.
             None => match found.and_then(|it| first_origin(&it.join("nodes/c0"))) {
