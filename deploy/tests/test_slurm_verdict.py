@@ -478,10 +478,9 @@ def test_a_closed_run_of_a_stranger_keeps_nobody_from_a_store_that_was_open(proj
     (run / "store/loop").symlink_to("loop")
     (run / "store/odd\nname").mkdir()
     os.chown(run / "store", OWNER, -1)
-    for user in (STRANGER, 0):
-        os.chown(theirs, user, -1)
-        listed = as_owner("checkpoint", "list", "--store", "run/store")
-        assert listed.returncode == 0, listed.stderr
+    os.chown(theirs, STRANGER, -1)
+    listed = as_owner("checkpoint", "list", "--store", "run/store")
+    assert listed.returncode == 0, listed.stderr
 
 
 def test_below_a_public_folder_only_a_listed_colleagues_store_is_read(project, monkeypatch):

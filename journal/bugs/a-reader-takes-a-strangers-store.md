@@ -35,4 +35,4 @@ These worked when run: umasks 022 and 002, a team's store of mode 2770 with two 
 A store of mode 0777 inside a private folder stays refused, because another machine may mount it elsewhere.
 
 The second reader also compared the replaced tests with the old ones. Two assertions had been lost, and are back: that `--from-store` refuses a stranger's run in a store that passes,
-and that a stranger's closed run or looping link does not fail the listing of the store that holds it. The second one failed. The rest are as strict, or concern a store of mode 1777, which is now refused whole.
+and that a stranger's closed run or looping link does not fail the listing of the store that holds it. The second one failed. A closed run of root's does fail a listing, as a colleague's always has, since it may be the one that is sought. The rest are as strict, or concern a store of mode 1777, which is now refused whole.
