@@ -70,6 +70,17 @@ fn a_hang_in_the_step_of_a_return_costs_under_30_s_on_slow_disks() {
     assert!(is_in_time(&mut world, secs(23)));
 }
 
+/// Both machines are wrong alike for one pass. The checker allows no wrong step.
+#[test]
+fn a_trial_does_not_vouch_for_an_outlier() {
+    let mut world = on_trial(Shape { compute_time: secs(18), ..shape(2, 1, 1) });
+    let step = world.committed();
+    for node in ["g0r0", "g1r0"].map(|slot| holder(&world, slot)) {
+        world.inflict(Fault::MiscomputeAlike(node), secs(20));
+    }
+    assert_eq!(world.run_until(secs(200), |it| it.committed().0 > step.0 + 1), Ok(true));
+}
+
 /// The checker allows no wrong step.
 #[test]
 fn a_host_that_fails_its_trial_is_evicted_before_its_gradient_commits() {
