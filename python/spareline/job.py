@@ -66,9 +66,10 @@ def _refuse_unknown_code() -> None:
             raise UnavailableError(
                 f"the script's module `{name}` was written while this process was starting, so it "
                 "is not known which code the process runs\n\n"
-                "hint: start the process again. If it writes the module itself, import spareline "
-                "and then write and import the module, before the loop; if the module does not "
-                'affect training, call spareline.skip_checks("same-script")'
+                "hint: start the process again. If it, or the shell that starts it, writes the "
+                "module each time, import spareline before the module, and write the module before "
+                "the loop; if the module does not affect training, call "
+                'spareline.skip_checks("same-script")'
             )
 
 
@@ -115,9 +116,13 @@ def _read(name: str, file: Path) -> None:
             text = _loaded.get(os.path.abspath(file))
             _sources[name] = file, file.read_bytes() if text is None else text
             if frame := _main_frame(file) if name == "__main__" else None:
-                is_known = _runs(frame, _sources[name][1])
+                # A profiler may rewrite the code, and code with a NaN is equal to no other.
+                is_as_read = text is not None and not _was_written_since_start(file)
+                is_known = is_as_read or _runs(frame, _sources[name][1])
             else:
-                is_known = text is not None or not _was_written_since_start(name, file)
+                loader = getattr(sys.modules.get(name), "__dict__", {}).get("__loader__")
+                was_missed = text is None and type(loader) is SourceFileLoader
+                is_known = not (was_missed and _was_written_since_start(file))
             if not is_known:
                 _unknown.add(name)
 
@@ -135,13 +140,12 @@ def _runs(frame: FrameType, source: bytes) -> bool:
     return False
 
 
-def _was_written_since_start(name: str, file: Path) -> bool:
+def _was_written_since_start(file: Path) -> bool:
     """This is all that can be said of a module that was loaded before anybody watched."""
-    loader = getattr(sys.modules.get(name), "__dict__", {}).get("__loader__")
     # The kernel rounds the start of a process down to a hundredth of a second.
     since_start_s = _age_s() - 0.01
     age_s = time.time() - file.stat().st_ctime
-    return type(loader) is SourceFileLoader and -1 < age_s < since_start_s
+    return -1 < age_s < since_start_s
 
 
 def _read_later_imports() -> None:

@@ -8,6 +8,7 @@ import os
 import sys
 from contextlib import suppress
 from importlib.machinery import SourceFileLoader
+from importlib.util import cache_from_source
 from types import CodeType
 
 _STANDARD_LIBRARY = os.path.dirname(os.__file__) + os.sep
@@ -22,16 +23,20 @@ def watch() -> dict[str, bytes]:
     if hasattr(SourceFileLoader, "spareline_texts"):
         return texts
 
-    def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
-        path = os.fspath(loader.path)
+    def get_code(loader: SourceFileLoader, fullname: str) -> CodeType | None:
+        path = os.fspath(loader.get_filename(fullname))
         if path.startswith(_STANDARD_LIBRARY) or _LIBRARY_FOLDERS & set(path.split(os.sep)):
-            return load(loader, name)
+            return load(loader, fullname)
         while True:
-            text, code = _text(path), load(loader, name)
+            text, code = _text(path), load(loader, fullname)
             if text == _text(path):
-                if text is not None:
-                    texts.setdefault(os.path.abspath(path), text)
-                return code
+                break
+        if text is not None:
+            texts.setdefault(os.path.abspath(path), text)
+            # Another kind of loader may have a cache of its own, or decode the file.
+            if type(loader) is SourceFileLoader and _may_have_stale_bytecode(path):
+                return loader.source_to_code(text, path)
+        return code
 
     for name, value in ("get_code", get_code), ("spareline_texts", texts):
         setattr(SourceFileLoader, name, value)
@@ -43,6 +48,13 @@ def watch_from_the_start() -> None:
     texts = watch()
     if (text := _text(sys.argv[0])) is not None:
         texts[os.path.abspath(sys.argv[0])] = text
+
+
+def _may_have_stale_bytecode(path: str) -> bool:
+    """Python trusts its cache if a file has the same size, and a time in the same second."""
+    with suppress(OSError):
+        return os.stat(cache_from_source(path)).st_mtime < os.stat(path).st_ctime + 1
+    return False
 
 
 def _text(path: str) -> bytes | None:

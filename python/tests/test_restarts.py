@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 from contextlib import closing
+from pathlib import Path
 from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP
 
 import pytest
@@ -197,8 +198,10 @@ def test_an_edit_that_is_taken_back_while_a_host_starts_is_not_trained(cluster: 
     cluster.send(SIGKILL, "h1")
     cluster.until("it was starting", (cluster.out / "h1.slow.seen").exists)
     file.write_text(text)
+    # On a busy machine, a group may have been out and come back before.
+    start, end = len(cluster.output()), re.compile("same as|is back")
     slow.unlink()
-    cluster.until("it had ended or joined", lambda: re.search("same as|is back", cluster.output()))
+    cluster.until("it had ended or joined", lambda: end.search(cluster.output(), start))
     assert "is not the same as when this job began" in cluster.output()
 
 
@@ -221,6 +224,35 @@ def test_without_a_launcher_a_script_is_known_by_what_it_runs_or_refused(tmp_pat
         assert (end.returncode, end.stdout) == (0, "True\n"), end.stderr
     else:
         assert "was written while this process was starting" in end.stderr
+
+
+def run_watched(folder, *arguments: str) -> subprocess.CompletedProcess[str]:
+    """Starts Python as a launcher does."""
+    (site := folder / "site").mkdir(exist_ok=True)
+    shutil.copy(Path(__file__).parents[2] / "crates/cli/src/machine/sitecustomize.py", site)
+    env = {**os.environ, "PYTHONPATH": str(site), "PYTHONDONTWRITEBYTECODE": ""}
+    command = [sys.executable, *arguments]
+    return subprocess.run(command, cwd=folder, env=env, text=True, capture_output=True)
+
+
+def test_an_edit_that_is_taken_back_does_not_live_on_in_pythons_cache(tmp_path):
+    for value in 1, 2:
+        (file := tmp_path / "settings.py").write_text(f"print({value})")
+        os.utime(file, (1, 1))
+        end = run_watched(tmp_path, "-c", "import settings")
+        assert end.stdout == f"{value}\n", end.stderr
+
+
+def test_a_script_that_nobody_has_written_is_not_refused_for_its_code(tmp_path):
+    (tmp_path / "train.py").write_text(
+        "import spareline.job, other\n"
+        "NAN = 1e999 - 1e999\n"
+        "spareline.job.describe()\n"
+        "other.__loader__.get_code(fullname='other')"
+    )
+    (tmp_path / "other.py").touch()
+    end = run_watched(tmp_path, "train.py")
+    assert end.returncode == 0, end.stderr
 
 
 def test_a_crash_of_all_hosts_does_not_bring_in_an_edited_script(cluster: Cluster):
