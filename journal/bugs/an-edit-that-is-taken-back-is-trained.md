@@ -19,4 +19,11 @@ replaces the file in one step.
 **Cost.** Each of the script's own files is read twice more. Without a launcher, a process that writes one of its modules and imports it before
 `import spareline` is refused.
 
-**Attack.** Only by its author.
+**Attack.** A second reader ran about 40 kinds of start, each with and without the launcher's `sitecustomize`, on Python 3.11 only. These passed: `-m`, a folder, a zip file, a shebang, a link,
+an entry point, `os.chdir`, a new `sys.argv`, `-O`, `runpy`, cProfile, pdb, coverage, a BOM, CRLF, Latin-1, set constants, and all three start methods of `multiprocessing`.
+The reader found [two faults, which are mended](pythons-cache-keeps-an-edit.md), and [an older bug](code-that-is-loaded-later-is-not-compared.md).
+
+Without a launcher, `cp ...; exec python` is refused too, if a copied module is imported before `spareline`, because a process is as old as the shell that it replaced. So is a main module
+that a profiler has rewritten. The hint names the remedies. A `sitecustomize` of another version than the package was only read: an older one watches nothing, and a newer one prints an error and goes on.
+
+The new `write_script` was read, and weakens no test. The test of an edit that is taken back now looks only at output that follows the edit, since an earlier return of a group would have ended its wait.

@@ -16,8 +16,13 @@ If any other rank differs from itself by over 25%, that difference is left out o
 **Cost.** Without a spare, large slips of two groups in one step halt the run more often, because the log keeps results that no noise explains. With two groups of two ranks and a factor of four, that was so in 9 of 10 runs, and before in 6 to 8.
 Kernels that change a rank with a real share of the gradient by over 25% in every pass may halt the run or cost a host, unless other ranks are noisy enough to explain that. A larger `tolerance`, or `sample_share = 0`, lifts the bound as it does for the whole gradient.
 
-**Attack.** Only by its author, in the simulator, with two groups of two to eight ranks and three groups of four. Two ranks slipped by a factor of 2, 1/2 or 1/4, and one later stayed four times too small.
+**Attack.** By its author, in the simulator, with two groups of two to eight ranks and three groups of four. Two ranks slipped by a factor of 2, 1/2 or 1/4, and one later stayed four times too small.
 Of 120 runs, 83 committed a wrong gradient before the fix, and none after it. None of 240 healthy runs halted or lost a host, before or after. They had two to four groups, with no, one or all but one rank faint and varying by up to a factor of three. The fix has not run on a GPU.
+
+A second reader found the moved test as strict as before, and ran 270 healthy runs with and without the fix, in groups of one to eight ranks, with small ranks of several sizes. None lost a host.
+Nothing changed for ranks with a zero gradient, or whose norms vary within a factor of two, or for one rank in a group that varies more. But if half of a group's ranks or more
+vary by a factor of four or more in every pass, and are not always faint, 41 of 45 runs stopped committing, and 1 without the fix. That is the cost above.
+In 162 runs with faulty ranks, wrong gradients committed only with an error of a factor of two, which is below ten times the noise.
 
 Two limits remain, which BAD-DATA.md states. An error that leaves a rank faint goes unseen once faint ranks of two groups have varied, since a healthy run gives the same reports. And an error below ten times the noise goes unseen.
 A wrong sign is often such an error, because it shows only in the sum of the elements, so it committed in many of these runs with and without the fix.
