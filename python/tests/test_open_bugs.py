@@ -6,8 +6,8 @@ The fix moves its test to the file of its subject. `testing/bugs/` has the other
 
 import sys
 from contextlib import suppress
-from importlib import import_module
 from copy import copy
+from importlib import import_module
 from pathlib import Path
 from unittest.mock import MagicMock, Mock
 
