@@ -9,6 +9,7 @@ import time
 import weakref
 from collections import deque
 from contextlib import nullcontext
+from functools import cache
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -341,11 +342,24 @@ def among_the_stats(model: torch.nn.Module, run: spareline.Run) -> None:
             print(commit.stats["last"])
 
 
+def after_testing_it(model: torch.nn.Module, run: spareline.Run) -> None:
+    for batch in run.batches(ones, steps=5):
+        for piece in batch:
+            loss = model(piece).square().mean()
+            loss.backward()
+        assert loss >= 0
+        if not torch.isfinite(loss):
+            raise FloatingPointError(f"the loss is {loss}")
+        elif loss > 10:
+            print("a spike")
+        run.step(loss)
+
+
 SPLIT = in_nested_loops, in_a_while_loop, only_if_it_is_large, with_a_conversion
 REPORTED = under_another_name, after_rescaling, after_printing, among_the_stats
 
 
-@pytest.mark.parametrize("accumulate", SPLIT + REPORTED)
+@pytest.mark.parametrize("accumulate", [*SPLIT, *REPORTED, after_testing_it])
 def test_that_loss_may_be_reported_however_the_batch_is_split(accumulate):
     model, run = build()
     accumulate(model, run)
@@ -403,9 +417,33 @@ def passed_to_a_log_that_trains(model: torch.nn.Module, run: spareline.Run, size
         run.step()
 
 
-@pytest.mark.parametrize(
-    "train", [renamed_into_the_gradient, rescaled_into_the_divisor, passed_to_a_log_that_trains]
-)
+def asked_for_a_weight(model: torch.nn.Module, run: spareline.Run, size: float) -> None:
+    for batch in run.batches(ones, steps=20):
+        for piece in batch[: run.current_step == 10]:
+            size = piece.numel()
+        weight = 1
+        if size > 1:
+            weight = 2
+        (model(batch).square().mean() * weight).backward()
+        run.step()
+
+
+def asked_for_a_pass(model: torch.nn.Module, run: spareline.Run, size: float) -> None:
+    for batch in run.batches(ones, steps=20):
+        model(batch).square().mean().backward()
+        for piece in batch[: run.current_step == 10]:
+            size = piece.numel()
+        if size < 2:
+            print(size)
+        else:
+            model(batch).square().mean().backward()
+        run.step()
+
+
+DETOURS = renamed_into_the_gradient, rescaled_into_the_divisor, passed_to_a_log_that_trains
+
+
+@pytest.mark.parametrize("train", [*DETOURS, asked_for_a_weight, asked_for_a_pass])
 def test_what_an_empty_inner_loop_leaves_must_not_reach_training_by_a_detour(train):
     with pytest.raises(BadInputError, match="the variable `size`"):
         train(*build(), 1.0)
@@ -554,6 +592,9 @@ class Baseline:
     def mean(self) -> float:
         return self.total / 10
 
+    def add_one(self) -> None:
+        self.total += 1
+
     def doubled(self) -> float:
         return 2 * self.mean()
 
@@ -565,6 +606,23 @@ class Annealer:
     @torch.no_grad()
     def step(self) -> float:
         return self.baseline.total
+
+
+class Proxy:
+    def __init__(self, inner: object) -> None:
+        self.inner = inner
+
+    def __getattr__(self, name: str):
+        return getattr(self.inner, name)
+
+
+def test_a_value_behind_a_proxy_is_refused():
+    (model, run), baseline = build(), Proxy(Baseline())
+    with pytest.raises(BadInputError, match="the variable `total`"):
+        for batch in run.batches(ones, steps=6):
+            (model(batch).square().mean() * (1 + baseline.mean())).backward()
+            if run.step():
+                baseline.add_one()
 
 
 @pytest.mark.parametrize("way", ["itself", "inside", "in a list", "as an argument", "step", "new"])
@@ -731,6 +789,82 @@ def test_what_a_hook_keeps_from_the_warmups_update_is_undone_or_refused(edit, is
         expected(torch.ones(3, 4)).square().mean().backward()
         optimizer.step()
     assert torch.equal(model.weight, expected.weight)
+
+
+class CountingSchedule:
+    def __init__(self, group: dict, key: str) -> None:
+        self.group, self.key, self.updates = group, key, 0
+
+    def step(self) -> None:
+        self.updates += 1
+        self.group[self.key] = 0.01 / self.updates
+
+
+@pytest.mark.parametrize("way", ["both", "in a loop", "one", "too late", "another", "at times"])
+def test_a_hook_may_set_each_schedules_count_before_it_advances_that(way: str):
+    model = torch.nn.Linear(4, 2)
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+    rate, decay = (CountingSchedule(optimizer.param_groups[0], it) for it in ("lr", "weight_decay"))
+
+    def both(*_: object) -> None:
+        rate.updates = decay.updates = run.current_step - 1
+        rate.step()
+        decay.step()
+
+    def in_a_loop(*_: object) -> None:
+        for each in rate, decay:
+            each.updates = run.current_step - 1
+            each.step()
+
+    def one(*_: object) -> None:
+        rate.updates = run.current_step - 1
+        rate.step()
+        decay.step()
+
+    def too_late(*_: object) -> None:
+        rate.updates = run.current_step - 1
+        rate.step()
+        decay.step()
+        decay.updates = run.current_step
+
+    def another(*_: object) -> None:
+        each = rate
+        each.updates = run.current_step - 1
+        each = decay
+        each.step()
+
+    def at_times(*_: object) -> None:
+        if run.current_step % 2:
+            rate.updates = run.current_step - 1
+        rate.step()
+
+    hooks = both, in_a_loop, one, too_late, another, at_times
+    optimizer.register_step_pre_hook({it.__name__: it for it in hooks}[way.replace(" ", "_")])
+    run, is_right = spareline.Run(model, optimizer), way in ("both", "in a loop")
+    with nullcontext() if is_right else pytest.raises(BadInputError, match="`updates`"):
+        for batch in run.batches(ones, steps=3):
+            model(batch).square().mean().backward()
+            if run.step():
+                assert is_right
+                assert optimizer.param_groups[0]["lr"] == 0.01 / run.current_step
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_a_cached_function_that_a_hook_calls_is_refused_unless_named(is_named: bool):
+    model = torch.nn.Linear(4, 2)
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+
+    @cache
+    def first_norm() -> float:
+        return model.weight.grad.norm().item()
+
+    def divide(*_: object) -> None:
+        model.weight.grad.div_(first_norm())
+
+    optimizer.register_step_pre_hook(divide)
+    spareline.host_local(*["first_norm"] * is_named)
+    with nullcontext() if is_named else pytest.raises(BadInputError, match="`first_norm`"):
+        with_a_function(spareline.Run(model, optimizer), lambda _: 1, print, 3, model, [])
 
 
 def test_a_cache_that_a_hook_fills_may_be_named():
