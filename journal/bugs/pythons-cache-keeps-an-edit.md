@@ -3,7 +3,7 @@
 Ids: noise-f2.
 
 **How it showed.** In an attack on [the fix for such edits](an-edit-that-is-taken-back-is-trained.md), a module was rewritten with the same size and time. The process ran the old code, and showed the digest of the new text.
-That fix also refused, at every start, a main module that nobody had written, if it had a constant NaN, ran with `python -x`, or was rewritten by a profiler. And `get_code(fullname=...)` raised.
+That fix also refused, at every start, a main module that nobody had written, if it had a constant NaN or ran with `python -x`. And `get_code(fullname=...)` raised.
 
 **Cause.** Python trusts cached bytecode if the file has the same size and its time is in the same second. That is so after a quick edit, and in builds that fix all times. And code that differs from the compiled text was always taken for an edit.
 

@@ -116,7 +116,7 @@ def _read(name: str, file: Path) -> None:
             text = _loaded.get(os.path.abspath(file))
             _sources[name] = file, file.read_bytes() if text is None else text
             if frame := _main_frame(file) if name == "__main__" else None:
-                # A profiler may rewrite the code, and code with a NaN is equal to no other.
+                # Compiling is the last resort, since code with a NaN is equal to no other.
                 is_as_read = text is not None and not _was_written_since_start(file)
                 is_known = is_as_read or _runs(frame, _sources[name][1])
             else:
