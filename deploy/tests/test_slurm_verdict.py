@@ -594,3 +594,26 @@ def test_a_umask_of_000_opens_no_checkpoint_to_strangers(local_run, tmp_path):
     assert local_run(5, umask=0).returncode == 0
     (folder,) = (tmp_path / "store").iterdir()
     assert folder.stat().st_mode & 0o777 == 0o700
+
+
+@pytest.mark.parametrize("who", ["a later job", "the hosts"])
+def test_whoever_writes_under_a_umask_of_000_closes_the_runs_folder(local_run, tmp_path, who):
+    if who == "a later job":
+        assert local_run(5).returncode == 0
+    else:
+        host = tmp_path / "host"
+        host.write_text(host.read_text().replace("exec", "umask 0; exec", 1))
+    assert local_run(9, umask=0 if who == "a later job" else 0o022).returncode == 0
+    (folder,) = (tmp_path / "store").iterdir()
+    assert folder.stat().st_mode & 0o777 == 0o700
+
+
+@pytest.mark.parametrize(("stores_mode", "mode"), [(0o775, 0o700), (0o2775, 0o770), (0o770, 0o770)])
+def test_a_umask_of_000_lets_in_no_group_but_the_stores(local_run, tmp_path, stores_mode, mode):
+    if os.geteuid() != 0:
+        pytest.skip("only root can give a folder to any group")
+    os.chown(tmp_path / "store", -1, STRANGER)
+    (tmp_path / "store").chmod(stores_mode)
+    assert local_run(5, umask=0).returncode == 0
+    (folder,) = (tmp_path / "store").iterdir()
+    assert folder.stat().st_mode & 0o777 == mode

@@ -12,6 +12,7 @@ mod open;
 mod rate_limit;
 mod runs;
 mod store;
+mod umask;
 
 pub use self::{
     open::{absolute_store, is_same_store},

@@ -2,18 +2,20 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{self, DirBuilder, File},
+    fs::{DirBuilder, File},
     io,
     os::unix::fs::{DirBuilderExt, MetadataExt},
 };
 
 use object_store::{ObjectStoreExt, path::Path};
+use rustix::process::getegid;
 use spareline_node::StoreFolder;
 use spareline_protocol::{LogId, RunId, RunRecord, Step};
 
 use super::{
     manifest::{check_checksum, with_checksum},
     store::{Store, StoreError, unavailable},
+    umask::{bits_of_writers, lets_all_write},
 };
 use crate::blocking::blocking;
 
@@ -141,6 +143,7 @@ impl Store {
             let run = record.run;
             blocking(move || make_run_folder(&folder, run)).await?;
         }
+        self.keep_strangers_out(record.run, None).await?;
         let json = serde_json::to_vec(record).expect("a record has only strings as keys");
         objects
             .put(&record_path(record), with_checksum(&json).into())
@@ -155,24 +158,14 @@ fn make_run_folder(store: &StoreFolder, run: RunId) -> Result<(), StoreError> {
     // A write would recreate the folder if it has disappeared, as on an unmounted volume.
     let found = store.path().metadata().ok().filter(|it| it.is_dir());
     let found = found.ok_or_else(|| unavailable("its folder does not exist; is it mounted?"))?;
-    let mode = match found.mode() & 0o020 {
-        _ if !lets_all_write() => found.mode() & 0o075 | 0o700,
-        // Whoever can enter the folder could change what is made in it.
-        0 => 0o700,
-        _ => found.mode() & 0o070 | 0o700,
-    };
+    let group = if found.mode() & 0o2000 == 0 { getegid().as_raw() } else { found.gid() };
+    let allowed = if lets_all_write() { bits_of_writers(&found, group) } else { 0o775 };
+    let mode = found.mode() & allowed | 0o700;
     match DirBuilder::new().mode(mode).create(store.path().join(run.to_string())) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
         made => made.and_then(|()| File::open(store.path())?.sync_all()).map_err(unavailable)?,
     }
     store.entry(&run.to_string()).map(drop).map_err(unavailable)
-}
-
-/// Whether this process's umask leaves new files open to every user.
-fn lets_all_write() -> bool {
-    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let umask = status.lines().find_map(|line| line.strip_prefix("Umask:"));
-    umask.and_then(|it| u32::from_str_radix(it.trim(), 8).ok()).is_some_and(|it| it & 0o002 == 0)
 }
 
 fn decode(bytes: &[u8]) -> Result<RunRecord, String> {

@@ -15,7 +15,7 @@ use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
 use spareline_node::{Hooks, StoreFolder};
 use spareline_protocol::{CheckpointId, LogId, Manifest, RunId, STORE_PART_BYTES, Shard, Step};
 
-use super::{manifest, rate_limit::RateLimit};
+use super::{manifest, rate_limit::RateLimit, umask};
 use crate::{
     blocking::blocking,
     shard_bytes::{buffer_for, is_sound},
@@ -238,6 +238,7 @@ impl Store {
         rate_limit: &RateLimit,
     ) -> Result<(), E> {
         let before = self.checked_folder(run).await?;
+        self.keep_strangers_out(run, Some(shard.id.step)).await?;
         let (path, size_bytes) = (object(run, shard), shard.size_bytes);
         if self.folder.is_none() && size_bytes <= self.part_bytes() {
             rate_limit.admit(&(0..size_bytes)).await;
@@ -271,6 +272,26 @@ impl Store {
         unfinished.0 = None;
         rate_limit.wait_for_bytes(size_bytes).await;
         Ok(())
+    }
+
+    /// Comes before each write, which under an open umask makes files that anybody could change.
+    pub(super) async fn keep_strangers_out(
+        &self,
+        run: RunId,
+        step: Option<Step>,
+    ) -> Result<(), StoreError> {
+        let Some(store) = self.folder.clone().filter(|_| umask::lets_all_write()) else {
+            return Ok(());
+        };
+        let close = move || {
+            let step = step.map(|step| store.path().join(folder(run, step).as_ref()));
+            umask::close(&store.path().metadata()?, &store.entry(&run.to_string())?, step)
+        };
+        match blocking(close).await {
+            // The write itself says what is missing.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            closed => closed.map_err(unavailable),
+        }
     }
 
     /// Opens the run's own folder, to notice if its volume is unmounted under an upload.
@@ -330,6 +351,7 @@ impl Store {
         loss: Option<LogId>,
     ) -> Result<(), StoreError> {
         let Manifest { run, step, .. } = *manifest;
+        self.keep_strangers_out(run, Some(step)).await?;
         if self.has_unknown(run, step, |found| is_retired(step, found, retired)).await? {
             match self.manifest(run, step).await {
                 // A diverged checkpoint may be of the same term, and so have the same id.
