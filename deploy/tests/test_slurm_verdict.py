@@ -617,3 +617,23 @@ def test_a_umask_of_000_lets_in_no_group_but_the_stores(local_run, tmp_path, sto
     assert local_run(5, umask=0).returncode == 0
     (folder,) = (tmp_path / "store").iterdir()
     assert folder.stat().st_mode & 0o777 == mode
+
+
+def test_a_umask_of_000_writes_nothing_to_a_colleagues_run_that_all_may_enter(project, request):
+    run, as_owner = project
+    host = f"#!/bin/sh\nexec /srv/{HOST} --parameters 1000 --steps $2\n"
+    (run.parent / "host").write_text(host)
+    (run.parent / "host").chmod(0o755)
+    (store := run.parent / "store").mkdir()
+    os.chown(store, 4244, OWNER)
+    store.chmod(0o2775)
+    line = ["run", "--dir", "run/new", "--coordinators", "1", "--store", "store"]
+    line += ["--set", "timeouts.final_save_s=5", "--python", "/srv/host", "host"]
+    before = os.umask(0o002)
+    request.addfinalizer(lambda: os.umask(before))
+    assert as_owner(*line, "5").returncode == 0
+    (folder,) = store.iterdir()
+    os.chown(folder, 4244, -1)
+    os.umask(0)
+    assert "set a umask such as 002" in as_owner(*line, "9").stderr
+    assert not [it for it in folder.rglob("*") if it.stat().st_mode & 0o002]

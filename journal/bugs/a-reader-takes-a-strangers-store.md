@@ -30,7 +30,7 @@ Links and `..` were staged in the tests. By reading, a cancelled request could h
 
 A second reader then attacked it with two users who are not root, and simulated hosts. **The rule itself held: no way was found to run code as the owner, to read a private store, or to pass off a stranger's store.**
 A stranger's store and one of mode 1777 were run against the Slurm script, and open stores against `spareline run`. The races on the path, the descriptor and the links were attacked by reading only.
-**The attack found one hole beside the rule**, [under a umask of 000](a-umask-of-000-opens-the-checkpoints.md), and [three faults that the fix had caused](the-rule-for-stores-harms-correct-runs.md). All four are fixed, and those fixes were attacked only by their author.
+**The attack found one hole beside the rule**, [under a umask of 000](a-umask-of-000-opens-the-checkpoints.md), and [three faults that the fix had caused](the-rule-for-stores-harms-correct-runs.md). All four are fixed, and those files tell of the attack on their fixes.
 These worked when run: umasks 022 and 002, a team's store of mode 2770 with two users, a linked store, a read-only one for `--from-store` and an export, and a volume's root with an `fsGroup` and `lost+found`. A hung store was only read.
 A store of mode 0777 inside a private folder stays refused, because another machine may mount it elsewhere.
 

@@ -16,4 +16,10 @@ After an open store had been closed, as the refusal advises, one odd name that a
 
 **Cost.** A store that hangs delays `spareline run` and a launcher by 2 s at their start, and the Slurm script by 2 s more. A write that is cancelled in its last moment may leave its staging file until its step is swept.
 
-**Attack.** Only by its author. A store was unmounted and mounted again during a run, which ended with its last step saved.
+**Attack.** Its author unmounted a store and mounted it again during a run, which ended with its last step saved.
+
+A second reader then attacked the three fixes with two users who are not root, and simulated hosts. **That attack failed: it ran no code as the owner, read no private store, passed off no data, and broke no correct run.**
+A stranger who took a removed store's name, with a folder of mode 0777 or a link to one of root's, caused a warning and no refusal, and their folder stayed empty.
+A store that had been closed was listed, resumed and given a new run although it held odd names, a name that is no UTF-8, a pipe, looping links, a closed folder and a link to the owner's run. Runs began and resumed in stores below folders of modes 1777 and 0777.
+The test of sec-f7 fails if the descriptor is not let go, which was staged by hiding `/dev/null`. The descriptor's races and a store that hangs were only read.
+A run whose own folder in the store is refused still trains to its end and then fails. It warns of its failing store from its first step, and docs/SECURITY.md now says so.
