@@ -23,3 +23,4 @@ A stranger who took a removed store's name, with a folder of mode 0777 or a link
 A store that had been closed was listed, resumed and given a new run although it held odd names, a name that is no UTF-8, a pipe, looping links, a closed folder and a link to the owner's run. Runs began and resumed in stores below folders of modes 1777 and 0777.
 The test of sec-f7 fails if the descriptor is not let go, which was staged by hiding `/dev/null`. The descriptor's races and a store that hangs were only read.
 A run whose own folder in the store is refused still trains to its end and then fails. It warns of its failing store from its first step, and docs/SECURITY.md now says so.
+The other new sentences of that document on stores, paths and the Slurm script's `RUN_DIR` held, by hand or by their tests with real processes. Those on trusted owners, on mounts and on moving runs into a new store were only read.
