@@ -1,13 +1,17 @@
 # Code that is loaded later is not compared
 
-Ids: noise-f3. Open.
+Ids: noise-f3.
 
 **How it showed.** A `collate_fn` was edited after the host had imported it. The loader's worker was started with `spawn`, imported the file again, and a step was trained on the edited batch.
-By reading, the same holds for `forkserver`, for an import after the warm-up, for `importlib.reload`, and for stale bytecode of a module that is loaded before anybody watches.
+The same held for a module that a pass imports after the warm-up.
 
-**Cause.** A host compares what it has loaded itself, when it joins and when it is warm. Plain PyTorch trains such an edit too.
+**Cause.** A host compared only what it had loaded itself, when it joined and when it was warm.
 
-**Fix.** None. Two were designed, and neither was built. A worker that refuses an edit looks like a bad batch, so batches would be skipped in all groups.
-Handing the host's text to its workers needs private parts of `multiprocessing` and `runpy`, and would silently give old code to a script that writes a module for its workers.
+**Fix.** Before a host hands in a gradient, it compares what has been imported since it began to load that batch with what it had announced. While it has a new child process that was not forked, it compares
+the files too. If one differs it exits, like any host with an edited script. The worker itself does not refuse, since that would look like a bad batch. An import in an evaluation is left alone.
 
-**Tests.** The expected failure `test_spawned_workers_do_not_load_an_edited_dataset`.
+**Tests.** `test_an_edit_that_is_loaded_later_does_not_reach_a_gradient`, which replaces an expected failure.
+
+**Cost.** If a loader spawns its workers anew in each epoch, any edit of the script stops all hosts at the next epoch, until the file is put back or the job is started again.
+
+**Attack.** Only by its author.

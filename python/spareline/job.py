@@ -7,6 +7,7 @@ halt only with a changed script. It also refuses a host whose code is not that o
 import ast
 import hashlib
 import json
+import multiprocessing
 import os
 import sys
 import threading
@@ -14,6 +15,7 @@ import time
 import warnings
 from contextlib import suppress
 from importlib.machinery import SourceFileLoader
+from itertools import islice
 from pathlib import Path
 from types import FrameType
 
@@ -78,12 +80,49 @@ def _refuse_edits_since_launch(modules: list[tuple[str, int]]) -> None:
     first = _modules_at_launch()
     for name, digest in modules:
         if first.get(name, digest) != digest:
-            raise UnavailableError(
-                f"the script's module `{name}` is not the same as when this job began\n\n"
-                "hint: put the file back as it was; or, to train on with the new code, stop the "
-                "run and start the job again; if the module does not affect training, call "
-                'spareline.skip_checks("same-script")'
-            )
+            raise _edited(name)
+
+
+def _edited(name: str) -> UnavailableError:
+    return UnavailableError(
+        f"the script's module `{name}` is not the same as when this job began\n\n"
+        "hint: put the file back as it was; or, to train on with the new code, stop the "
+        "run and start the job again; if the module does not affect training, call "
+        'spareline.skip_checks("same-script")'
+    )
+
+
+class LaterLoads:
+    """Keeps code that has been edited since the host joined out of its gradients.
+
+    A pass may import a module, and a loader's worker that is not forked reads all files again.
+    """
+
+    def __init__(self) -> None:
+        self._loaded_before = len(_loaded)
+        #: How many batches this host has handed in since each such worker began.
+        self._workers: dict[int | None, int] = {}
+
+    def begin_batch(self) -> None:
+        self._loaded_before = len(_loaded)
+
+    def refuse_edits(self) -> None:
+        workers = (it.pid for it in multiprocessing.active_children() if not _is_forked(it))
+        self._workers = {pid: self._workers.get(pid, -1) + 1 for pid in workers}
+        texts = dict(islice(_loaded.copy().items(), self._loaded_before, None))
+        # Workers take turns, so after as many batches each has loaded its code.
+        if any(batches <= len(self._workers) for batches in self._workers.values()):
+            for file, _ in _sources.values():
+                with suppress(OSError):
+                    texts.setdefault(os.path.abspath(file), file.read_bytes())
+        for name, (file, source) in _sources.items() if texts and Check.SAME_SCRIPT.is_on else ():
+            if texts.get(os.path.abspath(file), source) != source:
+                raise _edited(name)
+
+
+def _is_forked(process: object) -> bool:
+    method = getattr(process, "_start_method", None) or multiprocessing.get_start_method(True)
+    return method == "fork"
 
 
 def _launch_record() -> Path | None:

@@ -1,18 +1,25 @@
 """A restart is not an operator's word, and a changed script is."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
 import time
-from contextlib import closing
+from contextlib import closing, nullcontext
+from importlib import import_module
 from pathlib import Path
 from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP
 
 import pytest
+import torch
+from torch.utils.data import DataLoader
 
+import spareline
 from cluster import PATIENCE_S, Cluster
+from spareline import job
 from test_launchers import Machines
+from trainer_faults import use_stub
 
 SCRIPT = """
 import os, sys, time, torch, spareline
@@ -252,6 +259,35 @@ def test_a_script_that_nobody_has_written_is_not_refused_for_its_code(tmp_path):
     (tmp_path / "other.py").touch()
     end = run_watched(tmp_path, "train.py")
     assert end.returncode == 0, end.stderr
+
+
+@pytest.mark.parametrize("way", ["worker", "pass", "evaluation"])
+def test_an_edit_that_is_loaded_later_does_not_reach_a_gradient(monkeypatch, tmp_path, way: str):
+    use_stub(monkeypatch, tmp_path)
+    monkeypatch.syspath_prepend(tmp_path)
+    text = "import torch\ndef collate(samples): return torch.tensor(samples)"
+    (file := tmp_path / "edited_later.py").write_text(text)
+    monkeypatch.setattr(job, "_sources", {"edited_later": (file, text.encode())})
+    # This has the module forgotten after the test.
+    monkeypatch.setitem(sys.modules, "edited_later", None)
+    del sys.modules["edited_later"]
+    options = {}
+    if way == "worker":
+        collate = import_module("edited_later").collate
+        options = {"collate_fn": collate, "num_workers": 1, "multiprocessing_context": "spawn"}
+    file.write_text(f"{text} * 2")
+    model = torch.nn.Linear(2, 1)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    refusal = pytest.raises(spareline.UnavailableError, match="`edited_later` is not the same")
+    with nullcontext() if way == "evaluation" else refusal:
+        for inputs in run.batches(DataLoader([1.0, 1.0], 2, **options), steps=3):
+            if way == "pass" and run.current_step == 2 and not run.is_warmup_pass:
+                import_module("edited_later")
+            model(inputs.float()).sum().backward()
+            if commit := run.step():
+                assert commit.step <= {"worker": 0, "pass": 1, "evaluation": 3}[way]
+                if way == "evaluation":
+                    import_module("edited_later")
 
 
 def test_a_crash_of_all_hosts_does_not_bring_in_an_edited_script(cluster: Cluster):
