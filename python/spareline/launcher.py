@@ -195,10 +195,10 @@ def _causes(error: BaseException | None) -> Iterator[BaseException]:
 def may_be_a_bug_in_an_update(error: BaseException) -> bool:
     """Whether the script may be at fault. A kernel that crashes twice in one update is."""
     has_crashed = any(DEVICE_CRASH.search(str(it)) for it in _causes(error))
-    return has_crashed or not _is_fault_of_a_machine(error)
+    return has_crashed or not is_fault_of_a_machine(error)
 
 
-def _is_fault_of_a_machine(error: BaseException) -> bool:
+def is_fault_of_a_machine(error: BaseException) -> bool:
     """Whether a device, a disk or a peer has caused it."""
     is_from_a_peer = any(type(it).__module__ == "torch.distributed" for it in _causes(error))
     return is_from_a_peer or any(map(_is_from_hardware, _causes(error)))
@@ -211,7 +211,7 @@ def _is_from_hardware(error: BaseException) -> bool:
 
 def _is_not_the_scripts(error: BaseException) -> bool:
     is_ours = any(isinstance(it, SparelineError | SystemExit) for it in _causes(error))
-    return is_ours or _is_fault_of_a_machine(error)
+    return is_ours or is_fault_of_a_machine(error)
 
 
 # Handlers run in the reverse order, so those that the script adds later come before this one.

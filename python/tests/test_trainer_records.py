@@ -3,7 +3,7 @@
 import json
 import os
 import shutil
-from contextlib import nullcontext
+from contextlib import contextmanager, nullcontext
 from copy import copy
 from pathlib import Path
 from typing import NamedTuple
@@ -23,6 +23,7 @@ from torch.utils.data import DataLoader
 import spareline
 import trainer_faults
 from cluster import Cluster
+from conftest import NEEDS_GPU
 from spareline.errors import GroupBroken
 from spareline.integrations import huggingface
 from spareline.integrations.lightning import SparelineStrategy
@@ -310,17 +311,52 @@ def test_a_rank_that_has_evaluated_declares_no_time_until_all_have(monkeypatch, 
     ]
 
 
-@pytest.mark.parametrize("has_lost_a_rank", [False, True])
-def test_an_evaluation_that_raises_is_repeated_only_if_a_rank_was_lost(
-    stub, monkeypatch, tmp_path, train, has_lost_a_rank: bool
+@NEEDS_GPU
+def test_an_evaluation_declares_no_time_until_its_gpu_is_done(stub, monkeypatch, tmp_path):
+    """Lightning only queues a batch's kernels. If one hung, the hooks would wait for it."""
+    is_done = []
+
+    def queue_a_long_kernel(*_) -> None:
+        torch.cuda._sleep(1_000_000_000)
+
+    @contextmanager
+    def watch(_):
+        yield
+        is_done.append(torch.cuda.current_stream().query())
+
+    monkeypatch.setattr(pl.LightningModule, "on_validation_batch_end", queue_a_long_kernel)
+    monkeypatch.setattr(spareline.Run, "_waited_for_only_at_work", watch)
+    Climb(tmp_path / "out", 2, aim=2).lightning(accelerator="cuda", devices=1)
+    assert is_done == [True]
+
+
+@pytest.mark.parametrize(
+    ("error", "is_repeated"),
+    [
+        (ZeroDivisionError(), False),
+        (GroupBroken("a rank is gone"), True),
+        (RuntimeError("CUDA error: uncorrectable ECC error encountered"), True),
+    ],
+)
+def test_an_evaluation_that_raises_is_repeated_unless_the_script_is_at_fault(
+    stub, tmp_path, train, error: Exception, is_repeated: bool
 ):
     def fail(step: int, _) -> None:
         if step == 4:
-            raise GroupBroken("a rank is gone") if has_lost_a_rank else ZeroDivisionError
+            raise error
 
-    with pytest.raises((GroupBroken, ZeroDivisionError)):
+    with pytest.raises(type(error)):
         train(8, aim=4, while_evaluating=fail)
-    assert any(tmp_path.glob("out/_spareline-*/note")) == has_lost_a_rank
+    assert any(tmp_path.glob("out/_spareline-*/note")) == is_repeated
+
+
+@pytest.mark.parametrize("has_lost_a_rank", [False, True])
+def test_an_evaluation_that_trips_over_a_lost_ranks_garbage_is_repeated(has_lost_a_rank: bool):
+    records = MagicMock()
+    records._run._trainer.sharding.is_caused_by_a_lost_rank.return_value = has_lost_a_rank
+    with pytest.raises(IndexError), Records.observing(records):
+        raise IndexError
+    assert records._discard.called != has_lost_a_rank
 
 
 def test_an_evaluation_that_has_ended_two_processes_is_not_repeated_until_one_gets_through(

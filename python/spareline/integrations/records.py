@@ -38,7 +38,7 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from spareline import tree
+from spareline import launcher, tree
 from spareline.errors import GroupBroken, refusal
 from spareline.integrations.branch import Branch
 from spareline.run import Run
@@ -190,13 +190,14 @@ class Records:
 
     @contextmanager
     def observing(self) -> Iterator[None]:
-        """For all that follows a commit. An exception would end the next main process too."""
+        """For all that follows a commit. The script's own error would end the next main one too."""
         try:
             yield
         except BaseException as error:
             sharding = self._run._trainer.sharding
             has_lost_a_rank = sharding is not None and sharding.is_caused_by_a_lost_rank(error)
-            if self._has_note and not (has_lost_a_rank or isinstance(error, GroupBroken)):
+            is_fault = isinstance(error, GroupBroken) or launcher.is_fault_of_a_machine(error)
+            if self._has_note and not (has_lost_a_rank or is_fault):
                 self._discard(self._note)
             raise
         else:
@@ -232,7 +233,8 @@ class Records:
             return
         with nullcontext() if is_declared else self._run._waited_for_only_at_work():
             yield
-            # The time that one rank declares from here on would cover another that still hangs.
+            # The time that is declared from here on would cover a GPU or a rank that still hangs.
+            torch.zeros(1, device=self._device).item()
             self._wait_for_ranks()
         # The hooks that follow must not log and save in two processes.
         if not self._from_rank_0(lambda: b"ours" * self._owns()):
