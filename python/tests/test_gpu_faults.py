@@ -20,6 +20,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 import pytest
 
 from cluster import Cluster, lines
+from held import POOLS, setting_connections_apart
 from test_faults import assert_identical, check
 from test_mesh import HERE, IS_FULL, follow_log
 from test_stored_sums import digests
@@ -446,6 +447,7 @@ def test_a_hundred_faults_leak_nothing_on_the_gpus_that_survive(cluster: Cluster
         cluster.launch(options, HERE / "gpu_script.py", cluster.out, layout)
     cluster.train(groups=3)
     survivor, chance, held = cluster.holder(0), Random(0), []
+    steady = {cluster.holder(0, rank) for rank in range(ranks)}
     for nth in range(100):
         group, rank = chance.choice([1, 2]), chance.choice(range(ranks))
         victim = cluster.holder(group, rank)
@@ -458,7 +460,9 @@ def test_a_hundred_faults_leak_nothing_on_the_gpus_that_survive(cluster: Cluster
                 cluster.send(SIGKILL, victim)
             cluster.train(groups=2, steps=1)
         cluster.train(groups=3, steps=3)
-        held.append(lines(cluster.out / f"{survivor}.held.jsonl")[-1])
+        others = [pid for it, pid in cluster.pids().items() if it[0] == "h" and it not in steady]
+        note = lines(cluster.out / f"{survivor}.held.jsonl")[-1]
+        held.append(setting_connections_apart(note, others))
     if layout == "ddp":
         finish_unsharded(cluster)
     else:
@@ -468,10 +472,7 @@ def test_a_hundred_faults_leak_nothing_on_the_gpus_that_survive(cluster: Cluster
         {k: min(it[k] for it in part) for k in held[0]} for part in (held[10:30], held[-20:])
     )
     print(first, last)
-    grown = {key for key in first if last[key] > first[key] * SLACK.get(key, 1)}
-    is_known = all(
-        last[key] - first[key] <= {"files": 3, "threads": 2}.get(key, 0) for key in grown
-    )
-    if grown and is_known and layout.endswith(("tp", "pp")):
-        pytest.xfail("known-36")
-    assert not grown, (first, last)
+    limits = {key: first[key] * SLACK.get(key, 1) for key in first} | POOLS
+    # These depend on who has a slot and has checked whom. One that outlives its peer is a file.
+    limits["connections"] = max(it["connections"] for it in held[10:30])
+    assert not {key for key in last if last[key] > limits[key]}, (first, last)
