@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File},
+    net::TcpListener,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
 };
@@ -377,7 +378,10 @@ fn flags_that_no_longer_name_the_step_ask_for_the_newest() {
     Run::start(&parent, 1, "", "--steps 4").finish();
     Run::start(&child, 1, "--from-store ../parent/store --from-step 2", "--steps 1").finish();
     let start = "coordinator --config run.toml --name c0 --dir c0 --from-store ../parent/store";
-    assert!(output(&child, start, 2).contains("starts from step 2"));
+    // A coordinator that accepted the flags would otherwise run for ever.
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let start = format!("{start} --listen {}", taken.local_addr().unwrap());
+    assert!(output(&child, &start, 2).contains("starts from step 2"));
 }
 
 #[test]
