@@ -19,3 +19,4 @@ The fix also took a kernel's illegal address in an update for the machine's faul
 Spareline's own refusals in an update are still reported, and so are a device-side assert and PyTorch's error for a lack of memory, which was only read. cuBLAS's or NCCL's words for a lack of memory count as the device's, and get the warning.
 Another reader read the fix of promise-e5, and found nothing: `faulted` reaches no rule that halts a run, skips a batch or demotes a group. That reader also checked the split of the older test, and ran its three cases. Both earlier cases keep their exit status and their count of failures.
 The full disk now lasts until the status names it, with a `step_retry_s` of 1, which only makes a wrong halt likelier. The warning is in the leader's memory, so a new leader gives it only after another `step_retry_s`.
+With the launcher's report of `faulted` reverted, the test waited in vain for the warning, through eight failed updates.
