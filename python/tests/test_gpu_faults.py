@@ -467,9 +467,10 @@ def test_a_hundred_faults_leak_nothing_on_the_gpus_that_survive(cluster: Cluster
         finish_unsharded(cluster)
     else:
         finish_sharded(cluster, layout, groups=3)
-    # At any moment a communicator may be waiting to be freed, so this compares the least of many.
+    # At any moment a communicator may be waiting to be freed, and now and then a client is about to
+    # be made anew. So this compares the third least of many.
     first, last = (
-        {k: min(it[k] for it in part) for k in held[0]} for part in (held[10:30], held[-20:])
+        {k: sorted(it[k] for it in part)[2] for k in held[0]} for part in (held[10:30], held[-20:])
     )
     print(first, last)
     limits = {key: first[key] * SLACK.get(key, 1) for key in first} | POOLS
