@@ -87,6 +87,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [The second promise check](the-second-promise-check.md) | New processes that outvote an older one, a last host that cannot save, and a family of losses. |
 | [The third promise check](the-third-promise-check.md) | The fixes to hangs and dead networks hold, two open bugs still show, and a halt came ten minutes late. |
 | [The fourth promise check](the-fourth-promise-check.md) | Stops and restores hold, and every promise has now been exercised. It found three bugs, of which one is open. |
+| [The fifth promise check](the-fifth-promise-check.md) | The last fixes hold. It found one missing pin, and four mistakes of the checker. |
 | [Separate machines](separate-machines.md) | What real networks and power cuts showed, and where a step goes on 211 machines. |
 | [Tests that fit a laptop](tests-that-fit.md) | Half the build, and what crowding them found. |
 | [A first reader](a-first-reader.md) | Where the overview and the code misled someone new. |
@@ -99,6 +100,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Checking the security page](checking-the-security-page.md) | Roles, clocks, checksums and admitted weaknesses, tried on running nodes. |
 | [The fixes on a real GPU](the-fixes-on-a-real-gpu.md) | Which cases, audits and tests have run there, and at which commit. |
 | [Fresh seeds after the fixes](seeds-after-the-fixes.md) | Each campaign of the simulator, and the cause of each failure. |
+| [Three limits that stay](limits-that-stay.md) | A stop without a launcher, a disk that stays full and a lone machine that crashes, and why no rule is right for each. |
 | **Speed** | |
 | [The baseline, and where the time went](baseline.md) | From the first whole version to this one. |
 | [Buckets during the backward pass](buckets-during-backward.md) | Early buckets as checked guesses, over NCCL or Gloo. |

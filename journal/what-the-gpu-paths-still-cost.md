@@ -104,7 +104,7 @@ We had four cores for 70 minutes, and two more for the last 25. That was enough 
 
 We listed the first soak's threads and sockets every 5 s. The host's pool of disk threads grew from one to its limit of three in about the first ten faults, and stayed there.
 The least number of connections to and from other hosts went up and down by up to three of each kind from one tenth of the run to the next, with no trend.
-Those are the sizes of the growth in known-36. So a pool that fills late, or chance, may fail that test without any leak. We have not shown that, and the test and its expected failure are unchanged.
+Those are the sizes of the growth in known-36. So a pool that fills late, or chance, may fail that test without any leak. We [showed that later](#the-last-soaks).
 
 Of the 96 cases of `make test-fakegpu-full`, 15 ran, and 14 passed. Eleven of those had plain data parallelism, and two had faults inside a group under FSDP2.
 The other was the hanging connect before the loop with a pipeline, which had shown a defect above.
