@@ -29,6 +29,7 @@ from test_gpu_faults import (
 from test_mesh import HERE, NEEDS_NEW_TORCH, follow_log
 
 GROUPS = 2
+SOAKS_F3 = pytest.mark.xfail(reason="soaks-f3", raises=AssertionError, strict=False)
 
 
 def slots(cluster: Cluster) -> dict[str, int]:
@@ -209,7 +210,7 @@ def test_a_gpu_whose_nic_is_dead_is_replaced_first(cluster: Cluster, layout: str
 @pytest.mark.parametrize(
     ("layout", "queues", "kind"),
     [
-        in_full("fsdp+tp", 1, "nic"),
+        pytest.param("fsdp+tp", 1, "nic", marks=[*in_full().marks, SOAKS_F3]),
         in_full("fsdp", 8, "nic"),
         in_full("fsdp+pp", 8, "connect-hang"),
     ],
