@@ -111,3 +111,20 @@ The other was the hanging connect before the loop with a pipeline, which had sho
 
 The faults between groups under FSDP2 with eight queues failed before the first fault. That case shared two cores with another. Its first group was ready after 155 s of the 180 s that it has for five steps.
 Alone on those cores, all its groups were ready after 86 s and trained. We ended that run after about 25 steps, for lack of time, so the case has no result.
+
+## The last soaks
+
+We had four shared cores for 75 minutes. These runs were on 17f4196f, or on that with two fixes to evaluations. The tests read the history incrementally, to save CPU time.
+
+- The soak with tensor parallelism and one queue got through its 100 faults in 60 minutes and 1,008 steps. The run stopped cleanly and passed the audit. Time ran out before its reference had ended, so its weights were not compared.
+  It showed that [known-36 was no leak](bugs/the-soak-takes-late-pools-for-a-leak.md), and why resident memory rises.
+- The soak with plain data parallelism and eight queues passed with the new measure, in 17 minutes.
+
+That left time for only four of the 96 cases of `make test-fakegpu-full`. They ran beside each other, a reference and a build. We ended a fifth after about two minutes.
+
+| Case | Result |
+|---|---|
+| Slow connects between groups, FSDP2, eight queues | It passed. |
+| Dead paths and connects inside a group, expert parallelism, eight queues | It passed. |
+| NCCL's errors inside a group, tensor parallelism, one queue | It failed before its first fault: no group was ready within 180 s. Its hosts had needed over 70 s to start, and nobody was evicted. We take that for load, and did not repeat it. |
+| A dead NIC before the loop, tensor parallelism, one queue | **A defect.** [A healthy mate lost its slot](bugs/a-dead-nic-in-the-set-up-costs-a-mate.md), in both of two runs. |

@@ -3,7 +3,7 @@
 Ids: soaks-f3. It is open.
 
 **How it showed.** In `make test-fakegpu-full`, with tensor parallelism and one hardware queue, the NIC of rank 1 was dead from before the set-up. A spare got the slot of rank 0, and rank 1 kept its own. The log blamed nobody.
-The machine was overloaded: the hosts needed a minute to import PyTorch.
+The machine was overloaded: the hosts needed a minute to import PyTorch. A second run, also under load, failed in the same way.
 
 **Cause.** It is not proven. NCCL reported an error to ranks 0 and 1 after 30 s, and to no other. The slot moved 21 s later, and a rank waits 20 s for its whole group to come to a probe. Ranks 2 and 3 were in the loop by the end.
 So we think that they had finished their set-up, which needs no path to rank 1, and so never came to the set-up's probe. Both stuck ranks would then have left without a verdict, and the first to leave lost its slot.
