@@ -1,6 +1,6 @@
 # A body that writes into its batch changes the dataset
 
-Ids: promise-e7, which is fixed for a source whose first batch shows that it keeps the memory, and open for the rest.
+Ids: promise-e7, which is fixed for a source whose first batch shows that it keeps the memory, and open for the rest; batch-f3, batch-f4.
 
 **How it showed.** A second reader of [promise-e2](late-clipping-commits-a-step.md) gave a run a batch function that returns a slice of one tensor, and a body that doubles its batch in place. That is right in plain PyTorch for one epoch.
 The job exited 0 with other weights. It did so without any edit of the gradient too, so the bug is older than that fix, which only adds passes that are repeated. With a new tensor for each batch, or a stream, the weights were exact.
@@ -20,8 +20,19 @@ The second reader also checked the first fix's change to the original expected f
 
 **Cost.** A script that writes into slices for only one epoch, or whose write does no harm when it is repeated, is refused too, and must `clone()` or skip the check. A stream of one epoch was right before. So was a buffer that is refilled with the same values for every batch.
 A source that keeps its memory is asked for a few more batches in the warm-up. Each step copies up to a million elements of each kept part four times on a CPU, and twice on a GPU, where it waits for the device only after a write.
+On one core of a busy machine that took 0.6 ms a step for two slices of 8 by 2,048 tokens, 13 ms for a slice of 32 images of 224 by 224, and 100 ms for a list of 16 images of 600 by 550.
 
-**Attack.** The new rule was attacked only by its author, on a CPU. The tests have what was tried in one process. With real processes, one of two groups began to write in step 6. The run halted after step 5, and a resume with a `clone()` ended with the weights of plain PyTorch, bit for bit.
+**Attack.** The tests have what the new rule's author tried in one process, on a CPU. With real processes, one of two groups began to write in step 6. The run halted after step 5, and a resume with a `clone()` ended with the weights of plain PyTorch, bit for bit.
+
+A second reader compared about 40 pairs of a source and a body with plain PyTorch. The sources were a list of ready-made batches, loaders with and without workers, a stream, a memmap, a constant batch and a static buffer.
+A new key, `BatchEncoding.to`, a move or a cast of each entry, `view` and `requires_grad_` gave the same weights. Hugging Face and Lightning ran with a list of batches and a step that pops and replaces entries, and moves and pinned memory ran on the fake GPU.
+
+- batch-f3: on a tensor object that the source keeps, `x.t_()`, `x.data = x * 2`, `x.unsqueeze_(0)` and `batch["x"] = batch["x"].unsqueeze(0)` ended with other weights and no error, since they write no element. Such an object is now compared as the next load would give it, and a part that the warm-up has reshaped must not be reshaped again. All cases of `test_a_change_of_a_kept_tensor_that_writes_nothing_is_refused` fail without that.
+- batch-f4: a `view` of a kept part of over a million elements was refused, and so was `t_` of such a slice. Those two cases of `test_a_body_may_reshape_its_batch_if_each_pass_gets_the_same` fail without the fix. A write that changes nothing in such a part is still refused, because the sample cannot show that.
+- The gradient of an input [was kept too](a-kept-batch-keeps-its-gradient.md).
+
+`y[y == pad] = -100` on kept labels and `pop` from a kept dict stay refused. The mask leaves the same data when it is repeated, but a body that has read `y != pad` before it computes something else the second time, and windows of one array overlap. A second `pop` raises.
+The reader also checked the tests that replace those of the first fix. They demand a refusal before the commit where those demanded a copy, and accept nothing else. The sources that keep nothing must still give exact inputs in all steps. They are as strict.
 
 **What is open.** `test_a_write_into_a_slice_is_refused_if_the_first_batch_was_a_copy` is expected to fail. Only a second load tells a slice from a copy, so to close this every batch that a body writes into would be loaded twice, and a stream cannot do that.
-A write that PyTorch does not count is missed if it lies outside the sample of a large part, or begins on a GPU after the warm-up. To see those, each step would read whole tables and wait for the device.
+A write that PyTorch does not count is missed if it lies outside the sample of a large part, or begins on a GPU after the warm-up. To see those, each step would read whole tables and wait for the device. `test_an_uncounted_write_into_a_few_of_many_elements_is_refused` is expected to fail.

@@ -1,6 +1,6 @@
 # A count that a hook sets is refused
 
-Ids: ports-e4.
+Ids: ports-e4, batch-f6.
 
 **How it showed.** [A port of I-JEPA](../the-ports-again.md) was told to compute its schedulers' count from `run.current_step`. Its hook then assigned `scheduler._step` and called `scheduler.step()`, which is right, and was refused again.
 
@@ -13,4 +13,7 @@ Another spelling, such as a method that calls a second one which reads the count
 
 **Cost.** None that we know of.
 
-**Attack.** Only by its author, with the test's four wrong hooks: one of two schedules is not set, is set too late, is set only in some steps, or the variable names another object at the call. Each is refused before step 1. The port was not run again.
+**Attack.** By its author, with the test's four wrong hooks: one of two schedules is not set, is set too late, is set only in some steps, or the variable names another object at the call. Each is refused before step 1. The port was not run again.
+
+A second reader ran eight more wrong hooks. Two passed, with a count that was one too high (batch-f6): they advanced a second schedule through `getattr`, or in a lambda whose parameter hid the first one's name. Both are refused again, and are the cases `by name` and `hidden`, which fail without that.
+The test is stricter than the expected failure that it replaces, since it also compares the rate in each step.

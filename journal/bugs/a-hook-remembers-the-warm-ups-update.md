@@ -18,4 +18,4 @@ By reading: a value that only the update makes reachable, such as an attribute o
 
 A second reader ran 23 hooks against plain PyTorch. They kept a flag, a count or the first norm in iterators, generators, collections, tensors, arrays, default arguments, random generators, and new attributes of a function, a module, a parameter and the optimizer. All but one were refused before step 1 or gave plain PyTorch's weights.
 That one kept the first gradient's norm in a `functools.cache`, and ended with other weights (batch-f1). Such a function is now refused if the warm-up's update fills its cache and training reads its result, so a harmless one needs `host_local`.
-`test_a_cached_function_that_a_hook_calls_is_refused_unless_named` fails without that.
+`test_a_cached_function_that_a_hook_calls_is_refused_unless_named` fails without that. A third reader only read that change, and found nothing.

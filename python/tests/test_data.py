@@ -197,6 +197,40 @@ def test_a_body_that_changes_the_dataset_is_refused_before_that_commits(
         train_on(*script)
 
 
+@pytest.mark.parametrize("kind", ["t_", "data", "unsqueeze_", "unsqueeze"])
+def test_a_change_of_a_kept_tensor_that_writes_nothing_is_refused(monkeypatch, tmp_path, kind):
+    """A second pass over the batch would not get what the first one got."""
+    use_stub(monkeypatch, tmp_path)
+    rows = [{"x": it} for it in torch.arange(32.0).view(8, 2, 2)]
+    script = {
+        "t_": (lambda it: {**rows[it.batch]}, lambda it, _: it["x"].t_()),
+        "data": (
+            lambda it: {**rows[it.batch]},
+            lambda it, _: setattr(it["x"], "data", it["x"] * 2) or it["x"],
+        ),
+        "unsqueeze_": (lambda it: {**rows[it.batch]}, lambda it, _: it["x"].unsqueeze_(0)),
+        "unsqueeze": (
+            lambda it: rows[it.batch],
+            lambda it, _: it.update(x=it["x"].unsqueeze(0)) or it["x"],
+        ),
+    }[kind]
+    with pytest.raises(SparelineError, match=r"(?s)batch-writes.*after 0 steps"):
+        train_on(*script)
+
+
+@pytest.mark.parametrize("kind", ["view", "slice", "large view", "large t_"])
+def test_a_body_may_reshape_its_batch_if_each_pass_gets_the_same(monkeypatch, tmp_path, kind):
+    use_stub(monkeypatch, tmp_path)
+    data = torch.arange(1100 * 1100.0 if "large" in kind else 4).view(1, -1)
+    row, square = {"x": data}, data.view(int(data.numel() ** 0.5), -1)
+    script = {
+        "view": (lambda _: row, lambda it, _: it.update(x=it["x"].view(-1, 1, 2)) or it["x"]),
+        "slice": (lambda _: square[:], lambda it, _: it.unsqueeze_(0)),
+        "t_": (lambda _: square[:], lambda it, _: it.t_()[:2, 0]),
+    }[kind.split()[-1]]
+    assert train_on(*script) == [[0, 1]] * 4
+
+
 @pytest.mark.parametrize(
     "kind", ["copy", "loader", "beside", "buffer", "array", "ring", "dict", "stream", "container"]
 )
@@ -236,6 +270,21 @@ def test_a_body_may_reshape_and_convert_what_its_source_keeps(monkeypatch, tmp_p
 
     seen = train_on(lambda it: rows[it.batch], converted, on_step=lambda it: table.fill(it.step))
     assert seen == data[:4, 0].tolist()
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_a_pass_does_not_get_the_gradient_that_another_left_on_its_batch(
+    monkeypatch, tmp_path, is_moved: bool
+):
+    use_stub(monkeypatch, tmp_path)
+    rows = [{"x": torch.ones(2)} for _ in range(8)]
+
+    def perturbed(batch, _):
+        batch["x"] = batch["x"].double() if is_moved else batch["x"]
+        batch["x"].requires_grad_().sum().backward()
+        return batch["x"].detach() + batch["x"].grad
+
+    assert train_on(lambda it: rows[it.batch], perturbed) == [[2, 2]] * 4
 
 
 def test_a_write_into_a_slice_of_a_buffer_lasts(monkeypatch, tmp_path):

@@ -94,6 +94,34 @@ def test_a_write_into_a_slice_is_refused_if_the_first_batch_was_a_copy(monkeypat
                 raise BugShows
 
 
+@open_bug("promise-e7")
+@pytest.mark.parametrize("way", ["data", "numpy"])
+def test_an_uncounted_write_into_a_few_of_many_elements_is_refused(monkeypatch, tmp_path, way):
+    use_stub(monkeypatch, tmp_path)
+    model, data = torch.nn.Linear(2, 1), torch.ones(1 << 20, 2)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    with suppress(spareline.BadInputError):
+        for inputs in run.batches(lambda _: data[:], steps=1):
+            (inputs.data if way == "data" else inputs.numpy())[1] *= 2
+            model(inputs[1]).sum().backward()
+            if run.step() and (data[1] != 2).any():
+                raise BugShows
+
+
+@open_bug("batch-f5")
+def test_the_gradient_of_a_kept_batch_adds_up_over_epochs(monkeypatch, tmp_path):
+    """It does in plain PyTorch."""
+    use_stub(monkeypatch, tmp_path)
+    model, data = torch.nn.Linear(2, 1), torch.ones(2)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    with suppress(spareline.BadInputError):
+        for inputs in run.batches(lambda _: data, steps=2):
+            inputs.requires_grad_().sum().backward()
+            model(moved := inputs.detach() + inputs.grad).sum().backward()
+            if run.step() and (moved != 1 + run.current_step).any():
+                raise BugShows
+
+
 @open_bug("known-16")
 def test_a_hang_in_a_trainers_save_is_left_behind(tmp_path):
     """`test_hangs.py` shows that a block is waited for as long as it has declared."""

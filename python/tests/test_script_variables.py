@@ -800,7 +800,9 @@ class CountingSchedule:
         self.group[self.key] = 0.01 / self.updates
 
 
-@pytest.mark.parametrize("way", ["both", "in a loop", "one", "too late", "another", "at times"])
+@pytest.mark.parametrize(
+    "way", ["both", "in a loop", "one", "too late", "another", "at times", "hidden", "by name"]
+)
 def test_a_hook_may_set_each_schedules_count_before_it_advances_that(way: str):
     model = torch.nn.Linear(4, 2)
     optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
@@ -838,7 +840,17 @@ def test_a_hook_may_set_each_schedules_count_before_it_advances_that(way: str):
             rate.updates = run.current_step - 1
         rate.step()
 
-    hooks = both, in_a_loop, one, too_late, another, at_times
+    def hidden(*_: object) -> None:
+        rate.updates = run.current_step - 1
+        rate.step()
+        (lambda rate: rate.step())(decay)
+
+    def by_name(*_: object) -> None:
+        rate.updates = run.current_step - 1
+        rate.step()
+        getattr(decay, "step")()  # noqa: B009
+
+    hooks = both, in_a_loop, one, too_late, another, at_times, hidden, by_name
     optimizer.register_step_pre_hook({it.__name__: it for it in hooks}[way.replace(" ", "_")])
     run, is_right = spareline.Run(model, optimizer), way in ("both", "in a loop")
     with nullcontext() if is_right else pytest.raises(BadInputError, match="`updates`"):

@@ -95,6 +95,11 @@ class Order:
                 return False
         if not methods or methods & {*self._scopes.indirect, *self._scopes.updates}:
             return False
+        for node, _ in nodes:
+            match node:
+                case ast.Call(ast.Name("getattr"), [_, ast.Constant(name), *_]):
+                    if any(name in it.names for it in methods):
+                        return False
         known = {it for each in self._flows.reached for it in _after_setting(each, symbols)}
         known |= {it.func for it, _ in nodes if isinstance(it, ast.Call) and is_run_step(it)}
         callers = (it for it, each in nodes if methods & {*self._scopes.named_by(it, each)})
@@ -400,7 +405,8 @@ def _after_setting(scope: Scope, symbols: set[str]) -> Iterator[ast.AST]:
         for statement in block:
             stored = {ast.unparse(it) for it in ast.walk(statement) if _is_store(it)}
             owners = {it for it in owners if not any(f"{it}.".startswith(f"{k}.") for k in stored)}
-            for node in () if blocks_of(statement) else ast.walk(statement):
+            has_lambda = any(isinstance(it, ast.Lambda) for it in ast.walk(statement))
+            for node in () if blocks_of(statement) or has_lambda else ast.walk(statement):
                 match node:
                     case ast.Call(ast.Attribute(base) as method) if ast.unparse(base) in owners:
                         yield method
