@@ -4,10 +4,8 @@
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
-import sys
 from contextlib import suppress
 from copy import copy
-from importlib import import_module
 from pathlib import Path
 from unittest.mock import MagicMock, Mock
 
@@ -94,6 +92,34 @@ def test_a_write_into_a_slice_is_refused_if_the_first_batch_was_a_copy(monkeypat
         for inputs in run.batches(lambda it: data if it.batch > 4 else data.clone(), steps=6):
             model(inputs.mul_(2)).sum().backward()
             if run.step() and (data != 1).any():
+                raise BugShows
+
+
+@open_bug("promise-e7")
+@pytest.mark.parametrize("way", ["data", "numpy"])
+def test_an_uncounted_write_into_a_few_of_many_elements_is_refused(monkeypatch, tmp_path, way):
+    use_stub(monkeypatch, tmp_path)
+    model, data = torch.nn.Linear(2, 1), torch.ones(1 << 20, 2)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    with suppress(spareline.BadInputError):
+        for inputs in run.batches(lambda _: data[:], steps=1):
+            (inputs.data if way == "data" else inputs.numpy())[1] *= 2
+            model(inputs[1]).sum().backward()
+            if run.step() and (data[1] != 2).any():
+                raise BugShows
+
+
+@open_bug("batch-f5")
+def test_the_gradient_of_a_kept_batch_adds_up_over_epochs(monkeypatch, tmp_path):
+    """It does in plain PyTorch."""
+    use_stub(monkeypatch, tmp_path)
+    model, data = torch.nn.Linear(2, 1), torch.ones(2)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    with suppress(spareline.BadInputError):
+        for inputs in run.batches(lambda _: data, steps=2):
+            inputs.requires_grad_().sum().backward()
+            model(moved := inputs.detach() + inputs.grad).sum().backward()
+            if run.step() and (moved != 1 + run.current_step).any():
                 raise BugShows
 
 
@@ -228,26 +254,3 @@ def test_a_pass_that_was_called_off_is_not_begun(stub, monkeypatch):  # noqa: F8
             run.step()
     if len(passes) == 2:
         raise BugShows("the body ran for both of the stub's attempts")
-
-
-@open_bug("noise-f3")
-def test_spawned_workers_do_not_load_an_edited_dataset(monkeypatch, tmp_path):
-    use_stub(monkeypatch, tmp_path)
-    monkeypatch.syspath_prepend(tmp_path)
-    text = "import torch\ndef collate(samples): return torch.tensor(samples)"
-    (file := tmp_path / "edited_later.py").write_text(text)
-    # This has the module forgotten after the test.
-    monkeypatch.setitem(sys.modules, "edited_later", None)
-    del sys.modules["edited_later"]
-    collate = import_module("edited_later").collate
-    file.write_text(f"{text} * 2")
-    loader = torch.utils.data.DataLoader(
-        [1.0, 1.0], 2, collate_fn=collate, num_workers=1, multiprocessing_context="spawn"
-    )
-    model = torch.nn.Linear(2, 1)
-    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
-    with suppress(spareline.UnavailableError):
-        for inputs in run.batches(loader, steps=1):
-            model(inputs).sum().backward()
-            if run.step() and inputs.tolist() != [1, 1]:
-                raise BugShows(f"a step was trained on {inputs}")

@@ -18,8 +18,8 @@ The trainer's files change only by a replacement of that file, and only its owne
   step's evaluation and saves, and is waited for, unless the records say that they are over.
   It starts from the *note*, if the owner has left one: the records as they were before an
   evaluation, so that nothing counts twice. Otherwise it starts from the records.
-- What has raised is not repeated. After a repeat that did not end there is none, until such work
-  has ended once, since it may be what ends the processes.
+- What has raised is not repeated, unless a machine was at fault. After a repeat that did not end
+  there is none, until such work has ended once, since it may be what ends the processes.
 """
 
 import json
@@ -40,7 +40,7 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from spareline import tree
+from spareline import launcher, tree
 from spareline.errors import GroupBroken, refusal
 from spareline.integrations.branch import Branch
 from spareline.run import Run
@@ -205,13 +205,14 @@ class Records:
 
     @contextmanager
     def observing(self) -> Iterator[None]:
-        """For all that follows a commit. An exception would end the next main process too."""
+        """For all that follows a commit. The script's own error would end the next main one too."""
         try:
             yield
         except BaseException as error:
             sharding = self._run._trainer.sharding
             has_lost_a_rank = sharding is not None and sharding.is_caused_by_a_lost_rank(error)
-            if self._begun and not (has_lost_a_rank or isinstance(error, GroupBroken)):
+            is_fault = isinstance(error, GroupBroken) or launcher.is_fault_of_a_machine(error)
+            if self._begun and not (has_lost_a_rank or is_fault):
                 self._discard(self._note)
                 with suppress(OSError):
                     if self._claim is not None and self._claim.exists():
@@ -252,7 +253,8 @@ class Records:
         with self._run._waited_for_only_at_work() if is_watched else nullcontext():
             yield
             if self._has_note:
-                # The time that one rank declares from here on would cover another that still hangs.
+                # The time that is declared from here on would cover a GPU or a rank that hangs.
+                torch.zeros(1, device=self._device).item()
                 self._wait_for_ranks()
         # The hooks that follow must not log and save in two processes.
         if _EVALUATION in self._begun and not self._from_rank_0(lambda: b"ours" * self._owns()):
