@@ -26,4 +26,4 @@ The reader found [two faults, which are mended](pythons-cache-keeps-an-edit.md),
 Without a launcher, `cp ...; exec python` is refused too, if a copied module is imported before `spareline`, because a process is as old as the shell that it replaced. So is a main module
 with a constant NaN. With a launcher too, so is one that comes from a pipe, as with `python <(...)`, or that a profiler rewrites, as `kernprof -p` does. The hint names the remedies. A `sitecustomize` of another version than the package was only read: an older one watches nothing, and a newer one prints an error and goes on.
 
-The new `write_script` was read, and weakens no test. The test of an edit that is taken back now looks only at output that follows the edit, since an earlier return of a group would have ended its wait.
+The new `write_script` was read, and weakens no test. The test of an edit that is taken back now waits for the refusal alone, since the return of any group would have ended its wait. A second reader found that as strict: it demands the same text, and a host that is let in makes the wait fail.

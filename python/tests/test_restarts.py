@@ -1,7 +1,6 @@
 """A restart is not an operator's word, and a changed script is."""
 
 import os
-import re
 import shutil
 import subprocess
 import sys
@@ -204,11 +203,9 @@ def test_an_edit_that_is_taken_back_while_a_host_starts_is_not_trained(cluster: 
     cluster.send(SIGKILL, "h1")
     cluster.until("it was starting", (cluster.out / "h1.slow.seen").exists)
     file.write_text(text)
-    # On a busy machine, a group may have been out and come back before.
-    start, end = len(cluster.output()), re.compile("same as|is back")
     slow.unlink()
-    cluster.until("it had ended or joined", lambda: end.search(cluster.output(), start))
-    assert "is not the same as when this job began" in cluster.output()
+    refusal = "is not the same as when this job began"
+    cluster.until("it was refused", lambda: refusal in cluster.output())
 
 
 @pytest.mark.parametrize("name", ["train", "early", "late", "lazy"])
