@@ -12,4 +12,4 @@ Ids: clip-f2.
 
 **Cost.** One more pass before such a refusal.
 
-**Attack.** Only by its author. `ClippingFloat16` and `ClippingAtAMultipleOfTheMean` are still refused.
+**Attack.** A second reader has read it, and found nothing. `ClippingFloat16` and `ClippingAtAMultipleOfTheMean` are still refused.

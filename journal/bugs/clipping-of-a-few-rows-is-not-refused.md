@@ -12,4 +12,4 @@ Ids: clip-f1.
 
 **Cost.** A loop that edits its gradient has two or three more passes in each test, and a copy of the edited gradients in host memory during them.
 
-**Attack.** Only by its author, together with [promise-e8](clipping-that-skips-the-warm-up.md).
+**Attack.** By its author, together with [promise-e8](clipping-that-skips-the-warm-up.md). A second reader ran masks of one row and of all rows beside a decay. The second was refused by an older test, which is part of [clip-f3](a-batch-without-weight-is-refused.md).

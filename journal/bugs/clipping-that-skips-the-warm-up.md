@@ -14,5 +14,6 @@ The script `GradientNoiseThatIsMeantForEachGroup` had used this bug to get past 
 
 **Cost.** A test takes one more pass, and loads its batch for each pass. A loop that edits its gradient in another way outside warm-up passes sees huge gradients there, after a warning. If it asserts on them, its process ends.
 
-**Attack.** Only by its author. Eleven harmless edits, among them centring, a projection, random masks and a decay, began in step 2 in float32, bfloat16 and float16. One was refused, which is [clip-f2](a-decay-in-float16-is-taken-for-clipping.md). Clipping of one row was not, which is [clip-f1](clipping-of-a-few-rows-is-not-refused.md).
+**Attack.** A second reader found that a loop which gives one batch no weight was now refused, which is [clip-f3](a-batch-without-weight-is-refused.md). They checked the change of `GradientNoiseThatIsMeantForEachGroup`: it still demands plain PyTorch's exact weights, and now has noise in its warm-up passes too.
+The author had tried the following. Eleven harmless edits, among them centring, a projection, random masks and a decay, began in step 2 in float32, bfloat16 and float16. One was refused, which is [clip-f2](a-decay-in-float16-is-taken-for-clipping.md). Clipping of one row was not, which is [clip-f1](clipping-of-a-few-rows-is-not-refused.md).
 The scripts that edit gradients got the same verdicts on the fake GPU. No real GPU was used.

@@ -20,4 +20,5 @@ To run that in every step would make each correct loop that scales its gradient 
 The norms come to the host in one copy, after the wait that each step has anyway. `skip_checks("gradient-edits")` saves all of that.
 A loop that masks other parameters in each step is tested until each has had its turn. Loops whose factor varies ran 75 to 136 passes for their first 30 steps, where a loop without edits ran 50.
 
-**Attack.** Only by its author, together with [promise-e8](clipping-that-skips-the-warm-up.md).
+**Attack.** A second reader found that the number of tests grew with the number of parameters, which is [clip-f4](edits-are-tested-in-step-after-step.md). Sparse, empty, float16 and bfloat16 gradients, a weight that is used in several reentrant checkpoints, and compiled autograd ran without a refusal.
+Float64 and complex parameters are refused before any norm is taken. By reading, FSDP2 takes the first norm on the stream of its reduce-scatter, before the event that the backward pass waits for, and both norms come from one kernel on the same memory. No real GPU was used.

@@ -126,6 +126,94 @@ def test_a_loop_that_scales_by_its_batch_may_assert_outside_the_warmup(monkeypat
     assert train(scale, torch.nn.Linear(2, 1), steps=12)[-4:] == [10, 11, 11, 12]
 
 
+@pytest.mark.parametrize("to_none", [False, True])
+def test_a_loop_may_give_a_batch_no_weight(to_none: bool, monkeypatch, tmp_path):
+    def ignore(run, model, inputs):
+        if inputs[0] == 3:
+            model.zero_grad(set_to_none=to_none)
+
+    use_stub(monkeypatch, tmp_path)
+    torch.nn.init.zeros_((model := torch.nn.Linear(2, 1)).bias)
+    train(ignore, model)
+    assert model.bias.item() == pytest.approx(-0.3)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float16])
+def test_skipping_spikes_outside_the_warmup_is_refused(dtype, monkeypatch, tmp_path):
+    def skip(run, model, inputs):
+        if not run.is_warmup_pass and model.weight.grad.norm() > 4:
+            model.zero_grad()
+
+    use_stub(monkeypatch, tmp_path)
+    model = torch.nn.Linear(2, 1, dtype=dtype)
+    model.register_forward_pre_hook(lambda _, inputs: inputs[0].to(dtype))
+    with pytest.raises(spareline.BadInputError, match="drops a gradient that is too large"):
+        train(skip, model)
+
+
+def test_factors_that_vary_by_parameter_are_not_tested_in_every_step(monkeypatch, tmp_path):
+    def scale(run, model, inputs):
+        # No parameter has had this factor before, but the others have.
+        for index, each in enumerate(model.parameters()):
+            each.grad.div_(2 ** (1 + (index + run.current_step) % 24))
+
+    use_stub(monkeypatch, tmp_path)
+    model = torch.nn.Sequential(*(torch.nn.Linear(2, 2) for _ in range(12)))
+    assert train(scale, model, steps=20)[-4:] == [18, 19, 19, 20]
+
+
+def with_a_nan(is_struck: Callable[[], bool]) -> torch.nn.Module:
+    """The first row of its gradient has the NaN, in the third batch."""
+
+    def strike(gradient):
+        if gradient[0, 0] == 3 and is_struck():
+            return torch.cat([gradient[:1] * torch.nan, gradient[1:]])
+
+    torch.nn.init.zeros_((model := torch.nn.Linear(2, 2)).weight)
+    model.weight.register_hook(strike)
+    return model
+
+
+def replace_nans(run, model, inputs):
+    model.weight.grad.nan_to_num_()
+
+
+def drop_nans(run, model, inputs):
+    if model.weight.grad.isnan().any():
+        model.zero_grad()
+
+
+@pytest.mark.parametrize("edit", [replace_nans, drop_nans])
+def test_removing_a_batchs_nans_is_refused_before_it_commits(edit: Edit, monkeypatch, tmp_path):
+    """Under DDP, the NaN would also wipe out what the other groups have computed."""
+    use_stub(monkeypatch, tmp_path)
+    with pytest.raises(spareline.BadInputError, match="removes the NaNs"):
+        train(edit, model := with_a_nan(lambda: True))
+    torch.testing.assert_close(model.weight, torch.full([2, 2], -0.3))
+
+
+def test_a_machines_nans_that_the_loop_removes_never_commit(monkeypatch, tmp_path):
+    def strikes_once() -> bool:
+        is_first = not (tmp_path / "struck").exists()
+        (tmp_path / "struck").touch()
+        return is_first
+
+    use_stub(monkeypatch, tmp_path)
+    train(replace_nans, model := with_a_nan(strikes_once))
+    torch.testing.assert_close(model.weight, torch.full([2, 2], -1.0))
+
+
+@pytest.mark.parametrize("rows", [1, 2])
+def test_a_mask_may_cover_a_nan(rows: int, monkeypatch, tmp_path):
+    def mask(run, model, inputs):
+        model.weight.grad[:rows] = 0
+        model.weight.grad.add_(model.weight.data + 1)
+
+    use_stub(monkeypatch, tmp_path)
+    train(mask, model := with_a_nan(lambda: True))
+    assert model.weight.isfinite().all()
+
+
 def test_a_varying_number_of_backward_passes_is_no_edit(monkeypatch, tmp_path):
     def accumulate(run, model, inputs):
         for _ in range(run.current_step):

@@ -57,6 +57,9 @@ class Enlarged:
         self.noisy: list[str] = []
         #: The gradients whose norm the loop has changed at all.
         self.changed: list[str] = []
+        self._not_finite: set[str] = set()
+        #: Those that autograd had not left finite, but the loop has.
+        self.mended: list[str] = []
 
     @contextmanager
     def body(
@@ -66,6 +69,9 @@ class Enlarged:
         with _on_gradients(parameters, assigned, self._enlarge):
             yield
         has_drawn = self._read_generators() != self._generators
+        for name in self._not_finite:
+            if (values := _values(parameters[name].grad)) is None or values.isfinite().all():
+                self.mended.append(name)
         for name, (parameter, before) in self._enlarged.items():
             if (values := _values(parameter.grad)) is None:
                 self.left[name] = 0.0
@@ -86,9 +92,12 @@ class Enlarged:
             values.copy_(reduce(torch.add, parts) * size)
             self._enlarged[name] = parameter, _norm(values)
             return
+        if not _norm(values).isfinite():
+            self._not_finite.add(name)
+            return
         if values.numel() > 1:
             _first(values).zero_()
-        if 0 < (norm := float(_norm(values))) < math.inf:
+        if (norm := float(_norm(values))) > 0:
             values.copy_(values.float().div(norm).mul_(self._size * _large_norm(parameter)))
             self._enlarged[name] = parameter, _norm(values)
 
@@ -156,10 +165,15 @@ class Edit(NamedTuple):
 
 
 def kinds_of(edits: Mapping[str, Edit], grades: Collection[int]) -> set[Hashable]:
-    """Two factors are of a kind if they round alike, with so many grades in each octave."""
+    """Two factors are of a kind if they round alike, with so many grades in each octave.
+
+    Without any grades, a coarse factor that one gradient has had is no news in another.
+    """
     kinds: set[Hashable] = {(name, it.writes) for name, it in edits.items() if it.writes}
     for name, it in edits.items():
         if it.has_changed:
+            kinds.add((name, it.writes, math.isfinite(it.before)))
+            kinds.add((it.writes, round(COARSE_GRADES * it.octaves, 0)))
             kinds |= {(name, it.writes, n, round(n * it.octaves, 0)) for n in grades}
     return kinds
 

@@ -1,0 +1,15 @@
+# A harmless edit is tested in step after step
+
+Ids: clip-f4.
+
+**How it showed.** A loop added up the results of `torch.autograd.grad` for three parts of its batch. With only 24 parameters, 28 of its first 80 steps had a test, for which all groups wait.
+
+**Cause.** Since [promise-e4](late-clipping-through-data-commits-steps.md), each factor of each parameter needs a test. Such a loop has another factor for each parameter in each step, so the number of tests grew with the model.
+
+**Fix.** After a process's sixteenth test, a factor that any gradient has had with as many writes is no news. A gradient that is changed for the first time, or with another number of writes, is still tested.
+
+**Tests.** `test_factors_that_vary_by_parameter_are_not_tested_in_every_step` fails without the fix.
+
+**Cost.** In such a loop, late clipping can look like the scaling of another gradient. That widens promise-e4, which is open.
+
+**Attack.** Only by its author. `test_clipping_after_many_harmless_edits_is_refused_at_once` still passes.
