@@ -44,9 +44,15 @@ def replacing_first(cluster: Cluster, group: int, *suspects: str) -> Iterator[Ca
     The faults of the block last until it ends, and so it must call what this yields.
     """
     before, groups = slots(cluster).items(), max(map(len, cluster.commits().values()))
+    seen: set[tuple[str, int]] = set()
+
+    def missing() -> set[tuple[str, int]]:
+        return before - slots(cluster).items()
+
     with costing_only(cluster, group):
-        yield lambda: cluster.until("a host was replaced", lambda: before - slots(cluster).items())
-        gone = {name for name, _ in before - slots(cluster).items()}
+        yield lambda: seen.update(cluster.until("a host was replaced", missing))
+        # While the spares start over for another rank, the host may get its slot back.
+        gone = {name for name, _ in missing() or seen}
         assert gone and gone <= set(suspects), evictions(cluster)
         cluster.train(groups=groups, steps=3)
 
