@@ -1,7 +1,8 @@
 //! One host, driven through its public interface. The simulator tests hosts together.
 
 use spareline_protocol::{
-    BuiltModel, Chunk, Down, Generation, Inventory, NeedsGroup, RestoreId, Step, Up, Vote,
+    BuiltModel, Chunk, Down, Generation, Inventory, NeedsGroup, RestoreId, Step, SumHandling, Up,
+    Vote,
 };
 
 use super::*;
@@ -329,6 +330,25 @@ fn a_dismissed_host_gives_up_its_rendezvous() {
     it.tell(Notice::Rendezvous { group_version: 1 });
     it.tell(Notice::End(Ending::Drained, None));
     assert!(it.effects.iter().any(|effect| matches!(effect, Effect::Cancel)));
+}
+
+/// Nobody tells such a host that its slot is another's, and the rounds reach it until it has exited.
+#[test]
+fn a_dismissed_host_stores_and_offers_no_sum_of_a_later_round() {
+    for is_dismissed in [false, true] {
+        let mut it = Fixture::new();
+        it.tell(Notice::SumKeeper(Some(peer(9))));
+        if is_dismissed {
+            it.tell(Notice::End(Ending::Drained, None));
+        }
+        it.advance(&[], Round { sum: SumHandling::Store, ..round(&[0], 1) });
+        let stores = it.effects.iter().any(|it| matches!(it, Effect::SumDisk(_)));
+        let offers = it
+            .effects
+            .iter()
+            .any(|it| matches!(it, Effect::ToPeer { message: PeerMessage::KeepStripe { .. }, .. }));
+        assert_eq!([stores, offers], [!is_dismissed; 2]);
+    }
 }
 
 /// The other ranks have given that update up. In the new process group it would never end.

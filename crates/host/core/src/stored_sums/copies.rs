@@ -156,14 +156,17 @@ impl Keeper {
         if (block / file.stripe.of, block % file.stripe.of) != (kept.received, file.stripe.index)
             || bytes.len() > kept.block_bytes_max as usize
         {
-            self.remove(|other, _| other == file, out);
-            return;
+            return self.give_up(file, out);
         }
         out.push(Effect::SumDisk(SumDiskTask::Write { file, block, bytes }));
         kept.received += 1;
         if kept.received == kept.block_count {
             out.push(Effect::SumDisk(SumDiskTask::Finish(file)));
         }
+    }
+
+    pub(super) fn give_up(&mut self, file: SumFile, out: &mut Vec<Effect>) {
+        self.remove(|other, _| other == file, out);
     }
 
     /// The disk has synced the file, or has failed to. Returns whether it is a copy that is wanted.

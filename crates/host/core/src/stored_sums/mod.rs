@@ -77,6 +77,10 @@ impl StoredSums {
         }
         let own = layout.and_then(|layout| Stripe::of(view, layout));
         (self.stripe, self.keeper_awaited_until) = (own.map(|(stripe, _)| stripe), None);
+        if let Some(Stripe { file, .. }) = self.stripe {
+            // Only a former holder of this host's slot can have offered that.
+            self.keeper.give_up(file, out);
+        }
         let more = former.generation != view.round.generation && !self.writer.is_hung(now, view);
         self.reports.extend(self.stripe.and_then(|it| self.writer.begin_round(it, more, out)));
         let sent = own.and_then(|(stripe, is_sender)| is_sender.then_some(stripe));
@@ -153,7 +157,8 @@ impl StoredSums {
     }
 
     /// A peer offers a copy of its stripe. A host that was cut off may do so for rounds that are long
-    /// over, and must not get the copy of a committed sum written anew.
+    /// over, and must not get the copy of a committed sum written anew. Nor must it touch the stripe
+    /// that this host writes after it has taken that host's slot.
     pub fn on_stripe(
         &mut self,
         view: &ClusterView,
@@ -162,7 +167,9 @@ impl StoredSums {
         sizes: (u32, u32, u64),
         out: &mut Vec<Effect>,
     ) {
-        if file.step < view.round.step && self.files.as_ref().is_some_and(|it| it.contains(&file)) {
+        let is_own = self.stripe.is_some_and(|it| it.file == file) || self.writer.has(file);
+        let is_synced = self.files.as_ref().is_some_and(|it| it.contains(&file));
+        if is_own || is_synced && file.step < view.round.step {
             return out.push(Effect::message(sender, PeerMessage::DoneKeeping(file)));
         }
         self.keeper.on_stripe(view, sender, file, sizes, out);
@@ -269,7 +276,7 @@ mod tests {
     use spareline_protocol::SumHandling;
 
     use super::*;
-    use crate::testing::{layout, ms, sum_file, view};
+    use crate::testing::{layout, ms, peer, sum_file, view};
 
     #[test]
     fn consecutive_steps_of_one_generation_share_a_span() {
@@ -318,6 +325,39 @@ mod tests {
             let mut out = Vec::new();
             sums.on_stripe(&view, view.me(), sum_file(step), (2, 16, 32), &mut out);
             assert_eq!(out.iter().any(|it| matches!(it, Effect::SumDisk(_))), is_written, "{step}");
+        }
+    }
+
+    /// The host has taken the slot of a zombie whose copies it used to keep.
+    #[test]
+    fn an_offer_of_a_hosts_own_stripe_neither_replaces_nor_removes_it() {
+        for offered_in in [None, Some(1), Some(2)] {
+            let (mut sums, mut out) = (StoredSums::default(), Vec::new());
+            let offer = |sums: &mut StoredSums, view: &ClusterView, out: &mut _| {
+                sums.on_stripe(view, peer(9), sum_file(1), (1, 16, 32), out)
+            };
+            if offered_in.is_none() {
+                offer(&mut sums, &view(&[0, 1], 0), &mut Vec::new());
+            }
+            for step in 1..=5 {
+                let (former, mut view) = (view(&[0, 1], step - 1), view(&[0, 1], step));
+                view.round.sum = SumHandling::Store;
+                sums.begin_round(ms(0), &view, &former.round, Some(&layout()), &mut out);
+                if step == 1 {
+                    out.clear();
+                }
+                sums.writer.finish(ms(0), &mut out);
+                if offered_in == Some(step) {
+                    offer(&mut sums, &view, &mut out);
+                }
+            }
+            let is_harm = |it: &Effect| match it {
+                Effect::SumDisk(SumDiskTask::Create { file, .. } | SumDiskTask::Remove(file)) => {
+                    *file == sum_file(1)
+                }
+                _ => false,
+            };
+            assert!(!out.iter().any(is_harm), "{offered_in:?}");
         }
     }
 
