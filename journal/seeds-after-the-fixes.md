@@ -47,4 +47,17 @@ The trace of each was read. None is a wrong commit. The first lost one copy of a
 | 80285977, 70161460 | A host could take the second copy. | On links of 2 Mbit/s without `link_mbit`, a copy for an earlier save timed out during a stop, after that save had taken 60 s. The leader then took the store for the second node, [as documented](../docs/CHECKPOINTS.md#commands). The checker does not know that a copy to a healthy host can fail. The second seed, at 1 Mbit/s, also lists an earlier save during its stop; its messages were not read. |
 | 70119854 | Full strength did not come. | After 110 steps on full disks, the run replayed from step 0. It got on steadily, at 1.3 s a step, since each disk synced two files of 0.5 s for each. The simulator's limit for a recovery counts no syncs. |
 
-The last two rows are the simulator's demands and not the product's faults. We have not loosened either, so such seeds still fail. With the fix of seeds-f3, `72500000..72503000` passed, and with that of seeds-f4 too, `72600000..72603000`.
+The last two rows are the simulator's demands and not the product's faults. We have not loosened either, so such seeds still fail. They are seeds-f6 and seeds-f7 in the [known issues](../docs/KNOWN-ISSUES.md#tests). With the fix of seeds-f3, `72500000..72503000` passed, and with that of seeds-f4 too, `72600000..72603000`.
+
+## A second reading
+
+A second reader agrees about those three seeds. In 70161460, the save of step 32 had begun by 725 s, and the leader gave up on a copy that it had asked for at 786 s only at 853 s. Such a checkpoint is
+[not complete](../docs/GUARANTEES.md#2-checkpoints-are-whole-and-on-two-nodes-and-restores-use-the-newest) until the store or a second host has all of it, so no promise is broken.
+In 70119854, the replay had reached step 69 of 110 at an even pace, and nothing promises how long a replay takes. A checker that excused either would be less strict than today's, so both stay.
+
+Two more seeds failed at 17f4196f, both with no commit for 30 s. Both look like checks-a1.
+
+| Seed | What the trace shows |
+|---|---|
+| 70197689 | With passes of 16 s, a loss spike came in the step in which a group returned. Its check was not over after one more pass. |
+| 81208483 | With passes of 18 s, a group returned after a NaN. Its step had one check and then another. Its messages were not read. |

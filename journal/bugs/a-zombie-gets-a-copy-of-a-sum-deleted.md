@@ -14,5 +14,7 @@ The mate had forgotten that finished copy, began the file anew, and removed it a
 
 **Cost.** None is known.
 
-**Attack.** Only by its author, by reading. A copy of the round in flight, or one that is not synced yet, is still known to its keeper, which ignores a second offer. A keeper that has gone back in a restore refuses the old generation.
-A late first offer is still taken. The rule does not cover the moment after a restart in which a host has yet to list its disk.
+**Attack.** A second reader found that the fix treats one keeper and leaves the cause: the host had already read its dismissal, and went on offering until it exited.
+It could still reach a keeper's own stripe, which is [seeds-f5](a-dismissed-host-reaches-its-successors-sum.md).
+The rest was only read. The answer writes nothing, so it leaves no file that is never dropped, and the sender's vote goes on. A file of a called-off round has another generation in its name, and a replay checks the logged checksum.
+A keeper that has gone back in a restore refuses the old generation. A keeper that has yet to list its disk is a new process, whose address a zombie does not have.

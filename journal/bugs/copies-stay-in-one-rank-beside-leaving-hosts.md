@@ -13,4 +13,6 @@ The loss of that rank's disks would have cost the checkpoint, if no store had it
 
 **Cost.** A leaving host may wait for that copy, for at most ten seconds after a SIGTERM. If its taker goes first, the copy is made again.
 
-**Attack.** Only by its author. In 32 staged runs, all hosts but one got SIGTERM, and every shard of one host rotted at once or later. Nine failed before the fix, and none after it.
+**Attack.** In 32 staged runs of its author, all hosts but one got SIGTERM, and every shard of one host rotted at once or later. Nine failed before the fix, and none after it.
+A second reader ran 40 more, with drains and with SIGTERM. Just after the rot, a possible taker's disk filled, rotted or was lost, or the leader died, or the run was stopped. No promise was broken, and no copies stayed in one rank.
+One run paused, rightly: the crash had broken its quorum, so the hosts that had got SIGTERM left. By reading, the copies cannot go round for ever, since a new one is made only while no two are apart.

@@ -10,3 +10,6 @@ Ids: seeds-f1. This was the simulator's mistake, and not the product's.
 **Fix.** The checker notes when each shard was last found damaged. It excuses a shard only if that was after the leader that logged the loss had taken office. A shard that was removed, or found damaged before then, is a breach as it was.
 
 **Tests.** `only_a_shard_that_rots_after_a_loss_may_be_listed_and_gone` has those three cases. The seed fails at that commit, and passes there with only this change.
+
+**Attack.** A second reader read the change and accepts it. A shard is excused only if a disk still listed it after that leader had taken office, so the lost commits had not removed its last file, which is all that the check is about.
+The store's half of the check is unchanged, and the removal of a sound copy is judged by `check_removals`, as before.
