@@ -78,11 +78,13 @@ impl RunState {
                     && self.steps.digests(step) != Some(&super::catalog::digests_of(&shards)) => {}
             Entry::ForgetStore => self.catalog.forget_store(),
             Entry::Catalog(entry) => {
+                let is_new = matches!(entry, CatalogEntry::Complete { step, .. }
+                    if self.catalog.get(step).is_none_or(|listed| listed.is_diverged));
                 let change = self.catalog.apply(log_id, entry);
                 if let Some(CatalogChange::Complete { step, .. }) = change {
                     self.catalog.classify(
-                        log_id,
                         step,
+                        is_new,
                         self.steps.rewinds(),
                         self.spec.pin_checkpoint_every_steps,
                     );

@@ -289,8 +289,8 @@ impl Rig {
         match self.catalog.apply(Default::default(), entry) {
             Some(CatalogChange::Complete { step, .. }) => {
                 self.catalog.classify(
-                    Default::default(),
                     step,
+                    true,
                     &Default::default(),
                     self.spec.pin_checkpoint_every_steps,
                 );
