@@ -52,72 +52,46 @@ def test_noisy_hosts_that_all_lack_state_in_a_file_train_nothing_else(cluster: C
 
 
 @open_bug("promise-e4")
-def test_late_clipping_of_one_gradient_through_data_commits_nothing(monkeypatch, tmp_path):
+def test_late_clipping_that_looks_like_a_tested_scaling_commits_nothing(monkeypatch, tmp_path):
     use_stub(monkeypatch, tmp_path)
     model = torch.nn.Linear(2, 1)
     run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
     with suppress(spareline.BadInputError):
         for inputs in run.batches(lambda _: torch.ones(2), steps=3):
             model(inputs).sum().backward()
-            if run.current_step == 3:
-                model.weight.grad.data.clamp_(-0.5, 0.5)
+            gradient = model.weight.grad
+            gradient.clamp_(-0.5, 0.5) if run.current_step == 3 else gradient.div_(2)
             if run.step() and run.current_step == 3:
                 raise BugShows
 
 
-@open_bug("promise-e8")
-def test_clipping_that_the_warmup_passes_leave_out_commits_nothing(monkeypatch, tmp_path):
+@open_bug("newhosts-e2")
+def test_the_loss_of_an_inner_loop_may_decide_about_the_gradient(monkeypatch, tmp_path):
     use_stub(monkeypatch, tmp_path)
     model = torch.nn.Linear(2, 1)
     run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
-    with suppress(spareline.BadInputError):
-        for inputs in run.batches(lambda _: torch.ones(2), steps=3):
-            model(inputs).sum().backward()
-            if not run.is_warmup_pass:
-                torch.nn.utils.clip_grad_norm_(model.parameters(), 0.5)
-            if run.step():
-                raise BugShows
+    try:
+        for inputs in run.batches(lambda _: torch.ones(3, 2), steps=3):
+            for piece in inputs:
+                loss = model(piece).sum()
+                loss.backward()
+            if loss > 100:
+                model.zero_grad()
+            run.step(loss)
+    except spareline.BadInputError as error:
+        raise BugShows from error
 
 
 @open_bug("promise-e7")
-def test_a_body_that_begins_to_write_into_a_slice_later_leaves_the_data(monkeypatch, tmp_path):
+def test_a_write_into_a_slice_is_refused_if_the_first_batch_was_a_copy(monkeypatch, tmp_path):
     use_stub(monkeypatch, tmp_path)
-    model, data = torch.nn.Linear(2, 1), torch.ones(64, 2)
+    model, data = torch.nn.Linear(2, 1), torch.ones(2)
     run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
     with suppress(spareline.BadInputError):
-        for inputs in run.batches(lambda it: data[it.batch * it.groups + it.group], steps=3):
-            model(inputs.mul_(2) if run.current_step == 3 else inputs).sum().backward()
+        for inputs in run.batches(lambda it: data if it.batch > 4 else data.clone(), steps=6):
+            model(inputs.mul_(2)).sum().backward()
             if run.step() and (data != 1).any():
                 raise BugShows
-
-
-class CountingSchedule:
-    updates = 0
-
-    def advance(self, optimizer: torch.optim.Optimizer) -> None:
-        self.updates += 1
-        optimizer.param_groups[0]["lr"] = 0.01 / self.updates
-
-
-@open_bug("ports-e4")
-@pytest.mark.usefixtures("stub")
-def test_a_hook_may_set_a_schedules_count_before_it_advances_it():
-    model, schedule = torch.nn.Linear(4, 2), CountingSchedule()
-    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
-
-    def before_update(*_: object) -> None:
-        schedule.updates = run.current_step - 1
-        schedule.advance(optimizer)
-
-    optimizer.register_step_pre_hook(before_update)
-    run = spareline.Run(model, optimizer)
-    try:
-        for batch in run.batches(lambda _: torch.ones(3, 4), steps=3):
-            model(batch).square().mean().backward()
-            run.step()
-    except spareline.BadInputError as error:
-        assert "`updates`" in str(error)
-        raise BugShows from error
 
 
 @open_bug("known-16")
