@@ -49,6 +49,15 @@ These ran with the fix on top of fb2b4774.
 | `losses` 5000 | Held. |
 | `losses` 4015, forced as above and with steps of 0.5 s | Held, and met the wait before step 0. It trained after 124 s. |
 
+## A second reading of the changes to the checker
+
+Someone who wrote none of the four changes read them against the list, and ran nothing. Each is as strict as its promise.
+
+- **`moves_on` (B14).** It allows up to 120 s more than before, which is still "within minutes". Only the round of an accepted loss gets that, and only while the status names step 0 as the fallback, so a wait without limit or for another fallback still counts. Every other round has its old limit, and B12 is not touched. The new key of the plan leaves each seed's draws as they were.
+- **`must_stay` (D44).** D44 says what must hold when a drain returns, and the check that the pinned step can then be read is unchanged. A drain that fails, that of a spare, and one that waits beside an idle spare or a quorum of other groups still break it. The checker counts those groups itself. It would not notice if two drained groups stayed where one would do, which D44 does not promise.
+- **A mistake after `run.step` (D61).** Such a line runs only after a commit, so that one step is plain PyTorch's too. The allowance is one step in each job, for that place alone, and adds nothing for a mistake that begins at a later step. The refusal's status is still demanded, and the step's weights are still checked.
+- **`kill_scripts`.** It leaves out only an empty record, on which it used to crash. Every script that has computed a pass has a record, so killing all of them still takes every copy of the state. No verdict changed.
+
 ## What this does not show
 
 The limits of [the fourth check](the-fourth-promise-check.md#what-this-does-not-show) stand. No seed was seen to meet promise-f1's race again, so only its unit test shows that fix.
