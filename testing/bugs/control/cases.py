@@ -47,7 +47,7 @@ def blamed(lab):
     return sorted({it["host"] for it in lab.status()["evictions"] if "gradient" in it["reason"]})
 
 
-def faulty_from_the_start(groups, factor, min_groups=1):
+def faulty_from_the_start(groups, factor, min_groups=1, tries=8):
     """Returns how many steps have h0-0's gradient, which is `factor` times the right one, and who was blamed."""
     with Lab(groups=groups, min_groups=min_groups) as lab:
         lab.switch(["h0-0"], miscompute=factor)
@@ -58,7 +58,12 @@ def faulty_from_the_start(groups, factor, min_groups=1):
         is_out = any(
             it["host"] == "h0-0" and it["after_step"] == 0 for it in lab.status()["evictions"]
         )
-        return 0 if is_out else len(steps_with(lab, "h0-0")), blamed(lab), lab.step()
+        # If it comes last, the spare takes its slot, and it computes nothing.
+        was_spare = lab.host("h0-0").get("condition") == "spare" and not lab.status()["evictions"]
+        if not was_spare:
+            return 0 if is_out else len(steps_with(lab, "h0-0")), blamed(lab), lab.step()
+    need(tries > 1, "h0-0 never got a slot")
+    return faulty_from_the_start(groups, factor, min_groups, tries - 1)
 
 
 @case
