@@ -472,6 +472,17 @@ def test_a_closed_run_of_another_user_keeps_nobody_from_a_store_inside_a_public_
         assert as_owner("checkpoint", "list", "--store", "store/mine").returncode == 0
 
 
+def test_a_closed_run_of_a_stranger_keeps_nobody_from_a_store_that_was_open(project):
+    run, as_owner = project
+    (theirs := run / "store/00000000000000ab").mkdir(mode=0o700, parents=True)
+    (run / "store/loop").symlink_to("loop")
+    (run / "store/odd\nname").mkdir()
+    os.chown(run / "store", OWNER, -1)
+    os.chown(theirs, STRANGER, -1)
+    listed = as_owner("checkpoint", "list", "--store", "run/store")
+    assert listed.returncode == 0, listed.stderr
+
+
 def test_below_a_public_folder_only_a_listed_colleagues_store_is_read(project, monkeypatch):
     run, as_owner = project
     (run.parent / "store/00000000000000ab").mkdir(parents=True)
@@ -519,7 +530,7 @@ def test_a_colleagues_closed_run_does_not_hide_the_one_whose_id_is_given(project
 
 
 @pytest.mark.parametrize("taken", ["the run's folder", "the store"])
-def test_a_false_record_of_a_stranger_does_not_stop_a_run(job, tmp_path, taken):
+def test_a_false_record_of_a_stranger_does_not_stop_a_run(job, tmp_path, capfd, taken):
     if os.geteuid() != 0:
         pytest.skip("only root can give a folder to another user")
     tmp_path.chmod(0o1777)
@@ -537,3 +548,92 @@ def test_a_false_record_of_a_stranger_does_not_stop_a_run(job, tmp_path, taken):
     os.chown(store if taken == "the store" else folder, STRANGER, -1)
     assert job(f"{HOST} --steps 9") == 1, "the last step cannot reach the store"
     assert steps_logged(tmp_path) == 9
+    warnings = capfd.readouterr().err.count("warning: no checkpoint can reach the store")
+    assert warnings == (2 if taken == "the store" else 0), "the script and the launcher warn"
+
+
+def test_a_job_does_not_resume_a_run_whose_store_all_may_write_to(job, tmp_path, capfd):
+    assert job(f"{HOST} --steps 5") == 0
+    (tmp_path / "run/store").chmod(0o1777)
+    (tmp_path / "run/ran").touch()
+    assert job(f"{HOST} --steps 9") == 2
+    assert "cannot be a store" in capfd.readouterr().err
+    assert steps_logged(tmp_path) == 5
+    (tmp_path / "run/store").chmod(0o700)
+    assert job(f"{HOST} --steps 9") == 0
+
+
+@pytest.fixture
+def local_run(spareline, tmp_path):
+    """Runs `spareline run` up to a step, with a store of mode 0755."""
+    (store := tmp_path / "store").mkdir()
+    store.chmod(0o755)
+    host = HOST.replace("spareline", str(spareline), 1)
+    (tmp_path / "host").write_text(f"#!/bin/sh\nexec {host} --parameters 1000 --steps $2\n")
+    (tmp_path / "host").chmod(0o755)
+
+    def run(steps: int, umask: int = 0o022) -> subprocess.CompletedProcess[str]:
+        line = [spareline, "run", "--dir", tmp_path / "run", "--coordinators", "1"]
+        line += ["--set", "timeouts.final_save_s=5", "--store", store]
+        line += ["--python", tmp_path / "host", tmp_path / "host", str(steps)]
+        return subprocess.run(line, capture_output=True, text=True, timeout=180, umask=umask)
+
+    return run
+
+
+def test_a_local_run_does_not_resume_while_all_may_write_to_its_store(local_run, tmp_path):
+    assert local_run(5).returncode == 0
+    (tmp_path / "store").chmod(0o777)
+    refused = local_run(9)
+    assert refused.returncode == 2
+    assert "cannot be a store" in refused.stderr
+    assert steps_logged(tmp_path) == 5
+
+
+def test_a_umask_of_000_opens_no_checkpoint_to_strangers(local_run, tmp_path):
+    assert local_run(5, umask=0).returncode == 0
+    (folder,) = (tmp_path / "store").iterdir()
+    assert folder.stat().st_mode & 0o777 == 0o700
+
+
+@pytest.mark.parametrize("who", ["a later job", "the hosts"])
+def test_whoever_writes_under_a_umask_of_000_closes_the_runs_folder(local_run, tmp_path, who):
+    if who == "a later job":
+        assert local_run(5).returncode == 0
+    else:
+        host = tmp_path / "host"
+        host.write_text(host.read_text().replace("exec", "umask 0; exec", 1))
+    assert local_run(9, umask=0 if who == "a later job" else 0o022).returncode == 0
+    (folder,) = (tmp_path / "store").iterdir()
+    assert folder.stat().st_mode & 0o777 == 0o700
+
+
+@pytest.mark.parametrize(("stores_mode", "mode"), [(0o775, 0o700), (0o2775, 0o770), (0o770, 0o770)])
+def test_a_umask_of_000_lets_in_no_group_but_the_stores(local_run, tmp_path, stores_mode, mode):
+    if os.geteuid() != 0:
+        pytest.skip("only root can give a folder to any group")
+    os.chown(tmp_path / "store", -1, STRANGER)
+    (tmp_path / "store").chmod(stores_mode)
+    assert local_run(5, umask=0).returncode == 0
+    (folder,) = (tmp_path / "store").iterdir()
+    assert folder.stat().st_mode & 0o777 == mode
+
+
+def test_a_umask_of_000_writes_nothing_to_a_colleagues_run_that_all_may_enter(project, request):
+    run, as_owner = project
+    host = f"#!/bin/sh\nexec /srv/{HOST} --parameters 1000 --steps $2\n"
+    (run.parent / "host").write_text(host)
+    (run.parent / "host").chmod(0o755)
+    (store := run.parent / "store").mkdir()
+    os.chown(store, 4244, OWNER)
+    store.chmod(0o2775)
+    line = ["run", "--dir", "run/new", "--coordinators", "1", "--store", "store"]
+    line += ["--set", "timeouts.final_save_s=5", "--python", "/srv/host", "host"]
+    before = os.umask(0o002)
+    request.addfinalizer(lambda: os.umask(before))
+    assert as_owner(*line, "5").returncode == 0
+    (folder,) = store.iterdir()
+    os.chown(folder, 4244, -1)
+    os.umask(0)
+    assert "set a umask such as 002" in as_owner(*line, "9").stderr
+    assert not [it for it in folder.rglob("*") if it.stat().st_mode & 0o002]

@@ -6,13 +6,20 @@ import shutil
 import subprocess
 import sys
 import time
-from contextlib import closing
+from contextlib import closing, nullcontext
+from importlib import import_module
+from pathlib import Path
 from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP
 
 import pytest
+import torch
+from torch.utils.data import DataLoader
 
+import spareline
 from cluster import PATIENCE_S, Cluster
+from spareline import job
 from test_launchers import Machines
+from trainer_faults import use_stub
 
 SCRIPT = """
 import os, sys, time, torch, spareline
@@ -197,8 +204,10 @@ def test_an_edit_that_is_taken_back_while_a_host_starts_is_not_trained(cluster: 
     cluster.send(SIGKILL, "h1")
     cluster.until("it was starting", (cluster.out / "h1.slow.seen").exists)
     file.write_text(text)
+    # On a busy machine, a group may have been out and come back before.
+    start, end = len(cluster.output()), re.compile("same as|is back")
     slow.unlink()
-    cluster.until("it had ended or joined", lambda: re.search("same as|is back", cluster.output()))
+    cluster.until("it had ended or joined", lambda: end.search(cluster.output(), start))
     assert "is not the same as when this job began" in cluster.output()
 
 
@@ -221,6 +230,64 @@ def test_without_a_launcher_a_script_is_known_by_what_it_runs_or_refused(tmp_pat
         assert (end.returncode, end.stdout) == (0, "True\n"), end.stderr
     else:
         assert "was written while this process was starting" in end.stderr
+
+
+def run_watched(folder, *arguments: str) -> subprocess.CompletedProcess[str]:
+    """Starts Python as a launcher does."""
+    (site := folder / "site").mkdir(exist_ok=True)
+    shutil.copy(Path(__file__).parents[2] / "crates/cli/src/machine/sitecustomize.py", site)
+    env = {**os.environ, "PYTHONPATH": str(site), "PYTHONDONTWRITEBYTECODE": ""}
+    command = [sys.executable, *arguments]
+    return subprocess.run(command, cwd=folder, env=env, text=True, capture_output=True)
+
+
+def test_an_edit_that_is_taken_back_does_not_live_on_in_pythons_cache(tmp_path):
+    for value in 1, 2:
+        (file := tmp_path / "settings.py").write_text(f"print({value})")
+        os.utime(file, (1, 1))
+        end = run_watched(tmp_path, "-c", "import settings")
+        assert end.stdout == f"{value}\n", end.stderr
+
+
+def test_a_script_that_nobody_has_written_is_not_refused_for_its_code(tmp_path):
+    (tmp_path / "train.py").write_text(
+        "import spareline.job, other\n"
+        "NAN = 1e999 - 1e999\n"
+        "spareline.job.describe()\n"
+        "other.__loader__.get_code(fullname='other')"
+    )
+    (tmp_path / "other.py").touch()
+    end = run_watched(tmp_path, "train.py")
+    assert end.returncode == 0, end.stderr
+
+
+@pytest.mark.parametrize("way", ["worker", "pass", "evaluation"])
+def test_an_edit_that_is_loaded_later_does_not_reach_a_gradient(monkeypatch, tmp_path, way: str):
+    use_stub(monkeypatch, tmp_path)
+    monkeypatch.syspath_prepend(tmp_path)
+    text = "import torch\ndef collate(samples): return torch.tensor(samples)"
+    (file := tmp_path / "edited_later.py").write_text(text)
+    monkeypatch.setattr(job, "_sources", {"edited_later": (file, text.encode())})
+    # This has the module forgotten after the test.
+    monkeypatch.setitem(sys.modules, "edited_later", None)
+    del sys.modules["edited_later"]
+    options = {}
+    if way == "worker":
+        collate = import_module("edited_later").collate
+        options = {"collate_fn": collate, "num_workers": 1, "multiprocessing_context": "spawn"}
+    file.write_text(f"{text} * 2")
+    model = torch.nn.Linear(2, 1)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    refusal = pytest.raises(spareline.UnavailableError, match="`edited_later` is not the same")
+    with nullcontext() if way == "evaluation" else refusal:
+        for inputs in run.batches(DataLoader([1.0, 1.0], 2, **options), steps=3):
+            if way == "pass" and run.current_step == 2 and not run.is_warmup_pass:
+                import_module("edited_later")
+            model(inputs.float()).sum().backward()
+            if commit := run.step():
+                assert commit.step <= {"worker": 0, "pass": 1, "evaluation": 3}[way]
+                if way == "evaluation":
+                    import_module("edited_later")
 
 
 def test_a_crash_of_all_hosts_does_not_bring_in_an_edited_script(cluster: Cluster):

@@ -8,12 +8,14 @@ use std::{
 };
 
 use object_store::{ObjectStoreExt, path::Path};
+use rustix::process::getegid;
 use spareline_node::StoreFolder;
 use spareline_protocol::{LogId, RunId, RunRecord, Step};
 
 use super::{
     manifest::{check_checksum, with_checksum},
     store::{Store, StoreError, unavailable},
+    umask::{bits_of_writers, lets_all_write},
 };
 use crate::blocking::blocking;
 
@@ -141,6 +143,7 @@ impl Store {
             let run = record.run;
             blocking(move || make_run_folder(&folder, run)).await?;
         }
+        self.keep_strangers_out(record.run, None).await?;
         let json = serde_json::to_vec(record).expect("a record has only strings as keys");
         objects
             .put(&record_path(record), with_checksum(&json).into())
@@ -155,7 +158,9 @@ fn make_run_folder(store: &StoreFolder, run: RunId) -> Result<(), StoreError> {
     // A write would recreate the folder if it has disappeared, as on an unmounted volume.
     let found = store.path().metadata().ok().filter(|it| it.is_dir());
     let found = found.ok_or_else(|| unavailable("its folder does not exist; is it mounted?"))?;
-    let mode = found.mode() & 0o075 | 0o700;
+    let group = if found.mode() & 0o2000 == 0 { getegid().as_raw() } else { found.gid() };
+    let allowed = if lets_all_write() { bits_of_writers(&found, group) } else { 0o775 };
+    let mode = found.mode() & allowed | 0o700;
     match DirBuilder::new().mode(mode).create(store.path().join(run.to_string())) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
         made => made.and_then(|()| File::open(store.path())?.sync_all()).map_err(unavailable)?,

@@ -15,7 +15,7 @@ use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
 use spareline_node::{Hooks, StoreFolder};
 use spareline_protocol::{CheckpointId, LogId, Manifest, RunId, STORE_PART_BYTES, Shard, Step};
 
-use super::{manifest, rate_limit::RateLimit};
+use super::{manifest, rate_limit::RateLimit, umask};
 use crate::{
     blocking::blocking,
     shard_bytes::{buffer_for, is_sound},
@@ -150,7 +150,23 @@ impl Store {
 
     /// The runs that have anything here.
     pub async fn runs(&self) -> Result<Vec<RunId>, StoreError> {
-        self.folders(None, |name| manifest::hex(name).map(RunId)).await
+        let run_of = |name: &str| manifest::hex(name).map(RunId);
+        self.client()?;
+        let Some(store) = self.folder.clone() else { return self.folders(None, run_of).await };
+        // One odd name or link fails the usual listing, and a stranger may have left one.
+        let list = move || {
+            let mut runs = BTreeSet::new();
+            for entry in store.path().read_dir()? {
+                let entry = entry?;
+                let may_be_folder = |_: &RunId| match entry.path().metadata() {
+                    Ok(found) => found.is_dir(),
+                    Err(error) => error.kind() != io::ErrorKind::NotFound,
+                };
+                runs.extend(entry.file_name().to_str().and_then(run_of).filter(may_be_folder));
+            }
+            Ok::<_, io::Error>(runs.into_iter().collect())
+        };
+        blocking(list).await.map_err(unavailable)
     }
 
     /// The steps for which a run has any object here, oldest first. Unfinished uploads are
@@ -222,6 +238,7 @@ impl Store {
         rate_limit: &RateLimit,
     ) -> Result<(), E> {
         let before = self.checked_folder(run).await?;
+        self.keep_strangers_out(run, Some(shard.id.step)).await?;
         let (path, size_bytes) = (object(run, shard), shard.size_bytes);
         if self.folder.is_none() && size_bytes <= self.part_bytes() {
             rate_limit.admit(&(0..size_bytes)).await;
@@ -231,7 +248,7 @@ impl Store {
             return Ok(());
         }
         let upload = self.client()?.put_multipart(&path).await.map_err(unavailable)?;
-        let mut unfinished = AbortOnDrop(Some(upload));
+        let mut unfinished = AbortOnDrop(Some(upload), self.folder.clone());
         // In a folder, the file is open now and still empty. It gets bytes only if it lies in the
         // folder that was checked.
         let after = self.checked_folder(run).await?;
@@ -255,6 +272,26 @@ impl Store {
         unfinished.0 = None;
         rate_limit.wait_for_bytes(size_bytes).await;
         Ok(())
+    }
+
+    /// Comes before each write, which under an open umask makes files that anybody could change.
+    pub(super) async fn keep_strangers_out(
+        &self,
+        run: RunId,
+        step: Option<Step>,
+    ) -> Result<(), StoreError> {
+        let Some(store) = self.folder.clone().filter(|_| umask::lets_all_write()) else {
+            return Ok(());
+        };
+        let close = move || {
+            let step = step.map(|step| store.path().join(folder(run, step).as_ref()));
+            umask::close(&store.path().metadata()?, &store.entry(&run.to_string())?, step)
+        };
+        match blocking(close).await {
+            // The write itself says what is missing.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            closed => closed.map_err(unavailable),
+        }
     }
 
     /// Opens the run's own folder, to notice if its volume is unmounted under an upload.
@@ -314,6 +351,7 @@ impl Store {
         loss: Option<LogId>,
     ) -> Result<(), StoreError> {
         let Manifest { run, step, .. } = *manifest;
+        self.keep_strangers_out(run, Some(step)).await?;
         if self.has_unknown(run, step, |found| is_retired(step, found, retired)).await? {
             match self.manifest(run, step).await {
                 // A diverged checkpoint may be of the same term, and so have the same id.
@@ -430,14 +468,19 @@ struct OpenFolder {
 }
 
 /// Aborts an upload that failed or was cancelled, whose parts S3 would keep and charge for.
-struct AbortOnDrop(Option<Box<dyn MultipartUpload>>);
+/// A folder must stay open until then.
+struct AbortOnDrop(Option<Box<dyn MultipartUpload>>, Option<Arc<StoreFolder>>);
 
 impl Drop for AbortOnDrop {
     fn drop(&mut self) {
         if let (Some(mut upload), Ok(runtime)) =
             (self.0.take(), tokio::runtime::Handle::try_current())
         {
-            runtime.spawn(async move { upload.abort().await });
+            let folder = self.1.take();
+            runtime.spawn(async move {
+                let _ = upload.abort().await;
+                drop(folder);
+            });
         }
     }
 }
