@@ -49,3 +49,5 @@ A first attempt started the faulty host ahead of the others. In one of about 60 
 - `gradients/unbatched-sends` needs PyTorch 2.11, which was not installed.
 - The other cases of `gpu` need a real GPU, and are not among the 213.
 - `promises/a-majority-does-not-resume` belongs to an open bug, and `make test-open-bugs` runs it.
+
+A second reader has checked the change to `faulty_from_the_start`. It only repeats a set-up in which the faulty host never computed, and fails if that happens eight times.
