@@ -58,6 +58,21 @@ Someone who wrote none of the four changes read them against the list, and ran n
 - **A mistake after `run.step` (D61).** Such a line runs only after a commit, so that one step is plain PyTorch's too. The allowance is one step in each job, for that place alone, and adds nothing for a mistake that begins at a later step. The refusal's status is still demanded, and the step's weights are still checked.
 - **`kill_scripts`.** It leaves out only an empty record, on which it used to crash. Every script that has computed a pass has a record, so killing all of them still takes every copy of the state. No verdict changed.
 
+## Runs that 51cc3b88 had stopped
+
+A build of 51cc3b88 trained `examples/gpt.py` under `spareline run`, with two groups, a spare and a folder store. Four runs pinned step 20 and were ended part-way. A build of 6ba931dd then took each folder to step 200.
+Each case ran once, on CPUs. The exports, with the optimizer's state, were compared with that of an unbroken run of 51cc3b88.
+
+| How the old run ended | What the same command did with the new build | The 68 tensors of step 200 |
+|---|---|---|
+| SIGTERM, after step 32 | It resumed. | The same bits |
+| `spareline stop --wait`, after step 32 | It resumed. | The same bits |
+| A hold after step 28, then SIGTERM, which does not stop a held run | It was refused, with the hint to stop the run under the old release. That stop came before the hosts were up, and exited 1 because step 28 was not saved. The new build then replayed from step 20, and went on. | The same bits |
+| A halt in step 45, in a copy of the script that raised there | It stayed halted. With the cause removed and `--resume`, it replayed from step 40, and went on. | Other bits, as expected: the old build had skipped two batches before it halted. Nothing was compared with a run that skips them. |
+
+In all four stores step 20 outlasted retention, `checkpoint verify` passed, and the new build's export of step 20 had the tensors of the old build's.
+`--from-store` with step 20 of an old store trained 30 steps, and warned that it reads the data from the beginning. Nothing needed a fix.
+
 ## What this does not show
 
 The limits of [the fourth check](the-fourth-promise-check.md#what-this-does-not-show) stand. No seed was seen to meet promise-f1's race again, so only its unit test shows that fix.
