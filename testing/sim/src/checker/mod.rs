@@ -62,6 +62,8 @@ impl World {
     /// To be called when a fault begins, and when it ends.
     pub(crate) fn check_fault(&mut self, fault: &Fault) {
         self.checker.troubled_at = Some(self.now);
+        // The spread is judged only at commits, and a fault may have come and gone between two.
+        self.checker.crowded = None;
         for node in fault.victims() {
             self.processes[node.0].calm_since = self.now;
             if fault.disturbs_coordinator() {
