@@ -29,10 +29,10 @@ whose two copies have rotted for one that the lost commits removed. That check [
 
 | Seeds | Run | Failed |
 |---|--:|--:|
-| 70000000..70180000 | 180,000 | 5 |
-| Those with long steps in 70900000..70916000, 72000000..72120000 and 80000000..81200000 | 26,806 | 9 |
+| 70000000..70260000 | 260,000 | 7 |
+| Those with long steps in 70900000..70926000, 72000000..72120000 and 80000000..81900000 | 40,835 | 12 |
 
-The trace of each was read. None is a wrong commit. The first lost one copy of a stored sum, and one is a known bug that keeps groups out.
+The trace of each was read, and the last five are in the sections below. None is a wrong commit. The first lost one copy of a stored sum, and one is a known bug that keeps groups out.
 
 | Seed | What the checker said | Cause |
 |---|---|---|
@@ -61,3 +61,15 @@ Two more seeds failed at 17f4196f, both with no commit for 30 s. Both look like 
 |---|---|
 | 70197689 | With passes of 16 s, a loss spike came in the step in which a group returned. Its check was not over after one more pass. |
 | 81208483 | With passes of 18 s, a group returned after a NaN. Its step had one check and then another. Its messages were not read. |
+
+## The last three seeds
+
+All three also fail with the fixes of seeds-f3, seeds-f4 and seeds-f5. None loses a commit or a confirmed command.
+
+| Seed | What the checker said | Cause |
+|---|---|---|
+| 70231968 | A rewind to a pinned checkpoint did not come. | The rewind was refused, and the run trained on. Only the store had the checkpoint. On links of 1 Mbit/s without `link_mbit`, its downloads queued behind copies of a later save, and exceeded [`shard_transfer_s`](../docs/CONFIGURATION.md#runtimeouts). In a trial in which the operator asked once more, the rewind came and the seed passed. The simulator asks only once, which is seeds-f9. |
+| 81873837 | The copies stay in one rank. | The checker [took an outage for calm](bugs/the-checker-takes-an-outage-for-calm.md), and has been mended. The seed passes. |
+| 81660685 | No commit for 30 s | With passes of 17 s, on disks that take 38 s for each file, both hosts of a stripe were still syncing files of the step in which a group had returned. The next commit [waited for them](bugs/a-sum-queues-behind-a-redone-rounds.md), and came after 77 s, where the checker allows 73 s. That round was not redone. We count it as checks-a1. With a longer limit, the rest of the seed passed. |
+
+With those three fixes, `75000000..75003000` passed.

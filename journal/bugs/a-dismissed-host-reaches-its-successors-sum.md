@@ -14,4 +14,9 @@ The fix of seeds-f4 protected only files that were synced and whose step was ove
 
 **Cost.** None is known. A host that is ending gets no new task, so it never had a sum for those files. A rightful keeper is never a participant of the sender's lane, so no rightful offer is declined.
 
-**Attack.** Only by its author, by reading, and with the staged runs above.
+**Attack.** A second reader read the fix and found no fault. That reader ran the simulator's `stored_sums` and `seeds` tests and `75000000..75003000`, which all passed, but staged no new case.
+
+- No vote or commit waits for a withheld stripe. A host that is drained, has got SIGTERM or is in a stopping run stores as before until it is told to end, or leaves for want of a leader. The round then in flight keeps its stripe.
+  In a later round it gets no pass, so it could not vote before the fix either. The leader waits only for a file that a host has reported as still being written.
+- `DoneKeeping` counts no copy. It only ends the sender's wait. The leader lists a sum from the `Written` reports of the lane's own hosts, and finds a keeper's copy through that host's inventory.
+- `give_up` removes no needed copy. It touches only the file of the round that is beginning, which has not committed, and which the host is to write itself. A rightful sender never offers that file to a participant of its lane.

@@ -243,6 +243,16 @@ mod tests {
     }
 
     #[test]
+    fn a_fault_between_two_commits_restarts_the_wait_for_spread_copies() {
+        let mut world = after_a_loss();
+        let shard = world.run_state().unwrap().catalog().iter().next().unwrap().shards[0].shard;
+        world.checker.crowded = Some((shard, world.now));
+        let node = world.leader().unwrap();
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, secs(1));
+        assert_eq!(world.checker.crowded, None);
+    }
+
+    #[test]
     fn only_a_shard_that_rots_after_a_loss_may_be_listed_and_gone() {
         for case in ["rots after", "rotted before", "removed"] {
             let mut world = after_a_loss();
