@@ -105,7 +105,8 @@ term_of() {
 }
 
 # Operators run the file `env`, and Slurm would follow a link in the place of a log.
-umask o-w
+# A umask that lets everyone write has not chosen the primary group, which may have every user.
+[[ $(umask) != *[0145] ]] || umask go-w
 mkdir -p "$run_dir"/{history,logs}
 export SPARELINE_CONFIG=$run_dir/run.toml SPARELINE_CREDENTIALS=$run_dir/credentials
 [[ -d $SPARELINE_CREDENTIALS ]] || spareline credentials "$SPARELINE_CREDENTIALS" >/dev/null

@@ -637,3 +637,44 @@ def test_a_umask_of_000_writes_nothing_to_a_colleagues_run_that_all_may_enter(pr
     os.umask(0)
     assert "set a umask such as 002" in as_owner(*line, "9").stderr
     assert not [it for it in folder.rglob("*") if it.stat().st_mode & 0o002]
+
+
+def test_a_umask_of_000_writes_nothing_through_a_link_to_such_a_run(project, request, monkeypatch):
+    """A closed store does not hide a folder that lies elsewhere."""
+    run, as_owner = project
+    host = f"#!/bin/sh\nexec /srv/{HOST} --parameters 1000 --steps $2\n"
+    (run.parent / "host").write_text(host)
+    (run.parent / "host").chmod(0o755)
+    line = ["run", "--dir", "run/new", "--coordinators", "1", "--store", "run/store"]
+    line += ["--set", "timeouts.final_save_s=5", "--python", "/srv/host", "host"]
+    before = os.umask(0o002)
+    request.addfinalizer(lambda: os.umask(before))
+    assert as_owner(*line, "5").returncode == 0
+    (link,) = (run / "store").iterdir()
+    folder = link.rename(run.parent / link.name)
+    link.symlink_to(f"/srv/{link.name}")
+    os.chown(folder, 4244, -1)
+    folder.chmod(0o775)
+    monkeypatch.setenv("SPARELINE_STORE_USERS", "4244")
+    os.umask(0)
+    assert as_owner(*line, "9").returncode == 1
+    assert not [it for it in folder.rglob("*") if it.stat().st_mode & 0o002]
+
+
+@pytest.mark.parametrize(("umask", "writers"), [(0, 0), (0o002, 0o020)])
+def test_a_job_under_a_umask_of_000_lets_no_group_write(job, tmp_path, request, umask, writers):
+    """On some machines all users have one primary group, and operators run the file `env`."""
+    before = os.umask(umask)
+    request.addfinalizer(lambda: os.umask(before))
+    assert job(f"{HOST} --steps 1") == 0
+    (manifest,) = (tmp_path / "run/store").rglob("manifest.json")
+    for path in (tmp_path / "run/env", tmp_path / "run/logs", manifest):
+        assert path.stat().st_mode & 0o022 == writers
+
+
+def test_a_run_that_cannot_read_its_store_does_not_deny_what_is_there(local_run, tmp_path):
+    assert local_run(5).returncode == 0
+    (folder,) = (tmp_path / "store").iterdir()
+    folder.chmod(0o777)
+    said = local_run(9).stderr
+    assert "did not reach the store; not counting any that are in doubt, " in said

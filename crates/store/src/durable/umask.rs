@@ -35,7 +35,9 @@ pub(super) fn close(store: &Metadata, run: &Path, step: Option<PathBuf>) -> io::
         mode if mode & readers == 0 => Ok(()),
         mode => fs::set_permissions(folder, Permissions::from_mode(mode & !readers)),
     };
-    let can_be_entered = [&found, store].iter().all(|it| it.mode() & readers & 0o011 != 0);
+    let is_open = |it: &Metadata| it.mode() & readers & 0o011 != 0;
+    // A closed store does not hide a folder to which it only has a link.
+    let can_be_entered = is_open(&found) && (is_open(store) || run.is_symlink());
     if shut_out(run).is_err() && can_be_entered && makes_open_files(run)? {
         return Err(io::Error::other(format!(
             "under this process's umask others could change its files in {}, which it may not \

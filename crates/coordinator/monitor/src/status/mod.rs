@@ -421,7 +421,10 @@ impl Checkpoints {
             Some(newest) => format!("the newest checkpoint there is of step {newest}"),
             None => "there is no checkpoint there".into(),
         };
-        Some(format!("step {step} did not reach {name}; {newest}"))
+        // A later one that could not be read may still be whole.
+        Some(format!(
+            "step {step} did not reach {name}; not counting any that are in doubt, {newest}"
+        ))
     }
 }
 
