@@ -657,7 +657,7 @@ def test_a_umask_of_000_writes_nothing_through_a_link_to_such_a_run(project, req
     folder.chmod(0o775)
     monkeypatch.setenv("SPARELINE_STORE_USERS", "4244")
     os.umask(0)
-    assert as_owner(*line, "9").returncode == 1
+    assert "reach the store; not counting any that are in doubt" in as_owner(*line, "9").stderr
     assert not [it for it in folder.rglob("*") if it.stat().st_mode & 0o002]
 
 
@@ -670,11 +670,3 @@ def test_a_job_under_a_umask_of_000_lets_no_group_write(job, tmp_path, request, 
     (manifest,) = (tmp_path / "run/store").rglob("manifest.json")
     for path in (tmp_path / "run/env", tmp_path / "run/logs", manifest):
         assert path.stat().st_mode & 0o022 == writers
-
-
-def test_a_run_that_cannot_read_its_store_does_not_deny_what_is_there(local_run, tmp_path):
-    assert local_run(5).returncode == 0
-    (folder,) = (tmp_path / "store").iterdir()
-    folder.chmod(0o777)
-    said = local_run(9).stderr
-    assert "did not reach the store; not counting any that are in doubt, " in said

@@ -36,3 +36,5 @@ But [in a store that all share, a stranger's run passed for the owner's, and a s
 But [a stranger who took the name of a removed run](a-stranger-takes-the-name-of-a-removed-run.md) passed off their weights, stopped the run and had the owner's files deleted, which is fixed. No attack on this fix has failed in full yet.
 
 **Eleventh attack.** [A reader took a store that a stranger had made again](a-reader-takes-a-strangers-store.md), and a request could reach one between a check and its use. One rule for all stores has replaced the special cases.
+
+**Last attack.** It looked at umasks. [Under a umask of 000, a user with the owner's primary group could change the Slurm script's `env`](a-umask-of-000-opens-the-checkpoints.md), which is fixed. So this attack did not fail in full either.
