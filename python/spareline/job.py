@@ -93,22 +93,23 @@ def _edited(name: str) -> UnavailableError:
 
 
 class LaterLoads:
-    """Keeps code that has been edited since the host joined out of its gradients.
+    """Keeps code that has been edited since the host joined out of its gradients and its verdicts.
 
     A pass may import a module, and a loader's worker that is not forked reads all files again.
     """
 
     def __init__(self) -> None:
         self._loaded_before = len(_loaded)
-        #: How many batches this host has handed in since each such worker began.
+        #: How many batches this host has begun since it first saw each such worker.
         self._workers: dict[int | None, int] = {}
 
     def begin_batch(self) -> None:
         self._loaded_before = len(_loaded)
+        self._workers = {pid: batches + 1 for pid, batches in self._workers.items()}
 
     def refuse_edits(self) -> None:
         workers = (it.pid for it in multiprocessing.active_children() if not _is_forked(it))
-        self._workers = {pid: self._workers.get(pid, -1) + 1 for pid in workers}
+        self._workers = {pid: self._workers.get(pid, 0) for pid in workers}
         texts = dict(islice(_loaded.copy().items(), self._loaded_before, None))
         # Workers take turns, so after as many batches each has loaded its code.
         if any(batches <= len(self._workers) for batches in self._workers.values()):

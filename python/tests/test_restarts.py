@@ -8,8 +8,10 @@ import sys
 import time
 from contextlib import closing, nullcontext
 from importlib import import_module
+from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP
+from types import ModuleType, SimpleNamespace
 
 import pytest
 import torch
@@ -288,6 +290,41 @@ def test_an_edit_that_is_loaded_later_does_not_reach_a_gradient(monkeypatch, tmp
                 assert commit.step <= {"worker": 0, "pass": 1, "evaluation": 3}[way]
                 if way == "evaluation":
                     import_module("edited_later")
+
+
+@pytest.mark.parametrize("way", ["load", "body", "new worker", "spare's worker"])
+def test_an_edit_that_is_loaded_later_is_not_taken_for_a_bad_batch_or_kept(
+    monkeypatch, tmp_path, way: str
+):
+    use_stub(monkeypatch, tmp_path)
+    (file := tmp_path / "edit.py").write_text("1 / 0")
+    monkeypatch.setattr(job, "_sources", {"edit": (file, b"")})
+    worker = SimpleNamespace(pid=1, _start_method="spawn")
+    workers = [worker] * (way == "spare's worker")
+    monkeypatch.setattr("multiprocessing.active_children", lambda: workers)
+    model = torch.nn.Linear(2, 1)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+
+    def reach(place: str) -> None:
+        if way == place and run.current_step == 2:
+            SourceFileLoader("edit", str(file)).exec_module(ModuleType("edit"))
+
+    def load(batch_id):
+        reach("load")
+        if way == "new worker" and run.current_step == 2:
+            workers.append(worker)
+            raise ZeroDivisionError
+        if way == "spare's worker" and run._connection:
+            file.write_text("")
+        return torch.ones(2) * batch_id.batch
+
+    def body(inputs) -> None:
+        reach("body")
+        model(inputs).sum().backward()
+        run.step()
+
+    with pytest.raises(spareline.UnavailableError, match="`edit` is not the same"):
+        run.train(body, load, steps=3)
 
 
 def test_a_crash_of_all_hosts_does_not_bring_in_an_edited_script(cluster: Cluster):
