@@ -11,3 +11,4 @@ So we think that they had finished their set-up, which needs no path to rank 1, 
 **Fix.** None has been tried, for lack of time. Ranks that have entered the loop would have to join a probe of their mates' set-up.
 
 **Tests.** That case of `test_a_gpu_that_is_cut_off_before_the_loop_is_replaced_first` is expected to fail. The mark is not strict, since the case may depend on timing.
+A second reader read the mark. The test's body and its other two cases are unchanged, and it still runs only in the full target. The mark excuses any failed assertion of that case, such as a wait in vain or wrong final weights, so the case guards nothing while the bug is open.

@@ -15,4 +15,6 @@ The first is the test of soaks-e3 with one more case.
 **Cost.** An error that every machine meets, as on a full shared disk, now ends a second main process in the repeat, as a crash does. With only two groups that forces a restore. It happens once, until an evaluation has ended.
 An evaluation waits for its GPU a moment earlier than its metrics would.
 
-**Attack.** Only by its author. The case of soaks-f1 ran with real processes under Hugging Face, among two groups: the best model and the early stop were the expected ones, without a restore.
+**Attack.** The case of soaks-f1 ran with real processes under Hugging Face, among two groups: the best model and the early stop were the expected ones, without a restore.
+After the merge with the takeover of a step's work, a second reader ran `test_trainer_records.py` with `FULL_FAULTS=1`. All passed, but the test of soaks-f2 was skipped, for lack of a GPU.
+By reading there is no crash loop: a repeat leaves its marker before it begins, and a machine's error does not remove that. The renamed test is as strict, since it keeps both cases and now demands the exact type of the error.

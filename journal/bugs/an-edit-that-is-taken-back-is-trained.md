@@ -27,3 +27,4 @@ Without a launcher, `cp ...; exec python` is refused too, if a copied module is 
 with a constant NaN. With a launcher too, so is one that comes from a pipe, as with `python <(...)`, or that a profiler rewrites, as `kernprof -p` does. The hint names the remedies. A `sitecustomize` of another version than the package was only read: an older one watches nothing, and a newer one prints an error and goes on.
 
 The new `write_script` was read, and weakens no test. The test of an edit that is taken back now looks only at output that follows the edit, since an earlier return of a group would have ended its wait.
+Another reader read that change and found it as strict. The assertion is the same, and the mark is set while the host is still held, so its refusal cannot be missed. A host that is let in still fails the test.

@@ -1,6 +1,6 @@
 # Code that is loaded later is not compared
 
-Ids: noise-f3.
+Ids: noise-f3, and soaks-f4 and soaks-f5 under Attack.
 
 **How it showed.** A `collate_fn` was edited after the host had imported it. The loader's worker was started with `spawn`, imported the file again, and a step was trained on the edited batch.
 The same held for a module that a pass imports after the warm-up.
@@ -13,5 +13,16 @@ the files too. If one differs it exits, like any host with an edited script. The
 **Tests.** `test_an_edit_that_is_loaded_later_does_not_reach_a_gradient`, which replaces an expected failure.
 
 **Cost.** If a loader spawns its workers anew in each epoch, any edit of the script stops all hosts at the next epoch, until the file is put back or the job is started again.
+After an edit, a spare whose workers were spawned exits at its first batch too, although they have the old code.
 
-**Attack.** Only by its author.
+**Attack.** A second reader found two holes.
+
+- soaks-f4: the host compared only before it handed in a gradient. If the edit raised, in a new worker or in an import, the host reported a bad batch. In a real run it was blamed again and again, and the edit was never named.
+  Two such hosts would have had a sound batch skipped. The host now also compares after each load, and before it reports that a pass has failed.
+- soaks-f5: a spare's workers that had loaded an edit kept it, and were trusted if the file was put back before the spare got a slot. The host now also compares when it is warm.
+
+All four cases of `test_an_edit_that_is_loaded_later_is_not_taken_for_a_bad_batch_or_kept` failed before. In real runs of two groups, spawned workers were started anew after an edit that changed the batch or raised.
+Both hosts exited and named the module, nothing wrong committed, no batch was skipped, and training went on once the file was put back.
+
+The rest was only read. With untouched files nothing can differ, whatever the layout or the trainer. A dead worker that `active_children` has reaped is still dead for PyTorch, which asks the same object.
+The comparison is of files, so it misses an edit that is taken back between a worker's import and the host's next look. And in a plain `for` loop, an edited import that raises in the body ends the host like any error in a pass.

@@ -13,4 +13,5 @@ That fix also refused, at every start, a main module that nobody had written, if
 
 **Cost.** Modules outside `site-packages` and `dist-packages` are compiled at each start if their bytecode was copied with them, as in a container image.
 
-**Attack.** Only by its author, who ran the same kinds of start again.
+**Attack.** Its author ran the same kinds of start again. A second reader only read it, and found no correct script that it refuses: compiling the kept text is what Python does without a cache.
+Without a launcher, a module that is imported before `spareline` can still come from stale bytecode.

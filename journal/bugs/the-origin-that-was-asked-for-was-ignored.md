@@ -22,4 +22,4 @@ A coordinator now writes its origin to `begun.json` before it takes the run's ID
 
 A later reader dropped `--from-step` and kept `--from-store`, and the run went on from the old step (samples-e4). A folder now has a marker `from-step`, and with it such flags must lead to the same checkpoint.
 The test is `flags_that_no_longer_name_the_step_ask_for_the_newest`. A folder from before this fix gets the marker when it is next started with the flag. A second reader read this part and found no hole. The marker is written only after the flags are accepted, and a store that cannot be read then leads to a refusal, which the old flags end.
-With the fix reverted, that test hung, since the coordinator started. It now gives the coordinator a port that is taken, and fails at once.
+With the fix reverted, that test hung, since the coordinator started. It now gives the coordinator a port that is taken, and fails at once. Another reader read that change and found it as strict: the test demands the same status and the same words, which an error about the port does not have.

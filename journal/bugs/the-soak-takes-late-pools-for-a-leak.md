@@ -27,4 +27,6 @@ A loop in C that shrinks and frees a block leaves such pairs too. With that pad 
 
 **Cost.** None.
 
-**Attack.** Only by its author.
+**Attack.** A second reader read the new measure, and tried it on made-up counts, but ran no soak. A leak of one thread or file in every ten faults failed it in all of 1,000 trials, and so did one in every twenty.
+The limits of the pools are those in the code, so a leak of such threads fails too. It is stricter for tensor and pipeline parallelism, and as strict otherwise, with one exception: a few connections that are kept
+without need pass while their peers live, and while the count stays within the early peak. The soak kills those peers in turn, so a steady leak does not pass.
