@@ -20,6 +20,7 @@ from torch.utils.data import DataLoader
 import spareline
 from cluster import PATIENCE_S, Cluster
 from spareline import job
+from spareline.data.loader import BatchLoader
 from test_launchers import Machines
 from trainer_faults import use_stub
 
@@ -325,6 +326,16 @@ def test_an_edit_that_is_loaded_later_is_not_taken_for_a_bad_batch_or_kept(
 
     with pytest.raises(spareline.UnavailableError, match="`edit` is not the same"):
         run.train(body, load, steps=3)
+
+
+def test_a_host_can_end_a_fork_servers_worker():
+    """Python does this when it exits, and waits without a limit."""
+    loader = BatchLoader(DataLoader([1.0], num_workers=1, multiprocessing_context="forkserver"))
+    loader(spareline.BatchId(group=0, batch=0, rank=0, groups=1, ranks=1, run_seed=0))
+    (worker,) = loader._iterator._workers
+    worker.terminate()
+    worker.join(PATIENCE_S)
+    assert not worker.is_alive()
 
 
 def test_a_crash_of_all_hosts_does_not_bring_in_an_edited_script(cluster: Cluster):

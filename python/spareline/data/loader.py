@@ -10,7 +10,6 @@ from typing import Any, NamedTuple, TypeVar, cast
 
 from torch.utils import data
 
-from spareline._native import take_sigterm_only_from_parent
 from spareline.data.batch import BatchId, seed_everything
 from spareline.data.fingerprint import BATCH_SIZES, Leaf, checksum, describe_size, fingerprint
 from spareline.data.resume_points import Reading, ResumePoints
@@ -18,7 +17,7 @@ from spareline.data.source import Source
 from spareline.data.stream import Stream, is_streaming_loader
 from spareline.data.stream_source import StreamSource
 from spareline.data.timeout import LoaderTimeout
-from spareline.data.workers import die_with_parent
+from spareline.data.workers import die_with_parent, take_sigterm_only_from_host
 from spareline.errors import refusal
 from spareline.heuristics import Check
 
@@ -425,7 +424,7 @@ def _rounding(part: object) -> Callable[[float], int]:
 
 def _start_worker(users_init: Callable[[int], None] | None, index: int) -> None:
     die_with_parent()
-    take_sigterm_only_from_parent()
+    take_sigterm_only_from_host()
     if users_init is not None:
         info = data.get_worker_info()
         assert info is not None and isinstance(info.dataset, _Batches)

@@ -6,6 +6,7 @@ One that died of a scheduler's SIGTERM would crash the trainer before that has s
 
 import ctypes
 import gc
+import multiprocessing
 import os
 import signal
 import threading
@@ -23,6 +24,13 @@ _thread = threading.local()
 
 def die_with_parent() -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def take_sigterm_only_from_host() -> None:
+    """A fork server's worker is left as it is: it would ignore its host, whose exit joins it."""
+    host = multiprocessing.parent_process()
+    if host is None or host.pid == os.getppid():
+        take_sigterm_only_from_parent()
 
 
 @contextmanager
@@ -43,7 +51,7 @@ def _after_fork() -> None:
     release_inherited_locks()
     # This covers the loaders of evaluations too.
     if launcher.is_present() or getattr(_thread, "is_loading", False):
-        torch_compat.after_worker_signal_handlers(take_sigterm_only_from_parent)
+        torch_compat.after_worker_signal_handlers(take_sigterm_only_from_host)
 
 
 os.register_at_fork(after_in_child=_after_fork)
