@@ -12,4 +12,4 @@ Ids: soaks-f6.
 
 **Cost.** A SIGTERM to all processes of a machine ends such workers. By reading it did so before, since it ends the fork server, and they die with their parent.
 
-**Attack.** Only by its author, who ran the case again.
+**Attack.** Only by its author, who ran the case again. A host that is killed still leaves its fork server and those workers behind, since each keeps the other alive.
