@@ -7,8 +7,10 @@ import sys
 import time
 from contextlib import closing, nullcontext
 from importlib import import_module
+from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP
+from types import ModuleType, SimpleNamespace
 
 import pytest
 import torch
@@ -17,6 +19,7 @@ from torch.utils.data import DataLoader
 import spareline
 from cluster import PATIENCE_S, Cluster
 from spareline import job
+from spareline.data.loader import BatchLoader
 from test_launchers import Machines
 from trainer_faults import use_stub
 
@@ -285,6 +288,51 @@ def test_an_edit_that_is_loaded_later_does_not_reach_a_gradient(monkeypatch, tmp
                 assert commit.step <= {"worker": 0, "pass": 1, "evaluation": 3}[way]
                 if way == "evaluation":
                     import_module("edited_later")
+
+
+@pytest.mark.parametrize("way", ["load", "body", "new worker", "spare's worker"])
+def test_an_edit_that_is_loaded_later_is_not_taken_for_a_bad_batch_or_kept(
+    monkeypatch, tmp_path, way: str
+):
+    use_stub(monkeypatch, tmp_path)
+    (file := tmp_path / "edit.py").write_text("1 / 0")
+    monkeypatch.setattr(job, "_sources", {"edit": (file, b"")})
+    worker = SimpleNamespace(pid=1, _start_method="spawn")
+    workers = [worker] * (way == "spare's worker")
+    monkeypatch.setattr("multiprocessing.active_children", lambda: workers)
+    model = torch.nn.Linear(2, 1)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+
+    def reach(place: str) -> None:
+        if way == place and run.current_step == 2:
+            SourceFileLoader("edit", str(file)).exec_module(ModuleType("edit"))
+
+    def load(batch_id):
+        reach("load")
+        if way == "new worker" and run.current_step == 2:
+            workers.append(worker)
+            raise ZeroDivisionError
+        if way == "spare's worker" and run._connection:
+            file.write_text("")
+        return torch.ones(2) * batch_id.batch
+
+    def body(inputs) -> None:
+        reach("body")
+        model(inputs).sum().backward()
+        run.step()
+
+    with pytest.raises(spareline.UnavailableError, match="`edit` is not the same"):
+        run.train(body, load, steps=3)
+
+
+def test_a_host_can_end_a_fork_servers_worker():
+    """Python does this when it exits, and waits without a limit."""
+    loader = BatchLoader(DataLoader([1.0], num_workers=1, multiprocessing_context="forkserver"))
+    loader(spareline.BatchId(group=0, batch=0, rank=0, groups=1, ranks=1, run_seed=0))
+    (worker,) = loader._iterator._workers
+    worker.terminate()
+    worker.join(PATIENCE_S)
+    assert not worker.is_alive()
 
 
 def test_a_crash_of_all_hosts_does_not_bring_in_an_edited_script(cluster: Cluster):
