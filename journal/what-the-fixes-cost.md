@@ -22,4 +22,20 @@ Two commits ran in turns on a VM with 32 AMD EPYC cores that ran nothing else, t
 Under faults the fixes cost about 0.2 points of goodput, and the ranges do not overlap. A step without faults is 9 ms longer in the median, which is within the spread of the runs.
 
 The benchmark's own script needed one more line, `spareline.host_local("record")`, for a list of timings that it keeps outside the state.
-The fixes after those two commits have not been measured.
+
+## With the later fixes
+
+The same two commands ran again, in turns, on another VM of that kind.
+
+| Commit | Goodput, in percent | Longest stall, in seconds |
+|---|---|---|
+| 51cc3b88 | 95.68, 96.27, 95.85 | 0.343, 0.243, 0.242 |
+| fb2b4774 | 95.89, 96.15, 95.90 | 0.244, 0.245, 0.241 |
+
+| Commit | A step, in ms | Against plain DDP |
+|---|---|---|
+| 51cc3b88 | 1683.4, 1661.1, 1671.0 | 1.051, 1.039, 1.050 |
+| 954d8a12 | 1692.6, 1707.3, 1705.0 | 1.058, 1.068, 1.058 |
+
+This time the goodputs do not differ by more than their spread, and the first commit comes 0.5 s later after the launch. A step without faults is 34 ms or 2% longer in the median, and the ranges do not overlap.
+About 11 ms of that are in the passes and 16 ms between the phases, which is where the gradients' norms are now taken and the script's values are read. None of this has been measured on a GPU.
