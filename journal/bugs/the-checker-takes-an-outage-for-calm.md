@@ -13,4 +13,4 @@ Faults then kept the run from any step for 175 s. The next leader asked for the 
 
 **Cost.** Copies that stay in one rank are found only in a calm without any fault, and no longer across faults that came and went between two commits.
 
-**Attack.** Only by its author. With the fix of [seeds-f3](copies-stay-in-one-rank-beside-leaving-hosts.md) taken out, the changed checker still fails seed 80011374, at the same moment.
+**Attack.** A second reader found it as strict as the rule that it checks: any fault already ended the wait if a commit saw it. With the fix of [seeds-f3](copies-stay-in-one-rank-beside-leaving-hosts.md) taken out, the changed checker still fails seed 80011374, at the same moment.
