@@ -12,4 +12,5 @@ Ids: clip-f3.
 
 **Cost.** One or two more passes where the loop would have been refused.
 
-**Attack.** Only by its author. The scripts that clip or skip spikes are still refused.
+**Attack.** The scripts that clip or skip spikes are still refused. A second reader looked only for correct loops that the fix harms, and found none in [the loops that they ran](nans-are-removed-in-each-group.md), one of which drops a batch's gradient.
+By reading, the new passes run only where a refusal was due. A parameter that has a gradient in the halved pass, but none in the whole one, would now end in a `KeyError` in place of that refusal. That was not run.

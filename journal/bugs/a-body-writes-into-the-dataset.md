@@ -34,5 +34,8 @@ A new key, `BatchEncoding.to`, a move or a cast of each entry, `view` and `requi
 `y[y == pad] = -100` on kept labels and `pop` from a kept dict stay refused. The mask leaves the same data when it is repeated, but a body that has read `y != pad` before it computes something else the second time, and windows of one array overlap. A second `pop` raises.
 The reader also checked the tests that replace those of the first fix. They demand a refusal before the commit where those demanded a copy, and accept nothing else. The sources that keep nothing must still give exact inputs in all steps. They are as strict.
 
+A third reader looked only for correct loops that the fixes of batch-f3 and batch-f4 harm, and found none. In one process they ran eleven bodies into a third epoch, with a kept dict and with a copy of it, and got the weights of plain PyTorch.
+Among them were `view`, `flatten`, `squeeze`, `squeeze_`, `channels_last`, `share_memory_` and a cast through `.data`. Each batch also had an array, NaNs, and an empty and a sparse tensor. Parts of over a million elements were not run.
+
 **What is open.** `test_a_write_into_a_slice_is_refused_if_the_first_batch_was_a_copy` is expected to fail. Only a second load tells a slice from a copy, so to close this every batch that a body writes into would be loaded twice, and a stream cannot do that.
 A write that PyTorch does not count is missed if it lies outside the sample of a large part, or begins on a GPU after the warm-up. To see those, each step would read whole tables and wait for the device. `test_an_uncounted_write_into_a_few_of_many_elements_is_refused` is expected to fail.

@@ -17,3 +17,4 @@ Another spelling, such as a method that calls a second one which reads the count
 
 A second reader ran eight more wrong hooks. Two passed, with a count that was one too high (batch-f6): they advanced a second schedule through `getattr`, or in a lambda whose parameter hid the first one's name. Both are refused again, and are the cases `by name` and `hidden`, which fail without that.
 The test is stricter than the expected failure that it replaces, since it also compares the rate in each step.
+A third reader only read the fix of batch-f6, for correct loops that it harms. It narrows the exception that ports-e4 made, so it refuses nothing that was accepted before that. A right hook is refused again if the statement with the call has any lambda.

@@ -12,6 +12,7 @@ Ids: batch-f5, which is fixed for a first epoch and open for the rest.
 
 **Cost.** Code after the loop finds a gradient only on the last batch.
 
-**Attack.** Only by its author, with a tensor that the body casts and puts back into the kept dict.
+**Attack.** Its author tried a tensor that the body casts and puts back into the kept dict. A second reader looked only for correct loops that the fix harms, and found none.
+They ran a body that calls `requires_grad_()` on a kept batch into a third epoch, and got the weights of plain PyTorch. By reading, a gradient is dropped only when the next pass begins, which is after the update.
 
 **What is open.** Plain PyTorch adds up those gradients over the epochs unless the script clears them. That sum is state which a new host lacks, and nothing shows whether a body reads it. `test_the_gradient_of_a_kept_batch_adds_up_over_epochs` is expected to fail.

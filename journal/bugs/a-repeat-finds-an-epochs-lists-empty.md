@@ -23,4 +23,5 @@ A sharded group still ends on an exception, because its other ranks could be wai
 `test_a_repeat_takes_no_value_from_the_next_epochs_list` is expected to fail.
 
 **Attack.** A second reader read the first three fixes, and found saves-f7. The first two tests now also have a new process and the last step, and failed so before the fixes for saves-f6 and saves-f7.
-Those two were attacked only by their author, in one process. The first author found that a new process whose hook had raised would have ranked the checkpoint by the records' value from the epoch before, which the first test now has. The case of saves-f5 ran again with real processes.
+Their author attacked those two in one process. Another reader read them for correct scripts that they harm, found none, and ran only those two tests again. Outside a repeat or a last step that is made up for, what a hook logs is passed on as before.
+The first author found that a new process whose hook had raised would have ranked the checkpoint by the records' value from the epoch before, which the first test now has. The case of saves-f5 ran again with real processes.

@@ -12,4 +12,5 @@ Ids: clip-f4.
 
 **Cost.** In such a loop, late clipping can look like the scaling of another gradient. That widens promise-e4, which is open.
 
-**Attack.** Only by its author. `test_clipping_after_many_harmless_edits_is_refused_at_once` still passes.
+**Attack.** `test_clipping_after_many_harmless_edits_is_refused_at_once` still passes. A second reader looked only for correct loops that the fix harms, and found none.
+They ran a sum of `torch.autograd.grad` and a division by a varying count for 28 steps in one process, and got the weights of plain PyTorch. They did not count the tests, or try to get clipping past them.

@@ -13,4 +13,7 @@ If the NaN does not come again, it was the machine's. The pass is then repeated,
 
 **Cost.** Such a loop trains until a batch has a NaN, and the run halts there. It also halts if a machine makes the NaN in every pass, and no machine is blamed for a NaN that the loop removes.
 
-**Attack.** Only by its author.
+**Attack.** A second reader looked only for correct loops that the fix harms, and found none. They ran 14 loops with no NaN, with one in the first batch and with one in the fourth, before and after the fix, with the same outcomes.
+The loops scaled the loss by a constant or with a disabled `GradScaler`, accumulated, divided by a count, logged the norm, masked, or removed NaNs from the input or in `register_hook`. Others skipped the backward pass or called `zero_grad` if a loss was not finite, for a batch or a part of it. Three also ran in float16 and bfloat16, without a NaN.
+They ended with the weights of plain PyTorch, or handed the NaN in where that has one too. It was one process on a CPU, so no leader retried or skipped a batch.
+Two refusals are older than the fix: that of an enabled `GradScaler`, and "no parameter has a gradient" for a loop that skips the very batch of its warm-up.
