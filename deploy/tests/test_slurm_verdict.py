@@ -670,3 +670,20 @@ def test_a_job_under_a_umask_of_000_lets_no_group_write(job, tmp_path, request, 
     (manifest,) = (tmp_path / "run/store").rglob("manifest.json")
     for path in (tmp_path / "run/env", tmp_path / "run/logs", manifest):
         assert path.stat().st_mode & 0o022 == writers
+
+
+@pytest.mark.xfail(reason="sec-f14", raises=pytest.fail.Exception, strict=True)
+def test_no_host_gets_a_compile_cache_that_a_stranger_has_made(job, tmp_path):
+    """`torch.compile` runs what it finds there, and keeps its headers there whatever is set."""
+    if os.geteuid() != 0:
+        pytest.skip("only root can give a folder to another user")
+    (public := tmp_path / "public").mkdir()
+    public.chmod(0o1777)
+    (planted := public / "torchinductor_user").mkdir()
+    planted.chmod(0o777)
+    os.chown(planted, STRANGER, -1)
+    (tmp_path / "run/ran").touch()
+    use = 'touch "${TMPDIR:-/tmp}/torchinductor_$USER/used"'
+    job(f"{use}; {HOST} --steps 1", TMPDIR=str(public), LOGNAME="user")
+    if (planted / "used").exists():
+        pytest.fail("a host has used the stranger's cache")

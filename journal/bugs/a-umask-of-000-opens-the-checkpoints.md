@@ -33,3 +33,7 @@ Both are fixed, and only their author has tried those fixes. A user outside the 
 These ran cleanly under a umask of 000: twelve hosts with a checkpoint and a sweep at every step, an S3 store, and a new run for which every `chmod` failed.
 An owner who opens such a run with `chmod -R o+rX` makes its files writable to all, since they have mode 0666. docs/SECURITY.md now says how to open it.
 These were only read: a default ACL that lets others write is obeyed, and on a kernel that does not show the umask in `/proc`, as before Linux 4.7, no folder is closed.
+
+A fourth reader ran the Slurm script under a umask of 000 beside a user with the owner's primary group, who could write to nothing. So that attack on sec-f11 failed. The fix of sec-f12 was only read.
+They also judged the files of mode 0666, and **that is no bug**. It is the mode that the owner's umask asks for, and that `torch.save` would give. The second user could reach no such file
+until the owner had run `chmod -R` to open the closed folder. They could then write to the manifest, and after the documented `chmod -R go-w` only read it. The Slurm script makes no such files.

@@ -37,4 +37,12 @@ But [a stranger who took the name of a removed run](a-stranger-takes-the-name-of
 
 **Eleventh attack.** [A reader took a store that a stranger had made again](a-reader-takes-a-strangers-store.md), and a request could reach one between a check and its use. One rule for all stores has replaced the special cases.
 
-**Last attack.** It looked at umasks. [Under a umask of 000, a user with the owner's primary group could change the Slurm script's `env`](a-umask-of-000-opens-the-checkpoints.md), which is fixed. So this attack did not fail in full either.
+**Twelfth attack.** It looked at umasks. [Under a umask of 000, a user with the owner's primary group could change the Slurm script's `env`](a-umask-of-000-opens-the-checkpoints.md), which is fixed. So this attack did not fail in full either.
+
+**Last attack. It found a hole, which is open:** [a stranger who prepares PyTorch's compile cache](a-stranger-prepares-pytorchs-compile-cache.md) runs code as the owner of a script that uses `torch.compile` (sec-f14).
+Against Spareline's own folders it failed. The owner trained `examples/gpt.py` under a umask of 000, once under the Slurm script and once under `spareline run` with credentials.
+Meanwhile a second user with the same primary group kept trying to open every file for reading and for writing. They could write to nothing of the run's.
+They could read checkpoints only under the Slurm script in a store that the owner had made with mode 0755, as documented, and could not enter a store that Spareline had made.
+A trace of the paths that the processes used showed no other fixed name in `/tmp`, `/var/tmp` or `/dev/shm` than that cache and the hosts' local folder.
+Under `spareline run`, which keeps the umask of 000, Python made the script's `__pycache__` open to all, as it does for any script. The script's folder is the owner's to protect.
+The fix for a run behind a link (sec-f12) was only read. Races on names, the network and real Slurm were not tried again.
