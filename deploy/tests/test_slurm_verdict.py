@@ -672,18 +672,26 @@ def test_a_job_under_a_umask_of_000_lets_no_group_write(job, tmp_path, request, 
         assert path.stat().st_mode & 0o022 == writers
 
 
-@pytest.mark.xfail(reason="sec-f14", raises=pytest.fail.Exception, strict=True)
-def test_no_host_gets_a_compile_cache_that_a_stranger_has_made(job, tmp_path):
+@pytest.mark.parametrize("is_planted", [False, True])
+def test_no_host_gets_a_compile_cache_that_a_stranger_has_made(job, tmp_path, is_planted: bool):
     """`torch.compile` runs what it finds there, and keeps its headers there whatever is set."""
     if os.geteuid() != 0:
         pytest.skip("only root can give a folder to another user")
     (public := tmp_path / "public").mkdir()
     public.chmod(0o1777)
-    (planted := public / "torchinductor_user").mkdir()
-    planted.chmod(0o777)
-    os.chown(planted, STRANGER, -1)
+    usual = public / "torchinductor_user"
+    if is_planted:
+        usual.mkdir()
+        usual.chmod(0o777)
+        os.chown(usual, STRANGER, -1)
     (tmp_path / "run/ran").touch()
-    use = 'touch "${TMPDIR:-/tmp}/torchinductor_$USER/used"'
-    job(f"{use}; {HOST} --steps 1", TMPDIR=str(public), LOGNAME="user")
-    if (planted / "used").exists():
-        pytest.fail("a host has used the stranger's cache")
+    (script := tmp_path / "use.py").write_text(
+        "import pathlib, tempfile\n"
+        "cache = pathlib.Path(tempfile.gettempdir(), 'torchinductor_user')\n"
+        "cache.mkdir(exist_ok=True)\n"
+        "(cache / 'used').touch()"
+    )
+    job(f"{sys.executable} {script}; {HOST} --steps 1", TMPDIR=str(public), LOGNAME="user")
+    assert list(public.rglob("used"))
+    assert (usual / "used").exists() != is_planted
+    assert is_planted or usual.stat().st_mode & 0o777 == 0o700

@@ -39,7 +39,7 @@ But [a stranger who took the name of a removed run](a-stranger-takes-the-name-of
 
 **Twelfth attack.** It looked at umasks. [Under a umask of 000, a user with the owner's primary group could change the Slurm script's `env`](a-umask-of-000-opens-the-checkpoints.md), which is fixed. So this attack did not fail in full either.
 
-**Last attack. It found a hole, which is open:** [a stranger who prepares PyTorch's compile cache](a-stranger-prepares-pytorchs-compile-cache.md) runs code as the owner of a script that uses `torch.compile` (sec-f14).
+**Last attack. It found a hole, which is now fixed:** [a stranger who prepares PyTorch's compile cache](a-stranger-prepares-pytorchs-compile-cache.md) runs code as the owner of a script that uses `torch.compile` (sec-f14).
 Against Spareline's own folders it failed. The owner trained `examples/gpt.py` under a umask of 000, once under the Slurm script and once under `spareline run` with credentials.
 Meanwhile a second user with the same primary group kept trying to open every file for reading and for writing. They could write to nothing of the run's.
 They could read checkpoints only under the Slurm script in a store that the owner had made with mode 0755, as documented, and could not enter a store that Spareline had made.

@@ -1,15 +1,20 @@
 """Does what cannot wait for `import spareline`. The launcher has Python load this module first.
 
 It keeps the store of a process group that the script makes on loopback, and the text of the
-script's files as Python loads them.
+script's files as Python loads them. It keeps `torch.compile` out of a cache that is another user's.
 
 It also notes whether a sharded script reads `RANK` before `spareline.init_process_group`. A process
 learns its rank only there, so the launcher's `RANK` is a guess. If the guess is wrong, a process
 that has read it must start over, and any other stays warm.
 """
 
+import getpass
 import os
+import re
+import stat
 import sys
+import tempfile
+from contextlib import suppress
 from importlib import import_module
 from importlib.util import find_spec, module_from_spec, spec_from_file_location
 
@@ -46,6 +51,27 @@ def _load_hidden_module():
         sys.modules.setdefault(__name__, this)
 
 
+def _claim_compile_cache():
+    """PyTorch runs what it finds in this folder, whoever has made it."""
+    try:
+        user = re.sub(r'[\\/:*?"<>|]', "_", getpass.getuser())
+    except (KeyError, OSError):
+        user = f"uid_{os.getuid()}"
+    chosen = tempfile.tempdir
+    with suppress(OSError):
+        cache = os.path.join(tempfile.gettempdir(), f"torchinductor_{user}")
+        with suppress(FileExistsError):
+            os.mkdir(cache, 0o700)
+        found = os.lstat(cache)
+        is_open = found.st_mode & stat.S_IWOTH and not stat.S_ISLNK(found.st_mode)
+        if found.st_uid != os.geteuid() or is_open:
+            os.environ["TMPDIR"], chosen = tempfile.mkdtemp(prefix="spareline-"), None
+            warning = f"warning: another user can write to {cache}, so TMPDIR is now"
+            print(warning, os.environ["TMPDIR"], file=sys.stderr)
+    # The script may yet choose another folder.
+    tempfile.tempdir = chosen
+
+
 def _call(name, function):
     """Loads only the one module, because the package looks at the script when it is imported."""
     package = find_spec("spareline")
@@ -61,5 +87,6 @@ def _call(name, function):
 if os.environ.get("WORLD_SIZE") != "1":
     os.environ.__class__ = _WatchedEnviron
 _load_hidden_module()
+_claim_compile_cache()
 _call("master_store", "keep_on_loopback")
 _call("loaded", "watch_from_the_start")
