@@ -18,4 +18,11 @@ As an expected failure it had asked the host's shell for the folder, and it now 
 
 **Cost.** On a node with such a folder, each new process compiles anew, and leaves its temporary folder behind.
 
-**Attack.** It was shown on CPUs under the Slurm script, with stand-ins for Slurm's commands. The hosts of `spareline run` use the same folder, but the attack was not repeated there.
+**Attack.** A second reader repeated the first attack on CPUs, with two users who were not root and a real `torch.compile`. It failed under `spareline run` and under the Slurm script, with stand-ins for Slurm's commands.
+Without a launcher, the same cache ran the stranger's command. With a script that only follows PyTorch's rule for the name, a stranger's symlink, file or pipe failed too,
+as did a differing `LOGNAME` or `USER` and a user without a passwd entry. A read-only or full `TMPDIR` stopped no script.
+**A neighbouring attack succeeded against the check at the start of a process.** The stranger filled the disk, so that Python chose another temporary folder for the check, and then emptied it.
+Python chose again, and the stranger's command ran as the owner under `spareline run`, with no warning. Filling the disk after the check, or a script that sets `TMPDIR` to a shared folder, also led to a stranger's cache.
+A trial that checks whenever `tempfile` chooses its folder withstood all three, the first with a real `torch.compile`.
+The owner's own symlink is followed, and their own folder is used even if its group may write to it. Triton's cache was only read about in the source: it lies in PyTorch's cache or in the home folder.
+The changed test is as strict as the expected failure: both of its cases fail without the fix.
