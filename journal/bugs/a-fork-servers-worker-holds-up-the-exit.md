@@ -12,4 +12,5 @@ Ids: soaks-f6.
 
 **Cost.** A SIGTERM to all processes of a machine ends such workers. By reading it did so before, since it ends the fork server, and they die with their parent.
 
-**Attack.** Only by its author, who ran the case again. A host that is killed still leaves its fork server and those workers behind, since each keeps the other alive.
+**Attack.** Its author ran the case again. A second reader read the fix, ran its test, and found no regression. A forked or spawned worker has its host as its parent, also behind a wrapper, so it takes SIGTERM as before.
+Both callers run after `multiprocessing` has told the worker who started it. A host that is killed [still leaves its fork server](a-killed-host-leaves-its-fork-server.md) and those workers behind, since each keeps the other alive.

@@ -19,4 +19,4 @@ A second reader found another way to undo one (cases-f1). A step whose files are
 The rule now asks whether the catalog had the step before. `a_second_save_that_a_rewind_has_overtaken_does_not_undo_an_unpin` failed without that. It stages the log's entries, and no real run has met the case.
 
 The rest was only read. The upload, retention and a stop treat the new pin like that of a save that ended just before the rewind. With two rewinds in a row, or a checkpoint before that is itself abandoned, the first checkpoint after a multiple still has its pin.
-A checkpoint may be pinned without need, which loses nothing. That happens to an abandoned one if the checkpoint before has expired. It also happens, as it did before this fix, to an unpinned one that a second rewind has made count again, if it gets its second copy or is saved again before a later one is pinned.
+A checkpoint may be pinned without need, which loses nothing. That happens to an abandoned one if the checkpoint before has expired. It also happens, as it did before this fix, to an unpinned one that a second rewind has made count again, if it gets its second copy or is saved again before a later one is pinned. That is [still open](two-rewinds-undo-an-unpin.md).
