@@ -24,6 +24,7 @@ from torch.utils.data import DataLoader
 import spareline
 from cluster import PATIENCE_S, Cluster
 from spareline import job, launcher
+from spareline.data.loader import BatchLoader
 from spareline.integrations import records
 from test_from_store import SAMPLES, train_body
 from test_launchers import Machines, machines  # noqa: F401
@@ -283,11 +284,14 @@ def test_an_edit_that_a_worker_has_loaded_is_refused_although_taken_back(monkeyp
     file.write_text(f"{text} * 2\nwith open(__file__, 'w') as it: it.write({text!r})")
     model = torch.nn.Linear(2, 1)
     run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    loader, trained = BatchLoader(DataLoader([1.0, 1.0], 2, num_workers=1, **options)), []
     with suppress(spareline.UnavailableError):
-        for inputs in run.batches(DataLoader([1.0, 1.0], 2, num_workers=1, **options), steps=1):
+        for inputs in run.batches(loader, steps=1):
             model(inputs.float()).sum().backward()
-            if run.step() and (inputs != 1).any():
-                raise BugShows
+            trained += inputs.tolist() if run.step() else []
+    loader._iterator._shutdown_workers()  # In a later test's garbage collection this takes 5 s.
+    if 2 in trained:
+        raise BugShows
 
 
 @open_bug("soaks-f8")
