@@ -1,12 +1,15 @@
 # A loader's worker keeps an edit that is taken back
 
-Ids: soaks-f7. It is open.
+Ids: soaks-f7.
 
 **How it showed.** It was found by reading [the comparison of later loads](code-that-is-loaded-later-is-not-compared.md). In the test, a spawned worker imports an edited `collate_fn`, the file is put back, and a step commits on the edited batch.
 
 **Cause.** The host reads the files after its warm-up and after a new worker's first loads. It does not know what the worker has read before that.
 
-**Fix.** None has been tried, since the bug was found after the last change of the code. Each worker would have to send the digests of what it has loaded with its batches.
-Comparing the files' times would be simpler, but would stop hosts after a mere `touch`.
+**Fix.** While a worker may be loading its code, the host also exits if one of the script's files has been written since that worker began. Its next process is let in.
 
-**Tests.** `test_an_edit_that_a_worker_has_loaded_is_refused_although_taken_back` is expected to fail.
+**Tests.** `test_an_edit_that_a_worker_has_loaded_is_refused_although_taken_back`, which was an expected failure.
+
+**Cost.** A mere `touch` at that time restarts the host. A script with such workers whose hosts all write one of its modules anew at each start must skip the check. The rule relies on the file system's clock, so it misses a write if that clock is far off.
+
+**Attack.** Only by its author.

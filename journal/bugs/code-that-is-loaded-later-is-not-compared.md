@@ -25,8 +25,8 @@ All four cases of `test_an_edit_that_is_loaded_later_is_not_taken_for_a_bad_batc
 Both hosts exited and named the module, nothing wrong committed, no batch was skipped, and training went on once the file was put back.
 
 The rest was only read. With untouched files nothing can differ, whatever the layout or the trainer. A dead worker that `active_children` has reaped is still dead for PyTorch, which asks the same object.
-Two bugs are still open. The comparison is of files, so it [misses an edit that is taken back](a-worker-keeps-an-edit-that-is-taken-back.md) between a worker's import and the host's next look.
-And in a plain `for` loop, an edited import that raises in the body [ends the host like any error in a pass](an-edited-import-counts-against-its-batch.md).
+Two more bugs were fixed later. The comparison is of files, so it [missed an edit that is taken back](a-worker-keeps-an-edit-that-is-taken-back.md) between a worker's import and the host's next look.
+And in a plain `for` loop, an edited import that raises in the body [ended the host like any error in a pass](an-edited-import-counts-against-its-batch.md).
 
 Another reader read the fixes of soaks-f4 and soaks-f5, ran their tests, and found no regression. Each new comparison raises only if a text differs from the announced one, and comes before the host answers its task.
 A worker is now watched for a number of loads, which a further comparison does not shorten. A discarded warm-up pass, or one that is repeated for a commit, is not compared.

@@ -28,6 +28,8 @@ _NOT_THE_SCRIPTS = ("sitecustomize", "usercustomize", "__mp_main__")
 _LAUNCH = "SPARELINE_LAUNCHED_AT"
 _RANK_OPTIONS = ("--local-rank=", "--local_rank=")
 _CONFIGURATION_SUFFIXES = (".toml", ".yaml", ".yml")
+# A spare's workers get no batches, but have loaded their code after this long.
+_WORKER_START_S = 300
 
 _imported_at = time.monotonic()
 # Argument parsers may take from `sys.argv` what they have read.
@@ -109,16 +111,34 @@ class LaterLoads:
 
     def refuse_edits(self) -> None:
         workers = (it.pid for it in multiprocessing.active_children() if not _is_forked(it))
-        self._workers = {pid: self._workers.get(pid, 0) for pid in workers}
+        earlier = self._workers
+        self._workers = {pid: earlier.get(pid, 0) for pid in workers}
         texts = dict(islice(_loaded.copy().items(), self._loaded_before, None))
         # Workers take turns, so after as many batches each has loaded its code.
-        if any(batches <= len(self._workers) for batches in self._workers.values()):
+        young = [pid for pid, batches in self._workers.items() if batches <= len(self._workers)]
+        if young:
             for file, _ in _sources.values():
                 with suppress(OSError):
                     texts.setdefault(os.path.abspath(file), file.read_bytes())
         for name, (file, source) in _sources.items() if texts and Check.SAME_SCRIPT.is_on else ():
             if texts.get(os.path.abspath(file), source) != source:
                 raise _edited(name)
+        ages = {pid: _process_age_s(pid) for pid in young}
+        starting = [age for pid, age in ages.items() if pid not in earlier or age < _WORKER_START_S]
+        if starting and Check.SAME_SCRIPT.is_on:
+            _refuse_writes_since(max(starting))
+
+
+def _refuse_writes_since(age_s: float) -> None:
+    """A worker that began so long ago may have loaded an edit that has been taken back since."""
+    for name, (file, _) in _sources.items():
+        if _was_written_within(file, age_s):
+            raise UnavailableError(
+                f"the script's module `{name}` was written while a loader's worker was starting, "
+                "so it is not known which code that runs\n\n"
+                "hint: start the process again; if the module does not affect training, call "
+                'spareline.skip_checks("same-script")'
+            )
 
 
 def _is_forked(process: object) -> bool:
@@ -182,10 +202,14 @@ def _runs(frame: FrameType, source: bytes) -> bool:
 
 def _was_written_since_start(file: Path) -> bool:
     """This is all that can be said of a module that was loaded before anybody watched."""
-    # The kernel rounds the start of a process down to a hundredth of a second.
-    since_start_s = _age_s() - 0.01
-    age_s = time.time() - file.stat().st_ctime
-    return -1 < age_s < since_start_s
+    return _was_written_within(file, _age_s())
+
+
+def _was_written_within(file: Path, age_s: float) -> bool:
+    with suppress(OSError):
+        # The kernel rounds the start of a process down to a hundredth of a second.
+        return -1 < time.time() - file.stat().st_ctime < age_s - 0.01
+    return False
 
 
 def _read_later_imports() -> None:
@@ -226,12 +250,15 @@ def _files() -> list[bytes]:
 
 def _age_s() -> float:
     """Importing PyTorch can take minutes, so the kernel is asked where that is possible."""
-    age = time.monotonic() - _imported_at
+    return max(time.monotonic() - _imported_at, _process_age_s("self"))
+
+
+def _process_age_s(pid: object) -> float:
     with suppress(OSError, AttributeError):
-        fields = Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()
+        fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
         if started := int(fields[19]) / os.sysconf("SC_CLK_TCK"):
-            age = max(age, time.clock_gettime(time.CLOCK_BOOTTIME) - started)
-    return age
+            return time.clock_gettime(time.CLOCK_BOOTTIME) - started
+    return 0
 
 
 def _digest(data: bytes) -> int:

@@ -145,9 +145,13 @@ class CrashReporter:
     """Reports the exception that ends the process. A `for` loop hides it from its iterator."""
 
     def __init__(
-        self, activity: Callable[[], Activity], look_for_assert: Callable[[], object]
+        self,
+        activity: Callable[[], Activity],
+        look_for_assert: Callable[[], object],
+        refuse_edits: Callable[[], object] = lambda: None,
     ) -> None:
         self._activity, self._look_for_assert = activity, look_for_assert
+        self._refuse_edits = refuse_edits
         #: The pass that has tripped a device-side assert, or `CRASHED`, and its error.
         self.tripped: tuple[Activity, Exception] | None = None
         #: An exception on its way up. Libraries such as Hydra catch it and call `sys.exit(1)`.
@@ -175,6 +179,13 @@ class CrashReporter:
         if self.tripped is not None:
             during, shown_by = self.tripped
             return report_error(error or shown_by, during, is_caught=False, follows_assert=True)
+        if during is not None and "pass" in during:
+            try:
+                self._refuse_edits()
+            except SparelineError as refusal:
+                # It is the edit that has raised, and not the batch.
+                print(f"error: {refusal}", file=sys.stderr)
+                error = refusal
         if error is None and during is not None and "pass" in during:
             error = RuntimeError("the script exited in the middle of a step")
         if error is None and during is not None:

@@ -28,7 +28,12 @@ def watch() -> dict[str, bytes]:
         if path.startswith(_STANDARD_LIBRARY) or _LIBRARY_FOLDERS & set(path.split(os.sep)):
             return load(loader, fullname)
         while True:
-            text, code = _text(path), load(loader, fullname)
+            text = _text(path)
+            try:
+                code = load(loader, fullname)
+            except SyntaxError:
+                texts.setdefault(os.path.abspath(path), text or b"")
+                raise
             if text == _text(path):
                 break
         if text is not None:

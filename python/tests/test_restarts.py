@@ -5,7 +5,7 @@ import shutil
 import subprocess
 import sys
 import time
-from contextlib import closing, nullcontext
+from contextlib import closing, nullcontext, suppress
 from importlib import import_module
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
@@ -18,7 +18,7 @@ from torch.utils.data import DataLoader
 
 import spareline
 from cluster import PATIENCE_S, Cluster
-from spareline import job
+from spareline import job, launcher
 from spareline.data.loader import BatchLoader
 from test_launchers import Machines
 from trainer_faults import use_stub
@@ -333,6 +333,56 @@ def test_a_host_can_end_a_fork_servers_worker():
     worker.terminate()
     worker.join(PATIENCE_S)
     assert not worker.is_alive()
+
+
+def announce_module(monkeypatch, file: Path, text: str) -> None:
+    """The host joins with this text as its only module, which is forgotten after the test."""
+    file.write_text(text)
+    monkeypatch.syspath_prepend(file.parent)
+    monkeypatch.setattr(job, "_sources", {file.stem: (file, text.encode())})
+    monkeypatch.setitem(sys.modules, file.stem, None)
+    del sys.modules[file.stem]
+
+
+def test_an_edit_that_a_worker_has_loaded_is_refused_although_taken_back(monkeypatch, tmp_path):
+    use_stub(monkeypatch, tmp_path)
+    text = "import torch\ndef collate(samples): return torch.tensor(samples)"
+    announce_module(monkeypatch, file := tmp_path / "taken_back.py", text)
+    options = {"collate_fn": import_module(file.stem).collate, "multiprocessing_context": "spawn"}
+    # The worker's import puts the file back, so that the host's next look is always too late.
+    file.write_text(f"{text} * 2\nwith open(__file__, 'w') as it: it.write({text!r})")
+    model = torch.nn.Linear(2, 1)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    loader, trained = BatchLoader(DataLoader([1.0, 1.0], 2, num_workers=1, **options)), []
+    with suppress(spareline.UnavailableError):
+        for inputs in run.batches(loader, steps=1):
+            model(inputs.float()).sum().backward()
+            trained += inputs.tolist() if run.step() else []
+    loader._iterator._shutdown_workers()  # In a later test's garbage collection this takes 5 s.
+    assert 2 not in trained
+
+
+@pytest.mark.parametrize("edit", ["1 / 0", "1 /"])
+def test_an_edited_import_that_raises_in_a_for_loop_is_not_laid_to_the_batch(
+    monkeypatch, tmp_path, edit: str
+):
+    use_stub(monkeypatch, tmp_path)
+    announce_module(monkeypatch, file := tmp_path / "raises_later.py", "")
+    file.write_text(edit)
+    model = torch.nn.Linear(2, 1)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    with pytest.raises((ZeroDivisionError, SyntaxError)) as crash:
+        for inputs in run.batches(lambda _: torch.ones(2), steps=2):
+            if run.current_step == 2:
+                import_module(file.stem)
+            model(inputs).sum().backward()
+            run.step()
+    reports = []
+    monkeypatch.setattr(launcher, "is_present", lambda: True)
+    monkeypatch.setattr(launcher, "report", reports.append)
+    monkeypatch.setattr(sys, "last_value", crash.value, raising=False)
+    run._crashes._report()  # As the process does when it exits.
+    assert "pass" not in (reports[-1]["error"]["during"] or ())
 
 
 def test_a_crash_of_all_hosts_does_not_bring_in_an_edited_script(cluster: Cluster):
