@@ -20,4 +20,4 @@ The rule now asks whether the catalog had the step before. `a_second_save_that_a
 A third reader only read that change, and found no regression. It affects only abandoned checkpoints and removes no pin, and a save that takes the place of a diverged checkpoint still counts as new.
 
 The rest was only read. The upload, retention and a stop treat the new pin like that of a save that ended just before the rewind. With two rewinds in a row, or a checkpoint before that is itself abandoned, the first checkpoint after a multiple still has its pin.
-A checkpoint may be pinned without need, which loses nothing. That happens to an abandoned one if the checkpoint before has expired. It also happens, as it did before this fix, to an unpinned one that a second rewind has made count again, if it gets its second copy or is saved again before a later one is pinned.
+A checkpoint may be pinned without need, which loses nothing. That happens to an abandoned one if the checkpoint before has expired. It also happens, as it did before this fix, to an unpinned one that a second rewind has made count again, if it gets its second copy or is saved again before a later one is pinned. That is [still open](two-rewinds-undo-an-unpin.md).

@@ -4,9 +4,14 @@
 The fix moves its test to the file of its subject. `testing/bugs/` has the others.
 """
 
+import os
+import select
+import subprocess
+import sys
 from contextlib import suppress
 from copy import copy
 from pathlib import Path
+from signal import SIGKILL
 from unittest.mock import MagicMock, Mock
 
 import lightning.pytorch as pl
@@ -254,3 +259,31 @@ def test_a_pass_that_was_called_off_is_not_begun(stub, monkeypatch):  # noqa: F8
             run.step()
     if len(passes) == 2:
         raise BugShows("the body ran for both of the stub's attempts")
+
+
+KILLED_HOST = """
+import spareline, sys
+from spareline.data.loader import BatchLoader
+from torch.utils.data import DataLoader
+
+loader = BatchLoader(DataLoader([1.0], num_workers=1, multiprocessing_context="forkserver"))
+loader(spareline.BatchId(group=0, batch=0, rank=0, groups=1, ranks=1, run_seed=0))
+print(loader._iterator._workers[0].pid, flush=True)
+sys.stdin.read()
+"""
+
+
+@open_bug("soaks-f9")
+def test_a_fork_servers_worker_dies_with_its_host():
+    """Spareline's launcher would kill the host's process group, as this test does in the end."""
+    options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "start_new_session": True}
+    with subprocess.Popen([sys.executable, "-c", KILLED_HOST], **options) as host:
+        try:
+            worker = os.pidfd_open(int(host.stdout.readline()))
+            os.kill(host.pid, SIGKILL)
+            has_ended = select.select([worker], [], [], 1)[0]
+            os.close(worker)
+        finally:
+            os.killpg(host.pid, SIGKILL)
+    if not has_ended:
+        raise BugShows
