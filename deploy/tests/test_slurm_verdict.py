@@ -686,12 +686,14 @@ def test_no_host_gets_a_compile_cache_that_a_stranger_has_made(job, tmp_path, is
         os.chown(usual, STRANGER, -1)
     (tmp_path / "run/ran").touch()
     (script := tmp_path / "use.py").write_text(
-        "import pathlib, tempfile\n"
+        "import os, pathlib, tempfile\n"
+        # Python chooses the folder only when it is first asked, and may pass over a full one.
+        f"os.environ['TMPDIR'] = '{public}'\n"
         "cache = pathlib.Path(tempfile.gettempdir(), 'torchinductor_user')\n"
         "cache.mkdir(exist_ok=True)\n"
         "(cache / 'used').touch()"
     )
-    job(f"{sys.executable} {script}; {HOST} --steps 1", TMPDIR=str(public), LOGNAME="user")
+    job(f"{sys.executable} {script}; {HOST} --steps 1", TMPDIR=str(tmp_path), LOGNAME="user")
     assert list(public.rglob("used"))
     assert (usual / "used").exists() != is_planted
     assert is_planted or usual.stat().st_mode & 0o777 == 0o700

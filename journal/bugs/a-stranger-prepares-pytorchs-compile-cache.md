@@ -10,7 +10,7 @@ The command ran as the owner, with no warning. Neither user was root.
 The launchers check only their own folders, and leave `TMPDIR` as it is. So the outcome is that of [security-3](another-user-prepares-a-hosts-folder.md), by a path that no document named.
 In a trace of the unchanged example, which does not compile, PyTorch made that folder and opened nothing in it.
 
-**Fix.** The launchers' `sitecustomize` makes that folder with mode 0700, which takes its name. If it is another user's or open to all, the process gets a new private `TMPDIR`.
+**Fix.** When `tempfile` chooses its folder, the launchers' `sitecustomize` makes that cache in it with mode 0700, which takes its name. If it is another user's or open to all, the process gets a new private `TMPDIR`.
 A refusal would have let a stranger stop a run. `TORCHINDUCTOR_CACHE_DIR` alone would leave the precompiled headers in `/tmp`.
 
 **Tests.** `test_no_host_gets_a_compile_cache_that_a_stranger_has_made`. To be fast, it follows PyTorch's rule for the folder's name and compiles nothing.
@@ -23,6 +23,6 @@ Without a launcher, the same cache ran the stranger's command. With a script tha
 as did a differing `LOGNAME` or `USER` and a user without a passwd entry. A read-only or full `TMPDIR` stopped no script.
 **A neighbouring attack succeeded against the check at the start of a process.** The stranger filled the disk, so that Python chose another temporary folder for the check, and then emptied it.
 Python chose again, and the stranger's command ran as the owner under `spareline run`, with no warning. Filling the disk after the check, or a script that sets `TMPDIR` to a shared folder, also led to a stranger's cache.
-A trial that checks whenever `tempfile` chooses its folder withstood all three, the first with a real `torch.compile`.
+The check now runs whenever `tempfile` chooses its folder, through a private function of that module. That withstood all three, the first with a real `torch.compile`, and the test fails without it. Only its author has attacked that change.
 The owner's own symlink is followed, and their own folder is used even if its group may write to it. Triton's cache was only read about in the source: it lies in PyTorch's cache or in the home folder.
 The changed test is as strict as the expected failure: both of its cases fail without the fix.

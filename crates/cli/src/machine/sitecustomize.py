@@ -51,25 +51,29 @@ def _load_hidden_module():
         sys.modules.setdefault(__name__, this)
 
 
-def _claim_compile_cache():
-    """PyTorch runs what it finds in this folder, whoever has made it."""
+def _claim_compile_cache(*args, choose=tempfile._get_default_tempdir):
+    """Chooses the temporary folder. PyTorch runs what it finds in its cache there, whoever made it.
+
+    A check at the start would not do: the choice changes with `TMPDIR`, and when a disk is full.
+    """
     try:
         user = re.sub(r'[\\/:*?"<>|]', "_", getpass.getuser())
     except (KeyError, OSError):
         user = f"uid_{os.getuid()}"
-    chosen = tempfile.tempdir
-    with suppress(OSError):
-        cache = os.path.join(tempfile.gettempdir(), f"torchinductor_{user}")
-        with suppress(FileExistsError):
-            os.mkdir(cache, 0o700)
-        found = os.lstat(cache)
-        is_open = found.st_mode & stat.S_IWOTH and not stat.S_ISLNK(found.st_mode)
-        if found.st_uid != os.geteuid() or is_open:
-            os.environ["TMPDIR"], chosen = tempfile.mkdtemp(prefix="spareline-"), None
-            warning = f"warning: another user can write to {cache}, so TMPDIR is now"
-            print(warning, os.environ["TMPDIR"], file=sys.stderr)
-    # The script may yet choose another folder.
-    tempfile.tempdir = chosen
+    folder = choose(*args)
+    cache = os.path.join(folder, f"torchinductor_{user}")
+    with suppress(FileExistsError):
+        os.mkdir(cache, 0o700)
+    found = os.lstat(cache)
+    is_open = found.st_mode & stat.S_IWOTH and not stat.S_ISLNK(found.st_mode)
+    if found.st_uid != os.geteuid() or is_open:
+        # `mkdtemp` would wait for a lock that the caller holds.
+        folder = os.path.join(folder, f"spareline-{os.urandom(6).hex()}")
+        os.mkdir(folder, 0o700)
+        os.environ["TMPDIR"] = folder
+        warning = f"warning: another user can write to {cache}, so TMPDIR is now {folder}"
+        print(warning, file=sys.stderr)
+    return folder
 
 
 def _call(name, function):
@@ -86,7 +90,7 @@ def _call(name, function):
 
 if os.environ.get("WORLD_SIZE") != "1":
     os.environ.__class__ = _WatchedEnviron
+tempfile._get_default_tempdir = _claim_compile_cache
 _load_hidden_module()
-_claim_compile_cache()
 _call("master_store", "keep_on_loopback")
 _call("loaded", "watch_from_the_start")
