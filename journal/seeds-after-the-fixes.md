@@ -73,3 +73,16 @@ All three also fail with the fixes of seeds-f3, seeds-f4 and seeds-f5. None lose
 | 81660685 | No commit for 30 s | With passes of 17 s, on disks that take 38 s for each file, both hosts of a stripe were still syncing files of the step in which a group had returned. The next commit [waited for them](bugs/a-sum-queues-behind-a-redone-rounds.md), and came after 77 s, where the checker allows 73 s. That round was not redone. We count it as checks-a1. With a longer limit, the rest of the seed passed. |
 
 With those three fixes, `75000000..75003000` passed.
+
+## At 4e9e0b02
+
+The coordinators' and the hosts' decision code has not changed since this commit.
+
+| Seeds | Run | Failed |
+|---|--:|--:|
+| 76000000..76050000 | 50,000 | 1 |
+| Those with long steps in 83000000..83200000 | 3,998 | 1 |
+
+Neither is a wrong commit. In seed 76004664 a host hung, with passes of 15 s and disks that take 20 s, and the redone round was over 30 s late. That looks like checks-a1.
+In seed 83014355 a stop on links of 3 Mbit/s left a second copy to the store, which looks like seeds-f6. Their traces were read, and their messages were not.
+The aim was a million seeds and 100,000 with long steps after the last fix. That was not reached.

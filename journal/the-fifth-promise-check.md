@@ -73,6 +73,11 @@ Each case ran once, on CPUs. The exports, with the optimizer's state, were compa
 In all four stores step 20 outlasted retention, `checkpoint verify` passed, and the new build's export of step 20 had the tensors of the old build's.
 `--from-store` with step 20 of an old store trained 30 steps, and warned that it reads the data from the beginning. Nothing needed a fix.
 
+## After the later fixes
+
+At 4e9e0b02, 24 more runs from seed 5200, over all families, held every promise that they exercised. `make test-ending`'s two commands passed there too, with 87 and 11 tests.
+Both ran beside a full run of CI. The product has changed since in two places: the check of PyTorch's compile cache, and two refusals of edited scripts.
+
 ## What this does not show
 
 The limits of [the fourth check](the-fourth-promise-check.md#what-this-does-not-show) stand. No seed was seen to meet promise-f1's race again, so only its unit test shows that fix.

@@ -88,6 +88,22 @@ def test_the_loss_of_an_inner_loop_may_decide_about_the_gradient(monkeypatch, tm
         raise BugShows from error
 
 
+@open_bug("clip-f7")
+def test_a_loop_may_leave_out_the_backward_pass_of_its_first_batch(monkeypatch, tmp_path):
+    use_stub(monkeypatch, tmp_path)
+    model = torch.nn.Linear(2, 1)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    try:
+        for inputs in run.batches(lambda it: torch.ones(2) / it.batch, steps=3):
+            loss = model(inputs).sum()
+            if loss.isfinite():
+                loss.backward()
+            run.step()
+    except spareline.BadInputError as error:
+        assert "no parameter has a gradient" in str(error)
+        raise BugShows from error
+
+
 @open_bug("promise-e7")
 def test_a_write_into_a_slice_is_refused_if_the_first_batch_was_a_copy(monkeypatch, tmp_path):
     use_stub(monkeypatch, tmp_path)
