@@ -166,6 +166,8 @@ def test_a_default_process_group_over_several_hosts_is_refused(tmp_path):
 
 @pytest.fixture(params=[2, 4])
 def accelerator(request):
+    # An earlier test's evaluation that raised leaves its loader at its end, where all passes sync.
+    GradientState._reset_state()
     yield Accelerator(cpu=True, gradient_accumulation_steps=request.param)
     AcceleratorState._reset_state(reset_partial_state=True)
     GradientState._reset_state()
