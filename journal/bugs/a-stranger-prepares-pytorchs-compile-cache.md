@@ -23,6 +23,6 @@ Without a launcher, the same cache ran the stranger's command. With a script tha
 as did a differing `LOGNAME` or `USER` and a user without a passwd entry. A read-only or full `TMPDIR` stopped no script.
 **A neighbouring attack succeeded against the check at the start of a process.** The stranger filled the disk, so that Python chose another temporary folder for the check, and then emptied it.
 Python chose again, and the stranger's command ran as the owner under `spareline run`, with no warning. Filling the disk after the check, or a script that sets `TMPDIR` to a shared folder, also led to a stranger's cache.
-The check now runs whenever `tempfile` chooses its folder, through a private function of that module. That withstood all three, the first with a real `torch.compile`, and the test fails without it. Only its author has attacked that change.
+The check now runs whenever `tempfile` chooses its folder, through a private function of that module. That withstood all three, the first with a real `torch.compile`, and the test fails without it. By a third reader's reading, `gettempdir()` now raises if the cache cannot be made, and the check is skipped if a `.pth` file has called it before the `sitecustomize`.
 The owner's own symlink is followed, and their own folder is used even if its group may write to it. Triton's cache was only read about in the source: it lies in PyTorch's cache or in the home folder.
 The changed test is as strict as the expected failure: both of its cases fail without the fix.

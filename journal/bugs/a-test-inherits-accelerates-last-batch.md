@@ -12,3 +12,5 @@ So no gradient was lost, and there was nothing to refuse. The test's fixture cle
 **Tests.** In one process after `test_an_evaluation_that_raises_is_repeated_unless_the_script_is_at_fault`, the test fails without that and passes with it.
 
 **Cost.** None.
+
+**Attack.** A second reader found the test as strict as before.

@@ -10,6 +10,7 @@ Ids: soaks-f7.
 
 **Tests.** `test_an_edit_that_a_worker_has_loaded_is_refused_although_taken_back`, which was an expected failure.
 
-**Cost.** A mere `touch` at that time restarts the host. A script with such workers whose hosts all write one of its modules anew at each start must skip the check. The rule relies on the file system's clock, so it misses a write if that clock is far off.
+**Cost.** A mere `touch` or `chmod` at that time restarts the host. A script with such workers whose hosts all write one of its modules anew at each start must skip the check. The rule relies on the file system's clock, so it misses a write if that clock is far off.
 
-**Attack.** Only by its author.
+**Attack.** A second reader found that the modules which `torch.compile` generates in the warm-up were taken for such writes, so a correct script with spawned workers was refused.
+The rule now holds only for modules that were imported before `Run` was made, and not for PyTorch's. `test_a_module_that_is_generated_beside_new_workers_is_no_edit` failed without that.

@@ -14,4 +14,4 @@ The rest was only read. If only some batches reach the import, other groups go o
 
 **Cost.** None.
 
-**Attack.** Only by its author.
+**Attack.** A second reader read it, and found no crash and no false refusal of its own.

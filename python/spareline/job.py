@@ -104,6 +104,8 @@ class LaterLoads:
         self._loaded_before = len(_loaded)
         #: How many batches this host has begun since it first saw each such worker.
         self._workers: dict[int | None, int] = {}
+        #: Other modules may be generated while workers start, as those of `torch.compile` are.
+        self._imported = {name for name in list(sys.modules) if not name.startswith("torch.")}
 
     def begin_batch(self) -> None:
         self._loaded_before = len(_loaded)
@@ -126,13 +128,13 @@ class LaterLoads:
         ages = {pid: _process_age_s(pid) for pid in young}
         starting = [age for pid, age in ages.items() if pid not in earlier or age < _WORKER_START_S]
         if starting and Check.SAME_SCRIPT.is_on:
-            _refuse_writes_since(max(starting))
+            _refuse_writes_since(max(starting), self._imported)
 
 
-def _refuse_writes_since(age_s: float) -> None:
+def _refuse_writes_since(age_s: float, names: set[str]) -> None:
     """A worker that began so long ago may have loaded an edit that has been taken back since."""
     for name, (file, _) in _sources.items():
-        if _was_written_within(file, age_s):
+        if name in names and _was_written_within(file, age_s):
             raise UnavailableError(
                 f"the script's module `{name}` was written while a loader's worker was starting, "
                 "so it is not known which code that runs\n\n"

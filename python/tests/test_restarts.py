@@ -362,6 +362,19 @@ def test_an_edit_that_a_worker_has_loaded_is_refused_although_taken_back(monkeyp
     assert 2 not in trained
 
 
+@pytest.mark.parametrize("name", ["generated", "torch._inductor.runtime.compile_tasks.kernel"])
+def test_a_module_that_is_generated_beside_new_workers_is_no_edit(monkeypatch, tmp_path, name: str):
+    """The warm-up starts the workers, and then compiles. A script may also compile before it."""
+    if name.startswith("torch."):
+        monkeypatch.setitem(sys.modules, name, ModuleType(name))
+    later_loads, worker = job.LaterLoads(), SimpleNamespace(pid=1, _start_method="spawn")
+    monkeypatch.setattr("multiprocessing.active_children", lambda: [worker])
+    monkeypatch.setattr(job, "_process_age_s", lambda _: 1000)
+    (file := tmp_path / "generated.py").touch()
+    monkeypatch.setattr(job, "_sources", {name: (file, b"")})
+    later_loads.refuse_edits()
+
+
 @pytest.mark.parametrize("edit", ["1 / 0", "1 /"])
 def test_an_edited_import_that_raises_in_a_for_loop_is_not_laid_to_the_batch(
     monkeypatch, tmp_path, edit: str
