@@ -1,12 +1,10 @@
 //! Ranks that must share a machine, in simulated time.
 
-mod staging;
-
 use std::time::Duration;
 
+use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Change;
 use spareline_sim::{Disk, Fault, Node, Shape, World};
-use staging::{FOR_GOOD, at_step, holder};
 
 /// Groups of four. Each is a domain, with two machines of two hosts and a spare machine.
 fn paired(groups: u32, min_groups: u32, seed: u64) -> World {

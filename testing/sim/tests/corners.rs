@@ -1,14 +1,12 @@
 //! Corners that random seeds reach about once in 100,000. A seed does not outlive a change to the
 //! code, so each is staged here by hand.
 
-mod staging;
-
 use std::time::Duration;
 
+use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::{Cause, Change};
 use spareline_protocol::Step;
 use spareline_sim::{Disk, Fault, Node, Shape, World};
-use staging::{FOR_GOOD, at_step, holder};
 
 const LIMIT: Duration = Duration::from_secs(30);
 

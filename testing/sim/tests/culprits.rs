@@ -1,14 +1,12 @@
 //! In a group that computes in collectives, every rank stalls when one does. These tests check that
 //! the leader finds the rank at fault. The first six are stalls that random seeds once found.
 
-mod staging;
-
 use std::time::Duration;
 
+use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::{NeedsGroup, Step};
 use spareline_sim::{Disk, Fault, Node, Shape, World};
-use staging::{FOR_GOOD, at_step, holder};
 
 const LIMIT: Duration = Duration::from_secs(30);
 

@@ -1,13 +1,11 @@
 //! A dead path between GPUs delays a step by under 30 s, whatever the steps before it were like.
 
-mod staging;
-
 use std::time::Duration;
 
+use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::GroupId;
 use spareline_sim::{Fault, Flaw, Shape, World};
-use staging::{FOR_GOOD, at_step, holder};
 
 const fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)

@@ -1,12 +1,12 @@
 //! Drains that the quorum keeps waiting, and drains of hosts whose disks are needed.
 
-mod staging;
-
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Change, HostRecord, Role, Tier};
 use spareline_protocol::{Command, NeedsGroup, PlanChange, Step, StoredSumsMode};
 use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
+
+use crate::staging;
 
 const LIMIT: Duration = Duration::from_secs(200);
 const SECOND: Duration = Duration::from_secs(1);

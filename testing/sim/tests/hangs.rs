@@ -1,13 +1,11 @@
 //! Hangs that no quorum of other groups can leave behind.
 
-mod staging;
-
 use std::time::Duration;
 
+use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Tier;
 use spareline_protocol::{Command, Ending, NeedsGroup, Step, StoredSumsMode};
 use spareline_sim::{Disk, Fault, Node, Shape, World};
-use staging::{FOR_GOOD, at_step, holder};
 
 const fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)

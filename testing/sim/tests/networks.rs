@@ -1,13 +1,11 @@
 //! What a real network does and loopback does not. Each case was first seen on separate machines.
 
-mod staging;
-
 use std::time::Duration;
 
+use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::Step;
 use spareline_sim::{Detail, Disk, Fault, Shape, World};
-use staging::{FOR_GOOD, at_step, holder};
 
 const LIMIT: Duration = Duration::from_secs(60);
 

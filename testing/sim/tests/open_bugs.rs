@@ -3,14 +3,12 @@
 //! Each test demands the right behaviour, and is expected to fail with its bug's id. A test that
 //! fails in any other way could not be set up. The fix moves it to the file of its subject.
 
-mod staging;
-
 use std::time::Duration;
 
+use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::{Command, GroupId, Step, StoredSumsMode};
 use spareline_sim::{Detail, Determinism, Disk, Fault, Flaw, Node, Shape, World};
-use staging::{FOR_GOOD, at_step, holder};
 
 fn crash(node: Node, disk: Disk) -> Fault {
     Fault::Crash { node, disk, loses_power: true }

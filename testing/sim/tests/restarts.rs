@@ -1,16 +1,14 @@
 //! A restart is not an operator's word: who may make a run go on that is held or has ended.
 
-mod staging;
-
 use std::time::Duration;
 
+use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Phase;
 use spareline_protocol::{
     Command, Digest, Ending, HostJob, Script, ScriptActivity, ScriptError, Step, StoredSumsMode,
     Trait,
 };
 use spareline_sim::{Determinism, Disk, Fault, Node, Shape, World};
-use staging::{FOR_GOOD, at_step, holder};
 
 const fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)

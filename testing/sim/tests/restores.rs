@@ -1,13 +1,11 @@
 //! Which checkpoint a run ends up on, when disks, hosts and the store come and go around a restore.
 
-mod staging;
-
 use std::time::Duration;
 
+use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::{Change, RunState};
 use spareline_protocol::{Command, Origin, PlanChange, RunId, Step, StoredSumsMode};
 use spareline_sim::{Determinism, Disk, Fault, Node, Shape, World};
-use staging::{FOR_GOOD, at_step, holder};
 
 const SECOND: Duration = Duration::from_secs(1);
 

@@ -1,13 +1,11 @@
 //! Hosts and groups that come back. Each of these stalls was found by one random seed in a million.
 
-mod staging;
-
 use std::time::Duration;
 
+use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::{Cause, Change};
 use spareline_protocol::{Command, NeedsGroup, StoredSumsMode};
 use spareline_sim::{Disk, Fault, Node, Shape, World};
-use staging::{FOR_GOOD, at_step, holder};
 
 const fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)

@@ -1,12 +1,10 @@
 //! Machines of unequal speed, in simulated time.
 
-mod staging;
-
 use std::time::Duration;
 
+use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Change;
 use spareline_sim::{Disk, Fault, Node, Shape, World};
-use staging::{FOR_GOOD, at_step, holder};
 
 const MINUTE: Duration = Duration::from_secs(60);
 

@@ -1,12 +1,12 @@
 //! A clean stop must save its last step, also when that is difficult.
 
-mod staging;
-
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Tier;
 use spareline_protocol::{Command, Ending, PlanChange, Reduction, Step, StoredSumsMode};
 use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
+
+use crate::staging;
 
 const fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)

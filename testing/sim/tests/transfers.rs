@@ -1,12 +1,10 @@
 //! A returning group gets the state over its trainers' own network, in one round.
 
-mod staging;
-
 use std::time::Duration;
 
+use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_protocol::{GroupId, NeedsGroup};
 use spareline_sim::{Disk, Fault, Node, Shape, World};
-use staging::{FOR_GOOD, at_step, holder};
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)

@@ -1,13 +1,11 @@
 //! A group that returns to long steps is compared with an older one, and no step waits for that.
 
-mod staging;
-
 use std::time::Duration;
 
+use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::{Ending, GroupId};
 use spareline_sim::{Disk, Fault, Flaw, Node, Shape, World};
-use staging::{FOR_GOOD, at_step, holder};
 
 const fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)

@@ -1,0 +1,29 @@
+//! The simulator's tests are one program, since each further one would be linked by itself.
+
+mod bad_data;
+mod blocks;
+mod checkpoints;
+mod corners;
+mod culprits;
+mod dead_paths;
+mod drains;
+mod hangs;
+mod last_step;
+mod lateness;
+mod networks;
+mod old_disks;
+mod open_bugs;
+mod plan;
+mod refusals;
+mod restarts;
+mod restores;
+mod returns;
+mod sabotage;
+mod seeds;
+mod slow_machines;
+mod staging;
+mod stops;
+mod stored_sums;
+mod transcripts;
+mod transfers;
+mod trials;
