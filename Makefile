@@ -11,7 +11,11 @@ export VIRTUAL_ENV := $(CURDIR)/$(VENV)
 MAKEFLAGS += --jobs=2
 unexport MAKEFLAGS MFLAGS
 
-CARGO_TEST := cargo test --workspace --locked
+# Every development build names the same packages and features, or Cargo would compile much of it
+# again. Bindings for Python's stable ABI need no interpreter.
+WORKSPACE := --workspace --locked --features spareline-python/bindings
+PYO3 := PYO3_NO_PYTHON=1 PYO3_BUILD_EXTENSION_MODULE=1
+CARGO_TEST := $(PYO3) cargo test $(WORKSPACE)
 # python/tests/conftest.py chooses the number of processes, and the order of the tests.
 PYTEST := SPARELINE_PROGRAM=$(TARGET)/debug/spareline \
 	pytest --numprocesses=auto --maxprocesses=16 --dist=load --maxschedchunk=1
@@ -168,12 +172,14 @@ fuzz:
 		cargo fuzz run --fuzz-dir testing/fuzz --sanitizer none $$target -- \
 			-max_total_time=$(FUZZ_S) || exit; done
 
-# `cargo build` would choose other features than the tests do, and so compile much of it again.
 build:
-	$(CARGO_TEST) --no-run
+	$(PYO3) cargo build $(WORKSPACE) --lib --bins --examples --tests
 
+# With the examples, Cargo chooses the dependencies' features as it does for the tests.
+# `install` makes a new file, so processes that have loaded the old one go on.
 extension: $(VENV)/.ready
-	maturin develop --uv --locked
+	$(PYO3) cargo build $(WORKSPACE) --lib --bins --examples
+	install --compare $(TARGET)/debug/libspareline_python.so python/spareline/_native.abi3.so
 
 # One wheel for Python 3.11 and later, on any Linux with glibc 2.28 or later. Zig links it.
 wheel:
@@ -224,6 +230,10 @@ $(VENV)/.ready: pyproject.toml
 	$(VENV)/bin/pip install --quiet uv
 	$(VENV)/bin/uv pip install --quiet --compile-bytecode $(PINS) \
 		--requirements pyproject.toml --extra huggingface --extra lightning --group dev --group deploy
+	echo $(CURDIR)/python > $$(echo $(VENV)/lib/python*/site-packages)/spareline.pth
+	printf '#!%s\nfrom spareline.cli import main\nmain()\n' $(abspath $(VENV))/bin/python \
+		> $(VENV)/bin/spareline
+	chmod +x $(VENV)/bin/spareline
 	touch $@
 
 # PyTorch comes from the main environment, and the CUDA kernels' compiler is not needed.

@@ -5,7 +5,8 @@
 
 #![warn(missing_docs)]
 
-#[cfg(feature = "bindings")]
+// A test program cannot link to the interpreter that the bindings call.
+#[cfg(all(feature = "bindings", not(test)))]
 mod bindings;
 pub mod passes;
 mod spread;
