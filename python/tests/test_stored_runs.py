@@ -1,0 +1,70 @@
+"""Runs that earlier commits have stopped go on under this one, as they would have under those.
+
+stored_runs/make.py says what an archive holds. If one of these tests fails, change the product.
+"""
+
+import json
+import tarfile
+from pathlib import Path
+
+import pytest
+from safetensors.torch import load_file
+
+from cluster import Cluster, lines
+from stored_runs.exact import assert_has_had
+
+FOLDER = Path(__file__).with_name("stored_runs")
+RUNS = sorted(path.name.removesuffix(".tar.xz") for path in FOLDER.glob("*.tar.xz"))
+
+
+def unpack(cluster: Cluster, name: str) -> dict:
+    with tarfile.open(FOLDER / f"{name}.tar.xz") as archive:
+        archive.extractall(cluster.out, filter="tar")
+    return json.loads((cluster.out / "known.json").read_text())
+
+
+def assert_resumes(cluster: Cluster, name: str, known: dict) -> None:
+    before = lines(cluster.dir / "steps.jsonl")
+    # A run that began from the store counts its own updates, and not those that it took over.
+    last = len(known["updates"]) - known["inherited"]
+    script = [FOLDER / "script.py", cluster.out, *["--fsdp"] * name.endswith("fsdp")]
+    cluster.launch("--min-groups 2", *script, f"--steps={last}")
+    cluster.finish()
+
+    assert_has_had(cluster.export(), known["updates"])
+    counted = {line[0] for file in cluster.out.glob("*.commits.jsonl") for line in lines(file)}
+    assert counted == set(range(known["stopped_at"] + 1, last + 1))
+    after = lines(cluster.dir / "steps.jsonl")
+    assert len(after) == len(before) + len(counted)
+    assert all(old.items() <= new.items() for old, new in zip(before, after, strict=False))
+    assert_keeps_its_pin(cluster, known)
+
+
+def assert_keeps_its_pin(cluster: Cluster, known: dict) -> None:
+    file, step = cluster.out / "pinned.safetensors", known["pinned"]
+    cluster.command("checkpoint", "export", file, f"--store={cluster.dir}/store", f"--step={step}")
+    assert_has_had(load_file(file), known["updates"][: known["inherited"] + step])
+
+
+@pytest.mark.parametrize("name", RUNS)
+def test_the_store_of_a_stored_run_exports(cluster: Cluster, name: str):
+    known = unpack(cluster, name)
+    cluster.access = {}
+    cluster.command("checkpoint", "verify", "--store", cluster.dir / "store")
+    assert_has_had(cluster.export(), known["updates"][: known["inherited"] + known["stopped_at"]])
+    assert_keeps_its_pin(cluster, known)
+
+
+@pytest.mark.parametrize("name", RUNS)
+def test_a_stored_run_resumes_to_known_weights(cluster: Cluster, name: str):
+    assert_resumes(cluster, name, unpack(cluster, name))
+
+
+def test_a_stored_run_resumes_without_its_logs(cluster: Cluster):
+    """This reads `stopped.cbor` even while the log's format is still that of the run's commit."""
+    known = unpack(cluster, name := "bbd3c4f0-from-store")
+    logs = list(cluster.dir.glob("nodes/*/log.redb"))
+    assert len(logs) == 3
+    for log in logs:
+        log.unlink()
+    assert_resumes(cluster, name, known)
