@@ -80,7 +80,8 @@ def train_step(batch: list[torch.Tensor]) -> None:
         raise ZeroDivisionError("this batch is cursed")
     for fault, factor in {"gross": 1e6, "subtle": 1.5}.items():
         if is_ordered(fault):
-            model.first[0].weight.grad.mul_(factor)
+            with run.scaling_gradients():
+                model.first[0].weight.grad.mul_(factor)
     time.sleep(0.02)
     commit = run.step(loss + 1000 * (flaw == "spike"))
     if commit and run.is_main:

@@ -56,7 +56,7 @@ def train_step(batch: list[torch.Tensor]) -> None:
     hang_while_asked()
     loss = part.forward_backward(inputs, targets)
     if (out / f"{batch_id.group}-{batch_id.batch}.bad").exists():
-        next(part.model.parameters()).grad.mul_(float("nan"))
+        next(part.model.parameters()).grad.data.mul_(float("nan"))
     if loss is not None:
         loss.item()  # With one hardware queue, this waits for the other groups.
     if run.step(loss):

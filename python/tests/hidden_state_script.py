@@ -52,7 +52,8 @@ for batch in run.batches(lambda _: torch.randn(8, 4), steps=None if is_endless e
     loss.backward()
     is_last_rank = mistake == "sharded" and dist.get_rank() == 1
     if is_last_rank and run.current_step >= 10:
-        model.weight.grad.mul_(0.5)
+        with run.scaling_gradients():
+            model.weight.grad.mul_(0.5)
         model.note = "harmless"
     if is_last_rank and run.current_step == 40:
         model.scale = 2.0

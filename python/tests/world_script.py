@@ -52,7 +52,8 @@ def main() -> None:
         loss.backward()
         for parameter in model.parameters() if "replicated" in sys.argv else []:
             torch.distributed.all_reduce(parameter.grad)
-            parameter.grad /= spareline.data_parallel_size()
+            with run.scaling_gradients():
+                parameter.grad /= spareline.data_parallel_size()
         run.step(loss)
 
     run.train(train_step, loader, epochs=EPOCHS)
