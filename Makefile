@@ -1,5 +1,5 @@
-# `make test` sets up what it needs and runs all but the long suites.
-# `make check` adds formats and lints.
+# `make quick` checks a change in a few minutes. `make test` runs all but the long suites.
+# Each target sets up what it needs.
 
 PYTHON ?= python3
 VENV := .venv
@@ -30,11 +30,25 @@ FAKEGPU_TESTS := testing/fakegpu/run env $(PYTEST) --maxprocesses=8 -k 'cuda or 
 CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 	python -c 'import sys, torch; sys.exit(not torch.version.cuda)'
 
-.PHONY: test test-rust test-python test-fakegpu test-mesh test-ending test-random test-torchtitan \
-	test-torchtitan-full test-deploy test-outside test-seeds test-model fuzz build extension wheel \
+.PHONY: quick quick-rust quick-python test test-rust test-python test-fakegpu test-mesh test-ending \
+	test-random test-torchtitan test-torchtitan-full test-deploy test-outside test-seeds test-model \
 	test-outside-pytorch test-fakegpu-full test-fakegpu-soak test-older-torch test-struck-loops \
 	test-open-bugs test-fixed-bugs test-promises test-promises-short test-older-torch-short \
-	test-ports docs check lint licenses advisories format golden
+	test-ports test-wheel fuzz build extension release environments wheel docs lint licenses \
+	advisories format golden
+
+quick: build extension
+	$(MAKE) --jobs=3 --keep-going --output-sync --old-file=extension lint quick-rust quick-python
+
+# Without the tests that start real processes, and with fewer seeds.
+quick-rust:
+	$(CARGO_TEST) --no-fail-fast --lib --bins --test suite --test imports --test docs -- \
+		--quiet --skip seeds:: --skip sabotage::
+	$(TARGET)/debug/spareline-sim --seeds 0..200
+
+# A test in one process needs no more than one core.
+quick-python: extension
+	$(PYTEST) --quiet -rfE --numprocesses=$$(nproc) -m 'not e2e or quick' python/tests
 
 test: build extension $(TORCHTITAN)/.ready
 	$(CARGO_TEST) --no-fail-fast
@@ -119,34 +133,29 @@ test-deploy: build extension
 
 # A second checker, which sees the command only from outside. Stalls that depend on the machine's
 # load are printed, and only a broken promise fails.
-test-outside: $(VENV)/.ready
-	cargo build --release --locked
+test-outside: release $(VENV)/.ready
 	python testing/outside/audit.py --jobs $$(nproc) --only-breaches \
 		--program $(TARGET)/release/spareline
 
 # The cases in testing/bugs, with about three cores for each.
-BUG_CASES = cargo build --release --locked && SPARELINE_PROGRAM=$(abspath $(TARGET))/release/spareline \
+BUG_CASES = SPARELINE_PROGRAM=$(abspath $(TARGET))/release/spareline \
 	pytest --numprocesses=$$((($$(nproc) + 2) / 3)) --dist=load --maxschedchunk=1 testing/bugs/test_bugs.py
-test-open-bugs: extension $(TORCHTITAN)/.ready
-	$(ON_OLDER_TORCH) extension
+test-open-bugs: extension release environments
 	$(BUG_CASES)::test_an_open_bug
 
-test-fixed-bugs: extension $(TORCHTITAN)/.ready
-	$(ON_OLDER_TORCH) extension
+test-fixed-bugs: extension release environments
 	$(BUG_CASES)::test_a_fixed_bug
 
 # What clients are told while nodes fail, against each promise. A seed takes two to five minutes.
 PROMISE_SEEDS ?= 0..20
-test-promises: extension
-	cargo build --release --locked
+test-promises: extension release
 	status=0; for family in '' $(addprefix --family=,machines run launch losses restores \
 		mistakes trainers slurm pods tutorial); do \
 		SPARELINE_PROGRAM=$(TARGET)/release/spareline python testing/promises/check.py $$family \
 			--seeds $(PROMISE_SEEDS) --jobs $$((($$(nproc) + 1) / 2)) || status=1; done; exit $$status
 
 # Four seeds with simulated hosts, in which only the bugs that are still open may break a promise.
-test-promises-short: $(VENV)/.ready
-	cargo build --release --locked
+test-promises-short: release $(VENV)/.ready
 	SPARELINE_PROGRAM=$(TARGET)/release/spareline python testing/promises/short.py
 
 # The audit from outside for PyTorch runs, on CPUs and on the fake GPU. Each run takes a few minutes.
@@ -181,6 +190,22 @@ extension: $(VENV)/.ready
 	$(PYO3) cargo build $(WORKSPACE) --lib --bins --examples
 	install --compare $(TARGET)/debug/libspareline_python.so python/spareline/_native.abi3.so
 
+# The command, with the features that the wheel has, so that the two share a build.
+release:
+	$(PYO3) cargo build --release --locked --package spareline-cli --package spareline-python \
+		--features spareline-python/bindings --bin spareline
+
+environments: $(TORCHTITAN)/.ready
+	$(ON_OLDER_TORCH) $(VENV)/torch-$(TORCH_VERSION)/.ready
+
+# The other tests use the source tree. This one installs the package as a user does.
+test-wheel: release $(VENV)/.ready
+	rm -rf $(TARGET)/wheel-test
+	maturin build --release --locked --out $(TARGET)/wheel-test
+	uv pip install --quiet --target $(TARGET)/wheel-test/site $(TARGET)/wheel-test/*.whl
+	export PYTHONPATH=$(abspath $(TARGET))/wheel-test/site && $$PYTHONPATH/bin/spareline run \
+		--groups 2 --dir $(TARGET)/wheel-test/run examples/gpt.py --steps 5
+
 # One wheel for Python 3.11 and later, on any Linux with glibc 2.28 or later. Zig links it.
 wheel:
 	$(PYTHON) -m venv $(TARGET)/wheel-tools
@@ -196,12 +221,9 @@ docs:
 	target/docs/tools/bin/pip install --quiet 'zensical<0.2' 'mkdocstrings-python<3' ruff
 	target/docs/tools/bin/zensical build --strict --clean
 
-check: lint
-	$(MAKE) test
-
 lint: $(VENV)/.ready
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --features spareline-python/bindings --locked -- -D warnings
+	$(PYO3) cargo clippy $(WORKSPACE) --all-targets -- -D warnings
 	ruff format --check
 	ruff check
 	mypy

@@ -6,6 +6,8 @@ from collections import defaultdict
 from contextlib import closing
 from signal import SIGKILL
 
+import pytest
+
 from test_faults import assert_identical
 from test_launchers import Machines
 from test_mesh import HERE, NEEDS_NEW_TORCH, follow_log
@@ -26,6 +28,7 @@ def assert_pairs_shared_a_machine(machines: Machines) -> None:
 
 
 @NEEDS_NEW_TORCH
+@pytest.mark.e2e
 def test_the_launchers_machines_keep_tensor_parallel_pairs_together(tmp_path):
     with closing(Machines(tmp_path)) as machines:
         store = machines.dir / "store"

@@ -20,6 +20,7 @@ ROOT = Path(__file__).parents[2]
 EXAMPLES = ROOT / "examples"
 
 
+@pytest.mark.e2e
 def test_the_commands_of_the_guide_work_as_written(tmp_path):
     (tmp_path / "examples").symlink_to(EXAMPLES)
     for line in (ROOT / "docs/PYTORCH.md").read_text().splitlines():

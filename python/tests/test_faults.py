@@ -32,6 +32,20 @@ def kill_and_train_without(cluster: Cluster, killed: set[int], groups: int) -> N
     cluster.until(f"the run had trained without groups {killed}", has_trained)
 
 
+@pytest.mark.quick
+def test_a_kill_and_a_restart_of_the_job(cluster: Cluster):
+    cluster.start("--groups 2 --checkpoint-every 10")
+    cluster.train(groups=2, steps=15)  # Enough for a whole epoch.
+    kill_and_train_without(cluster, {0}, groups=2)
+    cluster.train(groups=2)
+    cluster.black_out()
+    cluster.start("--groups 2 --checkpoint-every 10")
+    cluster.train(groups=2)
+    cluster.stop()
+    assert cluster.events("resynced") and cluster.events("restore")
+    check(cluster, groups=2)
+
+
 def test_kills_a_zombie_a_dead_leader_and_a_blackout(cluster: Cluster):
     options = "--groups 3 --spares 1 --checkpoint-every 40"
     cluster.start(options, "--workers 1")
@@ -129,6 +143,7 @@ def test_a_transfer_also_works_over_gloo(cluster: Cluster):
     check(cluster, groups=3)
 
 
+@pytest.mark.e2e
 def test_resyncs_under_tls_and_a_link_cap(tmp_path, device: str):
     with closing(SecuredCluster(tmp_path)) as cluster:
         cluster.deploy(5, f"--device {device}", groups=3, link_mbit=100)
