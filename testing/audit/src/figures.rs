@@ -4,6 +4,7 @@ use serde::Serialize;
 
 use crate::{
     checks::Evidence,
+    log::Log,
     record::Kind,
     run::{Expect, Run},
     timeline::Timeline,
@@ -68,7 +69,7 @@ impl Figures {
         let transfers: Vec<u64> = transfers.collect();
         let store_age = commits.iter().map(|commit| commit.store_age).max();
         Figures {
-            goodput: goodput(run, timeline).map(|goodput| if sound { goodput } else { 0.0 }),
+            goodput: goodput(run, log, timeline).map(|goodput| if sound { goodput } else { 0.0 }),
             longest_stall_s: (0..commits.len())
                 .map(|gap| timeline.stall_s(gap))
                 .fold(0.0, f64::max),
@@ -118,8 +119,9 @@ impl Figures {
     }
 }
 
-fn goodput(run: &Run, timeline: &Timeline) -> Option<f64> {
+fn goodput(run: &Run, log: &Log, timeline: &Timeline) -> Option<f64> {
     let earning = timeline.commits.iter().filter(|commit| commit.step >= 2);
+    let earning = earning.filter(|commit| !log.is_rolled_back(commit.step));
     let group_steps: usize = earning.map(|commit| commit.groups.len()).sum();
     let earned_s = group_steps as f64 * run.ideal_step_s()?;
     let spent_s = f64::from(run.groups) * timeline.duration_s();

@@ -18,6 +18,8 @@ pub struct Log<'a> {
     pub restores: Vec<Restore>,
     /// The steps that trained nothing, each with the earlier step whose state it has.
     pub rewinds: BTreeMap<Step, Step>,
+    /// Those of `rewinds` that keep the batches of the steps that they abandon.
+    pub rollbacks: BTreeMap<Step, Rollback>,
     /// The number of groups from each of these steps on.
     pub resizes: BTreeMap<Step, u32>,
     /// The run's `min_groups` before each of these steps, and from it on.
@@ -46,6 +48,11 @@ pub struct Restore {
     pub seen: Seen,
     /// The last step committed before it: the end of its replay.
     pub head: Step,
+}
+
+pub struct Rollback {
+    pub to: Step,
+    pub seen: Seen,
 }
 
 impl Seen {
@@ -112,8 +119,11 @@ impl<'a> Log<'a> {
                 }
                 first.0.merge(seen);
             }
-            &Kind::Plan { step, rewound_to, resized_to, min_groups } => {
-                if let Some(to) = rewound_to {
+            &Kind::Plan { step, rewound_to, rolled_back_to, resized_to, min_groups } => {
+                if let Some(to) = rolled_back_to {
+                    self.rollbacks.entry(step).or_insert(Rollback { to, seen }).seen.merge(seen);
+                }
+                if let Some(to) = rewound_to.or(rolled_back_to) {
                     self.rewinds.insert(step, to);
                     self.commit(step, &[]).seen.get_or_insert(seen).merge(seen);
                 }
@@ -148,8 +158,49 @@ impl<'a> Log<'a> {
     /// The batches of steps 1, 2, ... up to the first gap.
     pub fn unbroken(&self) -> Vec<Batches> {
         let commits = (1..).map_while(|step| self.commits.get(&step));
-        let groups = commits.map(|commit| commit.groups.as_slice());
-        number_batches(groups, |batch| self.skipped.contains_key(&batch))
+        self.number_batches(commits.map(|commit| commit.groups.as_slice()))
+    }
+
+    /// Gives each group of the steps 1, 2, ... the next of its batches that was not skipped.
+    pub fn number_batches<'g>(&self, steps: impl Iterator<Item = &'g [Group]>) -> Vec<Batches> {
+        let mut next = BTreeMap::<Group, u64>::new();
+        let mut after_targets = BTreeMap::from([(0, next.clone())]);
+        let mut numbered = Vec::new();
+        for (step, groups) in (1..).zip(steps) {
+            if let Some(then) = self.rewinds.get(&step).and_then(|to| after_targets.get(to)) {
+                if self.rollbacks.contains_key(&step) {
+                    next.clear();
+                }
+                // A rewind's target may be ahead, if a rollback had abandoned it.
+                for (&group, &batch) in then {
+                    next.entry(group).and_modify(|it| *it = batch.max(*it)).or_insert(batch);
+                }
+            }
+            let take = |&group: &Group| {
+                let next = next.entry(group).or_default();
+                while self.is_skipped((group, *next), step) {
+                    *next += 1;
+                }
+                *next += 1;
+                (group, *next - 1)
+            };
+            numbered.push(groups.iter().map(take).collect());
+            if self.rewinds.values().any(|&to| to == step) {
+                after_targets.insert(step, next.clone());
+            }
+        }
+        numbered
+    }
+
+    /// A step may have used a batch that was skipped after a rollback had given it back.
+    fn is_skipped(&self, batch: (Group, u64), step: Step) -> bool {
+        let mut rollbacks = self.rollbacks.range(step..).filter(|(_, it)| it.to < step);
+        let skip = self.skipped.get(&batch);
+        skip.is_some_and(|&skip| !rollbacks.any(|(_, it)| it.seen.precedes(skip)))
+    }
+
+    pub fn is_rolled_back(&self, step: Step) -> bool {
+        self.rollbacks.range(step..).any(|(_, rollback)| rollback.to < step)
     }
 
     /// Whether the state after `later` descends from that after `step`, or is the same.
@@ -161,7 +212,7 @@ impl<'a> Log<'a> {
     }
 
     /// The step whose update made the state after `step`. That is `step` itself, except for a
-    /// rewind.
+    /// rewind or a rollback.
     pub fn origin_of(&self, step: Step) -> Step {
         self.rewinds.get(&step).filter(|&&to| to < step).map_or(step, |&to| self.origin_of(to))
     }
@@ -179,23 +230,6 @@ impl<'a> Log<'a> {
 
 /// The groups of one step in ascending order, each with the number of its batch.
 pub type Batches = Vec<(Group, u64)>;
-
-/// Gives each group of each step the next of its batches that was not skipped.
-pub fn number_batches<'a>(
-    steps: impl Iterator<Item = &'a [Group]>,
-    is_skipped: impl Fn((Group, u64)) -> bool,
-) -> Vec<Batches> {
-    let mut next = BTreeMap::<Group, u64>::new();
-    let mut take = |&group: &Group| {
-        let next = next.entry(group).or_default();
-        while is_skipped((group, *next)) {
-            *next += 1;
-        }
-        *next += 1;
-        (group, *next - 1)
-    };
-    steps.map(|groups| groups.iter().map(&mut take).collect()).collect()
-}
 
 pub fn sorted(groups: &[Group]) -> Vec<Group> {
     let mut groups = groups.to_vec();

@@ -84,7 +84,7 @@ fn replay_slice(keys: &Keys, slice: Range<u64>, claimed_bits: &[u32]) -> (Vec<u6
 #[multiversion(targets("x86_64+avx2"))]
 fn replay_block(block: &mut Block, keys: &Keys, digests: &mut [u64]) {
     digests[0] = digests[0].wrapping_add(block.digest());
-    let mut saved: BTreeMap<Step, Block> = BTreeMap::new();
+    let mut saved = BTreeMap::from([(0, block.clone())]);
     for ((step, groups), digest) in (1..).zip(&keys.steps).zip(&mut digests[1..]) {
         match keys.rewinds.get(&step).and_then(|to| saved.get(to)) {
             Some(earlier) => block.clone_from(earlier),
@@ -196,8 +196,12 @@ impl Block {
 
 /// The parameters of a model of one block after `steps`.
 #[cfg(test)]
-pub fn final_parameters(workload: Workload, steps: &[Batches]) -> Vec<f32> {
-    let keys = Keys::new(workload.seed, steps);
+pub fn final_parameters(
+    workload: Workload,
+    steps: &[Batches],
+    rewinds: &BTreeMap<Step, Step>,
+) -> Vec<f32> {
+    let keys = Keys { rewinds: rewinds.clone(), ..Keys::new(workload.seed, steps) };
     let mut block = Block::seeded(&keys, 0..workload.parameters);
     replay_block(&mut block, &keys, &mut vec![0; steps.len() + 1]);
     block.p[..block.len].to_vec()
@@ -206,11 +210,11 @@ pub fn final_parameters(workload: Workload, steps: &[Batches]) -> Vec<f32> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{log::number_batches, record::Group};
+    use crate::{log::Log, record::Group};
 
     fn check(workload: Workload, steps: &[&[Group]], digests: &[u64], first_bits: &[u32]) {
         for ranks in [1, 3, 7] {
-            let batches = number_batches(steps.iter().copied(), |_| false);
+            let batches = Log::default().number_batches(steps.iter().copied());
             let replay = Replay::new(workload, ranks, &batches, &BTreeMap::new(), first_bits);
             for (step, &expected) in (0..).zip(digests) {
                 let slices = (0..ranks).map(|rank| replay.digest(rank, step).unwrap());

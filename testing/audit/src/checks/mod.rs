@@ -5,6 +5,7 @@ mod checkpoints;
 mod continuity;
 mod fencing;
 mod restores;
+mod rollbacks;
 mod state;
 mod steps;
 
@@ -69,6 +70,8 @@ pub(crate) fn check_promises(evidence: &Evidence) -> Vec<Promise> {
                 restores::complete(evidence),
                 restores::newest(evidence),
                 restores::unmixed(evidence),
+                rollbacks::bounded(evidence),
+                rollbacks::needed(evidence),
             ],
         ),
         Promise::new(

@@ -61,7 +61,8 @@ pub fn batches(&Evidence { record, log, .. }: &Evidence) -> Check {
         let (step, index) = (logged.step, log.commits[&logged.step].index());
         let due: Vec<_> = batches.iter().map(|&(_, batch)| batch).collect();
         let is_after_a_skip = log.skipped.values().any(|seen| seen.index.is_before(index));
-        let is_right = logged.batches.as_ref().map_or(!is_after_a_skip, |listed| *listed == due);
+        let may_omit = !is_after_a_skip && log.rollbacks.range(..step).next().is_none();
+        let is_right = logged.batches.as_ref().map_or(may_omit || due.is_empty(), |it| *it == due);
         check.require(is_right, || {
             format!("steps.jsonl has batches {:?} for step {step}, not {due:?}", logged.batches)
         });

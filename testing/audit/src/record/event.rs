@@ -98,11 +98,15 @@ pub enum Kind {
         #[serde(default)]
         rewound_to: Option<Step>,
         #[serde(default)]
+        rolled_back_to: Option<Step>,
+        #[serde(default)]
         resized_to: Option<u32>,
         /// Before and after.
         #[serde(default)]
         min_groups: Option<(u32, u32)>,
     },
+    /// An operator has lifted the bounds of the next rollback.
+    RollBackOrdered {},
     Skipped {
         group: Group,
         batch: u64,
@@ -133,6 +137,12 @@ pub enum Kind {
         step: Step,
         start: u64,
         stop: u64,
+    },
+    StoredSum {
+        step: Step,
+        rank: u32,
+        stripe: u32,
+        stripes: u32,
     },
     Rejected {},
     #[serde(other)]

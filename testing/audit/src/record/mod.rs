@@ -49,8 +49,9 @@ pub struct Node {
 pub struct LoggedStep {
     pub step: Step,
     pub groups: Vec<Group>,
-    /// The batch number of each of the groups, in a run that has skipped a batch.
+    /// The batch number of each of the groups, in a run that has skipped a batch or rolled back.
     pub batches: Option<Vec<u64>>,
+    pub rolled_back_to: Option<Step>,
 }
 
 /// Lines that could not be used.

@@ -8,6 +8,8 @@
 //! after step 9  every host is killed. They restore step 4 and replay, which stalls the run 5 s
 //! step 12       the end
 //! ```
+//!
+//! In a second story they come back with empty disks, and step 10 is a rollback.
 
 use std::{collections::BTreeMap, fs, path::Path};
 
@@ -16,6 +18,8 @@ use serde_json::{Value, json};
 
 use crate::{
     Pace, Report, Run, Workload, audit,
+    log::{Batches, Log, Rollback, Seen},
+    record::Index,
     replay::{self, Replay},
 };
 
@@ -31,6 +35,7 @@ pub struct Fixture {
     pub steps: Vec<Value>,
     pub parameters: Vec<f32>,
     replay: Replay,
+    batches: Vec<Batches>,
 }
 
 fn groups(step: u64) -> &'static [u32] {
@@ -53,12 +58,28 @@ fn assigned_slots(step: u64) -> impl Iterator<Item = (String, (u32, u32))> {
 
 impl Fixture {
     pub fn new() -> Fixture {
-        let mut fixture = Fixture::blank();
+        Fixture::story(None)
+    }
+
+    pub fn rolled_back(to: u64) -> Fixture {
+        Fixture::story(Some(to))
+    }
+
+    fn story(rolled_back_to: Option<u64>) -> Fixture {
+        let mut fixture = Fixture::blank(rolled_back_to);
         for (host, slot) in assigned_slots(0) {
             fixture.hold(&host, slot, (1000.0, 1), json!({"event": "restored", "step": 0}));
         }
         for step in 1..=LAST_STEP {
+            if let (10, Some(to)) = (step, rolled_back_to) {
+                fixture.roll_back(to);
+                continue;
+            }
             fixture.commit(step);
+            if step > 10 && rolled_back_to.is_some() {
+                let batches = fixture.batches[step as usize - 1].iter().map(|&(_, batch)| batch);
+                fixture.steps[step as usize - 1]["batches"] = batches.collect();
+            }
             match step {
                 2 | 4 => fixture.checkpoint(step),
                 3 => fixture.coordinators((1003.5, 35), json!({"event": "durable", "step": 2})),
@@ -67,16 +88,22 @@ impl Fixture {
                     let resynced = json!({"event": "resynced", "step": 7, "bytes": 612});
                     fixture.hold("spare", (3, 1), (1007.2, 70), resynced);
                 }
-                9 => fixture.kill_all(),
+                9 if rolled_back_to.is_none() => fixture.kill_all(),
                 _ => {}
             }
         }
         fixture
     }
 
-    fn blank() -> Fixture {
-        let log: Vec<_> = (1..=LAST_STEP).map(groups).collect();
-        let log = crate::log::number_batches(log.into_iter(), |_| false);
+    fn blank(rolled_back_to: Option<u64>) -> Fixture {
+        let mut steps: Vec<_> = (1..=LAST_STEP).map(groups).collect();
+        let mut log = Log::default();
+        if let Some(to) = rolled_back_to {
+            steps[9] = &[];
+            log.rewinds.insert(10, to);
+            log.rollbacks.insert(10, Rollback { to, seen: Seen { index: Index(None), t: 0.0 } });
+        }
+        let batches = log.number_batches(steps.into_iter());
         let hosts =
             assigned_slots(0).map(|(name, (group, _))| (name, group)).chain([("spare".into(), 3)]);
         let hosts = hosts
@@ -97,8 +124,9 @@ impl Fixture {
             nodes: hosts.chain(coordinators).collect(),
             faults: Vec::new(),
             steps: Vec::new(),
-            parameters: replay::final_parameters(WORKLOAD, &log),
-            replay: Replay::new(WORKLOAD, 2, &log, &Default::default(), &[]),
+            parameters: replay::final_parameters(WORKLOAD, &batches, &log.rewinds),
+            replay: Replay::new(WORKLOAD, 2, &batches, &log.rewinds, &[]),
+            batches,
         }
     }
 
@@ -149,6 +177,20 @@ impl Fixture {
                 let applied = json!({"event": "applied", "step": step, "contributed": true});
                 self.hold(&host, slot, (1013.0, 88 + step), applied);
             }
+        }
+    }
+
+    fn roll_back(&mut self, to: u64) {
+        let nodes: Vec<_> = assigned_slots(9).map(|(host, _)| host).collect();
+        self.faults.push(json!({"t": 1009.5, "do": "kill", "nodes": nodes, "disk": "empty"}));
+        self.faults.push(json!({"t": 1011.0, "do": "kill", "nodes": nodes, "undo": true}));
+        self.coordinators((1012.0, 92), json!({"event": "restore", "id": 1, "step": to}));
+        let at = (commit_t(10), 100);
+        self.coordinators(at, json!({"event": "plan", "step": 10, "rolled_back_to": to}));
+        self.steps.push(json!({"step": 10, "groups": [], "rolled_back_to": to}));
+        for (host, slot) in assigned_slots(9) {
+            self.hold(&host, slot, (1012.5, 92), json!({"event": "restored", "step": to}));
+            self.hold(&host, slot, at, json!({"event": "restored", "step": 10}));
         }
     }
 

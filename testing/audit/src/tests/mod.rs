@@ -3,4 +3,5 @@
 mod breaches;
 mod damage;
 mod fixture;
+mod rollbacks;
 mod sound;

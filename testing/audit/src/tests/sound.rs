@@ -11,8 +11,13 @@ use crate::{CheckpointAge, Expect, Run, Verdict};
 fn a_sound_record_passes_and_every_check_had_something_to_look_at() {
     let report = Fixture::new().audit();
     assert!(report.passed, "{report}");
-    for check in report.promises.iter().flat_map(|promise| &promise.checks) {
-        assert!(check.examined > 0 && check.skipped.is_none(), "{check:?}");
+    let mut other = Fixture::rolled_back(2);
+    other.run.workload = None;
+    let other = other.audit();
+    let [checks, others] = [&report, &other].map(|it| it.promises.iter().flat_map(|it| &it.checks));
+    for (check, other) in checks.zip(others) {
+        let examined = if check.name.starts_with("a rollback") { other } else { check }.examined;
+        assert!(examined > 0 && check.skipped.is_none(), "{check:?}");
     }
     insta::assert_snapshot!(report);
 }
