@@ -45,8 +45,8 @@ spec:
     metadata:
       labels: *labels
     spec:
-      # On SIGTERM a leader hands over first.
-      terminationGracePeriodSeconds: 30
+      # As long as the hosts'. If they get SIGTERM too, a majority stays until they have saved.
+      terminationGracePeriodSeconds: 300
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:

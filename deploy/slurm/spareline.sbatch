@@ -184,6 +184,8 @@ srun "${survive[@]}" --job-name hosts --output "$run_dir/logs/%N.log" \
 hosts=$!
 
 trap 'spareline stop || true' USR1
+# Pre-emption and scancel signal every process, and the run then saves. This script must outlast that.
+trap : TERM
 # Wait for either step: without coordinators, as when run.toml is refused, the hosts never end.
 ended=
 while [[ -z ${ended:-} ]]; do
@@ -194,6 +196,13 @@ done
 # The run's state is the verdict. The tasks' exit codes would count every node that it survived.
 # But if the run has not ended anew, that state is the last job's, and every launcher must agree.
 verdict=$([[ $ended == "$coordinators" ]] || spareline status --json) || true
+# After SIGTERM the coordinators may go before the launchers do. They leave this file if the run has
+# ended, and the launchers have seen how.
+stopped=("$run_dir"/coordinators/*/stopped.cbor)
+if [[ $verdict != *'"current":true'* && -e ${stopped[0]} ]]; then
+    while kill -0 "$hosts" 2>/dev/null; do wait "$hosts" || true; done
+    ! wait "$hosts" || exit 0
+fi
 if [[ $verdict != *'"is_success":true'* ]] ||
     { [[ $(end_of "$verdict") == "$last_end" ]] && ((status != 0)); }; then
     echo "the run has not stopped cleanly; see $run_dir/logs" >&2

@@ -18,6 +18,7 @@ pytestmark = pytest.mark.skipif(
 
 SCRIPT = Path(__file__).parents[1] / "slurm/spareline.sbatch"
 NODES = range(7)
+HOST = "spareline host --dir $SPARELINE_DIR/$SPARELINE_NAME --compute-ms 100"
 RUN = """
 [run]
 name = "on-slurm"
@@ -87,8 +88,7 @@ class Slurm:
         assert done.returncode == 0 or not check, done.stdout + done.stderr
         return done.stdout.strip()
 
-    def submit(self) -> str:
-        host = "exec spareline host --dir $SPARELINE_DIR/$SPARELINE_NAME --compute-ms 100"
+    def submit(self, host: str = f"exec {HOST}") -> str:
         return self.shell(f"sbatch --parsable -N 7 {SCRIPT} run --no-python sh -c '{host}'")
 
     def has_ended(self, job: str, state: str) -> bool:
@@ -164,6 +164,35 @@ def test_a_job_survives_faults_stops_in_time_and_resumes(slurm, wait_until):
     wait_until("it waits", lambda: slurm.status().get("has_no_log"))
     wait_until("it names the cause", lambda: slurm.status()["state"] == "paused")
     slurm.shell(f"scancel {job}")
+
+
+def test_a_job_that_is_cancelled_saves_its_last_step_and_resumes(slurm, wait_until):
+    store = slurm.folder / "run/store"
+    (slurm.folder / "run/run.toml").write_text(
+        f'{RUN}checkpoint_every_steps = 0\nstore = "{store}"'
+    )
+    step = 0
+    # The last is what a pre-emption with a grace time sends. Those hosts outlast the coordinators.
+    slow = f"trap : TERM; {HOST}; sleep 5"
+    for end, host in [
+        ("scancel", f"exec {HOST}"),
+        ("scontrol requeuehold", slow),
+        ("scancel --signal TERM", slow),
+    ]:
+        job = slurm.submit(host)
+        wait_until("it trains", lambda step=step: slurm.trains_beyond(step + 10))
+        # The save takes a while, as a large one does.
+        away, back = "mv store away; touch store", "rm store; mv away store"
+        slurm.shell(f"cd run; {away}; {end} {job}; sleep 10; {back}")
+        is_running = f"squeue --noheader --jobs {job} --states RUNNING,COMPLETING"
+        wait_until("the job ends", lambda line=is_running: not slurm.shell(line))
+        histories = (it.read_text().splitlines() for it in slurm.folder.glob("run/history/c*"))
+        events = [json.loads(line) for lines in histories for line in lines]
+        step = max(it["step"] for it in events if it["event"] == "committed")
+        assert list(store.glob(f"*/step-*0{step}/manifest.json"))
+        assert "has not stopped cleanly" not in (slurm.folder / f"slurm-{job}.out").read_text()
+        # The next job may get other nodes.
+        shutil.rmtree(slurm.folder / "local")
 
 
 def test_a_job_trains_the_pytorch_example_by_default(slurm, wait_until):

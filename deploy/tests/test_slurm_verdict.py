@@ -151,6 +151,24 @@ def test_a_job_looks_at_the_store_if_its_launchers_have_left_before_the_stop(
     assert job(host) == status
 
 
+@pytest.mark.parametrize("exit_s", [0, 5])
+@pytest.mark.parametrize(("damage", "status"), [("true", 0), ("rm -r store; touch store", 1)])
+def test_a_job_whose_processes_all_get_sigterm_says_whether_it_has_saved(
+    job, damage, status, exit_s
+):
+    """The job has a session of its own."""
+    signal_all = f"""
+        until spareline status --json | grep -Eq '"step":[0-9]{{2}}'; do sleep 0.1; done
+        {damage}
+        kill $(ps -o pid= --sid $(ps -o sid= -p $$))
+    """
+    host = f"""
+        [ $LOCAL_RANK = 1 ] || ({signal_all}) &
+        trap : TERM; {HOST}; sleep {exit_s}
+    """
+    assert job(host) == status
+
+
 def steps_logged(folder: Path) -> int:
     lines = (folder / "run/history/c0.jsonl").read_text().splitlines()
     events = map(json.loads, lines)

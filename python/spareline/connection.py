@@ -87,8 +87,7 @@ class Connection:
 
     def _leave(self, *_: object) -> None:
         # A scheduler may signal both this process and its launcher, which passes the signal on.
-        if not launcher.is_present():
-            self._release_sigterm()
+        # So the handler stays.
         self.host.leave()
 
     def _release_sigterm(self) -> None:

@@ -195,7 +195,7 @@ def test_an_exception_after_the_last_step_outlives_the_leader(machines: Machines
 def test_a_launcher_that_is_told_to_go_lets_the_save_finish(machines: Machines):  # noqa: F811
     (launcher,) = begin_save(machines, 2).values()
     launcher.terminate()
-    machines.until("it had heard", lambda: "a second signal" in machines.output())
+    machines.until("it had heard", lambda: "hand over their slots" in machines.output())
     (machines.out / "slow").unlink()
     assert launcher.wait(PATIENCE_S) == 0, machines.output()
     assert torch.load(machines.out / "model.pt")

@@ -22,10 +22,13 @@ class Machines(SecuredCluster):
     """A coordinator, and launchers that have only a host's credentials."""
 
     def begin(self, *settings: str) -> None:
+        self.start_coordinator(*settings)
+        self.command("init")
+
+    def start_coordinator(self, *settings: str) -> None:
         self.launcher = self._spawn(
             "c0", SPARELINE, "coordinator", *(f"--set={it}" for it in settings)
         )
-        self.command("init")
 
     def add(self, name: str, hosts: int, *script: object) -> subprocess.Popen:
         (keys := self.out / f"{name}.keys").mkdir()

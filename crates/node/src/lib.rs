@@ -26,7 +26,7 @@ pub use ownership::{
     StoreFolder, check_not_public, check_path, check_shared_folder, claim_file, existing_path,
     make_folder, own_folder, pinned_folder, private_folder, read_checked, remake_folder,
 };
-pub use signals::StopSignals;
+pub use signals::{StopSignal, StopSignals};
 
 /// How many files and sockets this process may have open, if there is a limit.
 pub fn open_files_limit() -> Option<u64> {

@@ -4,6 +4,15 @@ use std::io;
 
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+/// Who has asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StopSignal {
+    /// SIGTERM, as from a scheduler. It may reach every process of the job, and more than once.
+    Terminate,
+    /// Ctrl-C, from somebody who is waiting.
+    Interrupt,
+}
+
 /// SIGTERM and Ctrl-C, which no longer end the process once this exists.
 pub struct StopSignals {
     terminate: Signal,
@@ -18,10 +27,10 @@ impl StopSignals {
     }
 
     /// Waits for the next of either. It is safe to cancel.
-    pub async fn next(&mut self) {
+    pub async fn next(&mut self) -> StopSignal {
         tokio::select! {
-            _ = self.terminate.recv() => {}
-            _ = self.interrupt.recv() => {}
+            _ = self.terminate.recv() => StopSignal::Terminate,
+            _ = self.interrupt.recv() => StopSignal::Interrupt,
         }
     }
 }

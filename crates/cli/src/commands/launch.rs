@@ -16,7 +16,7 @@ use spareline_coordinator::{
     status::{Detail, Status},
 };
 use spareline_net::{Network, Role, Security};
-use spareline_node::{StopSignals, launch_time, local::Port};
+use spareline_node::{StopSignal, StopSignals, launch_time, local::Port};
 use spareline_protocol::{Refusal, RefusalKind, Timeouts};
 use spareline_store::Store;
 use tokio::{sync::mpsc, time::timeout};
@@ -25,8 +25,8 @@ use crate::{
     config,
     exit::Exit,
     machine::{
-        HOSTS_MAX, HostPlace, Machine, Node, SILENCE_MAX, Script, TICK, loopback_interfaces,
-        machine_name, no_verdict,
+        HOSTS_MAX, HostPlace, Machine, Node, SILENCE_MAX, Script, StopDeadline, TICK,
+        loopback_interfaces, machine_name, no_verdict,
     },
     options::Cluster,
     runtime::block_on,
@@ -37,7 +37,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Start this machine's hosts of a run, and restart each one that ends
 ///
 /// It takes the place of torchrun, and gives the script the environment of `spareline run`. On
-/// SIGTERM or Ctrl-C the hosts hand over their slots first; a second signal kills them.
+/// SIGTERM or Ctrl-C the hosts hand over their slots first; Ctrl-C after that kills them.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
@@ -99,7 +99,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
             .only_for(Addressee::named_in(&file));
         let status = tokio::select! {
             status = status_of(&client, args.cluster.addressee(&file)) => status?,
-            () = signals.next() => return Ok(Exit::Success),
+            _ = signals.next() => return Ok(Exit::Success),
         };
         // It is no refusal, because the run may be training and need these hosts.
         if let Some(why) = status.checkpoints.store_location.as_deref().and_then(Store::refusal_of)
@@ -187,24 +187,26 @@ async fn supervise(
 ) -> anyhow::Result<Exit> {
     let (mut status, mut is_draining, mut has_failed) = (Status::default(), false, false);
     let (mut heard_at, mut fetched_at) = (Instant::now(), Instant::now());
-    let mut polls = poll(client.clone());
+    let (mut polls, mut deadline) = (poll(client.clone()), StopDeadline::default());
     loop {
         machine.start_due(|_| true)?;
-        let is_signalled = tokio::select! {
-            () = tokio::time::sleep(TICK) => false,
-            () = signals.next() => true,
+        let signal = tokio::select! {
+            () = tokio::time::sleep(TICK) => None,
+            signal = signals.next() => Some(signal),
         };
         // This comes first, because it learns which hosts have begun to save.
         let exits = machine.reap();
-        if is_signalled {
-            if std::mem::replace(&mut is_draining, true) {
-                return Ok(Exit::Interrupted);
-            }
+        if is_draining && signal == Some(StopSignal::Interrupt) {
+            return Ok(Exit::Interrupted);
+        } else if signal.is_some() && !std::mem::replace(&mut is_draining, true) {
             machine.drain();
-            eprintln!("the hosts hand over their slots; a second signal kills them");
+            eprintln!("the hosts hand over their slots; Ctrl-C now kills them");
         }
-        // Only a status from after an exit can explain it.
-        let is_fresh = !exits.is_empty() || machine.is_done();
+        // Only a status from after an exit can explain it. And coordinators that have had a signal too
+        // go soon after the hosts.
+        let is_fresh =
+            !exits.is_empty() || machine.is_done() || is_draining && machine.is_behind_its_hosts();
+        let is_news = is_fresh || !polls.is_empty();
         if is_fresh {
             status = client.status(Detail::Summary).await.unwrap_or_default();
             fetched_at = Instant::now();
@@ -212,6 +214,9 @@ async fn supervise(
             && asked_at > fetched_at
         {
             status = polled;
+        }
+        if is_draining && is_news {
+            deadline.check(Instant::now(), &status)?;
         }
         if addresses.follow(&status) {
             machine.nodes.iter_mut().for_each(|node| node.set_coordinators(&addresses.for_hosts));
@@ -225,7 +230,8 @@ async fn supervise(
         } else if status.current || !machine.hosts().all(Node::has_ended) {
             heard_at = Instant::now();
         } else if heard_at.elapsed() > if is_draining { STATUS_TIMEOUT } else { SILENCE_MAX } {
-            return Err(no_verdict());
+            status = machine.last_word().filter(|_| is_draining).ok_or_else(no_verdict)?.clone();
+            break;
         }
     }
     if machine.has_run_stopped() {

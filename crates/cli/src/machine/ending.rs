@@ -44,7 +44,7 @@ pub(super) struct Ending {
     /// The last end after which the run has had more steps to train.
     trained_on: u64,
     /// The latest status of the stopped run. Other hosts may have resumed it since.
-    stopped: Option<Status>,
+    pub stopped: Option<Status>,
     /// The term in which the run was last seen going on.
     running_term: Option<u64>,
     /// It may be that no host has looked at the store for the run's end.

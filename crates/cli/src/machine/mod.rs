@@ -3,6 +3,7 @@
 //! A process that ends is started again, alone. Whether an exception is a bug that must end the run
 //! is for the leader to say, because only it hears from every machine.
 
+mod deadline;
 mod ending;
 mod environment;
 mod log;
@@ -24,17 +25,18 @@ use spareline_coordinator::{
 };
 use spareline_protocol::{Command, Refusal, Timeouts};
 
+pub use self::{
+    deadline::StopDeadline,
+    environment::{HostPlace, Script, loopback_interfaces, machine_name},
+    process::{Node, TICK},
+    report::report_finished,
+    terminal::without_numbers,
+};
 use self::{
     ending::Ending,
     process::RESTART_REQUIRED,
     report::{Report, ToLeader},
     terminal::Terminal,
-};
-pub use self::{
-    environment::{HostPlace, Script, loopback_interfaces, machine_name},
-    process::{Node, TICK},
-    report::report_finished,
-    terminal::without_numbers,
 };
 
 /// Far more than one machine can hold, but a typo must not start a million interpreters.
@@ -85,6 +87,16 @@ impl Machine {
     /// Whether only the log may vouch for the store of the run that has stopped.
     pub fn is_store_unseen(&self) -> bool {
         self.ending.is_store_unseen
+    }
+
+    /// The status with which a stop has ended these hosts, if nothing is left to log after that.
+    pub fn last_word(&self) -> Option<&Status> {
+        self.ending.stopped.as_ref().filter(|it| self.ending.is_met() && !it.end.is_finished)
+    }
+
+    /// Whether a host has heard of an end that this launcher has yet to see in a status.
+    pub fn is_behind_its_hosts(&self) -> bool {
+        !self.ending.is_met() && self.hosts().any(|it| it.listing.alive && it.life.is_dismissed)
     }
 
     /// Returns whether it has started a process.

@@ -66,7 +66,7 @@ pub(super) struct Life {
     pub has_left: bool,
     pub is_evaluating: bool,
     pub at_work_at: Option<Instant>,
-    is_dismissed: bool,
+    pub is_dismissed: bool,
     is_signalled: bool,
     /// The script's process, if the node's own is only a wrapper.
     script: Option<Pid>,
@@ -258,10 +258,12 @@ impl Node {
     /// One that is in the code after its loop is leaving already, and may be saving.
     pub fn retire(&mut self) {
         self.is_leaving = true;
+        // After a SIGTERM a coordinator would first see whether the hosts need it.
+        let signal = if self.is_host() { Signal::TERM } else { Signal::INT };
         match self.trainer() {
             Some(_) if self.life.finished_in.is_some() => {}
             // It fails only for a process that is gone already.
-            Some(pid) => _ = kill_process(pid, Signal::TERM),
+            Some(pid) => _ = kill_process(pid, signal),
             None => self.state = ProcessState::Ended,
         }
     }

@@ -12,5 +12,6 @@ mod init;
 mod monitoring;
 mod operating;
 mod plan;
+mod preemption;
 mod recovery;
 mod upgrade;

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use spareline_coordinator_core::machine::{LinkId, ReplicaMessage};
 use spareline_monitor::timeline::TimelineSnapshot;
 use spareline_net::Outbox;
+use spareline_node::StopSignal;
 use spareline_protocol::{Refusal, Up};
 use spareline_store::StoredRun;
 use tokio::sync::{mpsc, oneshot};
@@ -28,7 +29,7 @@ pub enum Input {
     /// What the store has of this run.
     Stored(Vec<StoredRun>),
     TimelineSnapshot(oneshot::Sender<TimelineSnapshot>),
-    Stop,
+    Signal(StopSignal),
 }
 
 /// The driver's end of a host's connection. Dropping it closes the connection.
@@ -49,4 +50,16 @@ pub enum CoordinatorMessage {
         probe: u64,
         term: Option<u64>,
     },
+    /// The sender has had a SIGTERM, and asks for the receiver's plans.
+    WantsToGo,
+    Plans(Plans),
+}
+
+/// What a coordinator tells one that wants to go.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Plans {
+    /// It votes, and has had no signal.
+    pub stays: bool,
+    /// It leads, and hosts have had a SIGTERM or a stop is under way.
+    pub is_seeing_hosts_off: bool,
 }

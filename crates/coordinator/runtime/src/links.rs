@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, sync::Arc, thread, time::Duration};
 use spareline_coordinator_core::machine::LinkId;
 use spareline_net::{Connection, Frame, IoThreads, Outbox};
 use spareline_protocol::{RunSpec, Up};
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout},
+};
 
 use crate::{
     connection_limit::Ticket,
@@ -67,6 +70,7 @@ pub struct OpenLinks {
     open: BTreeMap<LinkId, Link>,
     /// The links that we have closed, of which the coordinator has not been told yet.
     cut: Vec<LinkId>,
+    closed_at: Option<Instant>,
 }
 
 impl OpenLinks {
@@ -80,7 +84,13 @@ impl OpenLinks {
 
     /// Returns whether the link was open.
     pub fn remove(&mut self, id: LinkId) -> bool {
+        self.closed_at = Some(Instant::now());
         self.open.remove(&id).is_some()
+    }
+
+    /// When a host was last connected.
+    pub fn last_open_at(&self) -> Option<Instant> {
+        if self.open.is_empty() { self.closed_at } else { Some(Instant::now()) }
     }
 
     pub fn ids(&self) -> Vec<LinkId> {

@@ -122,12 +122,11 @@ impl Server {
         Ok(Self { driver, store, inbox, inputs, _page: page, _folder: folder })
     }
 
-    /// Serves until the process is asked to stop. A leader then hands over before it returns.
+    /// Serves until the process is asked to stop, and may go. A leader hands over before it returns.
     pub async fn run(self, mut signals: StopSignals) -> Result<(), Error> {
         let Self { driver, store, inbox, inputs, .. } = self;
         tokio::spawn(async move {
-            signals.next().await;
-            inbox.send(Input::Stop).await
+            while inbox.send(Input::Signal(signals.next().await)).await.is_ok() {}
         });
         Ok(tokio::spawn(driver.run(inputs, store)).await.map_err(|_| Error::Crashed)??)
     }

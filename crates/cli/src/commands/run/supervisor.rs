@@ -13,7 +13,7 @@ use spareline_coordinator::{
     status::{Condition, Detail, State, Status},
 };
 use spareline_net::{Network, Role, Security};
-use spareline_node::{StopSignals, local::Port};
+use spareline_node::{StopSignal, StopSignals, local::Port};
 use spareline_protocol::{Command, LogId, PlanChange, Refusal, RunSpec, Step};
 
 use super::{
@@ -28,7 +28,9 @@ use crate::{
         init, steer,
     },
     exit::Exit,
-    machine::{HOSTS_MAX, Machine, Node, SILENCE_MAX, Script, TICK, give_up, no_verdict},
+    machine::{
+        HOSTS_MAX, Machine, Node, SILENCE_MAX, Script, StopDeadline, TICK, give_up, no_verdict,
+    },
     options::Cluster,
 };
 
@@ -56,7 +58,7 @@ pub struct Supervisor<'a> {
     began_at: Option<LogId>,
 }
 
-/// How far Ctrl-C has got.
+/// How far the stop after a signal has got.
 #[derive(Clone, Copy, PartialEq)]
 enum Stop {
     NotAsked,
@@ -174,18 +176,23 @@ impl<'a> Supervisor<'a> {
     async fn supervise(&mut self) -> anyhow::Result<Exit> {
         let mut signals = StopSignals::listen()?;
         let (mut stop, mut heard_at) = (Stop::NotAsked, Instant::now());
+        let mut deadline = StopDeadline::default();
         while !(self.machine.is_done() && self.is_status_fresh) {
             self.start_due(if self.is_announced { |_| true } else { |node| !node.is_host() })?;
-            let is_signalled = tokio::select! {
-                () = tokio::time::sleep(TICK) => false,
-                () = signals.next() => true,
+            let signal = tokio::select! {
+                () = tokio::time::sleep(TICK) => None,
+                signal = signals.next() => Some(signal),
             };
-            match self.advance_stop(stop, is_signalled).await {
+            match self.advance_stop(stop, signal).await? {
                 Some(next) => stop = next,
                 None => return Ok(Exit::Interrupted),
             }
             self.poll().await?;
             self.announce().await;
+            if stop != Stop::NotAsked {
+                let status = if self.is_status_fresh { &self.status } else { &Status::default() };
+                deadline.check(Instant::now(), status)?;
+            }
             if self.is_status_fresh || !self.machine.hosts().all(Node::has_ended) {
                 heard_at = Instant::now();
             } else if heard_at.elapsed() > SILENCE_MAX {
@@ -231,23 +238,36 @@ impl<'a> Supervisor<'a> {
         self.is_announced = !matches!(answer, Err(Error::Unavailable(_)));
     }
 
-    /// Stops the run cleanly after Ctrl-C. Returns `None` once nothing is to be gained by waiting.
-    async fn advance_stop(&self, stop: Stop, is_signalled: bool) -> Option<Stop> {
+    /// Stops the run cleanly after a signal. Returns `None` once nothing is to be gained by waiting.
+    ///
+    /// After Ctrl-C somebody is waiting, so only a run that is training is saved. A scheduler may give
+    /// the next job other machines, so after SIGTERM any step of this job is.
+    async fn advance_stop(
+        &self,
+        stop: Stop,
+        signal: Option<StopSignal>,
+    ) -> anyhow::Result<Option<Stop>> {
         let is_training = matches!(self.status.state, State::Training | State::Reduced);
-        match (stop, is_signalled) {
-            (Stop::NotAsked, true) if is_training => {
+        let saves = is_training || self.has_trained && signal == Some(StopSignal::Terminate);
+        Ok(match (stop, signal) {
+            (Stop::NotAsked, Some(_)) if saves => {
                 eprintln!("finishing the step and saving; Ctrl-C again stops at once");
-                self.client.command(Command::Stop).await.ok().map(|()| Stop::AfterThisStep)
+                self.client.command(Command::Stop).await?;
+                Some(Stop::AfterThisStep)
             }
-            (_, true) => None,
+            (Stop::NotAsked, Some(_)) | (_, Some(StopSignal::Interrupt)) => None,
             (Stop::AfterThisStep, _) if is_stuck(&self.status) => {
                 eprintln!("the step is stuck, so the run stops without it");
-                self.client.command(Command::StopNow).await.ok().map(|()| Stop::WithoutThisStep)
+                self.client.command(Command::StopNow).await?;
+                Some(Stop::WithoutThisStep)
             }
             // The hosts may be hung.
-            (Stop::WithoutThisStep, _) if self.status.state == State::Stopped => None,
+            (Stop::WithoutThisStep, _) if self.status.state == State::Stopped => {
+                steer::check_saved(&self.status)?;
+                None
+            }
             _ => Some(stop),
-        }
+        })
     }
 
     fn start_due(&mut self, may_start: fn(&Node) -> bool) -> anyhow::Result<()> {

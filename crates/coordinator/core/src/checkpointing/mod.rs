@@ -274,6 +274,11 @@ impl CheckpointManager {
         self.progress.at
     }
 
+    /// Rises with each shard that is copied or uploaded.
+    pub fn saved_shards(&self) -> usize {
+        self.progress.shards
+    }
+
     /// Why the last request to the store failed, unless one has succeeded since.
     pub fn store_trouble(&self) -> Option<&str> {
         self.store.trouble.as_deref()

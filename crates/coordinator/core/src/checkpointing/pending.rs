@@ -117,6 +117,8 @@ pub struct SaveProgress {
     /// For each tier, the most shards that each recent checkpoint has had there.
     furthest: BTreeMap<Tier, BTreeMap<Step, usize>>,
     pub at: Now,
+    /// How many shards all of that progress comes to.
+    pub shards: usize,
 }
 
 impl SaveProgress {
@@ -128,7 +130,7 @@ impl SaveProgress {
             if furthest.len() == Self::STEPS_MAX {
                 furthest.pop_first();
             }
-            furthest.insert(step, shards);
+            self.shards += shards - furthest.insert(step, shards).unwrap_or(0);
             self.at = now;
         }
     }

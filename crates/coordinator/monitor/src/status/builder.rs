@@ -11,7 +11,7 @@ use spareline_protocol::{Ending, Now, Refusal, RunSpec, Step};
 
 use super::{
     Checkpoints, CoordinatorRole, CoordinatorStatus, Detail, RestoreProgress, Skipped, State,
-    Status, TierStatus,
+    Status, Stopping, TierStatus,
     hosts::{count_hosts, overdue_step},
 };
 use crate::timeline::Timeline;
@@ -98,6 +98,12 @@ impl StatusBuilder<'_> {
             status.script_error = leader.and_then(|it| it.recurring_script_error(run_state));
             if let Some((leader, (_, now))) = leader.zip(self.coordinator.ok()) {
                 status.end = leader.run_end(now, run_state);
+                status.stopping =
+                    leader.stop_limits(now, run_state).map(|(limit, standstill)| Stopping {
+                        limit_s: limit.as_secs_f64(),
+                        standstill_s: standstill.as_secs_f64(),
+                        saved_shards: leader.checkpoint_manager().saved_shards(),
+                    });
             }
             status.warnings = self.warnings(&status, run_state);
         }

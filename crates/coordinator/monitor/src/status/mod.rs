@@ -96,6 +96,8 @@ pub struct Status {
     pub wanted_groups: Option<u32>,
     /// Problems that an operator should know of, each in one sentence.
     pub warnings: Vec<String>,
+    /// The stop that is under way.
+    pub stopping: Option<Stopping>,
     /// The latest clean end, and what has become of the script's code after its loop.
     pub end: RunEnd,
     /// Whether the run has stopped with its last step saved and no exception standing, and, if it
@@ -192,6 +194,17 @@ pub enum State {
     Stopped,
     /// The run cannot go on until an operator steps in.
     Halted,
+}
+
+/// How long a launcher that has had a signal waits for a stop: until the later of these times.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stopping {
+    /// From the signal, or from the beginning of the stop if that is later.
+    pub limit_s: f64,
+    /// From the time at which `saved_shards` last rose.
+    pub standstill_s: f64,
+    /// Rises with each shard that this leader has had copied or uploaded.
+    pub saved_shards: usize,
 }
 
 /// How far a restore has come.

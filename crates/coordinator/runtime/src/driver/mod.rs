@@ -4,6 +4,7 @@
 //! message is waiting unread before the coordinator finds a host silent.
 
 mod admin_handler;
+mod departure;
 mod effects;
 mod known_ending;
 mod requests;
@@ -14,9 +15,12 @@ mod startup;
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 use spareline_consensus::{Replica, ReplicaId};
-use spareline_coordinator_core::machine::{self, Coordinator, Event};
+use spareline_coordinator_core::{
+    machine::{self, Coordinator, Event},
+    run_state::RunState,
+};
 use spareline_net::Outbox;
-use spareline_node::{History, Hooks, unix_seconds};
+use spareline_node::{History, Hooks, StopSignal, unix_seconds};
 use spareline_protocol::{LogId, Now, Refusal, RunSpec};
 use tokio::{
     sync::mpsc,
@@ -24,11 +28,11 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use self::{admin_handler::AdminHandler, startup::Startup};
+use self::{admin_handler::AdminHandler, departure::Departure, startup::Startup};
 use crate::{
     disk::{Disk, OpenError, SavedLog},
     first_term,
-    inbox::{CoordinatorMessage, Input},
+    inbox::{CoordinatorMessage, Input, Plans},
     links::OpenLinks,
     peers::Peers,
     recorder::Recorder,
@@ -68,7 +72,9 @@ pub struct Driver {
     known_ending: Option<LogId>,
     /// See [`crate::status::Status::first_term`].
     first_term: Option<u64>,
-    /// Set once a leader has been told to stop.
+    /// Set from a SIGTERM until this coordinator begins to stop.
+    departure: Option<Departure>,
+    /// Set once a leader has begun to stop.
     hand_over_by: Option<Instant>,
     is_stopping: bool,
 }
@@ -122,6 +128,7 @@ impl Driver {
             record_task: None,
             known_ending: None,
             first_term: None,
+            departure: None,
             hand_over_by: None,
             is_stopping: false,
         };
@@ -154,9 +161,11 @@ impl Driver {
             instance.began = Instant::now();
         }
         while !self.may_stop() {
-            let until = self.wake_at().min(self.admin_handler.wake_at().unwrap_or(self.wake_at()));
+            let others =
+                [self.admin_handler.wake_at(), self.departure.as_ref().map(|it| it.ask_at)];
+            let until = others.into_iter().flatten().fold(self.wake_at(), Instant::min);
             if let Ok(input) = timeout_at(until, inputs.recv()).await {
-                self.take(input.unwrap_or(Input::Stop)).await?;
+                self.take(input.unwrap_or(Input::Signal(StopSignal::Interrupt))).await?;
             }
             self.drain(&mut inputs).await?;
             if Instant::now() >= self.wake_at() {
@@ -176,6 +185,7 @@ impl Driver {
             self.remember_first_term();
             self.log_wait();
             self.serve_admin_handler();
+            self.advance_departure().await;
         }
         if let Some(successor) = self.hand_over_by.and(self.successor()) {
             tracing::info!(to = self.peers.names[successor], "handed over");
@@ -200,8 +210,7 @@ impl Driver {
     }
 
     fn remember_ending(&mut self) {
-        let run_state = self.instance.as_ref().ok().and_then(|it| it.coordinator.run_state());
-        let ended_by = run_state.and_then(|it| it.ended_by());
+        let ended_by = self.run_state().and_then(RunState::ended_by);
         if let Some(log_id) = ended_by.filter(|_| ended_by > self.known_ending) {
             self.known_ending = ended_by;
             known_ending::write(&self.dir, log_id);
@@ -280,6 +289,12 @@ impl Driver {
             Input::Peer(peer, CoordinatorMessage::Echo { probe, term }) => {
                 self.admin_handler.hear(peer, probe, term)
             }
+            Input::Peer(peer, CoordinatorMessage::WantsToGo) => {
+                self.send_to_peer(peer, CoordinatorMessage::Plans(self.plans()))
+            }
+            Input::Peer(peer, CoordinatorMessage::Plans(plans)) => {
+                self.departure.iter_mut().for_each(|it| it.hear(Instant::now(), peer, plans))
+            }
             Input::Admin(run, request, reply) => self.receive(run, request, reply).await,
             Input::Stored(runs) => {
                 self.startup.stored = runs;
@@ -288,20 +303,64 @@ impl Driver {
             Input::TimelineSnapshot(reply) => {
                 drop(reply.send(self.recorder.snapshot(unix_seconds())))
             }
-            Input::Stop => {
-                self.is_stopping = true;
-                let run_state =
-                    self.instance.as_ref().ok().and_then(|it| it.coordinator.run_state());
-                // Nobody waits for a leader of a run that has ended.
-                let is_needed = run_state.is_none_or(|run_state| run_state.ending().is_none());
-                let has_peers = self.peer_links.iter().any(Result::is_ok);
-                if is_needed && has_peers && self.leader() == Some(self.peers.me) {
-                    self.hand_over_by.get_or_insert(Instant::now() + HAND_OVER_MAX);
-                    self.feed(Event::HandOver).await;
-                }
+            Input::Signal(StopSignal::Interrupt) => self.begin_to_stop().await,
+            Input::Signal(StopSignal::Terminate) if self.is_signalled() => {}
+            Input::Signal(StopSignal::Terminate) => {
+                tracing::info!(
+                    "asked to stop: going once the hosts can do without this coordinator"
+                );
+                self.departure = Some(Departure::new(Instant::now()));
             }
         }
         Ok(())
+    }
+
+    fn is_signalled(&self) -> bool {
+        self.is_stopping || self.departure.is_some()
+    }
+
+    fn run_state(&self) -> Option<&RunState> {
+        self.instance.as_ref().ok()?.coordinator.run_state()
+    }
+
+    fn plans(&self) -> Plans {
+        let is_seeing_hosts_off = |it: &Instance| {
+            let leading = it.coordinator.leader().zip(it.coordinator.run_state());
+            leading
+                .is_some_and(|(leader, run_state)| leader.is_seeing_hosts_off(it.now(), run_state))
+        };
+        let votes =
+            self.instance.as_ref().is_ok_and(|it| it.coordinator.replica().gated().is_none());
+        Plans {
+            stays: votes && !self.is_signalled(),
+            is_seeing_hosts_off: self.instance.as_ref().is_ok_and(is_seeing_hosts_off),
+        }
+    }
+
+    async fn advance_departure(&mut self) {
+        let Some(mut departure) = self.departure.take() else { return };
+        let now = Instant::now();
+        if departure.ask(now) {
+            departure.hear(now, self.peers.me, Plans { stays: false, ..self.plans() });
+            self.peers.others().for_each(|it| self.send_to_peer(it, CoordinatorMessage::WantsToGo));
+        }
+        let step = self.run_state().map(|it| it.timings().step).unwrap_or_default();
+        if departure.may_go(now, self.peers.majority(), self.links.last_open_at(), step) {
+            self.begin_to_stop().await;
+        } else {
+            self.departure = Some(departure);
+        }
+    }
+
+    async fn begin_to_stop(&mut self) {
+        (self.is_stopping, self.departure) = (true, None);
+        // Nobody waits for a leader of a run that has ended.
+        let is_needed = self.run_state().is_none_or(|run_state| run_state.ending().is_none());
+        let has_peers = self.peer_links.iter().any(Result::is_ok);
+        if is_needed && has_peers && self.leader() == Some(self.peers.me) {
+            self.hand_over_by.get_or_insert(Instant::now() + HAND_OVER_MAX);
+            self.feed(Event::HandOver).await;
+        }
     }
 
     /// Fails if a majority has refused this coordinator and none has ever accepted it, because its

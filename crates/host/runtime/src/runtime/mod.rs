@@ -21,7 +21,7 @@ use std::{
 use spareline_host_core::{Config, Event, Host as Machine};
 use spareline_net::{Listener, Network, Purpose, Role, Security};
 use spareline_node::{Folder, History, Hooks};
-use spareline_protocol::{Ending, Identity, Incarnation, Model, Peer, Refusal};
+use spareline_protocol::{Identity, Incarnation, Model, Peer, Refusal};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::mpsc::{self, UnboundedReceiver, UnboundedSender},
@@ -92,7 +92,7 @@ impl Runtime {
         let folder = Folder::open(&options.dir, spareline_node::Owner::Host)?;
         let history = History::open(options.history.as_deref())?;
         if options.leave_on_sigterm {
-            leave_on_sigterm(local.clone(), task_queue.clone()).map_err(no_resources)?;
+            leave_on_sigterm(local.clone()).map_err(no_resources)?;
         }
         let hooks = Hooks::connect(options.hooks.as_deref(), &options.name, Some(peer)).await?;
         network.set_hooks(&hooks);
@@ -201,17 +201,14 @@ fn lock(driver: &Mutex<Driver>) -> MutexGuard<'_, Driver> {
     driver.lock().expect("a state machine that has panicked on another thread must not go on")
 }
 
-fn leave_on_sigterm(
-    local: UnboundedSender<Local>,
-    task_queue: Arc<TaskQueue>,
-) -> std::io::Result<()> {
+/// A second SIGTERM changes nothing: a scheduler signals both the host and its launcher, which passes
+/// the signal on.
+fn leave_on_sigterm(local: UnboundedSender<Local>) -> std::io::Result<()> {
     let mut sigterm = signal(SignalKind::terminate())?;
     tokio::spawn(async move {
         sigterm.recv().await;
-        tracing::info!("asked to stop: handing over to a spare first (a second signal skips that)");
+        tracing::info!("asked to stop: handing over to a spare first");
         let _ = local.send(Local::Event(Event::Leave));
-        sigterm.recv().await;
-        task_queue.end(Ending::Drained);
     });
     Ok(())
 }

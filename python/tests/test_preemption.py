@@ -1,0 +1,154 @@
+"""SIGTERM to every process of a job, as a scheduler sends it, saves the last step to the store."""
+
+import os
+import shutil
+import signal
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from cluster import PATIENCE_S, Cluster
+from test_launchers import Machines, machines  # noqa: F401
+
+#: No replay can give the same weights, and the loader has workers.
+SCRIPT = """
+import os, sys, time, torch, spareline
+
+def train_step(batch):
+    time.sleep(0.05)
+    loss = (model(batch) - 1).square().mean() * (1 + int.from_bytes(os.urandom(1)) * 1e-8)
+    loss.backward()
+    run.step(loss)
+
+if __name__ == "__main__":
+    torch.manual_seed(0)
+    model = torch.nn.Linear(32, 1)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=0.01))
+    loader = torch.utils.data.DataLoader(
+        torch.randn(4096, 32), batch_size=8, num_workers=1, multiprocessing_context=sys.argv[1]
+    )
+    run.train(train_step, loader, steps=1_000_000)
+"""
+
+
+@pytest.fixture
+def script(tmp_path: Path) -> Path:
+    (tmp_path / "train.py").write_text(SCRIPT)
+    return tmp_path / "train.py"
+
+
+def family(pid: int) -> list[int]:
+    files = Path(f"/proc/{pid}/task").glob("*/children")
+    children = [int(child) for file in files for child in file.read_text().split()]
+    return [pid, *(it for child in children for it in family(child))]
+
+
+def terminate(*waves: list[int], gap_s: float) -> None:
+    for wave in waves:
+        for pid in wave:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGTERM)
+        time.sleep(gap_s)
+
+
+def stored_step(cluster: Cluster) -> int:
+    manifests = cluster.dir.glob("store/*/step-*/manifest.json")
+    return max((int(it.parent.name.removeprefix("step-")) for it in manifests), default=0)
+
+
+@pytest.mark.parametrize(
+    ("order", "gap_s"),
+    [
+        ("launcher hosts coordinators launcher", 0.01),
+        ("coordinators hosts launcher", 0.2),
+        ("coordinators launcher hosts", 3),
+    ],
+)
+def test_a_run_on_one_machine_is_saved_and_resumes(cluster: Cluster, script, order, gap_s):
+    options = "--groups 2 --set checkpoint_every_steps=0"
+    cluster.launch(options, script, "fork")
+    cluster.train(groups=2)
+    pids = cluster.pids()
+    waves = {
+        "launcher": [cluster.launcher.pid],
+        "coordinators": [pid for name, pid in pids.items() if name[0] == "c"],
+        "hosts": [it for name, pid in pids.items() if name[0] == "h" for it in family(pid)],
+    }
+    terminate(*(waves[it] for it in order.split()), gap_s=gap_s)
+    cluster.finish(130)
+    assert stored_step(cluster) == max(cluster.commits()) == len(cluster.log())
+
+    for folder in cluster.dir.glob("nodes/h*"):
+        shutil.rmtree(folder)
+    cluster.launch(options, script, "fork")
+    cluster.train(groups=2)
+
+
+def test_sigterm_saves_a_run_that_is_held(cluster: Cluster, script):
+    cluster.launch("--groups 2 --set checkpoint_every_steps=0", script, "fork")
+    cluster.train(groups=2, steps=20)
+    cluster.command("hold", "--wait")
+    cluster.until("the launcher had seen it", lambda: "holds the run" in cluster.output())
+    cluster.launcher.terminate()
+    cluster.finish(130)
+    assert stored_step(cluster) == max(cluster.commits())
+
+
+@pytest.mark.parametrize(
+    ("order", "gap_s", "workers"),
+    [
+        ("c0 a b a b", 0.01, "fork"),
+        ("c0 a b", 2.5, "spawn"),
+        ("hosts c0 a b", 1.5, "fork"),
+    ],
+)
+def test_a_job_of_launchers_is_saved_and_resumes_on_other_machines(
+    machines: Machines,  # noqa: F811
+    script,
+    order,
+    gap_s,
+    workers,
+):
+    settings = "groups=2", "checkpoint_every_steps=0", f"store={machines.dir / 'store'}"
+    machines.begin(*settings)
+    launchers = [machines.add(name, 1, script, workers) for name in "ab"]
+    machines.train(groups=2)
+    waves = {name: family(pid) for name, pid in machines.pids().items()}
+    waves["hosts"] = waves["a"][1:] + waves["b"][1:]
+    terminate(*(waves[it] for it in order.split()), gap_s=gap_s)
+    statuses = [it.wait(PATIENCE_S) for it in (*launchers, machines.launcher)]
+    assert statuses == [0, 0, 0], machines.output()
+    assert stored_step(machines) == max(machines.commits())
+
+    machines.start_coordinator(*settings)
+    for name in "de":
+        machines.add(name, 1, script, workers)
+    machines.train(groups=2)
+
+
+@pytest.mark.parametrize("has_new_leaders", [False, True])
+def test_a_launcher_fails_in_time_if_the_last_save_gets_nowhere(
+    machines: Machines,  # noqa: F811
+    script,
+    has_new_leaders,
+):
+    """Each leader would give up after 8 s, and none of the new ones lasts that long."""
+    store = machines.dir / "store"
+    settings = "groups=2", f"store={store}", "timeouts.final_save_s=8", "timeouts.outage_s=5"
+    machines.begin(*settings)
+    launcher = machines.add("a", 2, script, "fork")
+    machines.train(groups=2)
+    store.rename(machines.dir / "unmounted")
+    store.touch()
+    terminate(family(launcher.pid), gap_s=4)
+    for _ in range(12 * has_new_leaders):
+        if launcher.poll() is not None:
+            break
+        machines.launcher.kill()
+        machines.launcher.wait()
+        machines.start_coordinator(*settings)
+        time.sleep(6)
+    assert launcher.wait(PATIENCE_S) == 1, machines.output()
+    assert ("has not stopped in time" in machines.output()) == has_new_leaders, machines.output()
