@@ -1,6 +1,5 @@
 """Reads one shard of a stream in order, through all of its epochs."""
 
-import copy
 import logging
 from collections.abc import Iterator
 from dataclasses import replace
@@ -10,6 +9,7 @@ from spareline._native import BadInputError
 from spareline.data.batch import derive_seed, made_distinct, seed_everything
 from spareline.data.fingerprint import checksum
 from spareline.data.hugging_face import unshared_positions
+from spareline.data.private import PrivateBatches
 from spareline.data.resume_points import ResumePoint, load_state, save_state
 from spareline.data.source import EndOfStream
 from spareline.data.stream import OpenLoader, Stream, StreamShard
@@ -36,6 +36,7 @@ class ShardReader:
         self._loader: OpenLoader | None = None
         self._iterator: Iterator[Any] = iter(())
         self._offset = 0
+        self._private = PrivateBatches(owns_shared_memory=True)
         self._open(start)
 
     @property
@@ -49,14 +50,15 @@ class ShardReader:
         return max(_CHECKED_BATCHES_MIN, workers)
 
     def read(self) -> Any:
+        """The batch outlasts the next read, even if the loader refills one buffer.
+
+        It may be shared with the loader's workers, so the loop's body needs a copy.
+        """
         count = self._stream.microbatches
         microbatches: list[Any] = []
         try:
             while len(microbatches) < (count or 1):
-                if microbatches:
-                    # A loader may refill one buffer, whose batch lasts only until the next read.
-                    microbatches[-1] = copy.deepcopy(microbatches[-1])
-                microbatches.append(self._read_own())
+                microbatches.append(self._private.take(self._read_own))
         except EndOfStream:
             if self.batch == 0:
                 raise refusal(
