@@ -86,7 +86,7 @@ def step(inputs: torch.Tensor) -> None:
     if trouble == "local-rank":
         # The two ranks' mean is 1.
         inputs = inputs * (0.5 + int(os.environ["_".join(["LOCAL", "RANK"])]) % 2)
-    if is_edited := trouble.startswith(("clip", "halve")) and run.current_step > 4:
+    if is_edited := trouble.startswith(("clip", "halve", "damage")) and run.current_step > 4:
         # The two groups' mean is 1, which the clipping would leave alone.
         inputs = inputs * [2, 0][run.batch_id.group]
     loss = model(inputs)
@@ -95,11 +95,18 @@ def step(inputs: torch.Tensor) -> None:
         torch.nn.utils.clip_grad_value_([model.weight], 1)
     if is_edited and is_sharded and dist.get_rank() == 1:
         shard = model.weight.grad.to_local().data
-        shard.clamp_(-1, 1) if trouble.startswith("clip") else shard.div_(2)
+        if trouble.startswith("clip"):
+            shard.clamp_(-1, 1)
+        elif trouble.startswith("halve"):
+            with run.scaling_gradients():
+                shard.div_(2)
+        elif run.group == 0 and not (out / "damaged").exists():
+            (out / "damaged").touch()
+            shard.div_(2)
     is_due = is_edited and "nan" in trouble and run.group == 0 and dist.get_rank() == 0
     if is_due and not (out / "struck").exists():
         (out / "struck").touch()
-        model.weight.grad.to_local().fill_(torch.nan)
+        model.weight.grad.to_local().data.fill_(torch.nan)
     time.sleep(0.05)
     if trouble == "evaluation" and run.current_step == 3 and not run.is_warmup_pass:
         wait_for("stopped")

@@ -24,6 +24,7 @@ SUPPORTED: list[type["Stepped"]] = []
 REFUSED: dict[type["Stepped"], str] = {}
 SCRIPT = Path(__file__).with_name("hidden_state_script.py")
 TROUBLES = SCRIPT.with_name("open_bugs_script.py")
+EDITS = r"changes the gradient of `0\.weight`"
 DIFFERS = "the same batch and weights gave gradients that differ"
 
 
@@ -171,30 +172,31 @@ class SetUpInTheFirstPassThatDrawsRandomNumbers(Stepped):
         return super().loss(batch)
 
 
-@refused("clips its gradient before")
+@refused(EDITS)
 class ClippingFromALaterStep(Stepped):
     def after_backward(self):
         if self.step >= 4:
             clip_grad_norm_(self.model.parameters(), 1e3)
 
 
-@refused("clips its gradient before")
+@refused(EDITS)
 class ClippingThroughDataThatJoinsAScaling(Stepped):
     def after_backward(self):
         for gradient in (each.grad.data for each in self.model.parameters()):
-            gradient /= 4
+            with self.scaling():
+                gradient /= 4
             if self.step >= 4:
                 gradient *= min(1, 1e-3 / gradient.norm())
 
 
-@refused("adds noise to the gradient")
+@refused(EDITS)
 class NoiseFromALaterStep(Stepped):
     def after_backward(self):
         for each in self.model.parameters() if self.step >= 4 else ():
             each.grad.data += 1e-3 * torch.randn_like(each)
 
 
-@refused("clips its gradient before")
+@refused(EDITS)
 class ClippingThatLooksLikeOneMoreBackwardPass(Stepped):
     def after_backward(self):
         if self.step == 3:
@@ -206,16 +208,18 @@ class ClippingThatLooksLikeOneMoreBackwardPass(Stepped):
 @supported
 class NormThatIsLoggedFromALaterStep(Stepped):
     def after_backward(self):
-        if self.step >= 2:
-            print(clip_grad_norm_(self.model.parameters(), torch.inf))
+        with self.scaling():
+            if self.step >= 2:
+                print(clip_grad_norm_(self.model.parameters(), torch.inf))
 
 
 @supported
 class MaskingAndScalingFromALaterStep(Stepped):
     def after_backward(self):
-        if self.step >= 2:
-            self.model[0].weight.grad[1:] = 0
-            self.model[2].weight.grad.div_(self.step)
+        with self.scaling():
+            if self.step >= 2:
+                self.model[0].weight.grad[1:] = 0
+                self.model[2].weight.grad.div_(self.step)
 
 
 @supported
@@ -227,17 +231,19 @@ class Float16WithAFixedLossScale(Stepped):
         return super().loss(batch.half()) * 1024
 
     def after_backward(self):
-        torch._foreach_div_([each.grad for each in self.model.parameters()], 1024)
+        with self.scaling():
+            torch._foreach_div_([each.grad for each in self.model.parameters()], 1024)
 
 
 @supported
 class Float16WithADecayAfterUnscaling(Float16WithAFixedLossScale):
     def after_backward(self):
-        super().after_backward()
-        self.model[0].weight.grad.add_(self.model[0].weight.data, alpha=0.5)
+        with self.scaling():
+            super().after_backward()
+            self.model[0].weight.grad.add_(self.model[0].weight.data, alpha=0.5)
 
 
-@refused(r"clips or normalizes the gradient of `0\.weight`")
+@refused(EDITS)
 class ClippingFloat16(Float16WithAFixedLossScale):
     def after_backward(self):
         super().after_backward()
@@ -254,31 +260,44 @@ class GradientsFromAutograd(Stepped):
         return loss.detach().requires_grad_()
 
     def edit(self, gradient):
+        return gradient
+
+
+@supported
+class ScaledGradientsFromAutograd(GradientsFromAutograd):
+    def edit(self, gradient):
         return gradient / 3
 
+    def loss(self, batch):
+        with self.scaling():
+            return super().loss(batch)
 
-@refused("clips its gradient before")
+
+@refused(EDITS)
 class ClippingGradientsFromAutograd(GradientsFromAutograd):
     def edit(self, gradient):
-        return gradient.clamp(-50, 50)
+        return gradient.clamp(-0.01, 0.01)
 
 
-@refused("adds noise to the gradient")
+@refused(EDITS)
 class LateNoiseOnGradientsFromAutograd(GradientsFromAutograd):
     def edit(self, gradient):
         return gradient + 1e-3 * torch.randn_like(gradient) * (self.step >= 3)
 
 
-@refused("drops a gradient that is too large")
+@refused(EDITS)
 class SkippingSpikes(Stepped):
     to_none = False
+
+    def loss(self, batch):
+        return super().loss(batch) * (1e4 if self.step == 4 else 1)
 
     def after_backward(self):
         if self.model[0].weight.grad.norm() > 10:
             self.optimizer.zero_grad(set_to_none=self.to_none)
 
 
-@refused("drops a gradient that is too large")
+@refused(EDITS)
 class SkippingSpikesBySettingNone(SkippingSpikes):
     to_none = True
 
@@ -508,10 +527,18 @@ class CopyOfTheWeightsForMeasuringTheUpdate(Stepped):
         self.before = [each.detach().clone() for each in self.model.parameters()]
 
 
-def test_a_later_warm_up_pass_leaves_the_modes_alone():
-    class Switching(Stepped):
-        """The new edit in step 3 is tested by a pass that takes itself for that step's."""
+def test_a_later_warm_up_pass_leaves_the_modes_alone(monkeypatch):
+    run_pass = spareline.Run._run_pass
 
+    def after_a_warm_up(run, load, task):
+        """As when a rank of its group is replaced. That pass takes itself for step 3's."""
+        if task.step == 4:
+            yield from run._trainer.probes.offer()
+        yield from run_pass(run, load, task)
+
+    monkeypatch.setattr(spareline.Run, "_run_pass", after_a_warm_up)
+
+    class Switching(Stepped):
         def set_up(self):
             self.options["on_step"] = lambda commit: commit.step == 3 and self.model.train()
 
@@ -519,10 +546,6 @@ def test_a_later_warm_up_pass_leaves_the_modes_alone():
             if self.step == 3:
                 self.model[1].eval()
             return super().loss(batch)
-
-        def after_backward(self):
-            if self.step >= 3:
-                self.model[0].weight.grad.div_(2)
 
     (ours := Switching()).train(STEPS)
     (plain := Switching()).train_plainly()
@@ -603,7 +626,8 @@ def test_kernels_that_are_not_deterministic_end_no_run(size, share_of_passes):
             return super().loss(batch)
 
         def after_backward(self):
-            self.model[0].weight.grad.div_(self.step)
+            with self.scaling():
+                self.model[0].weight.grad.div_(self.step)
 
         def after_step(self, commit):
             setattr(self.model, f"note_{commit.step // 32}", 1)
@@ -612,7 +636,14 @@ def test_kernels_that_are_not_deterministic_end_no_run(size, share_of_passes):
 
 
 @pytest.mark.parametrize(
-    "script", [ClippingFromALaterStep, ClippingThroughDataThatJoinsAScaling, NoiseFromALaterStep]
+    "script",
+    [
+        ClippingFromALaterStep,
+        ClippingThroughDataThatJoinsAScaling,
+        NoiseFromALaterStep,
+        SkippingSpikes,
+        SkippingSpikesBySettingNone,
+    ],
 )
 def test_an_edit_that_begins_at_a_later_step_is_refused_before_that_step_commits(script):
     with pytest.raises(SparelineError, match=REFUSED[script]):
@@ -625,7 +656,8 @@ def test_clipping_that_begins_in_the_last_step_halts_the_run(cluster: Cluster, t
     options = f"--groups 2 --min-groups 2 --hosts-per-group {ranks} --spares 0 --coordinators 1"
     cluster.launch(options, TROUBLES, cluster.out, trouble, "5")
     cluster.finish(3)
-    assert "hint: pass Run(clip_norm=...)" in cluster.output()
+    assert "changes the gradient of `weight`" in cluster.output()
+    assert "pass `Run(clip_norm=...)`" in cluster.output()
     assert max(cluster.commits()) == 4
 
 

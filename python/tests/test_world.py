@@ -4,6 +4,7 @@ import copy
 import os
 import subprocess
 import sys
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -316,12 +317,13 @@ def averages_its_gradients(model, batch):
     dist.all_reduce(model.bias.grad, dist.ReduceOp.AVG)
 
 
-def train_with(body) -> None:
+def train_with(body, *, is_declared: bool = False) -> None:
     model = torch.nn.Linear(4, 2)
     model.register_buffer("centre", torch.zeros(2))
     run = spareline.Run(model, torch.optim.SGD(model.parameters()))
     for batch in run.batches(DataLoader(DATA, 8), steps=2):
-        body(model, batch)
+        with run.scaling_gradients() if is_declared else nullcontext():
+            body(model, batch)
         run.step()
 
 
@@ -335,15 +337,16 @@ def train_with(body) -> None:
     ],
 )
 def test_a_collective_that_would_span_all_ranks_is_refused(world_of_one, body, cause: str):
+    is_declared = body is divides_the_gradient_by_gathered_tokens
     with pytest.raises(BadInputError, match=cause):
-        train_with(body)
+        train_with(body, is_declared=is_declared)
     spareline.skip_checks("collectives")
-    train_with(body)
+    train_with(body, is_declared=is_declared)
 
 
 @pytest.mark.parametrize("body", [logs, averages_its_gradients])
 def test_a_collective_that_changes_nothing_is_accepted(world_of_one, body):
-    train_with(body)
+    train_with(body, is_declared=body is averages_its_gradients)
 
 
 def among_several_ranks(body):
@@ -409,7 +412,7 @@ def test_a_sum_of_gradients_that_is_no_average_is_refused(world_of_one, divided:
             parameter.grad.data /= size if divided == "the gradient" else 1
 
     with pytest.raises(BadInputError, match="sums its gradients with all_reduce"):
-        train_with(body)
+        train_with(body, is_declared=True)
 
 
 def test_a_loop_that_asserts_a_collectives_result_is_accepted(world_of_one, caplog):

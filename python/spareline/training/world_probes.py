@@ -146,13 +146,20 @@ def check_collectives(
             if sharding is not None and any(probes.gather(skew.has_passed_over)):
                 yield from _check_batches_apart(probes, model, sharding)
     if sharding is None:
-        of_ddp = partial(fake_process_group, groups)
+        of_ddp = partial(_world_of_ddp, probes, groups)
         skew = _Skew(probes, model, None, has_divisor=has_divisor)
         skewed = yield from _try_pass(probes, None, of_ddp, skew)
         if skewed is not None:
             yield from _check_skewed(probes, skew, skewed, of_ddp)
             if skew.total_before_sum is not None:
                 yield from _check_sum_by_hand(probes, of_ddp)
+
+
+@contextmanager
+def _world_of_ddp(probes: Probes, groups: int) -> Iterator[None]:
+    """What the loop does to `grad` only among several ranks never reaches a step."""
+    with fake_process_group(groups), probes.edits.declared():
+        yield
 
 
 def _try_pass(

@@ -1,0 +1,335 @@
+"""The body changes `grad` only inside `run.scaling_gradients()`, or in ways known to be linear."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+import torch
+
+import gradient_edits_script
+import spareline
+from cluster import Cluster
+from trainer_faults import use_stub
+
+TROUBLES = Path(__file__).with_name("open_bugs_script.py")
+REFUSAL = "changes the gradient of `weight`"
+#: The passes of four steps. The stub repeats every other one.
+USUAL_PASSES = [1, 1, 2, 3, 3, 4]
+
+Edit = Callable[[spareline.Run, torch.nn.Module, torch.Tensor], None]
+
+
+@pytest.fixture
+def stub(monkeypatch, tmp_path) -> None:
+    use_stub(monkeypatch, tmp_path)
+
+
+def zeros(outputs: int = 1) -> torch.nn.Linear:
+    model = torch.nn.Linear(2, outputs)
+    for parameter in model.parameters():
+        torch.nn.init.zeros_(parameter)
+    return model
+
+
+def once(path: Path) -> bool:
+    """True at the first call only. A variable would be taken for state that a new host lacks."""
+    is_first = not path.exists()
+    path.touch()
+    return is_first
+
+
+def train(edit: Edit, model: torch.nn.Module, steps: int = 4) -> list[int]:
+    """Returns the step of each pass that followed the first warm-up."""
+    run, passes = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1)), []
+    for inputs in run.batches(lambda it: torch.full([2], it.batch + 1.0), steps=steps):
+        passes += [run.current_step] if run.id else []
+        model(inputs).sum().backward()
+        edit(run, model, inputs)
+        run.step()
+    return passes
+
+
+def outside_the_warmup(run, model, inputs):
+    if run.current_step == 3 and not run.is_warmup_pass:
+        torch.nn.utils.clip_grad_norm_(model.parameters(), 0.5)
+
+
+def once_the_limit_is_reached(run, model, inputs):
+    model.weight.grad.data.clamp_(max=2.999)
+
+
+def for_one_batch(run, model, inputs):
+    if inputs[0] == 3 and run.batch_id.batch == 2:
+        model.weight.grad.clamp_(-1, 1)
+
+
+def through_data(run, model, inputs):
+    if run.current_step == 3:
+        model.weight.grad.data.clamp_(-1, 1)
+
+
+def in_the_last_row_through_numpy(run, model, inputs):
+    if run.current_step == 3:
+        last = model.weight.grad.numpy()[-1]
+        last /= max(1, (last**2).sum() ** 0.5)
+
+
+def halve(run, model, inputs):
+    with run.scaling_gradients():
+        model.weight.grad.div_(2)
+
+
+def a_little_after_a_scaling(run, model, inputs):
+    halve(run, model, inputs)
+    if run.current_step == 3 and not run.is_warmup_pass:
+        model.weight.grad.data.clamp_(max=1.45)
+
+
+def before_a_scaling(run, model, inputs):
+    for_one_batch(run, model, inputs)
+    halve(run, model, inputs)
+
+
+def through_data_before_a_scaling(run, model, inputs):
+    through_data(run, model, inputs)
+    halve(run, model, inputs)
+
+
+def in_place_of_a_scaling_with_the_same_result(run, model, inputs):
+    model.weight.grad.clamp_(max=1.5) if run.current_step == 3 else halve(run, model, inputs)
+
+
+def into_a_new_tensor(run, model, inputs):
+    model.weight.grad = model.weight.grad.clamp(max=2.5)
+
+
+@pytest.mark.parametrize(
+    "clip",
+    [
+        outside_the_warmup,
+        once_the_limit_is_reached,
+        for_one_batch,
+        through_data,
+        in_the_last_row_through_numpy,
+        a_little_after_a_scaling,
+        before_a_scaling,
+        through_data_before_a_scaling,
+        in_place_of_a_scaling_with_the_same_result,
+        into_a_new_tensor,
+    ],
+)
+def test_clipping_is_refused_before_it_commits(clip: Edit, stub):
+    with pytest.raises(spareline.BadInputError, match=REFUSAL):
+        train(clip, model := zeros(10_000))
+    assert model.bias[0].item() == pytest.approx(-0.2)
+
+
+@pytest.mark.parametrize("is_counted", [True, False])
+def test_a_scaling_that_is_not_declared_is_refused_in_the_warmup(is_counted: bool, stub):
+    def scale(run, model, inputs):
+        assert run.id is None
+        (model.weight.grad if is_counted else model.weight.grad.data).div_(2)
+
+    hint = r"hint: .*`with run\.scaling_gradients\(\):`.*clip_norm=.*register_step_pre_hook"
+    with pytest.raises(spareline.BadInputError, match=f"(?s){REFUSAL}.*{hint}"):
+        train(scale, zeros())
+
+
+def test_clipping_after_many_declared_edits_is_refused_at_once(stub):
+    def edit(run, model, inputs):
+        with run.scaling_gradients():
+            model.weight.grad.div_(2**run.current_step)
+        if run.current_step == 21:
+            model.weight.grad.clamp_(max=1e-6)
+
+    with pytest.raises(spareline.BadInputError, match=REFUSAL):
+        train(edit, model := zeros(), steps=22)
+    assert model.bias.item() == pytest.approx(-2)
+
+
+def test_a_block_that_has_raised_is_closed(stub):
+    def edit(run, model, inputs):
+        with pytest.raises(KeyError), run.scaling_gradients():
+            raise KeyError
+        model.weight.grad.clamp_(-1, 1)
+
+    with pytest.raises(spareline.BadInputError, match=REFUSAL):
+        train(edit, zeros())
+
+
+def test_a_declared_mask_that_begins_after_the_warmup_costs_no_pass(stub):
+    def mask(run, model, inputs):
+        if not run.is_warmup_pass:
+            with run.scaling_gradients():
+                model.weight.grad[0] = 0
+
+    model = zeros(2)
+    assert train(mask, model) == USUAL_PASSES
+    torch.testing.assert_close(model.weight, torch.tensor([[0.0, 0], [-1, -1]]))
+
+
+def test_a_loop_may_assert_on_its_gradient_in_every_pass(stub):
+    def scale(run, model, inputs):
+        with run.scaling_gradients():
+            model.weight.grad.div_(inputs[0])
+        assert model.weight.grad.max() == 1
+
+    assert train(scale, zeros()) == USUAL_PASSES
+
+
+@pytest.mark.parametrize("to_none", [False, True])
+def test_a_loop_may_give_a_batch_no_weight(to_none: bool, stub):
+    def ignore(run, model, inputs):
+        if inputs[0] == 3:
+            with run.scaling_gradients():
+                model.zero_grad(set_to_none=to_none)
+
+    train(ignore, model := zeros())
+    assert model.bias.item() == pytest.approx(-0.3)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float16])
+def test_skipping_spikes_outside_the_warmup_is_refused(dtype, stub):
+    def skip(run, model, inputs):
+        if not run.is_warmup_pass and model.weight.grad.norm() > 4:
+            model.zero_grad()
+
+    model = torch.nn.Linear(2, 1, dtype=dtype)
+    model.register_forward_pre_hook(lambda _, inputs: inputs[0].to(dtype))
+    with pytest.raises(spareline.BadInputError, match=REFUSAL):
+        train(skip, model)
+
+
+def test_factors_that_vary_by_parameter_cost_no_pass(stub):
+    def scale(run, model, inputs):
+        for index, each in enumerate(model.parameters()):
+            with run.scaling_gradients():
+                each.grad.div_(2 ** (1 + (index + run.current_step) % 24))
+
+    model = torch.nn.Sequential(*(torch.nn.Linear(2, 2) for _ in range(12)))
+    assert train(scale, model) == USUAL_PASSES
+
+
+def test_a_gradient_that_is_damaged_once_is_computed_again(stub, tmp_path):
+    def damage(run, model, inputs):
+        if run.current_step == 2 and once(tmp_path / "struck"):
+            model.weight.grad.data.mul_(8)
+
+    model = zeros()
+    assert train(damage, model) == [1, 1, 2, 2, 3, 3, 4]
+    torch.testing.assert_close(model.weight, torch.full([1, 2], -1.0))
+
+
+def test_damage_that_strikes_another_gradient_next_is_not_held_against_the_script(stub, tmp_path):
+    def damage(run, model, inputs):
+        if run.current_step == 2:
+            (model.weight if once(tmp_path / "struck") else model.bias).grad.data.mul_(8)
+
+    with pytest.raises(spareline.RestartRequired, match="`bias` was damaged"):
+        train(damage, model := zeros())
+    assert model.bias.item() == pytest.approx(-0.1)
+
+
+def test_damage_that_leaves_a_nan_is_handed_in(stub, tmp_path):
+    """A second pass would hide the NaN of a faulty machine from the leader."""
+
+    def damage(run, model, inputs):
+        if run.current_step == 2 and once(tmp_path / "struck"):
+            model.weight.grad.data.mul_(torch.nan)
+
+    train(damage, model := zeros(), steps=2)
+    # The stub commits whatever it is given.
+    assert model.weight.isnan().all()
+
+
+def with_a_nan(is_struck: Callable[[], bool]) -> torch.nn.Module:
+    """The first row of its gradient has the NaN, in the third batch."""
+
+    def strike(gradient):
+        if gradient[0, 0] == 3 and is_struck():
+            return torch.cat([gradient[:1] * torch.nan, gradient[1:]])
+
+    torch.nn.init.zeros_((model := torch.nn.Linear(2, 2)).weight)
+    model.weight.register_hook(strike)
+    return model
+
+
+def replace_nans(run, model, inputs):
+    model.weight.grad.data.nan_to_num_()
+
+
+def drop_nans(run, model, inputs):
+    if model.weight.grad.isnan().any():
+        model.zero_grad()
+
+
+@pytest.mark.parametrize("edit", [replace_nans, drop_nans])
+def test_removing_a_batchs_nans_is_refused_before_it_commits(edit: Edit, stub):
+    """Under DDP, the NaN would also wipe out what the other groups have computed."""
+    with pytest.raises(spareline.BadInputError, match=REFUSAL):
+        train(edit, model := with_a_nan(lambda: True))
+    torch.testing.assert_close(model.weight, torch.full([2, 2], -0.3))
+
+
+def test_a_machines_nans_that_the_loop_removes_never_commit(stub, tmp_path):
+    train(replace_nans, model := with_a_nan(lambda: once(tmp_path / "struck")))
+    torch.testing.assert_close(model.weight, torch.full([2, 2], -1.0))
+
+
+@pytest.mark.parametrize("rows", [1, 2])
+def test_a_mask_may_cover_a_nan(rows: int, stub):
+    def mask(run, model, inputs):
+        with run.scaling_gradients():
+            model.weight.grad[:rows] = 0
+            model.weight.grad.add_(model.weight.data + 1)
+
+    train(mask, model := with_a_nan(lambda: True))
+    assert model.weight.isfinite().all()
+
+
+def test_a_varying_number_of_backward_passes_is_no_edit(stub):
+    def accumulate(run, model, inputs):
+        for _ in range(run.current_step):
+            model(inputs).sum().backward()
+
+    assert train(accumulate, torch.nn.Linear(2, 1)) == USUAL_PASSES
+
+
+SHARDED = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 0 --coordinators 1"
+
+
+def test_a_ranks_nan_is_handed_in_even_if_another_ranks_gradient_is_damaged(cluster: Cluster):
+    cluster.launch(SHARDED, TROUBLES, cluster.out, "damage-beside-a-nan-on-one-rank", "6")
+    cluster.finish()
+    assert "its gradient was not finite" in cluster.output()
+
+
+def test_a_group_repeats_its_pass_if_one_ranks_gradient_is_damaged(cluster: Cluster):
+    cluster.launch(SHARDED, TROUBLES, cluster.out, "damage-on-one-rank", "6")
+    cluster.finish()
+    assert (cluster.out / "damaged").exists()
+    assert cluster.export()["weight"].tolist() == [-6] * 64
+    assert " is out" not in cluster.output()
+
+
+def launch(cluster: Cluster, case: str) -> None:
+    options = "--groups 1 --hosts-per-group 2 --spares 0 --coordinators 1"
+    cluster.launch(options, gradient_edits_script.__file__, case)
+
+
+@pytest.mark.parametrize("case", ["gpipe", "zero-bubble", "sum", "async-sum"])
+def test_what_is_known_to_be_linear_needs_no_block(cluster: Cluster, case: str):
+    launch(cluster, case)
+    plain = gradient_edits_script.train_plainly()
+    cluster.finish()
+    torch.testing.assert_close(cluster.export(), plain)
+
+
+@pytest.mark.parametrize(
+    "case", ["gpipe then clip", "clip then sum", "sum then clip", "async-sum then clip", "max"]
+)
+def test_another_change_beside_it_is_refused(cluster: Cluster, case: str):
+    launch(cluster, case)
+    cluster.finish(3)
+    assert "changes the gradient of `" in cluster.output()
+    assert max(cluster.commits()) == gradient_edits_script.STEPS - 1
