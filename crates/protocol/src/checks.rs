@@ -15,7 +15,8 @@ pub struct CheckPolicy {
     pub outlier_factor: f64,
     /// The share of the run's time that is spent on recomputing sampled steps. 0 turns that off.
     pub sample_share: f64,
-    /// Two gradients of one batch agree if they differ by at most this share of their norm.
+    /// Two gradients of one batch agree if they differ by at most this share of their norm. It is all
+    /// the noise that a run may have.
     pub tolerance: f64,
     /// A step is skipped if its loss is above this.
     pub max_loss: Option<f64>,
@@ -55,7 +56,7 @@ impl CheckPolicy {
             ("skip_budget", Some(self.skip_budget), share),
             ("outlier_factor", Some(self.outlier_factor), outlier),
             ("sample_share", Some(self.sample_share), share),
-            ("tolerance", Some(self.tolerance), share),
+            ("tolerance", Some(self.tolerance), (|it| it >= 0.0, "a share of 0 or more")),
             ("max_loss", self.max_loss, (|_| true, "a finite number")),
             ("loss_spike_factor", self.loss_spike_factor, factor),
             ("max_grad_norm", self.max_grad_norm, (|it| it > 0.0, "a number above 0")),
@@ -163,6 +164,9 @@ pub struct Passes {
     pub checks: Vec<(GroupId, PassOutcome)>,
     /// The groups whose streams have raised. No later batch of those could be read after a skip.
     pub unskippable: Vec<GroupId>,
+    /// Whether a stream has ended, so that a pass had a stand-in for its batch. A job with more epochs
+    /// would get another gradient.
+    pub has_stand_in: bool,
     /// The loss of each pass that has one, by the group whose batch it was. NaN counts as infinite.
     pub losses: Vec<(GroupId, f32)>,
 }

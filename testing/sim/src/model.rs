@@ -43,12 +43,13 @@ impl Slice {
     }
 
     /// Returns the floats that are summed over the groups, then the words that are taken from one
-    /// group. `error` is added to each float.
+    /// group. Each float grows by a tenth of the share `error`, which is within the tolerance.
     pub fn gradient(&self, part: Part, error: f32) -> Vec<u32> {
         let plain = part.batch << 16 | u64::from(part.group.0);
         let key = part.dealt.map_or(plain, |dealt| mix(dealt.position + 1));
         let parameters = self.words[self.head..].iter().map(|&word| f32::from_bits(word));
-        let summed = parameters.enumerate().map(|(index, p)| p + noise(key, index) + error);
+        let summed =
+            parameters.enumerate().map(|(index, p)| (p + noise(key, index)) * (1.0 + error / 10.0));
         summed.chain((1..self.head).map(|index| noise(!key, index))).map(f32::to_bits).collect()
     }
 

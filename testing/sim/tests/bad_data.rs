@@ -10,6 +10,14 @@ use spareline_sim::{Detail, Determinism, Disk, Fault, Flaw, Node, Shape, World};
 const LIMIT: Duration = Duration::from_secs(120);
 const FOR_GOOD: Duration = Duration::from_secs(3600);
 
+/// What a run declares whose hosts are [`Fault::Noisy`]. Two of their results are up to 10.5% apart.
+const DECLARED: f64 = 0.12;
+
+fn declaring_noise(mut shape: Shape) -> Shape {
+    shape.spec.checks.tolerance = DECLARED;
+    shape
+}
+
 /// Four groups of two ranks that compute in collectives, with steps of 1 s.
 fn shape() -> Shape {
     let mut shape = Shape::plain(4, 2);
@@ -759,10 +767,9 @@ fn a_step_with_no_time_for_any_check_goes_on_without_the_doubtful_group() {
     }
 }
 
-/// Noise keeps a new process from ever being confirmed, which must not keep its group out.
 #[test]
 fn a_group_with_long_and_noisy_passes_returns_after_it_was_put_off() {
-    let mut world = with_long_passes(Shape::plain(4, 1), 20, 3);
+    let mut world = with_long_passes(declaring_noise(Shape::plain(4, 1)), 20, 3);
     world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
     kill(&mut world, "g1r0");
     assert_eq!(world.run_for(FOR_GOOD / 6), Ok(()));
@@ -881,7 +888,7 @@ fn a_spare_shows_which_of_two_groups_is_wrong_whenever_the_leader_changes() {
 }
 
 #[test]
-fn two_groups_that_disagree_halt_without_a_spare_unless_it_is_noise() {
+fn two_groups_that_disagree_halt_without_a_spare_unless_their_noise_is_declared() {
     let mut shape = Shape { spares_per_domain: 0, ..all_needed(2) };
     (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 1.0);
     let mut world = start(shape.clone());
@@ -889,11 +896,14 @@ fn two_groups_that_disagree_halt_without_a_spare_unless_it_is_noise() {
     assert_halts_at_once(&mut world);
 
     for spares_per_domain in [0, 2] {
-        let mut world = start(Shape { spares_per_domain, ..shape.clone() });
+        let mut world = start(declaring_noise(Shape { spares_per_domain, ..shape.clone() }));
         world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
         (0..10).for_each(|_| assert_eq!(skips(&commit(&mut world, 10)), []));
         let counts = world.run_state().unwrap().reviews().counts;
-        assert!(counts.caught == 0 && counts.retries < 5 && counts.inconclusive > 50, "{counts:?}");
+        assert!(
+            counts.caught == 0 && counts.retries == 0 && counts.recomputed >= 200,
+            "{counts:?}"
+        );
     }
 }
 
@@ -978,9 +988,9 @@ fn one_rank_whose_gradient_has_vanished_is_caught_at_once() {
     }
 }
 
-/// Every host's passes are noisier than the tolerance.
+/// Every host's passes are very noisy, and the run has declared that.
 fn noisy(groups: u32, seed: u64, sample_share: f64) -> World {
-    let mut shape = all_needed(groups);
+    let mut shape = declaring_noise(all_needed(groups));
     shape.spec.checks.sample_share = sample_share;
     let mut world = World::new(shape, seed, Detail::Summary);
     world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
@@ -1029,15 +1039,14 @@ fn noise_does_not_explain_outliers_of_a_batch_that_has_had_an_ordinary_gradient(
         let mut world = start(Shape { spares_per_domain: 0, determinism, ..all_needed(2) });
         err_grossly_for_a_while(&mut world);
         commit(&mut world, 3);
-        assert_eq!(world.run_state().unwrap().reviews().noise, 0.0, "{determinism:?}");
     }
 }
 
-/// Their results stay in the dispute, and noise keeps the later ones from agreeing.
+/// Their results stay in the dispute.
 #[test]
 fn gross_errors_that_have_passed_do_not_hold_up_a_run_with_noisy_kernels() {
     for seed in 0..40 {
-        let mut shape = Shape { spares_per_domain: 0, ..all_needed(2) };
+        let mut shape = declaring_noise(Shape { spares_per_domain: 0, ..all_needed(2) });
         shape.spec.timeouts.step_retry = Duration::from_secs(60);
         let mut world = World::new(shape, seed, Detail::Summary);
         commit(&mut world, 3);
@@ -1046,7 +1055,6 @@ fn gross_errors_that_have_passed_do_not_hold_up_a_run_with_noisy_kernels() {
         let (goal, limit) = (world.committed().next(), Duration::from_secs(40));
         assert_eq!(world.run_until(limit, |it| it.committed() >= goal), Ok(true), "seed {seed}");
         assert_eq!(skips(&commit(&mut world, 2)), []);
-        assert!(world.run_state().unwrap().reviews().noise < 0.11, "seed {seed}");
     }
 }
 
@@ -1157,19 +1165,73 @@ fn two_caught_machines_that_return_as_spares_halt_nothing_and_cost_no_batch() {
     }
 }
 
-/// With many groups, other groups check each try, so only two measure the noise.
+/// The `tolerance` that the run's halt advises.
+fn advised_tolerance(world: &World) -> Option<f64> {
+    let Ending::Failed(why) = world.run_state()?.ending()? else { return None };
+    why.hint.split_once("checks.tolerance: ")?.1.split_once(' ')?.0.parse().ok()
+}
+
+/// Two of three results often agree by chance, which can look just like one faulty machine.
 #[test]
-fn noise_that_is_first_measured_too_low_seldom_costs_a_host() {
-    let costs_a_host = |&seed: &u64| {
-        let mut shape = Shape { spares_per_domain: 2, jitter: 0.1, ..Shape::plain(6, 1) };
-        (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 1.0);
+fn undeclared_noise_halts_the_run_names_its_size_and_seldom_costs_a_host() {
+    for (groups, seeds) in [(2, 12), (3, 12), (6, 60)] {
+        let costs_a_host = |&seed: &u64| {
+            let mut shape = Shape { spares_per_domain: 2, jitter: 0.1, ..Shape::plain(groups, 1) };
+            (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 1.0);
+            let mut world = World::new(shape, seed, Detail::Summary);
+            commit(&mut world, 3);
+            world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
+            assert_eq!(world.run_until(LIMIT, names_script), Ok(true), "seed {seed}");
+            let advised = advised_tolerance(&world).unwrap();
+            assert!(0.01 < advised && advised <= DECLARED, "{advised}");
+            assert_eq!(skips(&world.take_changes()), []);
+            !caught(&world).is_empty()
+        };
+        assert!((0..seeds).filter(costs_a_host).count() as u64 * 12 < seeds, "{groups} groups");
+    }
+}
+
+#[test]
+fn undeclared_noise_gets_no_real_outlier_skipped() {
+    for (groups, seed) in [2, 3, 4].into_iter().flat_map(|it| (0..5).map(move |seed| (it, seed))) {
+        let mut shape = all_needed(groups);
+        shape.spec.checks.sample_share = 0.0;
         let mut world = World::new(shape, seed, Detail::Summary);
         commit(&mut world, 3);
         world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
-        assert_eq!(skips(&commit(&mut world, 2)), []);
-        !caught(&world).is_empty()
-    };
-    assert!((0..60).filter(costs_a_host).count() < 5);
+        world.inflict(Fault::BadBatch(GroupId(0), Flaw::FirstOfOutliers), Duration::ZERO);
+        assert_eq!(world.run_until(LIMIT, names_script), Ok(true), "{groups} groups, seed {seed}");
+        assert_eq!(skips(&world.take_changes()), []);
+    }
+}
+
+/// Hosts that are not deterministic report the noise of a sharded mixture of experts in bfloat16.
+#[test]
+fn the_noise_of_real_kernels_costs_no_retry_under_the_default_tolerance() {
+    for (groups, ranks) in [(2, 1), (3, 4), (2, 8)] {
+        let mut world = always_checked(groups, ranks, 0, 0.01);
+        (0..5).for_each(|_| assert_eq!(blamed(&commit(&mut world, 20)), []));
+        let counts = world.run_state().unwrap().reviews().counts;
+        assert!(counts.retries == 0 && counts.recomputed >= 200, "{counts:?}");
+    }
+}
+
+/// The spare and the sound group differ by noise, so they are never very close.
+#[test]
+fn a_spare_settles_a_dispute_between_groups_with_noisy_kernels() {
+    for seed in 0..10 {
+        let mut shape = Shape { has_collectives: true, spares_per_domain: 2, ..Shape::plain(2, 4) };
+        (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 1.0);
+        shape.determinism = Determinism::Never;
+        let mut world = World::new(declaring_noise(shape), seed, Detail::Summary);
+        commit(&mut world, 3);
+        world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
+        commit(&mut world, 3);
+        let node = holder(&world, "g1r0");
+        world.inflict(Fault::Scale(node, -2), FOR_GOOD);
+        (0..2).for_each(|_| commit_in_time(&mut world, Duration::from_secs(45), ""));
+        assert!(caught(&world).contains(&node), "seed {seed}");
+    }
 }
 
 /// It dies at any time after its check, also while other groups give a third opinion.
@@ -1226,8 +1288,10 @@ fn hosts_with_exact_kernels_have_no_noise_whenever_the_leader_changes() {
 
 /// The checker allows no wrong step, and no other state after a replay.
 #[test]
-fn gross_errors_that_vary_on_every_host_with_exact_kernels_do_not_commit() {
-    for (groups, is_replay) in [(2, false), (3, false), (2, true), (3, true)] {
+fn gross_errors_that_vary_on_every_host_do_not_commit() {
+    let cases = [(2, false), (3, false), (2, true), (3, true)];
+    let kernels: [fn(Node) -> Fault; _] = [Fault::Wobbling, Fault::Noisy];
+    for ((groups, is_replay), vary) in kernels.into_iter().flat_map(|it| cases.map(|c| (c, it))) {
         let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(groups, 1) };
         (shape.spec.min_groups, shape.spec.checkpoint_every_steps) = (groups, 0);
         shape.spec.stored_sums = StoredSumsMode::Off;
@@ -1238,15 +1302,13 @@ fn gross_errors_that_vary_on_every_host_with_exact_kernels_do_not_commit() {
                 world.inflict(crash, Duration::from_secs(1));
             }
             world.inflict(Fault::Miscompute(node), Duration::from_secs(40));
-            world.inflict(Fault::Wobbling(node), Duration::from_secs(40));
+            world.inflict(vary(node), Duration::from_secs(40));
         }
         let case = format!("{groups} groups, replay: {is_replay}");
         assert_eq!(skips(&commit(&mut world, 3)), [], "{case}");
-        assert_eq!(world.run_state().unwrap().reviews().noise, 0.0, "{case}");
     }
 }
 
-/// Their errors used to be remembered as noise, which excused the next one.
 #[test]
 fn two_hosts_with_exact_kernels_that_err_for_a_while_halt_nothing_and_excuse_nobody() {
     for seconds in [2, 4, 6] {
@@ -1256,7 +1318,11 @@ fn two_hosts_with_exact_kernels_that_err_for_a_while_halt_nothing_and_excuse_nob
         let lasts = Duration::from_secs(seconds);
         world.host_nodes().for_each(|node| world.inflict(Fault::Wobbling(node), lasts));
         commit(&mut world, 1);
-        assert_eq!(world.run_state().unwrap().reviews().noise, 0.0, "{seconds} s");
+        assert_eq!(world.run_for(lasts), Ok(()));
+        let node = holder(&world, "g1r0");
+        world.inflict(Fault::Scale(node, 1), FOR_GOOD);
+        commit(&mut world, 2);
+        assert!(caught(&world).contains(&node), "{seconds} s");
     }
 }
 
@@ -1376,9 +1442,8 @@ fn a_machine_that_alone_differs_from_the_log_is_evicted_before_its_gradient_comm
 #[test]
 fn noise_slow_passes_and_a_hang_in_the_comparison_with_the_log_halt_nothing() {
     for (groups, seed) in [1, 2, 3].into_iter().flat_map(|it| (0..6).map(move |seed| (it, seed))) {
-        // Hosts that were exact in the warm-up may wobble later. Several groups would halt for that.
-        let wobble: fn(Node) -> Fault = Fault::Wobbling;
-        let mut world = blacked_out(groups, seed, Some(wobble).filter(|_| groups == 1));
+        let shape = declaring_noise(all_needed(groups));
+        let mut world = blacked_out_with(shape, 1e-6, seed, Some(Fault::Noisy));
         until_repeating(&mut world);
         match seed % 3 {
             0 => world.host_nodes().for_each(|it| world.inflict(Fault::Slow(it, 5), FOR_GOOD)),
@@ -1404,24 +1469,36 @@ fn a_run_that_has_halted_for_differing_from_the_log_goes_on_with_new_settings() 
     assert_eq!(world.run_state().unwrap().reviews().last_passes, None);
 }
 
-/// The new processes differ from the old ones alike in every try, so no repeat can measure that.
 #[test]
-fn passes_that_need_not_repeat_may_differ_from_the_log() {
+fn processes_are_compared_with_the_log_whatever_their_kernels_and_samples() {
     for groups in [1, 2, 3] {
-        let inexact = || Shape { determinism: Determinism::Never, ..all_needed(groups) };
+        let inexact = Shape { determinism: Determinism::Never, ..all_needed(groups) };
         let worlds = [
-            blacked_out_with(inexact(), 1e-6, 0, None),
+            blacked_out_with(inexact, 1e-6, 0, None),
             blacked_out_with(all_needed(groups), 0.0, 0, None),
-            blacked_out(groups, 0, Some(Fault::Noisy)),
+            blacked_out_with(declaring_noise(all_needed(groups)), 1e-6, 0, Some(Fault::Noisy)),
         ];
         for mut world in worlds {
-            // The checker allows no scaled gradient in a new step.
-            let is_replayed = |it: &World| {
-                it.run_state().is_some_and(|it| it.restore().0 > 0 && it.position() == Step(3))
-            };
             world.host_nodes().for_each(|node| world.inflict(Fault::Scale(node, 1), FOR_GOOD));
-            assert_eq!(world.run_until(LIMIT, is_replayed), Ok(true), "{groups} groups");
+            assert_eq!(world.run_until(LIMIT, names_script), Ok(true), "{groups} groups");
+            assert_eq!((world.committed(), caught(&world)), (Step(3), vec![]));
+            assert!(advised_tolerance(&world).is_some_and(|it| (0.44..0.57).contains(&it)));
         }
+    }
+}
+
+#[test]
+fn passes_may_differ_from_the_log_by_as_much_as_the_run_has_declared() {
+    for groups in [1, 2, 3] {
+        let mut shape = all_needed(groups);
+        shape.spec.checks.tolerance = 0.51;
+        let mut world = blacked_out_with(shape, 1e-6, 0, None);
+        // The checker allows no scaled gradient in a new step.
+        let is_replayed = |it: &World| {
+            it.run_state().is_some_and(|it| it.restore().0 > 0 && it.position() == Step(3))
+        };
+        world.host_nodes().for_each(|node| world.inflict(Fault::Scale(node, 1), FOR_GOOD));
+        assert_eq!(world.run_until(LIMIT, is_replayed), Ok(true), "{groups} groups");
     }
 }
 
@@ -1521,14 +1598,15 @@ fn a_machine_that_alone_differs_after_a_stop_is_evicted_before_its_gradient_comm
     }
 }
 
-/// The checker allows no scaled gradient in a step, so these runs only show that nothing is logged.
 #[test]
-fn a_stop_logs_no_pass_if_passes_need_not_repeat() {
+fn processes_are_compared_with_those_before_a_stop_whatever_their_kernels_and_samples() {
     let inexact = Shape { determinism: Determinism::Never, ..all_needed(2) };
     for (shape, share) in [(inexact, 1e-6), (all_needed(2), 0.0)] {
-        let world = stopped(shape, share, Stopper::Operator);
+        let mut world = stopped(shape, share, Stopper::Operator);
+        world.host_nodes().for_each(|node| world.inflict(Fault::Scale(node, 1), FOR_GOOD));
+        start_next_job(&mut world);
+        assert_eq!(world.run_until(LIMIT, names_script), Ok(true));
         assert_eq!(world.committed(), Step(4));
-        assert_eq!(world.run_state().unwrap().reviews().next_passes, []);
     }
 }
 
@@ -1602,11 +1680,12 @@ fn processes_that_have_replaced_all_older_ones_without_a_restore_are_compared_wi
 }
 
 /// One machine then goes on with gradients that are doubled this often.
-fn assert_noise_explains_no_scale(ranks: u32, doublings: [i32; 2]) {
+fn assert_noise_explains_no_scale(ranks: u32, doublings: [i32; 2], tolerance: f64) {
     for (doublings, seed) in doublings.into_iter().flat_map(|it| (0..20).map(move |n| (it, n))) {
         let mut shape =
             Shape { has_collectives: true, spares_per_domain: 0, ..Shape::plain(2, ranks) };
         shape.spec.min_groups = 2;
+        shape.spec.checks.tolerance = tolerance;
         let mut world = World::new(shape, seed, Detail::Summary);
         commit(&mut world, 3);
         world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
@@ -1619,49 +1698,51 @@ fn assert_noise_explains_no_scale(ranks: u32, doublings: [i32; 2]) {
 
 #[test]
 fn noise_of_a_tenth_does_not_explain_a_gradient_that_is_several_times_too_large() {
-    assert_noise_explains_no_scale(1, [2, 3]);
+    [0.01, DECLARED].into_iter().for_each(|it| assert_noise_explains_no_scale(1, [2, 3], it));
 }
 
 /// The norm of the whole gradient hardly shows that.
 #[test]
 fn noise_of_a_tenth_does_not_explain_a_rank_that_is_several_times_too_small() {
-    assert_noise_explains_no_scale(2, [-2, -3]);
+    [0.01, DECLARED].into_iter().for_each(|it| assert_noise_explains_no_scale(2, [-2, -3], it));
 }
 
 /// A run that checks every step, and has no spare.
-fn always_checked(groups: u32, ranks: u32, seed: u64) -> World {
+fn always_checked(groups: u32, ranks: u32, seed: u64, tolerance: f64) -> World {
     let mut shape =
         Shape { has_collectives: true, spares_per_domain: 0, ..Shape::plain(groups, ranks) };
     (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 1.0);
-    shape.determinism = Determinism::Never;
+    (shape.determinism, shape.spec.checks.tolerance) = (Determinism::Never, tolerance);
     let mut world = World::new(shape, seed, Detail::Summary);
     commit(&mut world, 3);
     world
 }
 
-/// The two other groups agree, because the noise that the run remembers has just ended.
+/// The same, with every host as noisy as the run has declared.
+fn always_checked_and_noisy(groups: u32, ranks: u32, seed: u64) -> World {
+    let mut world = always_checked(groups, ranks, seed, DECLARED);
+    world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
+    world
+}
+
+/// The two other groups agree closely, because the noise has just ended.
 #[test]
-fn remembered_noise_does_not_excuse_a_rank_that_a_majority_shows_to_be_far_too_small() {
-    const SECOND: Duration = Duration::from_secs(1);
-    let mut worlds = (0..20).map(|seed| always_checked(3, 6, seed));
-    let become_noisy = |world: &mut World| {
-        (0..15).any(|_| {
-            world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), SECOND));
-            assert_eq!(world.run_for(SECOND), Ok(()));
-            world.run_state().unwrap().reviews().noise > 0.08
-        })
-    };
-    let mut world = worlds.find_map(|mut it| become_noisy(&mut it).then_some(it)).unwrap();
-    world.inflict(Fault::Scale(holder(&world, "g1r0"), -2), FOR_GOOD);
-    let changes = commit(&mut world, 3);
-    assert!(changes.iter().any(|it| matches!(it, Change::Fault { .. })));
+fn declared_noise_does_not_excuse_a_rank_that_a_majority_shows_to_be_far_too_small() {
+    for seed in 0..10 {
+        let (mut world, lasts) = (always_checked(3, 6, seed, DECLARED), Duration::from_secs(15));
+        world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), lasts));
+        assert_eq!(world.run_for(lasts), Ok(()));
+        let node = holder(&world, "g1r0");
+        world.inflict(Fault::Scale(node, -2), FOR_GOOD);
+        commit(&mut world, 3);
+        assert!(caught(&world).contains(&node), "seed {seed}");
+    }
 }
 
 #[test]
 fn a_noisy_run_goes_on_after_one_rank_has_been_far_too_small_for_a_moment() {
     for seed in 0..8 {
-        let mut world = always_checked(2, 2, seed);
-        world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
+        let mut world = always_checked_and_noisy(2, 2, seed);
         // The slip falls on another pass in each seed.
         assert_eq!(world.run_for(Duration::from_secs(20 + seed)), Ok(()));
         world.inflict(Fault::Scale(holder(&world, "g1r0"), -2), Duration::from_secs(2));
@@ -1671,48 +1752,45 @@ fn a_noisy_run_goes_on_after_one_rank_has_been_far_too_small_for_a_moment() {
     }
 }
 
-/// The checker allows no wrong step.
-#[test]
-fn a_slip_of_the_sound_machine_does_not_excuse_a_lasting_error_like_it() {
-    for seed in 0..3 {
-        let mut world = always_checked(2, 4, seed);
-        let [sound, faulty] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
-        world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
-        assert_eq!(world.run_for(Duration::from_secs(12 + seed)), Ok(()));
-        world.inflict(Fault::Scale(faulty, -2), FOR_GOOD);
-        assert_eq!(world.run_for(Duration::from_secs(14)), Ok(()));
-        world.inflict(Fault::Scale(sound, -2), Duration::from_secs(8));
-        assert_eq!(world.run_for(Duration::from_secs(25)), Ok(()), "seed {seed}");
-    }
-}
-
 /// Each group has one rank that is several times too small for a moment, and later one stays so.
 #[test]
-fn slips_of_two_groups_are_not_remembered_as_noise() {
+fn slips_of_two_groups_halt_nothing_and_excuse_nothing() {
     for (seed, doublings) in [(0, -2), (1, -2), (0, -1), (1, -1)] {
-        let mut world = always_checked(2, 4, seed);
+        let mut world = always_checked_and_noisy(2, 4, seed);
         let nodes = ["g1r0", "g0r1"].map(|slot| holder(&world, slot));
-        world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
         assert_eq!(world.run_for(Duration::from_secs(12 + seed)), Ok(()));
         for node in nodes {
             world.inflict(Fault::Scale(node, doublings), Duration::from_secs(6));
         }
         assert_eq!(world.run_for(Duration::from_secs(30)), Ok(()), "seed {seed}");
-        assert!(world.run_state().unwrap().reviews().noise < 0.25, "seed {seed}");
+        commit(&mut world, 1);
         world.inflict(Fault::Scale(nodes[0], -2), FOR_GOOD);
         assert_eq!(world.run_for(Duration::from_secs(15)), Ok(()), "seed {seed}");
+    }
+}
+
+/// The checker allows no wrong step.
+#[test]
+fn a_slip_of_the_sound_machine_does_not_excuse_a_lasting_error_of_another_size() {
+    for seed in 0..3 {
+        let mut world = always_checked_and_noisy(2, 4, seed);
+        let [sound, faulty] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
+        assert_eq!(world.run_for(Duration::from_secs(12 + seed)), Ok(()));
+        world.inflict(Fault::Scale(faulty, -2), FOR_GOOD);
+        assert_eq!(world.run_for(Duration::from_secs(14)), Ok(()));
+        world.inflict(Fault::Scale(sound, 1), Duration::from_secs(8));
+        assert_eq!(world.run_for(Duration::from_secs(25)), Ok(()), "seed {seed}");
     }
 }
 
 #[test]
 fn a_faint_rank_may_vary_widely_but_excuses_no_other() {
     for groups in [2, 3] {
-        let mut world = always_checked(groups, 4, 0);
+        let mut world = always_checked(groups, 4, 0, 0.01);
         for group in 0..groups {
             world.inflict(Fault::Faint(holder(&world, &format!("g{group}r0"))), FOR_GOOD);
         }
         assert_eq!(blamed(&commit(&mut world, 10)), []);
-        assert!(world.run_state().unwrap().reviews().noise > 0.25);
         world.inflict(Fault::Scale(holder(&world, "g1r1"), -2), FOR_GOOD);
         assert_eq!(world.run_for(Duration::from_secs(15)), Ok(()), "{groups} groups");
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::{Command, GroupId, Step, StoredSumsMode};
-use spareline_sim::{Detail, Determinism, Disk, Fault, Flaw, Node, Shape, World};
+use spareline_sim::{Detail, Disk, Fault, Flaw, Node, Shape, World};
 
 fn crash(node: Node, disk: Disk) -> Fault {
     Fault::Crash { node, disk, loses_power: true }
@@ -104,22 +104,6 @@ fn a_sample_costs_under_30_s_on_slow_disks() {
     assert!((0..6).all(|_| is_in_time(&mut world, secs(34))), "checks-a1");
 }
 
-/// The same reports come from noisy kernels when the weights make every gradient an outlier.
-#[test]
-#[should_panic(expected = "seeds-c1")]
-fn gross_errors_that_every_group_makes_and_that_vary_do_not_commit() {
-    let mut shape = without_spares(2, 1);
-    shape.spec.min_groups = 2;
-    let mut world = at_step(shape, 0, 3);
-    for node in ["g0r0", "g1r0"].map(|slot| holder(&world, slot)) {
-        world.inflict(Fault::Miscompute(node), secs(20));
-        world.inflict(Fault::Noisy(node), secs(20));
-    }
-    let verdict = world.run_for(secs(30));
-    assert!(!verdict.as_ref().is_err_and(|it| it.what.contains("not the replay's")), "seeds-c1");
-    assert_eq!(verdict, Ok(()));
-}
-
 /// The cut comes too late for any ping to show it before the sound group is evicted.
 #[test]
 #[should_panic(expected = "stalls2-d5")]
@@ -187,22 +171,6 @@ fn changes_of_leader_do_not_prolong_a_replay_after_an_operators_stop_and_signals
     assert!(ends_in_time_with_new_leaders(world), "stops-e6");
 }
 
-/// The same reports come from a sound g1r0, and a g0r0 that errs in the first tries only.
-#[test]
-#[should_panic(expected = "reader-e1")]
-fn a_lasting_error_does_not_commit_when_the_other_group_begins_to_make_it_too() {
-    let mut shape = without_spares(2, 1);
-    (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 1.0);
-    let mut world = at_step(shape, 0, 3);
-    world.inflict(Fault::Scale(holder(&world, "g1r0"), -2), FOR_GOOD);
-    let is_disputed = |it: &World| it.run_state().unwrap().reviews().back_offs > 1;
-    assert_eq!(world.run_until(secs(30), is_disputed), Ok(true));
-    world.inflict(Fault::Scale(holder(&world, "g0r0"), -2), FOR_GOOD);
-    let verdict = world.run_for(secs(30));
-    assert!(!verdict.as_ref().is_err_and(|it| it.what.contains("not the replay's")), "reader-e1");
-    assert_eq!(verdict, Ok(()));
-}
-
 /// A step of both groups takes 20 s. The one that is left then waits for the other's resync.
 #[test]
 #[should_panic(expected = "seeds-f2")]
@@ -233,18 +201,4 @@ fn a_drain_on_a_narrow_link_keeps_no_group_out_of_a_step() {
         assert!(summed.len() == 3, "reader-e4");
     }
     assert_ne!(holder(&world, "g1r0"), drained);
-}
-
-/// The spare and the sound group differ only by noise, but that is more than the tolerance.
-#[test]
-#[should_panic(expected = "noise-f1")]
-fn a_spare_settles_a_dispute_between_groups_with_noisy_kernels() {
-    let mut shape = Shape { has_collectives: true, spares_per_domain: 2, ..Shape::plain(2, 4) };
-    (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 1.0);
-    shape.determinism = Determinism::Never;
-    let mut world = at_step(shape, 0, 3);
-    world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
-    train(&mut world, 3);
-    world.inflict(Fault::Scale(holder(&world, "g1r0"), -2), FOR_GOOD);
-    assert!((0..2).all(|_| commits_within(&mut world, secs(45))), "noise-f1");
 }

@@ -33,6 +33,7 @@ fn is_arithmetic(fault: &Fault) -> bool {
             | Fault::Miscompute(_)
             | Fault::MiscomputeAlike(_)
             | Fault::Scale(..)
+            | Fault::Noisy(_)
             | Fault::Erratic(_)
             | Fault::Drifting(_)
             | Fault::Parting(_)

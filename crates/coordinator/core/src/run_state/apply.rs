@@ -401,17 +401,15 @@ impl RunState {
             Review::Sample { early_by, .. } => {
                 (self.reviews.sampled_at, self.reviews.sampled_early_by) = (step, *early_by);
             }
-            Review::Close { confirmed, inconclusive, noisy, noise } => {
+            Review::Close { confirmed, inconclusive } => {
                 self.reviews.unexplained_at = (!inconclusive.is_empty()).then_some(step);
                 self.reviews.counts.inconclusive += inconclusive.len() as u64;
                 confirmed.iter().for_each(|group| self.assignments.pass_check(group, Some(step)));
                 for group in inconclusive.iter() {
-                    if noisy.contains(group) || !self.assignments.is_convicted(group) {
+                    if !self.assignments.is_convicted(group) {
                         self.assignments.pass_check(group, None);
                     }
                 }
-                let has_faded = noisy.is_empty() && !confirmed.is_empty();
-                self.reviews.noise = if has_faded { noise / 2.0 } else { *noise };
                 if membership.faults.is_empty() {
                     let left_out = participants.without(&membership.participants);
                     left_out.iter().for_each(|group| self.assignments.owe_check(group));

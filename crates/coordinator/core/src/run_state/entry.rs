@@ -201,7 +201,6 @@ pub struct VoteResult {
     /// committed step has no digest, so a replay of that step is compared with this.
     pub fingerprint: Digest,
     /// Each batch's gradient over all ranks, with which new processes are compared after a restore.
-    /// It is empty unless all passes were exact.
     #[serde(default)]
     pub passes: Vec<(GroupId, Summary)>,
     /// The sums of this step and of earlier ones that hosts have written since the last entry.

@@ -38,10 +38,6 @@ pub enum Review {
         confirmed: GroupSet,
         /// The groups whose gradients no other group has confirmed.
         inconclusive: GroupSet,
-        /// Those of them whose gradients differed from the others' only by noise.
-        noisy: GroupSet,
-        /// See [`Reviews::noise`].
-        noise: f64,
     },
     /// Every participant computes the step again, after a back-off.
     Retry,
@@ -247,7 +243,7 @@ pub struct Reviews {
     pub sampled_at: Step,
     /// By how many steps that sample was brought forward. The next one is as much later.
     pub sampled_early_by: u64,
-    /// The step of the latest checks, if they found gradients that differ and no host to blame.
+    /// The step of the latest checks, if they could not confirm some gradient.
     pub unexplained_at: Option<Step>,
     /// How many of the skipped batches date from before the run was last resumed. They no longer
     /// count against the budget, because an operator has seen them.
@@ -259,10 +255,6 @@ pub struct Reviews {
     /// The results so far for the disputed batches of the step in flight, oldest first.
     #[serde(default)]
     pub opinions: Vec<Opinion>,
-    /// By how much two machines have each differed from themselves on one batch, as a share of its
-    /// gradient. It is measured only in a dispute, and fades while checks agree.
-    #[serde(default)]
-    pub noise: f64,
     /// The last step that was computed and its [passes](super::VoteResult::passes), unless the script
     /// or its settings have been changed since.
     #[serde(default)]

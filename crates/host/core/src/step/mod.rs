@@ -225,6 +225,7 @@ impl CurrentStep {
         if let Some(gradients) = &mut self.gradients {
             gradients.add(group, gradient, loss);
             gradients.stop_asked_in = gradients.stop_asked_in.max(stop_asked_in);
+            gradients.passes.has_stand_in |= stop_asked_in == Some(gradients.passes.id.step);
         }
     }
 

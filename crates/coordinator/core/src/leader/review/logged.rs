@@ -3,15 +3,15 @@
 //! A replay that loads its sums computes nothing, so it would not show that the new processes lack a
 //! value outside the run's state. Each group therefore computes its batch of the last committed step
 //! once, before that step's sum is applied. One that gets the logged result is no longer new, and the
-//! others are compared with it in the next step. If none does, they try again to measure their noise,
-//! and the run halts if that does not explain the difference.
+//! others are compared with it in the next step. If none does, they try again, and the run halts
+//! if the difference lasts.
 //!
 //! After a clean stop no step is replayed, and nobody has the weights of a committed pass. So whenever
 //! the run pauses, it logs what older processes have got from the next step's batches. The first passes
 //! of new processes are compared with those in the same way, which costs nothing if they agree.
 //!
-//! Only exact passes are compared, because no others have promised to repeat. And only their norms are:
-//! another library rounds otherwise, which moves the sum of a gradient's elements, but hardly its norm.
+//! Only norms are compared: another library rounds otherwise, which moves the sum of a gradient's
+//! elements, but hardly its norm.
 
 use std::time::Duration;
 
@@ -20,9 +20,9 @@ use spareline_protocol::{
 };
 
 use super::{
-    compare::{GroupResult, MARGIN},
+    compare::{GroupResult, apart, tolerance_advice},
     dispute::{self, DISPUTES_LOGGED_MAX},
-    noise::BACK_OFFS_TO_RULE_OUT_CHANCE,
+    repeats::BACK_OFFS_TO_LAST,
     results::{self, Batch, StepResults, checked, own_pass},
     sampling::is_new,
     verdict::is_on_probation,
@@ -93,7 +93,7 @@ pub fn log_next_passes(view: View) -> Option<Entry> {
         }
         let batch = own_pass(view, (part, group)).filter(|it| limits.is_plausible(it.own()))?;
         let (state, last_step) = (state_of(view, group)?, run_state.last_step());
-        Some(NextPass { part, state, last_step, norm: exact_norm(batch.own())? })
+        Some(NextPass { part, state, last_step, norm: comparable_norm(view, batch.own())? })
     });
     let passes = Vec::from_iter(passes);
     (!passes.is_empty()).then(|| Entry::NextPasses(run_state.position().next(), passes))
@@ -158,6 +158,8 @@ struct Comparison {
     /// The groups that have got the logged norms.
     tried: GroupSet,
     differing: Vec<Opinion>,
+    /// How far the worst of those is from its logged norm.
+    error: f64,
 }
 
 impl Comparison {
@@ -166,59 +168,54 @@ impl Comparison {
         let (run_state, mut comparison) = (view.run_state, Self::default());
         for (result, logged) in results {
             // The data of a committed step may be gone, so a pass that fails shows nothing.
-            let Some(norm) = exact_norm(&result) else { continue };
+            let Some(norm) = comparable_norm(view, &result) else { continue };
             let batch = Batch { part: run_state.next_part(result.by), results: vec![result] };
             let now = dispute::opinion(view, &batch, batch.own());
-            let repeats = dispute::earlier(view, &batch).filter(|it| it.hosts == now.hosts);
-            let noise = spread(repeats.chain([&now]).filter_map(|it| it.result().norm()));
-            let noise = noise.max(run_state.reviews().noise);
-            let error = spread([norm, logged].into_iter());
-            if error <= run_state.spec().checks.tolerance.max(noise * MARGIN) {
+            let error = apart(norm, logged);
+            if error <= run_state.spec().checks.tolerance {
                 comparison.tried.extend([now.by]);
             } else {
                 comparison.differing.push(now);
+                comparison.error = comparison.error.max(error);
             }
         }
         comparison
     }
 
     fn entry(self, view: View) -> Entry {
-        let (Self { tried, mut differing }, run_state) = (self, view.run_state);
+        let (Self { tried, mut differing, error }, run_state) = (self, view.run_state);
         let review = if differing.is_empty() || !tried.is_empty() {
-            let [confirmed, inconclusive, noisy] = Default::default();
-            Review::Close { confirmed, inconclusive, noisy, noise: run_state.reviews().noise }
-        } else if run_state.reviews().back_offs < BACK_OFFS_TO_RULE_OUT_CHANCE {
+            Review::Close { confirmed: GroupSet::default(), inconclusive: GroupSet::default() }
+        } else if run_state.reviews().back_offs < BACK_OFFS_TO_LAST {
             differing.truncate(DISPUTES_LOGGED_MAX);
             Review::Dispute(differing)
         } else {
-            return Entry::End(Ending::Failed(refusal(view)));
+            return Entry::End(Ending::Failed(refusal(view, error)));
         };
         let membership = Membership { tried, ..Membership::of(run_state) };
         Entry::Review { generation: run_state.generation(), review, membership }
     }
 }
 
-fn exact_norm(result: &GroupResult) -> Option<f64> {
-    let is_exact = result.ranks.iter().filter_map(|it| it.summary()).all(|it| !it.may_be_noisy);
-    result.norm().filter(|_| is_exact)
+/// The norm of a result, unless its pass has failed or had [no real batch](spareline_protocol::Passes).
+fn comparable_norm(view: View, result: &GroupResult) -> Option<f64> {
+    let mut passes = view.members(result.by).filter_map(|host| view.passes(host));
+    result.norm().filter(|_| !passes.any(|it| it.has_stand_in))
 }
 
-/// How far apart these norms are, as a share of the largest.
-fn spread(norms: impl Iterator<Item = f64>) -> f64 {
-    let (low, high) = norms.fold((f64::MAX, 0.0), |(low, high), it| (it.min(low), it.max(high)));
-    (high - low) / high.max(f64::MIN_POSITIVE)
-}
-
-fn refusal(view: View) -> Refusal {
+fn refusal(view: View, error: f64) -> Refusal {
     let step = view.run_state.position().next();
     let older = if step > view.run_state.committed() { "had begun" } else { "committed" };
     let cause = format!(
         "the new processes got different gradients from the batches and weights of step {step} than \
-         the ones that {older} it, by more than their noise explains"
+         the ones that {older} it, by more than checks.tolerance"
     );
-    let hint = "they have committed nothing. Probably the script keeps a value outside the run's \
-        state or depends on LOCAL_RANK, or its data, its libraries or these machines have changed. \
-        Put that right and run `spareline resume`. If the change is meant, run `spareline resume \
-        --new-settings`";
+    let hint = format!(
+        "they have committed nothing. Probably the script keeps a value outside the run's state or \
+         depends on LOCAL_RANK, or its data, its libraries or these machines have changed. {}Put that \
+         right and run `spareline resume`. If the change is meant, run `spareline resume \
+         --new-settings`",
+        tolerance_advice(error)
+    );
     Refusal::new(cause, hint).of_kind(RefusalKind::BadData)
 }

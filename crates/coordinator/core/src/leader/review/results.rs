@@ -156,10 +156,7 @@ impl StepResults {
     /// See [`VoteResult::passes`](crate::run_state::VoteResult::passes).
     pub fn passes(&self) -> Vec<(GroupId, Summary)> {
         let whole = |it: &Batch| it.own().ranks.iter().filter_map(|rank| rank.summary()).sum();
-        let passes = Vec::<(_, Summary)>::from_iter(
-            self.batches.iter().map(|it| (it.part.group, whole(it))),
-        );
-        if passes.iter().any(|it| it.1.may_be_noisy) { Vec::new() } else { passes }
+        self.batches.iter().map(|it| (it.part.group, whole(it))).collect()
     }
 
     /// The smallest and the largest norm among the gradients that go into the sum.
