@@ -99,7 +99,7 @@ def pins_are_kept(record: Record, replies: list[Reply]) -> Iterator[str]:
 
 def rewinds_happen_once(record: Record, replies: list[Reply]) -> Iterator[str]:
     """Each confirmed rewind is in the log, and each rewind in the log has a command of its own."""
-    logged = dict(record.rewinds)
+    logged = {step: to for step, to in record.rewinds.items() if step not in record.rollbacks}
     asked = [reply for reply in replies_to(replies, "rewind") if reply.exit_code != REFUSED]
     for reply in sorted(asked, key=lambda reply: not reply.is_confirmed):
         until_t = reply.t if reply.is_confirmed else math.inf

@@ -9,6 +9,7 @@ from record import Record
 from workload import Model, read_tensors
 
 HOLDS = ("applied", "resynced", "restored")
+GOING_BACK = ("rewound_to", "rolled_back_to")
 # A signal is written down a moment before or after it takes effect.
 SIGNAL_S = 0.25
 
@@ -19,8 +20,9 @@ def commits_once(record: Record) -> Iterator[str]:
     firsts = record.commits
     for event in record.events("plan"):
         step = event["step"]
-        if event.get("rewound_to") != record.rewinds.get(step) and "rewound_to" in event:
-            yield f"the log has the rewinds {record.rewinds}, against {event}"
+        line = record.steps[step - 1] if step <= len(record.steps) else {}
+        if any(key in event and event[key] != line.get(key) for key in GOING_BACK):
+            yield f"the log has {line}, against {event}"
     for event in record.events("committed"):
         step = event["step"]
         if event["groups"] != record.log.get(step) or event["index"] != firsts[step]["index"]:
@@ -43,15 +45,17 @@ def equals_replay(record: Record, files: list[dict]) -> Iterator[str]:
     kept = {}
     for step in range(len(record.steps) + 1):
         if step in record.rewinds:
-            model.p, model.m, model.v = kept[record.rewinds[step]]
+            model.p, model.m, model.v, batches = kept[record.rewinds[step]]
+            model.batches = batches | (Counter() if step in record.rollbacks else model.batches)
         elif step:
-            model.step(record.log[step], record.skipped)
+            model.step(record.log[step], skipped := skipped_for(record, step))
             used = [model.batches[group] - 1 for group in record.log[step]]
-            was_skipped = any(batch < model.batches[group] for group, batch in record.skipped)
-            if record.steps[step - 1].get("batches", None if was_skipped else used) != used:
+            is_due = any(batch < model.batches[group] for group, batch in skipped)
+            is_due |= any(at < step for at in record.rollbacks)
+            if record.steps[step - 1].get("batches", None if is_due else used) != used:
                 yield f"the replay has the batches {used}, against {record.steps[step - 1]}"
         if step in record.rewinds.values():
-            kept[step] = model.p, model.m, model.v
+            kept[step] = model.p, model.m, model.v, model.batches.copy()
         digests = {span: model.digest(*span) for span in {span for span, _ in claims[step]}}
         for span, event in claims[step]:
             if event["digest"] != digests[span]:
@@ -61,6 +65,31 @@ def equals_replay(record: Record, files: list[dict]) -> Iterator[str]:
     final = read_tensors(record.folder / "final.safetensors")["parameters"]
     if final.shape != model.p.shape or final.tobytes() != model.p.tobytes():
         yield "final.safetensors differs from the replay"
+
+
+def skipped_for(record: Record, step: int) -> set[tuple[int, int]]:
+    """A step may have used a batch that was skipped after a rollback had given it back."""
+    ends = [record.commits[at]["index"] for at, to in record.rollbacks.items() if to < step < at]
+    if not ends:
+        return record.skipped
+    return {(e["group"], e["batch"]) for e in record.events("skipped") if e["index"] < min(ends)}
+
+
+def rollbacks_keep_to_the_rule(record: Record) -> Iterator[str]:
+    """The workload is exact, so only a host that computes wrongly in a replay can cause one."""
+    for step, to in record.rollbacks.items():
+        t, lineage = record.commit_t[step], record.lineage(step - 1)
+        restores = [it for it in record.restores if record.head_at(it["index"]) == step - 1]
+        if not restores or to not in lineage or restores[-1]["step"] not in record.lineage(to):
+            yield f"step {step} rolls back to step {to}, which no restore was replaying"
+        if not record.struck(record.commit_t[step - 1], t, "miscompute"):
+            yield f"step {step} rolls back, although every step can be computed again"
+        kept = {e["step"] for e in record.events("durable") if e["t"] < t}
+        kept |= record.rewinds.keys() - record.rollbacks.keys()
+        if passed := kept & {it for it in lineage if it > to}:
+            yield f"step {step} rolls back past the stored checkpoints or rewinds {passed}"
+        if not record.origin_of(to) and any(e["t"] < t for e in record.checkpoints.values()):
+            yield f"step {step} rolls back to step 0, although a checkpoint was complete"
 
 
 def is_relied_on(record: Record, shard: dict) -> bool:
@@ -263,6 +292,7 @@ CHECKS = (
     commits_once,
     checkpoints_are_whole,
     restores_use_the_newest,
+    rollbacks_keep_to_the_rule,
     only_current_hosts_contribute,
     pauses_without_quorum,
     a_lost_log_stays_paused,

@@ -81,7 +81,7 @@ class Record:
         self.all = sorted((e for h in self.histories.values() for e in h), key=lambda e: e["t"])
         self.commits = self.first("committed", "step")
         for event in self.events("plan"):
-            if "rewound_to" in event:
+            if "rewound_to" in event or "rolled_back_to" in event:
                 self.commits.setdefault(event["step"], event | {"groups": []})
         self.commit_t = {step: e["t"] for step, e in self.commits.items()}
         self.steps = lines_of(folder / "steps.jsonl")
@@ -90,10 +90,12 @@ class Record:
         if self.is_log_lost:
             self.steps = [{"step": s, "groups": e["groups"]} for s, e in self.commits.items()]
         self.log = {line["step"]: line["groups"] for line in self.steps}
-        self.rewinds, self.resizes = (
+        self.rewinds, self.rollbacks, self.resizes = (
             {line["step"]: line[key] for line in self.steps if key in line}
-            for key in ("rewound_to", "resized_to")
+            for key in ("rewound_to", "rolled_back_to", "resized_to")
         )
+        # Both go back to the state of an earlier step. Only a rollback also takes back the batches.
+        self.rewinds |= self.rollbacks
         self.restores = list(self.first("restore", "id").values())
         self.skipped = {(e["group"], e["batch"]) for e in self.events("skipped")}
         self.checkpoints = self.first("checkpoint", "step")
@@ -122,6 +124,9 @@ class Record:
         while steps[-1]:
             steps.append(self.rewinds.get(steps[-1], steps[-1] - 1))
         return steps
+
+    def is_rolled_back(self, step: int) -> bool:
+        return any(to < step < at for at, to in self.rollbacks.items())
 
     def head_at(self, index: int) -> int:
         """The last step that the log has up to this entry."""

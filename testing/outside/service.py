@@ -39,7 +39,8 @@ def check_figures(record: Record) -> Iterator[str]:
     if len(record.steps) < 3 or record.is_log_lost:
         return
     times = [*sorted(record.commit_t.values()), end_t(record)]
-    work = sum(len(groups) for step, groups in record.log.items() if step > 1)
+    earning = [step for step in record.log if step > 1 and not record.is_rolled_back(step)]
+    work = sum(len(record.log[step]) for step in earning)
     ours = {
         "goodput": work * ideal_step_s(record) / (record.groups * (times[-1] - times[0])),
         "longest_stall_s": max(b - a for a, b in pairwise(times)) - median_gap_s(record),

@@ -17,6 +17,7 @@ sys.dont_write_bytecode = True
 
 import drive
 import judge
+import rollbacks
 
 import cluster
 
@@ -166,6 +167,7 @@ def self_test(folder):
             lambda r: last(r, "applied")["trace"][0].__setitem__(0, 5000),
         ),
     ]
+    doctors += rollbacks.DOCTORS * bool(judge.Judge(events).rollbacks)
     missed = 0
     for promise, what, doctor in doctors:
         try:

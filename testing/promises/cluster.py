@@ -3,11 +3,13 @@
 The calling process must be root in a fresh network namespace (see `isolate`), which serves as the router.
 """
 
+import collections
 import contextlib
 import hashlib
 import http.client
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -65,7 +67,7 @@ def read_export(path):
 
 
 def trim(status):
-    keys = "coordinator current run_id state summary step restores groups wanted_groups min_groups participants leader term index updates warnings"
+    keys = "coordinator current run_id state summary step restores groups wanted_groups min_groups participants leader term index updates warnings hint durable_step redone_steps"
     return {key: status.get(key) for key in keys.split()} | {
         "checkpoints": status.get("checkpoints"),
         "roles": {c["name"]: c["role"] for c in status.get("coordinators", [])},
@@ -558,6 +560,26 @@ class Cluster:
                     if name.startswith(f"step-{step}.") and name.endswith(".safetensors"):
                         holders.setdefault(".".join(name.split(".")[1:3]), []).append(host)
         return {"holders": holders, "in_store": self.steps_in_store()}
+
+    def steps_with_sums(self):
+        """The steps of which the hosts' disks have every stripe of every rank's sum, in its last generation."""
+        files = {}
+        for path in (self.dir / "data").glob("h*/sums/*/step-*.sum"):
+            step, generation, *stripe = map(int, re.findall(r"\d+", path.name))
+            files.setdefault(step, {}).setdefault(generation, set()).add(tuple(stripe))
+
+        def is_whole(stripes):
+            found = collections.Counter((rank, count) for rank, _, count in stripes)
+            ranks = {rank for (rank, count), number in found.items() if number == count}
+            return len(ranks) == self.plan["run"]["hosts_per_group"]
+
+        return sorted(step for step, rounds in files.items() if is_whole(rounds[max(rounds)]))
+
+    def note_blackout(self, wiped):
+        """With what is left to restore from, while all hosts are down."""
+        self.note(
+            "blackout", wiped=wiped, sums=self.steps_with_sums(), in_store=self.steps_in_store()
+        )
 
     def get(self, coordinator, path, limit=3):
         began, address = now(), (self.ip[coordinator], HTTP_PORT)

@@ -56,6 +56,7 @@ OTHER_FAMILIES = [
     "launch",
     "losses",
     "restores",
+    "rollbacks",
     "mistakes",
     "trainers",
     *DEPLOYMENTS,
@@ -69,6 +70,8 @@ def plan_of(seed, seconds, family=None):
         return plan_of_losses(seed, seconds)
     if family == "restores":
         return plan_of_restores(seed)
+    if family == "rollbacks":
+        return plan_of_rollbacks(seed)
     if family == "mistakes":
         return mistakes.plan_of(seed)
     if family == "trainers":
@@ -181,6 +184,17 @@ def plan_of_restores(seed):
     rounds = ["stop_in_a_restore", "faults_in_a_restore"] * (1 + (plan["trainer"] == "simulated"))
     plan |= {"rounds": [*rounds, "one_disk_is_lost"], "ending": "stop", "fault": "kill"}
     return plan | {"family": "restores", "bad": [], "second_run_faults": 2}
+
+
+def plan_of_rollbacks(seed):
+    """Gradients that are not deterministic, through faults that need a rollback and faults that allow none."""
+    plan = plan_of(seed, 0, ["pytorch", "sharded"][seed % 2])
+    plan["run"].pop("stored_sums", None)
+    plan["run"]["checkpoint_every_steps"] = [0, 40, 20][seed % 3]
+    rounds = ["every_disk_is_lost", "every_sum_is_lost", "machines_boot_late", "all_hosts_pause"]
+    random.Random(seed).shuffle(rounds)
+    plan |= {"rounds": rounds, "ending": ["a-save-is-lost", "stop"][seed % 4 == 3], "fault": "kill"}
+    return plan | {"family": "rollbacks", "noisy": True, "store": True}
 
 
 class Driver:
@@ -501,7 +515,7 @@ class Driver:
         wiped = rng.choice([[], [], c.hosts[:1], c.hosts]) if self.may_lose_disks else []
         for name in wiped:
             c.swap_disk(name, rng.choice(["old", "empty"]))
-        c.note("blackout", wiped=wiped)
+        c.note_blackout(wiped)
         if not is_calm:
             self.calm.clear()
         for name in rng.sample(c.coordinators + c.hosts, len(c.coordinators + c.hosts)):
@@ -517,7 +531,7 @@ class Driver:
         wiped = rng.sample(c.hosts, rng.choice([0, 1, 2])) if self.may_lose_disks else []
         for name in wiped:
             c.swap_disk(name, rng.choice(["old", "empty", "damaged"]))
-        c.note("blackout", wiped=wiped)
+        c.note_blackout(wiped)
         late = rng.sample(c.hosts, rng.choice([0, 0, 1, len(c.hosts) // 2]))
         c.start(*c.coordinators, *(name for name in c.hosts if name not in late))
         c.until(lambda: c.latest["state"] == "restoring", 60 if self.is_torch else 20, 0.01)
@@ -744,12 +758,87 @@ class Driver:
         c.kill(*c.hosts, *(c.coordinators if rng.random() < 0.5 else []))
         for name in victims:
             shutil.rmtree(c.disk(name) / "sums", ignore_errors=True)
-        c.note("blackout", wiped=victims)
+        c.note_blackout(victims)
         if self.settle():
             # The next loss must not meet the sums that have just lost copies.
             for _ in range(2):
                 c.ask("checkpoint", "save")
                 time.sleep(1)
+
+    def every_disk_is_lost(self, folder="."):
+        """A blackout that leaves only the store, some steps after the last save that an operator was told of."""
+        c, rng = self.c, self.rng
+        if not self.settle() or c.ask("checkpoint", "save", "--durable")["code"] != 0:
+            return
+        if rng.random() < 0.4:
+            c.ask("resize", "--groups", rng.randint(2, self.plan["run"]["groups"]), "--wait")
+        time.sleep(rng.uniform(1, 4))
+        c.kill(*c.hosts, *(c.coordinators if rng.random() < 0.5 else []))
+        for name in c.hosts:
+            if folder == ".":
+                c.swap_disk(name, "empty")
+            else:
+                shutil.rmtree(c.disk(name) / folder, ignore_errors=True)
+        c.note_blackout(c.hosts)
+        if rng.random() < 0.4:
+            c.heal()
+            c.until(lambda: c.latest["state"] == "restoring", 60, 0.01)
+            time.sleep(rng.choice([0, 0.2, 1]))
+            c.kill(rng.choice([c.leader(), rng.choice(c.hosts)]))
+        self.settle()
+
+    def every_sum_is_lost(self):
+        self.every_disk_is_lost("sums")
+
+    def machines_boot_late(self):
+        """A blackout that loses no disk. A quorum is back long before the others."""
+        c, rng = self.c, self.rng
+        if self.settle():
+            quorum = c.latest["min_groups"] * self.plan["run"]["hosts_per_group"]
+            c.kill(*c.hosts, *c.coordinators)
+            c.note_blackout([])
+            c.start(*c.coordinators, *rng.sample(c.hosts, quorum))
+            time.sleep(rng.choice([25, 40]))
+            self.settle()
+
+    def all_hosts_pause(self):
+        c = self.c
+        if self.settle():
+            c.pause(*c.hosts)
+            time.sleep(self.rng.choice([5, 25]))
+            self.settle()
+
+    def a_save_is_lost(self):
+        """Every disk goes with a checkpoint that an operator was told of, and that the store lacks. This is the last thing in a run."""
+        c = self.c
+        c.note("epilogue")
+        c.ask("checkpoint", "save", "--durable")
+        c.store.rename(c.dir / "store.unmounted")
+        time.sleep(2)
+        saved = c.ask("checkpoint", "save")["value"]
+        time.sleep(1)
+        c.kill(*c.hosts)
+        for name in c.hosts:
+            c.swap_disk(name, "empty")
+        shutil.rmtree(c.store, ignore_errors=True)
+        (c.dir / "store.unmounted").rename(c.store)
+        in_store, before = c.steps_in_store(), c.ask("log", "--json")["value"]
+        c.start(*c.hosts)
+        c.until(lambda: "roll-back" in str(c.latest) or c.step > len(before) + 1, self.patience)
+        time.sleep(15)
+        status, step = c.latest, c.step
+        code = c.ask("roll-back")["code"]
+        c.note(
+            "save-lost",
+            saved=saved and saved["step"],
+            in_store=in_store,
+            steps=len(before),
+            status=status,
+            step=step,
+            code=code,
+            moved=self.moves_on(0),
+            log=c.ask("log", "--json")["value"],
+        )
 
     def held_amid_faults(self):
         c, rng = self.c, self.rng
@@ -1174,6 +1263,7 @@ class Driver:
                 "drift": self.the_update_changes,
                 "late-host": self.stop_while_a_host_starts,
                 "accept-loss": self.a_loss_is_accepted,
+                "a-save-is-lost": self.a_save_is_lost,
                 "hidden-value": self.new_processes_differ,
             }.get(ending):
                 c.ask("resume")

@@ -9,10 +9,11 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 import replay
+import rollbacks
 
 from cluster import machine_of
 
-IDS = [f"B{i}" for i in range(1, 19)] + [f"D{i}" for i in range(1, 76)]
+IDS = [f"B{i}" for i in range(1, 19)] + [f"D{i}" for i in range(1, 81)]
 
 
 def load(folder):
@@ -78,9 +79,21 @@ class Judge:
         self.damaged_at = min(
             (f["t"] for f in self.faults if f["do"] == "damage-store"), default=math.inf
         )
+        # A rollback changes the state as a rewind does, so this has both.
         self.rewinds = [
-            (entry["step"], entry["rewound_to"]) for entry in self.log if "rewound_to" in entry
+            (entry["step"], replay.target_of(entry))
+            for entry in self.log
+            if replay.target_of(entry) is not None
         ]
+        self.rollbacks = {it["step"]: it for it in self.log if "rolled_back_to" in it}
+        self.updates_after = {0: 0}
+        for entry in self.log:
+            target = replay.target_of(entry)
+            self.updates_after[entry["step"]] = (
+                self.updates_after[entry["step"] - 1] + 1
+                if target is None
+                else self.updates_after[target]
+            )
 
     def done(self, verb):
         return [e for e in self.ops if e["verb"] == verb and e["code"] == 0]
@@ -143,7 +156,7 @@ class Judge:
             quorum = entry["min_groups"][1] if "min_groups" in entry else quorum
             self.check(
                 "B10",
-                "rewound_to" in entry or len(entry["groups"]) >= quorum,
+                replay.target_of(entry) is not None or len(entry["groups"]) >= quorum,
                 self.plan,
                 f"{entry} is below {quorum} groups",
             )
@@ -274,7 +287,7 @@ class Judge:
             self.register(
                 "D22 B18",
                 f"the pin of step {step}",
-                [False, True] if automatic else [False],
+                [False, True] if automatic or replay.is_rolled_back(self.log, step) else [False],
                 own,
                 reads,
             )
@@ -333,16 +346,17 @@ class Judge:
 
     def the_rewinds(self):
         asked = [e for e in self.tried("rewind") if e["code"] != 2]
+        rewinds = [(at, target) for at, target in self.rewinds if at not in self.rollbacks]
         for e in self.done("rewind") if self.is_final else []:
             floor, target = self.committed.before(e["t0"]), int(e["words"][2])
             ceiling = self.ceiling(e)
             self.check(
                 "D38 B18",
-                any(floor <= at <= ceiling and to == target for at, to in self.rewinds),
+                any(floor <= at <= ceiling and to == target for at, to in rewinds),
                 e,
-                f"the log has no such rewind from step {floor} to {ceiling}: {self.rewinds}",
+                f"the log has no such rewind from step {floor} to {ceiling}: {rewinds}",
             )
-        for at, target in self.rewinds:
+        for at, target in rewinds:
             own = [
                 e
                 for e in asked
@@ -586,14 +600,8 @@ class Judge:
             self.plan,
             f"step {len(hashes)} has a batch that no script was given",
         )
-        updates = {0: 0}
-        for entry in self.log:
-            updates[entry["step"]] = (
-                updates[entry["rewound_to"]]
-                if "rewound_to" in entry
-                else updates[entry["step"] - 1] + 1
-            )
-        data = "D48" if self.plan["stream"] else "D47"
+        updates = self.updates_after
+        data = ("D48" if self.plan["stream"] else "D47") + " D78" * bool(self.rollbacks)
         also = (
             " D60" * (ranks > 1)
             + " D34" * (self.plan["noisy"] and bool(self.kinds["blackout"]))
@@ -690,7 +698,8 @@ class Judge:
                 f"step {step} had the main processes {who}",
             )
         epochs, size = defaultdict(list), self.plan["samples"] // (recipe.BATCH * ranks)
-        for batch in (b for step in dealt for b in dealt[step]):
+        survivors = [step for step in dealt if not replay.is_rolled_back(self.log, step)]
+        for batch in (b for step in survivors for b in dealt[step]):
             for rank in range(ranks):
                 epochs[0 if self.plan["stream"] else batch // size] += batches.get(
                     (batch, rank), [[]]
@@ -771,6 +780,7 @@ class Judge:
             ids = (
                 "B12 D12"
                 + " B14 D31" * bool(earlier)
+                + " D79" * (self.plan["noisy"] and bool(earlier))
                 + " D30" * any(s["t"] < e["t"] for s in self.done("stop"))
                 + " D33"
                 * any(f.get("disk") == "damaged" and f["nodes"][0][0] == "h" for f in self.faults)
@@ -1162,6 +1172,8 @@ class Judge:
                 )
             elif e["kind"] == "loss-accepted":
                 self.accepted_loss(e)
+            elif e["kind"] == "save-lost":
+                rollbacks.check_a_lost_save(self, e)
             elif e["kind"] == "differed":
                 odd = {x["pid"] for x in self.beyond if x["kind"] == "odd-pass"}
                 taken = [x for x in self.beyond if x["kind"] == "commit" and x["pid"] in odd]
@@ -1247,6 +1259,7 @@ class Judge:
         self.resizes()
         self.holds()
         self.the_rewinds()
+        rollbacks.check(self)
         self.checkpoints()
         self.exports(self.training())
         self.rounds()

@@ -7,27 +7,56 @@ import hashlib
 import numpy as np
 
 
+def target_of(entry):
+    """The earlier step whose state a rewind or a rollback has. `None` for a step that trains."""
+    return entry.get("rewound_to", entry.get("rolled_back_to"))
+
+
+def is_rolled_back(log, step):
+    return any(entry.get("rolled_back_to", step) < step < entry["step"] for entry in log)
+
+
 def deal(log, groups):
     """The batch that each group of each step uses, numbered through the run as `batch * groups + group`."""
     left_over, fresh, taken, dealt = [], 0, [0] * groups, {}
+    after, skipped = {0: (left_over, fresh, [*taken])}, set()
 
     def nth(place):
         return left_over[place] if place < len(left_over) else fresh + place - len(left_over)
 
+    def deal_anew():
+        count = len(taken)
+        end = max(max(taken) * count, len(left_over))
+        return (
+            [nth(p) for p in range(end) if p // count >= taken[p % count]],
+            nth(end),
+            [0] * groups,
+        )
+
+    def take(group):
+        taken[group] += 1
+        batch = nth((taken[group] - 1) * groups + group)
+        return take(group) if batch in skipped else batch
+
     for entry in log:
+        if "rolled_back_to" in entry:
+            # The batches come back. Skips and resizes stand.
+            left_over, fresh, taken = copy.deepcopy(after[entry["rolled_back_to"]])
+            if len(taken) != groups:
+                left_over, fresh, taken = deal_anew()
+        elif "rewound_to" in entry and (then := after[entry["rewound_to"]])[:2] == (
+            left_over,
+            fresh,
+        ):
+            # The target is ahead if a rollback had abandoned it.
+            taken = list(map(max, taken, then[2])) if len(then[2]) == groups else taken
         if "resized_to" in entry:
-            end = max(max(taken) * groups, len(left_over))
-            left_over, fresh = (
-                [nth(p) for p in range(end) if p // groups >= taken[p % groups]],
-                nth(end),
-            )
             groups = entry["resized_to"]
-            taken = [0] * groups
+            left_over, fresh, taken = deal_anew()
         for group in entry.get("skipped", []):
-            taken[group] += 1
-        dealt[entry["step"]] = [nth(taken[group] * groups + group) for group in entry["groups"]]
-        for group in entry["groups"]:
-            taken[group] += 1
+            skipped.add(take(group))
+        dealt[entry["step"]] = [take(group) for group in entry["groups"]]
+        after[entry["step"]] = left_over, fresh, [*taken]
     return dealt
 
 
@@ -52,12 +81,19 @@ def simulated(plan, log):
 
     target, p = noise(1, 0), noise(0, 0)
     m = v = np.zeros_like(p)
-    targets, kept = {e.get("rewound_to") for e in log}, {0: (p, m, v)}
+    targets, kept = set(map(target_of, log)), {0: (p, m, v)}
     hashes = {0: hashlib.sha256(p.tobytes()).hexdigest()[:16]}
     for entry in log:
         step = entry["step"]
-        if "rewound_to" in entry:
-            p, m, v = kept[entry["rewound_to"]]
+        if target_of(entry) is not None:
+            p, m, v = kept[target_of(entry)]
+            if "rolled_back_to" in entry:
+                survivors = [
+                    e for e in log[: step - 1] if not is_rolled_back(log[:step], e["step"])
+                ]
+                taken = collections.Counter(
+                    g for e in survivors for g in e["groups"] + e.get("skipped", [])
+                )
         else:
             if entry.get("is_first"):
                 taken.clear()  # A run from the store begins the data anew.
@@ -84,14 +120,14 @@ def pytorch(plan, log, batches, wobbles, rates):
     torch.set_num_threads(1)
     ranks, rate, updates = plan["run"]["hosts_per_group"], plan["rate"], 0
     model, optimizer = recipe.build(plan, rate)
-    targets, kept, dealt = {e.get("rewound_to") for e in log}, {}, deal(log, plan["run"]["groups"])
+    targets, kept, dealt = set(map(target_of, log)), {}, deal(log, plan["run"]["groups"])
     hashes, slices, losses = {}, {}, {}
     for entry in [{"step": 0}, *log]:
         step = entry["step"]
         if "settings_version" in entry:
             rate = rates[min(entry["settings_version"], max(rates))]
-        if "rewound_to" in entry:
-            weights, moments, updates = copy.deepcopy(kept[entry["rewound_to"]])
+        if target_of(entry) is not None:
+            weights, moments, updates = copy.deepcopy(kept[target_of(entry)])
             model.load_state_dict(weights)
             optimizer.load_state_dict(moments)
         elif step:

@@ -193,17 +193,24 @@ class Operator:
                 shutil.rmtree(self.run / "nodes" / name)
                 shutil.move(self.folder / "backup" / name, self.run / "nodes" / name)
             began_t = time.time()
-            # The lost steps have retired the sums that such a run would otherwise halt without.
-            self.start(*["--accept-divergence"] * self.shape.has_backend_reduction)
+            self.start()
             time.sleep(20)
             self.note("behind", since=began_t)
             self.until("accept-loss", lambda: self.ask("accept-loss", "--yes") is not None)
             self.note("kept", steps=len(self.until("the log", self.log)))
             self.export(f"after-{int(saved)}")
-            # A fault that starts the run again would take that flag back before the replay.
+            # The lost steps have retired sums, and checkpoints that the log takes to be stored.
             if self.shape.has_backend_reduction:
+                self.until("a rollback or a replay", self.ends_the_wait)
                 self.recover()
         shutil.rmtree(self.folder / "backup")
+
+    def ends_the_wait(self) -> bool:
+        """Gives the order to roll back if the status asks for it. Tells whether the run trains."""
+        status = self.status()
+        if "roll-back" in str(status.get("hint")):
+            self.ask("roll-back")
+        return status.get("state") in ("training", "reduced")
 
     def stop(self) -> None:
         self.ask("stop", "--wait")

@@ -36,6 +36,9 @@ class Record:
             it["step"]: [at for at, _ in it["uses"]] for it in self.valid if "uses" in it
         }
         self.states = self._replay()
+        self.rollbacks = {
+            line["step"]: line["rolled_back_to"] for line in self.log if "rolled_back_to" in line
+        }
 
     def noted(self, event: str) -> list[dict]:
         return [it for it in self.notes if it["event"] == event]
@@ -53,7 +56,11 @@ class Record:
         ranks = self.shape.ranks
         states = [Training(Model(ranks > 1).to(self.device))]
         for line in self.log:
-            states.append(state := copy.deepcopy(states[line.get("rewound_to", -1)]))
+            states.append(
+                state := copy.deepcopy(
+                    states[line.get("rewound_to", line.get("rolled_back_to", -1))]
+                )
+            )
             if not (batches := self.batches.get(line["step"])):
                 continue
             sum(state.model(at, rank) for at in batches for rank in range(ranks)).backward()
@@ -97,15 +104,19 @@ def weights_equal_a_replay(record: Record) -> Iterator[str]:
 
 
 def batches_are_used_once(record: Record) -> Iterator[str]:
-    taken, is_resized = Counter(), False
+    taken, is_resized, after = Counter(), False, [Counter()]
     for line in record.log:
+        if "rolled_back_to" in line:
+            taken = after[line["rolled_back_to"]].copy()
         batches = record.batches.get(line["step"], [])
         is_resized |= "resized_to" in line
         dealt = sorted(taken[group] * record.shape.groups + group for group in line["groups"])
         if len(batches) != len(line["groups"]) or (batches != dealt and not is_resized):
             yield f"{line} had the batches {batches}"
         taken.update(line["groups"])
-    uses = Counter(at for batches in record.batches.values() for at in batches)
+        after.append(taken.copy())
+    redone = {step for at, to in record.rollbacks.items() for step in range(to + 1, at)}
+    uses = Counter(at for step in record.batches.keys() - redone for at in record.batches[step])
     if repeated := [at for at, count in uses.items() if count > 1]:
         yield f"the batches {repeated} were used twice"
     # Each group has come at least this far in its share, however the shares were dealt anew.
@@ -119,7 +130,7 @@ def batches_are_used_once(record: Record) -> Iterator[str]:
 
 def nothing_commits_without_a_quorum(record: Record) -> Iterator[str]:
     for line in record.log:
-        if len(line["groups"]) < MIN_GROUPS and "rewound_to" not in line:
+        if len(line["groups"]) < MIN_GROUPS and not {"rewound_to", "rolled_back_to"} & line.keys():
             yield f"{line} has no quorum"
     # One step may have been committed and not yet applied, and a second may have been on its way.
     for event, allowed in ("no-majority", 2), ("behind", 0):
@@ -143,6 +154,17 @@ def one_failure_costs_under_30_s_and_no_rollback(record: Record) -> Iterator[str
             yield f"no step for {gap:.0f} s after {fault}"
         if fault.get("restores"):
             yield f"the run went back to a checkpoint after {fault}"
+
+
+def only_lost_sums_are_rolled_back(record: Record) -> Iterator[str]:
+    """One lost disk leaves every sum. After `accept-loss` some are gone that the log lists."""
+    kept = [it["steps"] for it in record.noted("kept")] * record.shape.has_backend_reduction
+    pins = [it for it in record.replies("checkpoint", "pin") if it["code"] == 0]
+    for step, to in record.rollbacks.items():
+        if step - 1 not in kept:
+            yield f"step {step} rolls back, although no step was out of reach"
+        if passed := [it for it in pins if to < int(it["words"][2]) < step]:
+            yield f"step {step} rolls back past {passed}"
 
 
 def exports_equal_a_replay(record: Record) -> Iterator[str]:
@@ -187,6 +209,7 @@ CHECKS = (
     batches_are_used_once,
     nothing_commits_without_a_quorum,
     one_failure_costs_under_30_s_and_no_rollback,
+    only_lost_sums_are_rolled_back,
     exports_equal_a_replay,
     commands_do_what_they_confirm,
 )

@@ -53,8 +53,9 @@ proptest! {
     #[test]
     fn odd_fields_never_cause_a_panic(
         changes in prop::collection::vec((any::<Index>(), any::<Index>(), odd_value()), 1..40),
+        is_rolled_back: bool,
     ) {
-        let mut fixture = Fixture::new();
+        let mut fixture = if is_rolled_back { Fixture::rolled_back(2) } else { Fixture::new() };
         let events = fixture.histories.values_mut().flatten();
         let mut lines: Vec<_> = events.chain(&mut fixture.faults).chain(&mut fixture.steps).collect();
         for (line, field, value) in changes {
