@@ -1,6 +1,6 @@
 # A body that writes into its batch changes the dataset
 
-Ids: promise-e7, which is fixed for a source whose first batch shows that it keeps the memory, and open for the rest; batch-f3, batch-f4.
+Ids: promise-e7, batch-f3, batch-f4. *The rule below has since been replaced by [a private batch](../a-private-batch.md), which closes what it left open.*
 
 **How it showed.** A second reader of [promise-e2](late-clipping-commits-a-step.md) gave a run a batch function that returns a slice of one tensor, and a body that doubles its batch in place. That is right in plain PyTorch for one epoch.
 The job exited 0 with other weights. It did so without any edit of the gradient too, so the bug is older than that fix, which only adds passes that are repeated. With a new tensor for each batch, or a stream, the weights were exact.

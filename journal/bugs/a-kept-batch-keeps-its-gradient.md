@@ -1,6 +1,6 @@
 # A batch that the source keeps also keeps its gradient
 
-Ids: batch-f5, which is fixed for a first epoch and open for the rest.
+Ids: batch-f5. *The body has since been given [a private batch](../a-private-batch.md), so a gradient on an input never outlasts its pass.*
 
 **How it showed.** A second reader of [promise-e7](a-body-writes-into-the-dataset.md) trained for one epoch on a list of ready-made batches, with a body that moves its input along `x.grad`, as adversarial training does. It ended with other weights than plain PyTorch, and no error.
 

@@ -1,6 +1,6 @@
 # Late clipping of one gradient through `.data` commits steps
 
-Ids: promise-e4, which is open for clipping that looks like an edit that has been tested.
+Ids: promise-e4. *The tests below have since been replaced by [a declared block](../declared-gradient-edits.md), which closes what they left open.*
 
 **How it showed.** It is what the fix of [promise-e2](late-clipping-commits-a-step.md) left. A loop that began to clamp `grad.data` of one parameter trained on until that parameter's turn came.
 A process whose loop had shown more than eight new kinds of edit also let steps pass between two tests.
