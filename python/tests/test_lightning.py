@@ -4,6 +4,7 @@ import csv
 import inspect
 import re
 import time
+from contextlib import nullcontext
 from pathlib import Path
 from signal import SIGKILL
 
@@ -203,6 +204,25 @@ def test_a_new_host_carries_on_like_plain_lightning(
         for each in (ours, plain)
     ]
     assert tested[0] == tested[1]
+
+
+@pytest.mark.parametrize("is_declared", [True, False])
+def test_a_hook_may_mask_a_gradient_only_inside_the_block(stub, tmp_path, is_declared: bool):
+    class Masking(script.Classifier):
+        def on_after_backward(self):
+            is_ours = is_declared and isinstance(self.trainer.strategy, SparelineStrategy)
+            with self.trainer.strategy.run.scaling_gradients() if is_ours else nullcontext():
+                self.layers[0].weight.grad[0] = 0
+
+    changes = {"use_distributed_sampler": False, "max_steps": 4}
+    ours, found = script.build(SparelineStrategy(), tmp_path / "ours", [], **changes), Masking()
+    if is_declared:
+        script.fit(ours, found)
+        script.fit(script.build("auto", tmp_path / "plain", [], **changes), expected := Masking())
+        torch.testing.assert_close(found.state_dict(), expected.state_dict(), atol=0, rtol=0)
+    else:
+        with pytest.raises(spareline.BadInputError, match=r"(?s)0\.weight.*trainer\.strategy\.run"):
+            script.fit(ours, found)
 
 
 @pytest.mark.parametrize("adds_sampler", [True, False])
