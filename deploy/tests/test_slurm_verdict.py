@@ -160,6 +160,7 @@ def test_a_job_whose_processes_all_get_sigterm_says_whether_it_has_saved(
     signal_all = f"""
         until spareline status --json | grep -Eq '"step":[0-9]{{2}}'; do sleep 0.1; done
         {damage}
+        trap '' TERM
         kill $(ps -o pid= --sid $(ps -o sid= -p $$))
     """
     host = f"""
