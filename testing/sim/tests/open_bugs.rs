@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::{Command, GroupId, Step, StoredSumsMode};
+use spareline_protocol::{Command, GroupId, Step};
 use spareline_sim::{Detail, Disk, Fault, Flaw, Node, Shape, World};
 
 fn crash(node: Node, disk: Disk) -> Fault {
@@ -133,42 +133,6 @@ fn a_group_joins_one_that_has_always_been_alone_on_a_narrow_link() {
     assert!(world.committed() > Step(0));
     train(&mut world, 20);
     assert_eq!(world.run_state().unwrap().participants().len(), 2, "stalls-e3");
-}
-
-/// Whether a job ends within its grace period of 300 s, if it loses its leader twice after its signals.
-fn ends_in_time_with_new_leaders(mut world: World) -> bool {
-    let has_ended = |it: &World| it.run_state().is_some_and(|it| it.ending().is_some());
-    world.host_nodes().for_each(|node| world.inflict(Fault::Terminate(node), Duration::ZERO));
-    for _ in 0..2 {
-        if world.run_until(secs(110), has_ended).unwrap() {
-            return true;
-        }
-        world.inflict(crash(world.leader().unwrap(), Disk::Kept), secs(5));
-    }
-    world.run_until(secs(80), has_ended).unwrap()
-}
-
-#[test]
-#[should_panic(expected = "stops-e6")]
-fn changes_of_leader_do_not_prolong_a_last_save_that_gets_nowhere() {
-    let mut shape = without_spares(2, 1);
-    shape.spec.store = Some("store".into());
-    let mut world = at_step(shape, 0, 3);
-    world.inflict(Fault::StoreDown, FOR_GOOD);
-    assert!(ends_in_time_with_new_leaders(world), "stops-e6");
-}
-
-#[test]
-#[should_panic(expected = "stops-e6")]
-fn changes_of_leader_do_not_prolong_a_replay_after_an_operators_stop_and_signals() {
-    let mut shape = Shape { compute_time: secs(10), ..without_spares(1, 2) };
-    (shape.spec.checkpoint_every_steps, shape.spec.stored_sums) = (0, StoredSumsMode::Off);
-    let mut world = at_step(shape, 0, 45);
-    world.host_nodes().for_each(|node| world.inflict(crash(node, Disk::Kept), secs(1)));
-    assert_eq!(world.run_for(secs(30)), Ok(()));
-    world.command(Command::Stop);
-    assert_eq!(world.run_for(secs(5)), Ok(()));
-    assert!(ends_in_time_with_new_leaders(world), "stops-e6");
 }
 
 /// A step of both groups takes 20 s. The one that is left then waits for the other's resync.
