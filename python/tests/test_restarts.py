@@ -1,12 +1,13 @@
 """A restart is not an operator's word, and a changed script is."""
 
+import getpass
 import os
 import shutil
 import subprocess
 import sys
 import time
 from contextlib import closing, nullcontext, suppress
-from importlib import import_module
+from importlib import import_module, reload
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP
@@ -288,6 +289,40 @@ def test_an_edit_that_is_loaded_later_does_not_reach_a_gradient(monkeypatch, tmp
                 assert commit.step <= {"worker": 0, "pass": 1, "evaluation": 3}[way]
                 if way == "evaluation":
                     import_module("edited_later")
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_an_edit_that_is_reloaded_does_not_reach_a_gradient(monkeypatch, tmp_path, is_edited):
+    use_stub(monkeypatch, tmp_path)
+    text = "import torch\ndef load(): return torch.ones(2)"
+    announce_module(monkeypatch, file := tmp_path / "knobs.py", text)
+    knobs = import_module("knobs")
+    model = torch.nn.Linear(2, 1)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    refusal = pytest.raises(spareline.UnavailableError, match="`knobs` is not the same")
+    with refusal if is_edited else nullcontext():
+        for inputs in run.batches(lambda _: knobs.load(), steps=3):
+            model(inputs).sum().backward()
+            if (commit := run.step()) and commit.step == 1:
+                file.write_text(text + " * 2" * is_edited)
+                reload(knobs)
+    assert commit.step == (1 if is_edited else 3)
+
+
+@pytest.mark.parametrize("is_chosen_early", [False, True])
+def test_a_compile_cache_that_others_can_write_to_is_not_used(
+    monkeypatch, tmp_path, is_chosen_early
+):
+    """Python runs a `.pth` file before `sitecustomize`, and one may ask for the folder."""
+    subprocess.run([sys.executable, "-m", "venv", "--without-pip", tmp_path / "env"], check=True)
+    (site,) = tmp_path.glob("env/lib/*/site-packages")
+    (site / "early.pth").write_text("import tempfile; tempfile.gettempdir()" * is_chosen_early)
+    (cache := tmp_path / f"torchinductor_{getpass.getuser()}").mkdir()
+    cache.chmod(0o777)
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    monkeypatch.setattr(sys, "executable", str(tmp_path / "env/bin/python"))
+    end = run_watched(tmp_path, "-c", "import tempfile; print(tempfile.gettempdir())")
+    assert Path(end.stdout.strip()).parent == tmp_path, end.stderr
 
 
 @pytest.mark.parametrize("way", ["load", "body", "new worker", "spare's worker"])
