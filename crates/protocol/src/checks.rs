@@ -164,6 +164,8 @@ pub struct Passes {
     pub checks: Vec<(GroupId, PassOutcome)>,
     /// The groups whose streams have raised. No later batch of those could be read after a skip.
     pub unskippable: Vec<GroupId>,
+    /// The groups whose batches have failed to load, along with others elsewhere in the data.
+    pub awaiting_data: Vec<GroupId>,
     /// Whether a stream has ended, so that a pass had a stand-in for its batch. A job with more epochs
     /// would get another gradient.
     pub has_stand_in: bool,

@@ -52,6 +52,7 @@ pub enum ScriptActivity {
     /// Its process has died of a fault such as a segmentation fault or an illegal address on its GPU.
     /// Only the leader knows whether it had a batch then.
     Crashed,
-    /// A device or a disk has failed under it. That halts no run, but the status may name it.
+    /// A device, a disk or the source of its data has failed. That halts no run, but the status may
+    /// name it.
     Faulted,
 }

@@ -17,6 +17,9 @@ use crate::{
     world::World,
 };
 
+/// One more, if they came in a row, would make their host a straggler.
+const LONG_BATCHES_MAX: usize = 4;
+
 /// Returns faults that are to begin together. It may inflict others itself, and run the world.
 type Kind = fn(&mut World) -> Vec<Fault>;
 
@@ -56,6 +59,8 @@ const AGAINST_GRADIENTS: &[Kind] = &[
     |world| [world.any_slot().group].map(|group| world.bad_batch(group)).into(),
     |world| [world.any_slot().group].map(|group| world.bad_batch(group)).into(),
 ];
+
+const AGAINST_DATA: &[Kind] = &[World::long_batch, World::long_batch, |_| vec![Fault::DataOutage]];
 
 const AGAINST_THE_LOG: &[Kind] = &[
     |world| [world.any_coordinator()].map(|node| world.crash(node)).into(),
@@ -118,6 +123,10 @@ impl Nemesis {
             kinds.extend((0..rng.within(1..=3)).map(|_| rng.pick(CHANGES_OF_PLAN)));
         }
         Self { kinds, lasting_max: rng.pick(&[secs(2), secs(8), secs(40)]) + step_time * 2 }
+    }
+
+    pub fn add_uneven_data(&mut self) {
+        self.kinds.extend(AGAINST_DATA);
     }
 
     pub fn strike(&self, world: &mut World) {
@@ -194,6 +203,16 @@ impl World {
 
     fn bad_batch(&mut self, group: GroupId) -> Fault {
         Fault::BadBatch(group, self.rng.pick(&[Flaw::NotFinite, Flaw::Raises, Flaw::LossSpike]))
+    }
+
+    /// The batch stays within `late_max_s`.
+    pub(crate) fn long_batch(&mut self) -> Vec<Fault> {
+        let (group, most) = (self.any_slot().group, self.shape.spec.timeouts.late_max * 3 / 4);
+        let extra = self.rng.between(ms(100), most.min(secs(2) + self.shape.compute_time * 8));
+        if self.checker.long_batches.len() < LONG_BATCHES_MAX {
+            self.lengthen(group, 1, extra);
+        }
+        Vec::new()
     }
 
     fn any_bad_disk(&mut self) -> Disk {

@@ -1,9 +1,12 @@
-//! How long a quiet cluster waits for one host, in simulated time.
+//! How long a cluster waits for a host, a batch or the data, in simulated time.
 
 use std::time::Duration;
 
-use spareline_protocol::Step;
+use spareline_coordinator_core::run_state::{Cause, Change};
+use spareline_protocol::{GroupId, Step};
 use spareline_sim::{Detail, Fault, Node, Shape, World};
+
+use crate::staging::{FOR_GOOD, at_step, holder};
 
 const LIMIT: Duration = Duration::from_secs(60);
 
@@ -36,4 +39,162 @@ fn a_host_that_freezes_for_as_long_is_waited_for() {
     assert_eq!(world.run_for(Duration::from_millis(990)), Ok(()));
     world.inflict(Fault::Pause(node), Duration::from_millis(240));
     assert_eq!(commit_within(&mut world, 300), 16);
+}
+
+const G1: GroupId = GroupId(1);
+
+fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+/// Four groups of which two are a quorum, after step 10. With collectives, a pass can be called off.
+fn four_groups(has_collectives: bool) -> World {
+    let mut shape = Shape { has_collectives, ..Shape::plain(4, 1 + u32::from(has_collectives)) };
+    shape.spec.min_groups = 2;
+    at_step(shape, 0, 10)
+}
+
+#[track_caller]
+fn train(world: &mut World, steps: u64) {
+    let target = Step(world.committed().0 + steps);
+    assert_eq!(world.run_until(secs(600), |it| it.committed() >= target), Ok(true));
+}
+
+fn causes(changes: &[Change]) -> Vec<Cause> {
+    let cause = |it: &Change| match it {
+        Change::Fault { fault, .. } => Some(fault.cause),
+        _ => None,
+    };
+    changes.iter().filter_map(cause).collect()
+}
+
+fn has_moves(changes: &[Change]) -> bool {
+    changes.iter().any(|it| matches!(it, Change::Assigned { .. }))
+}
+
+fn failures(world: &World) -> u32 {
+    world.run_state().unwrap().assignments().hosts().map(|(_, it)| it.failure_count).sum()
+}
+
+/// How many batches the group has had in steps, or skipped.
+fn batches(world: &World, group: GroupId) -> u64 {
+    world.run_state().unwrap().next_batch(group)
+}
+
+/// The longest time between commits over so many steps.
+fn longest_gap(world: &mut World, steps: u64) -> Duration {
+    let gap = |_| {
+        let (step, mut waited) = (world.committed(), Duration::ZERO);
+        while world.committed() == step && waited < LIMIT {
+            assert_eq!(world.run_for(Duration::from_millis(50)), Ok(()));
+            waited += Duration::from_millis(50);
+        }
+        waited
+    };
+    (0..steps).map(gap).max().unwrap()
+}
+
+#[test]
+fn long_batches_are_trained_on_and_leave_no_mark_on_their_host() {
+    for (has_collectives, extra_s) in [(false, 2), (false, 15), (true, 2), (true, 15)] {
+        let mut world = four_groups(has_collectives);
+        // Two come in a row, and the others after the limits have forgotten those.
+        for ahead in [1, 2, 20, 40, 60] {
+            world.lengthen(G1, ahead, secs(extra_s));
+        }
+        train(&mut world, 150);
+        let changes = world.take_changes();
+        assert!(batches(&world, G1) > 80, "{} batches", batches(&world, G1));
+        let is_eviction =
+            |it: &&Change| matches!(it, Change::Participants { left, .. } if !left.is_empty());
+        assert!((1..=5).contains(&changes.iter().filter(is_eviction).count()));
+        assert!(causes(&changes).iter().all(|&it| it == Cause::Late));
+        assert!(!has_moves(&changes) && failures(&world) == 0);
+    }
+}
+
+#[test]
+fn a_long_batch_does_not_count_against_a_host_that_has_failed_before() {
+    let mut world = four_groups(false);
+    let node = holder(&world, "g1r0");
+    world.inflict(Fault::Hang { node, is_deaf: false }, secs(2));
+    train(&mut world, 30);
+    assert_eq!((failures(&world), causes(&world.take_changes())), (1, vec![Cause::Late]));
+    world.lengthen(G1, 1, secs(3));
+    train(&mut world, 30);
+    assert_eq!((failures(&world), causes(&world.take_changes())), (1, vec![Cause::Late]));
+    assert_eq!(holder(&world, "g1r0"), node);
+}
+
+#[test]
+fn a_new_leader_knows_that_a_batch_has_been_late() {
+    let mut world = four_groups(false);
+    world.lengthen(G1, 1, secs(5));
+    train(&mut world, 3);
+    world.inflict(Fault::Pause(world.leader().unwrap()), FOR_GOOD);
+    train(&mut world, 30);
+    assert_eq!((failures(&world), causes(&world.take_changes())), (0, vec![Cause::Late]));
+    assert!(batches(&world, G1) > 25);
+}
+
+#[test]
+fn a_slow_or_hung_host_is_replaced_without_the_wait_of_a_long_batch() {
+    for fault in [|node| Fault::Slow(node, 10), |node| Fault::Hang { node, is_deaf: false }] {
+        let mut world = four_groups(true);
+        let node = holder(&world, "g1r0");
+        world.inflict(fault(node), FOR_GOOD);
+        assert!(longest_gap(&mut world, 6) < secs(3));
+        assert_ne!(holder(&world, "g1r0"), node);
+    }
+}
+
+#[test]
+fn a_host_that_is_late_twice_with_ordinary_batches_is_replaced() {
+    let mut world = four_groups(false);
+    let node = holder(&world, "g1r0");
+    for is_replaced in [false, true] {
+        world.inflict(Fault::Hang { node, is_deaf: false }, secs(2));
+        train(&mut world, 20);
+        assert_eq!(holder(&world, "g1r0") != node, is_replaced);
+    }
+}
+
+#[test]
+fn a_hang_in_the_second_try_of_a_long_batch_costs_under_30_s() {
+    let mut world = four_groups(false);
+    world.lengthen(G1, 1, secs(3));
+    let has = |world: &World, is_at_work| {
+        let run_state = world.run_state().unwrap();
+        !run_state.late_batches().is_empty() && run_state.contributors().contains(G1) == is_at_work
+    };
+    assert_eq!(world.run_until(LIMIT, |it| has(it, false)), Ok(true));
+    assert_eq!(world.run_until(LIMIT, |it| has(it, true)), Ok(true));
+    assert_eq!(world.run_for(secs(1)), Ok(()));
+    world.inflict(Fault::Hang { node: holder(&world, "g1r0"), is_deaf: true }, FOR_GOOD);
+    assert!((secs(15)..secs(29)).contains(&longest_gap(&mut world, 40)));
+    assert!(batches(&world, G1) > 25, "a spare has trained on it");
+}
+
+#[test]
+fn a_batch_that_overruns_late_max_on_two_machines_is_skipped() {
+    for (has_collectives, spares) in [(false, 1), (true, 1), (false, 0)] {
+        let mut shape = Shape { has_collectives, spares_per_domain: spares, ..Shape::plain(4, 1) };
+        shape.spec.min_groups = 2;
+        let mut world = at_step(shape, 0, 10);
+        world.lengthen(G1, 1, secs(40));
+        assert!(longest_gap(&mut world, 300) < secs(30));
+        let run_state = world.run_state().unwrap();
+        assert_eq!((run_state.steps().skipped().len(), run_state.participants().len()), (1, 4));
+        assert_eq!(failures(&world), 0);
+    }
+}
+
+#[test]
+fn late_min_is_a_floor_of_the_margin() {
+    let mut shape = Shape::plain(16, 1);
+    shape.spec.timeouts.late_min = secs(10);
+    let mut world = at_step(shape, 0, 10);
+    world.inflict(Fault::Slow(holder(&world, "g1r0"), 10), FOR_GOOD);
+    train(&mut world, 10);
+    assert_eq!(causes(&world.take_changes()), []);
 }

@@ -11,6 +11,7 @@ pub mod verdict;
 use std::{
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
+    time::Duration,
 };
 
 use spareline_protocol::{
@@ -133,6 +134,10 @@ pub struct Checker {
     pub has_lowered_quorum: bool,
     /// The bad batches, by their position in the data.
     pub flaws: BTreeMap<u64, Flaw>,
+    /// How much longer than usual some batches take, by their position in the data.
+    pub long_batches: BTreeMap<u64, Duration>,
+    /// When the latest pass over one of those ends.
+    pub long_pass_until: Option<Time>,
     /// The steps whose update a fault spoils on some host. That host may hold the wrong state, but no
     /// further step may be settled on top of it.
     pub bad_updates: BTreeSet<Step>,

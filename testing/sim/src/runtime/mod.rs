@@ -4,6 +4,7 @@
 mod bandwidth;
 mod buffer;
 mod coordinator;
+mod data;
 mod faults;
 mod host;
 mod monitor;

@@ -101,7 +101,12 @@ impl World {
             Task::Connect(_) => self.rng.up_to(shape.warm_time / 5),
             Task::Send { .. } => shape.chunk_time,
             _ => self.rng.up_to(shape.compute_time / 25),
-        } * self.slowdown(node);
+        };
+        let extra = self.extra_time(&task);
+        let takes = (takes + extra) * self.slowdown(node);
+        if !extra.is_zero() {
+            self.checker.long_pass_until = self.checker.long_pass_until.max(Some(self.now + takes));
+        }
         let trainer = &mut self.hosts[node.0].trainer;
         let overlaps =
             trainer.running.is_some() || changes_state(&task) && trainer.snapshots_open > 0;
@@ -194,6 +199,11 @@ impl World {
                 self.report_collective(node, true);
             }
             return self.look_again(POLL, node);
+        }
+        // Only a collective lets a real pass notice that it has been called off.
+        let is_long = !self.extra_time(&running.task).is_zero();
+        if is_long && !self.shape.has_collectives && self.now < running.done_at {
+            return;
         }
         // A real trainer ends its process with an error.
         if matches!(running.task, Task::Seed) && self.is_origin_cleared {

@@ -24,6 +24,8 @@ pub enum Flaw {
     NotFinite,
     /// Its loader raises an exception on rank 0.
     Raises,
+    /// It takes longer than any step waits. See [`World::lengthen`](crate::World::lengthen).
+    TooLong,
     /// Its loss is far above the others'.
     LossSpike,
     /// Its gradient is reported as far larger than the others'.
@@ -111,6 +113,8 @@ pub enum Fault {
     WrongLoss(Node),
     /// The group's next batch has this flaw for good.
     BadBatch(GroupId, Flaw),
+    /// No host can load any batch.
+    DataOutage,
     /// A shard on the node's disk goes bad.
     Rot(Node),
     DiskFull(Node),
@@ -190,6 +194,7 @@ impl Fault {
             | Self::Terminate(node) => vec![node],
             Self::RaftNoise
             | Self::BadBatch(..)
+            | Self::DataOutage
             | Self::StoreRot
             | Self::StoreDown
             | Self::StoreAbsent

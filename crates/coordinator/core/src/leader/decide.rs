@@ -8,12 +8,14 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Digest, Ending, GroupId, HostId, HostPhase, Now, Refusal};
+use spareline_protocol::{Digest, Ending, GroupId, GroupSet, HostId, HostPhase, Now, Refusal};
 
 use super::{
     Leader, View,
     copies::Copies,
-    detector::{Suspicion, detect, is_reduction_stalled, standstill, time_in_exchange},
+    detector::{
+        Suspicion, blame_hiccups, detect, is_reduction_stalled, standstill, time_in_exchange,
+    },
     last_replay::LastReplay,
     last_vote,
     response::{evict, evict_stragglers, ready_replacements, respond},
@@ -251,6 +253,9 @@ impl Leader {
         membership.moves = ready.flatten().collect();
         let has_faster_spare = |slot| self.scheduler(view, &[]).has_faster_spare(slot);
         evict_stragglers(view, &self.stragglers, has_faster_spare, &mut membership);
+        for fault in blame_hiccups(view, &self.votes, &mut membership) {
+            evict(view, &mut membership, fault);
+        }
         // If a host wants to leave and has no replacement, its group leaves the participants, as
         // long as a quorum remains.
         for group in self.unreplaced.iter() {
@@ -259,8 +264,7 @@ impl Leader {
             }
         }
         self.scheduler(view, &[]).hand_over_in_a_pause(&self.unreplaced, &mut membership);
-        membership.trials =
-            review::trials(view, results, &membership, &self.fatal_batches.groups(run_state));
+        membership.trials = review::trials(view, results, &membership, &self.doubted(run_state));
 
         let vote_result = VoteResult {
             generation: run_state.generation(),
@@ -276,6 +280,13 @@ impl Leader {
             transfer: self.transfers.on_commit(view, &self.votes, &membership.participants),
         };
         Entry::Commit { vote_result, membership }
+    }
+
+    /// The groups whose own batches may be at fault, so that only another shows what their hosts can do.
+    fn doubted(&self, run_state: &RunState) -> GroupSet {
+        let mut groups = self.fatal_batches.groups(run_state);
+        groups.extend(run_state.late_batches().groups().iter());
+        groups
     }
 
     pub(super) fn scheduler<'a>(
@@ -359,7 +370,8 @@ impl Leader {
             // A paused run will not reach the step that a stop is waiting for, so it stops where it
             // is.
             let is_due = review::is_in_extra_step(run_state) && review::are_passes_under_way(view);
-            return (view.is_paused() || is_due).then_some(stop);
+            let is_paused = view.is_paused() || run_state.reviews().awaits_data;
+            return (is_paused || is_due).then_some(stop);
         }
         let vote = self.last_vote(now, run_state);
         let is_settled = vote.is_some();

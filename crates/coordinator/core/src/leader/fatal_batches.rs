@@ -11,7 +11,8 @@
 //! passed a trial on the other's batch. If nothing settles it and nothing commits, the run halts.
 //!
 //! A crash or a hang names no batch. It counts for the one that the host had yet to finish when its
-//! group was fenced.
+//! group was fenced. A pass hangs if it is still running `load_batch_s` after that, or if it overruns
+//! `late_max_s` on hosts that have been late with the batch before, and so have compiled for it.
 //!
 //! A new leader starts with no reports.
 
@@ -34,7 +35,7 @@ use crate::{
     run_state::{Cause, Change, Entry, Fault, Membership, Phase, Review, Role, RunState},
 };
 
-/// So many teams must hang on a batch, or crash on it while nothing commits.
+/// So many teams must crash or hang on a batch while nothing commits.
 const TEAMS_TO_RULE_OUT_CHANCE: usize = 3;
 /// The run halts once so many teams in a row have failed in vain, over this many times `step_retry_s`.
 /// In that time an outage may end, or another machine may come.
@@ -191,7 +192,7 @@ impl FatalBatches {
                 && activity(host).phase != HostPhase::UserCode
                 && activity(host).waits_for != Some(Blocker::Peers)
         };
-        for &Fault { host, cause, .. } in faults {
+        for fault @ &Fault { host, cause, .. } in faults {
             let Some(group) = view.group(host) else { continue };
             // Which rank is late may be a guess. But the mates of a dead rank may abort because of it.
             let is_late = matches!(cause, Cause::Late | Cause::Stuck | Cause::Hung);
@@ -200,6 +201,15 @@ impl FatalBatches {
             self.fenced.extend(hosts.filter(is_in_own_pass).map(|it| (it, batch)));
             if self.crashed.contains(&host) {
                 self.count_fenced(run_state, host, Failure::Crash);
+            }
+            let earlier = run_state.late_batches().passes(group);
+            if fault.is_late_pass()
+                && earlier.iter().any(|it| view.group(it.fault.host) == Some(group))
+            {
+                self.count_fenced(run_state, host, Failure::Hang);
+                // These hosts have had their second try, so others get the next.
+                let fatal = self.fatal.get_mut(&group).filter(|it| it.failure == Failure::Hang);
+                fatal.into_iter().for_each(|it| it.recurs = true);
             }
         }
     }
@@ -266,8 +276,7 @@ impl FatalBatches {
             && match failure {
                 Failure::Assert => true,
                 Failure::Exception(_) => is_no_outage,
-                Failure::Crash => is_no_outage || is_no_chance,
-                Failure::Hang => is_no_chance,
+                Failure::Crash | Failure::Hang => is_no_outage || is_no_chance,
             };
     }
 
@@ -376,6 +385,8 @@ impl FatalBatches {
             && run_state.reviews().deferred.is_empty()
             && assignments.replacements().is_empty();
         let is_staying = |host| view.is_alive(host) && !view.is_leaving(host);
+        // Such a host would keep the other group out too.
+        let is_computing = |host| view.session(host).report.activity.phase == HostPhase::Compute;
         let is_older = |host| {
             is_staying(host)
                 && view.has_copy(host)
@@ -388,6 +399,7 @@ impl FatalBatches {
                 && at_risk.contains(group)
                 && (has_passed || passed.is_empty() && !run_state.participants().contains(group))
                 && view.is_every_rank(group, is_staying)
+                && (has_passed || !view.members(group).any(is_computing))
                 && self.traded.get(&group) != Some(&processes(run_state, group));
             // A run at its quorum pauses for the trade, and must not wait for a resync too.
             let is_short = || {
@@ -512,8 +524,8 @@ mod tests {
             ("crashes beside one mate", false, false, None, &[[24, 25, 23], [27, 28, 23]], false),
             ("one host crashes in three teams", false, false, None, &[[21, 25, 26], [21, 28, 29]], false),
             ("one host hangs in three teams", true, false, None, &[[21, 25, 26], [21, 28, 29]], false),
-            ("two hangs", true, false, None, &[[24, 25, 26]], false),
-            ("three hangs", true, false, None, OTHERS, true),
+            ("one hang", true, false, None, &[], false),
+            ("two hangs", true, false, None, &[[24, 25, 26]], true),
             ("three slow passes", true, false, None, OTHERS, false),
             ("hangs in a collective", true, false, Some(Blocker::Collective), OTHERS, false),
             ("hangs beside one mate", true, false, None, &[[24, 25, 23], [27, 28, 23]], false),

@@ -2,8 +2,8 @@
 //!
 //! Launchers report each exception. The run halts at one that has kept coming for `step_retry_s`,
 //! unless one faulty machine could explain it. A process that is killed, and a failed health check,
-//! are never reported, so no number of those halts a run. Neither do errors of a device or a disk,
-//! which only get a warning.
+//! are never reported, so no number of those halts a run. Neither do errors of a device, a disk
+//! or the source of the data, which only get a warning.
 //!
 //! It also halts at once when a host that has been training refuses the script. Spares would go on
 //! without the change that only that host has seen, and train something else.
@@ -69,7 +69,8 @@ impl MachineErrors {
         let ScriptError { message, host, .. } = self.lasting.as_ref()?;
         Some(format!(
             "the run cannot get past step {step}, because the script keeps raising `{message}`, \
-             last on {host}; it tries again until that device or disk is mended, or it is stopped"
+             last on {host}; it tries again until that device, disk or source of data is mended, or it \
+             is stopped"
         ))
     }
 }

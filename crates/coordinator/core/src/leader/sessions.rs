@@ -380,6 +380,7 @@ impl<'a> View<'a> {
     /// distorted the step time at the moment of the failure.
     pub(super) fn quarantined_until(&self, host: HostId) -> Now {
         let (since, steps) = self.session(host).quarantine;
+        let steps = if self.run_state.assignments().host(host).is_excused { 0 } else { steps };
         since + self.timing().step.get().max(self.timeouts().quarantine_min) * steps
     }
 

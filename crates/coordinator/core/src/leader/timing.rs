@@ -253,7 +253,7 @@ impl TimingStats {
         self.known_gaps = has_learnt.then_some((usual, second_worst));
         self.heartbeat_timeout = heartbeat;
         self.blocking_timeout = if has_learnt { blocking.min(heartbeat) } else { heartbeat };
-        self.grace = if has_learnt { noise } else { heartbeat }.max(timeouts.late_min);
+        self.grace = if has_learnt { noise } else { heartbeat };
     }
 }
 
@@ -297,8 +297,8 @@ mod tests {
         for (gaps_ms, expected_ms) in [
             ([600, 600, 100, 600], [1500, 1500, 2000, 2000]),
             ([100, 200, 100, 220], [500, 700, 400, 400]),
-            ([100, 1300, 100, 100], [350, 700, 100, 4800]),
-            ([100, 200, 100, 100], [350, 700, 100, 400]),
+            ([100, 1300, 100, 100], [350, 700, 0, 4800]),
+            ([100, 200, 100, 100], [350, 700, 0, 400]),
         ] {
             let spec = RunSpec { groups: 4, ..RunSpec::default() };
             let mut it = TimingStats::new(Now::ZERO, &spec, Timings::default());

@@ -299,7 +299,7 @@ impl RunState {
         let (figures, is_alone) = (Baseline::of_step(batch_norms, loss), contributors.len() < 2);
         self.reviews.baseline.update(figures, self.spec.checks.outlier_factor, is_alone);
         self.reviews.opinions.clear();
-        (self.reviews.retry, self.reviews.back_offs) = (0, 0);
+        (self.reviews.retry, self.reviews.back_offs, self.reviews.awaits_data) = (0, 0, false);
         let oldest_checkpoint = self.catalog.oldest_step().unwrap_or_default();
         self.steps.forget_digests_before(oldest_checkpoint.min(self.stored_sums.retired()));
 
@@ -315,6 +315,7 @@ impl RunState {
             out.push(Change::Committed { step, groups: contributors.clone(), loss });
             contributors.clone()
         };
+        self.reviews.late_batches.settle(|it| groups.contains(it) || it.0 >= self.spec.groups);
         for (group, absences) in (0..).map(GroupId).zip(&mut self.absences) {
             *absences += u64::from(!groups.contains(group));
         }
@@ -390,7 +391,7 @@ impl RunState {
                 checks.iter().any(|it| self.reviews.on_trial.contains(it.of))
             }
             // Every pass is made again, and any group may be needed as a witness.
-            Review::Retry | Review::Dispute(_) => true,
+            Review::Retry | Review::AwaitData | Review::Dispute(_) => true,
             _ => false,
         };
         if ends_trials || membership.ends_trials {
@@ -415,7 +416,12 @@ impl RunState {
                     left_out.iter().for_each(|group| self.assignments.owe_check(group));
                 }
             }
-            Review::Retry | Review::Dispute(_) => {
+            Review::Retry | Review::AwaitData | Review::Dispute(_) => {
+                // Other trouble gets its full time, however long an outage has lasted before it.
+                let awaits_data = review == Review::AwaitData;
+                if std::mem::replace(&mut self.reviews.awaits_data, awaits_data) && !awaits_data {
+                    self.reviews.back_offs = 0;
+                }
                 if let Review::Dispute(opinions) = &review {
                     for opinion in opinions {
                         self.assignments.owe_check(opinion.by);
@@ -456,6 +462,9 @@ impl RunState {
         let (step, batch) = (self.position.next(), self.next_batch(group));
         let skipped = SkippedBatch { step, group, batch, reason };
         self.steps.skip(skipped);
+        for pass in self.reviews.late_batches.settle(|it| it == group) {
+            self.assignments.forgive(pass.fault.host, pass.later_faults);
+        }
         out.push(Change::Skipped(skipped));
     }
 
@@ -505,13 +514,20 @@ impl RunState {
             tried,
             trials: _,
             ends_trials: _,
+            hiccups,
         } = membership;
+        hiccups.into_iter().for_each(|host| self.assignments.count_failure(host, self.position));
         tried.iter().for_each(|group| self.assignments.set_group_untried(group, false));
         let index = self.log_id.index;
         for fault in faults {
             let slot = self.assignments.host(fault.host).slot();
             let group = slot.map(|slot| slot.group);
-            self.assignments.blame(fault, self.position);
+            let batches = group.map(|it| self.batches_in_hand(it)).unwrap_or_default();
+            if self.reviews.late_batches.excuse(fault, &batches) {
+                self.assignments.excuse(fault, self.position);
+            } else {
+                self.assignments.blame(fault, self.position);
+            }
             self.assignments.note_if_slow(fault.host, self.committed());
             self.record_fault(fault);
             if fault.cause.is_wrong_result() {
@@ -676,7 +692,8 @@ impl RunState {
         self.position = self.steps.rewinds().resumes_at(step);
         self.absences = self.steps.absences(self.position, self.absences.len());
         self.recent.clear();
-        self.reviews.back_offs = 0;
+        self.reviews.late_batches.settle(|_| true);
+        (self.reviews.back_offs, self.reviews.awaits_data) = (0, false);
         self.reviews.opinions.clear();
         self.reviews.has_repeated_passes = false;
         self.stored_sums.on_restore();

@@ -40,6 +40,9 @@ pub struct HostRecord {
     /// How often the host has been blamed recently.
     pub failure_count: u32,
     last_failed_step: Step,
+    /// Whether its latest fault is [put down to a batch](super::LateBatches), and costs it nothing.
+    #[serde(default)]
+    pub is_excused: bool,
     /// Whether an operator has asked for the host to be drained.
     pub draining: bool,
     /// Whether that drain does not wait until the run can do without the host's disk.
@@ -124,7 +127,7 @@ impl HostRecord {
                 | Cause::TrainerFailed
                 | Cause::FellBehind
                 | Cause::PassFailed,
-            ) => self.failure_count > FAILURES_TOLERATED_MAX,
+            ) => self.failure_count > FAILURES_TOLERATED_MAX && !self.is_excused,
             Some(Cause::Closed | Cause::Silent) | None => false,
         }
     }
@@ -137,6 +140,12 @@ impl HostRecord {
                 phase == HostPhase::Compute && peers_took.is_some()
             }
             _ => false,
+        }
+    }
+
+    fn expire_failures(&mut self, step: Step) {
+        if step.0 > self.last_failed_step.0 + FAILURES_EXPIRE_AFTER_STEPS {
+            self.failure_count = 0;
         }
     }
 
@@ -309,6 +318,7 @@ impl Assignments {
             evidence: Evidence::default(),
             failure_count: 0,
             last_failed_step: Step(0),
+            is_excused: false,
             draining: false,
             is_forced_out: false,
             trust: Trust::default(),
@@ -385,28 +395,44 @@ impl Assignments {
         self.group_versions[group.index()] = index;
     }
 
+    /// Records a fault that is put down to a batch.
+    pub(super) fn excuse(&mut self, Fault { host, cause, evidence }: Fault, step: Step) {
+        let record = &mut self.hosts[host.index()];
+        (record.blamed, record.evidence, record.is_excused) = (Some(cause), evidence, true);
+        record.expire_failures(step);
+    }
+
     pub(super) fn blame(&mut self, Fault { host, cause, evidence }: Fault, step: Step) {
         // A fault in a group that was stuck explains that, so the host that was guessed is cleared.
         let group = self.host(host).slot().map(|slot| self.members(slot.group).to_vec());
         for mate in group.into_iter().flatten().flatten().filter(|&mate| mate != host) {
             let record = &mut self.hosts[mate.index()];
-            if record.blamed.take_if(|cause| *cause == Cause::Stuck).is_some() {
+            if record.blamed.take_if(|cause| *cause == Cause::Stuck).is_some() && !record.is_excused
+            {
                 record.failure_count = record.failure_count.saturating_sub(1);
             }
         }
         let record = &mut self.hosts[host.index()];
-        if step.0 > record.last_failed_step.0 + FAILURES_EXPIRE_AFTER_STEPS {
-            record.failure_count = 0;
-        }
-        record.failure_count += 1;
+        (record.blamed, record.evidence, record.is_excused) = (Some(cause), evidence, false);
         // A run at its quorum tries a caught host again before its quarantine is over. Only a fault
         // after that many steps doubles the quarantine.
         let quarantine = (1 << record.trust.caught.min(32)) / 2;
         let is_news = quarantine == 0 || step.0 >= record.last_failed_step.0 + quarantine;
         record.trust.caught += u32::from(cause.is_wrong_result() && is_news);
         record.trust.is_convicted |= cause.is_wrong_result();
-        record.last_failed_step = step;
-        (record.blamed, record.evidence) = (Some(cause), evidence);
+        self.count_failure(host, step);
+    }
+
+    pub(super) fn count_failure(&mut self, host: HostId, step: Step) {
+        let record = &mut self.hosts[host.index()];
+        record.expire_failures(step);
+        (record.failure_count, record.last_failed_step) = (record.failure_count + 1, step);
+    }
+
+    /// So many of the host's failures have turned out to be a batch's.
+    pub(super) fn forgive(&mut self, host: HostId, failures: u32) {
+        let record = &mut self.hosts[host.index()];
+        record.failure_count = record.failure_count.saturating_sub(failures);
     }
 
     /// Call this after `blame`. Unlike the run's position, `committed` never goes back.

@@ -267,6 +267,9 @@ pub struct Membership {
     /// In a review, whether the groups on trial get their own batches after all.
     #[serde(default)]
     pub ends_trials: bool,
+    /// In a commit, the hosts that were late with a batch which has now taken the usual time.
+    #[serde(default)]
+    pub hiccups: Vec<HostId>,
 }
 
 /// A consequence of applying an entry. The leader reacts to these, and operators are shown them.

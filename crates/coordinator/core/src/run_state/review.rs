@@ -1,6 +1,10 @@
 //! What the log says about doubtful batches: which are being checked, and which were skipped.
 
+mod late_batches;
+
 use std::fmt;
+
+pub use late_batches::*;
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
@@ -41,6 +45,8 @@ pub enum Review {
     },
     /// Every participant computes the step again, after a back-off.
     Retry,
+    /// The same, because the source of the data is away. No time limit applies to that.
+    AwaitData,
     /// These groups' current batches will never be used. The step is computed with their next.
     Skip(Vec<(GroupId, SkipReason)>),
     /// These batches have failed on two groups, and the step goes on without their groups.
@@ -235,8 +241,14 @@ pub struct Reviews {
     pub retry: u32,
     /// How often the step in flight has been retried since a batch of it was last skipped.
     pub back_offs: u32,
+    /// Whether the latest of those retries waits for the source of the data.
+    #[serde(default)]
+    pub awaits_data: bool,
     /// The generation in which the first of those retries was decided.
     pub failing_since: Generation,
+    /// The batches that have missed a deadline.
+    #[serde(default)]
+    pub late_batches: LateBatches,
     /// The skips that wait for the next step. Their groups sit out until then.
     pub deferred: Vec<DeferredSkip>,
     /// The last step that was sampled.

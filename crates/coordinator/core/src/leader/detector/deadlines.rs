@@ -207,11 +207,9 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
                 // A healthy host can be slow to leave a broken collective. Its state is worth a
                 // wait.
                 let is_worth_it = view.holding(host).is_some() && !was_late(host);
-                stalled.extend(check_abort(
-                    view,
-                    host,
-                    if is_worth_it { stall } else { view.heartbeat_timeout },
-                ));
+                let limit = if is_worth_it { stall } else { view.heartbeat_timeout };
+                let limit = limit.max(view.time_to_end_late_pass(host).unwrap_or_default());
+                stalled.extend(check_abort(view, host, limit));
             }
             HostPhase::Idle | HostPhase::Compute | HostPhase::Reduce if view.is_current(host) => {}
             // A transfer has its own deadlines.
@@ -366,8 +364,9 @@ fn check_group(
     if waiting > 0 || ranks.iter().any(has_collectives) {
         ranks = Vec::from_iter(ranks.iter().copied().max_by_key(|rank| blame_order(view, rank)));
     }
-    // The first lateness may be a hiccup. Of the hosts that are late again, one is replaced.
-    let repeated = ranks.iter().filter(|rank| view.failures(rank.host) > 0);
+    // The first lateness may be a hiccup or a long batch. Of the hosts that are late again, one is
+    // replaced.
+    let repeated = ranks.iter().filter(|rank| view.is_late_again(rank.host, rank.activity.phase));
     let repeated = repeated.max_by_key(|rank| blame_order(view, rank)).map(|rank| rank.host);
     let cause = |rank: &Deadline| match cause {
         // This is a guess, which costs no slot yet. The abort shows a rank that hangs, and the next

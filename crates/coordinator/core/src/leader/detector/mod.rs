@@ -5,6 +5,7 @@
 
 mod deadlines;
 mod failing_passes;
+mod lateness;
 mod limits;
 mod links;
 mod stragglers;
@@ -17,6 +18,7 @@ use spareline_protocol::{HostId, TroubleKind};
 pub(super) use self::{
     deadlines::{check_last_copy, is_busy},
     failing_passes::hosts_to_try_elsewhere,
+    lateness::blame_hiccups,
     limits::time_alone,
     links::{
         cut_off_warning, is_reduction_stalled, standstill, time_in_exchange, witnesses,

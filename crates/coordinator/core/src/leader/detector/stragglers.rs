@@ -52,7 +52,8 @@ impl Stragglers {
         // Leaving out one of n groups pays once it stretches the step by more than 1/(n-1).
         let step = timing.step.get().saturating_sub(timing.spread.get()).max(peers_took);
         let pays_from = step / (groups.len() as u32 - 1).max(1);
-        let limit = peers_took + pays_from.max(peers_took / 4).max(Timeouts::STRAGGLER_MIN);
+        let least = Timeouts::STRAGGLER_MIN.max(run_state.spec().timeouts.late_min);
+        let limit = peers_took + pays_from.max(peers_took / 4).max(least);
         let senders: Vec<_> = run_state.spec().ranks().filter_map(|it| votes.laggard(it)).collect();
         let earlier = std::mem::take(self).streaks;
         for (slot, computed) in groups {

@@ -20,7 +20,7 @@ use crate::{
         self, Closed, Corrupt, Deaf, FellBehind, Hung, Late, Silent, Stuck, TrainerFailed,
         Unreachable,
     },
-    run_state::{Entry, Membership, Review},
+    run_state::{Entry, Fault, Membership, Review},
 };
 
 type Row = (&'static str, fn(&mut Cluster), &'static [(&'static str, Cause, Severity)]);
@@ -121,6 +121,17 @@ fn steps(cluster: &mut Cluster, count: u32, took_ms: u64, excused_ms: u64) {
         .for_each(|_| leader.stragglers.record(run_state, &votes, &mut leader.sessions.timing));
 }
 
+/// Logs that a pass of this host was overdue, and leaves its group among the participants.
+fn miss_deadline(cluster: &mut Cluster, slot: &str, cause: Cause) {
+    let (observed, limit, peers_took) = (ms(1400), ms(1300), Some(ms(1000)));
+    let evidence =
+        Evidence::Overdue { phase: Compute, observed, limit, peers_took, ranks_waiting: 0 };
+    let faults = vec![Fault { host: cluster.host(slot), cause, evidence }];
+    let membership = Membership { faults, ..Membership::of(&cluster.run_state) };
+    cluster.append(Entry::Reconfigure { generation: cluster.run_state.generation(), membership });
+    cluster.evict(&[], None);
+}
+
 #[test]
 #[rustfmt::skip]
 fn connections_heartbeats_and_what_hosts_say() {
@@ -159,8 +170,14 @@ fn a_participant_has_a_deadline_for_each_phase() {
         ("which is longer", |c| { c.quicken(); c.evict(&[], Some(("g1r1", Late))); c.doing("g1r1", Compute, 340); }, &[]),
         ("but not for the failure of a rank that has finished",
             |c| { c.quicken(); c.evict(&[], Some(("g1r0", Late))); c.doing("g1r1", Compute, 210); }, &[("g1r1", Late, Blocking)]),
-        ("late again",
-            |c| { c.evict(&[], Some(("g1r1", Late))); c.doing("g1r1", Compute, 1400); }, &[("g1r1", Hung, Blocking)]),
+        ("an earlier failure does not show that the host is the cause",
+            |c| { c.evict(&[], Some(("g1r1", Late))); c.doing("g1r1", Compute, 1400); }, &[("g1r1", Late, Blocking)]),
+        ("but being slow does",
+            |c| { miss_deadline(c, "g1r1", Hung); c.doing("g1r1", Compute, 1400); }, &[("g1r1", Hung, Blocking)]),
+        ("a batch that has been late gets late_max_s",
+            |c| { miss_deadline(c, "g1r1", Late); c.doing("g1r1", Compute, 20_000); }, &[]),
+        ("and no more",
+            |c| { miss_deadline(c, "g1r1", Late); c.doing("g1r1", Compute, 21_100); }, &[("g1r1", Late, Blocking)]),
         ("noisy heartbeats lengthen the margin",
             |c| { [1, 2].into_iter().for_each(|g| c.timing().record_gap(GroupId(g), ms(200))); c.timing().update(NOW, &Default::default(), 0); c.doing("g1r1", Compute, 1390); }, &[]),
         ("so do groups that replace each other",
@@ -296,8 +313,8 @@ fn the_rank_that_the_others_wait_for_is_named() {
         ("without collectives, each late rank",
             |c| ["g1r0", "g1r2"].iter().for_each(|it| _ = c.doing(it, Compute, 2000)),
             &[("g1r0", Late, Blocking), ("g1r2", Late, Blocking)]),
-        ("and one that was late before is replaced",
-            |c| { c.evict(&[], Some(("g1r2", Late))); ["g1r0", "g1r2"].iter().for_each(|it| _ = c.doing(it, Compute, 2000)) },
+        ("and one that was slow before is replaced",
+            |c| { miss_deadline(c, "g1r2", Hung); ["g1r0", "g1r2"].iter().for_each(|it| _ = c.doing(it, Compute, 2000)) },
             &[("g1r0", Late, Blocking), ("g1r2", Hung, Blocking)]),
         ("in a standby's rendezvous",
             |c| { c.evict(&[1], None); in_collectives(c, Rendezvous, 12_100, [(false, 0), (true, 1), (true, 1)]) },

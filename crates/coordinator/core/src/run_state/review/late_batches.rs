@@ -1,0 +1,99 @@
+//! The batches whose passes have missed a deadline.
+//!
+//! One late pass does not show whether its machine is slow or its batch is long. So a host's first
+//! lateness is put down to the batch, and counts against the host only once it has followed it:
+//!
+//! - Its group returns by a trial on another group's batch, under the usual deadline. A slow or hung
+//!   host is late with that one too.
+//! - The late batch then gets `late_max_s`. If it is done in the usual time, it was not the cause.
+//!
+//! A batch that overruns `late_max_s` is left to the leader's `fatal_batches`.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::{GroupId, GroupSet, HostId, HostPhase};
+
+use crate::run_state::{Cause, Evidence, Fault, RunState};
+
+/// By the group whose next batch it is, the hosts that have been late with it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LateBatches(BTreeMap<GroupId, Vec<LatePass>>);
+
+/// A host's first lateness with a batch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LatePass {
+    /// The host, and the deadline that it has missed.
+    pub fault: Fault,
+    /// How many faults have been counted against the host since.
+    pub later_faults: u32,
+}
+
+impl LateBatches {
+    /// The groups whose next batches have been late.
+    pub fn groups(&self) -> GroupSet {
+        self.0.keys().copied().collect()
+    }
+
+    /// Whether no batch has been late.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The late passes over this group's next batch.
+    pub fn passes(&self, of: GroupId) -> &[LatePass] {
+        self.0.get(&of).map_or(&[], Vec::as_slice)
+    }
+
+    /// The group with whose next batch the host has been late.
+    pub fn batch_of(&self, host: HostId) -> Option<GroupId> {
+        let mut batches = self.0.iter();
+        batches.find(|(_, passes)| passes.iter().any(|it| it.fault.host == host)).map(|it| *it.0)
+    }
+
+    /// Takes in a fault of a host that was working on the batches of these groups. Returns whether it
+    /// is put down to them. A host gets that excuse only once, until they have been used or skipped.
+    pub(crate) fn excuse(&mut self, fault: Fault, batches: &[GroupId]) -> bool {
+        if self.batch_of(fault.host).is_some() {
+            let passes = self.0.values_mut().flatten().filter(|it| it.fault.host == fault.host);
+            passes.for_each(|it| it.later_faults += 1);
+            return false;
+        }
+        let is_excused = fault.is_late_pass() && !batches.is_empty();
+        for &of in batches.iter().filter(|_| is_excused) {
+            self.0.entry(of).or_default().push(LatePass { fault, later_faults: 0 });
+        }
+        is_excused
+    }
+
+    /// Forgets the batches of the groups that pass the test, and returns their passes.
+    pub(crate) fn settle(&mut self, is_over: impl Fn(GroupId) -> bool) -> Vec<LatePass> {
+        self.0.extract_if(.., |&group, _| is_over(group)).flat_map(|it| it.1).collect()
+    }
+}
+
+impl RunState {
+    /// The groups' next batches that have missed a deadline.
+    pub fn late_batches(&self) -> &LateBatches {
+        &self.reviews.late_batches
+    }
+
+    /// The groups whose batches this one computes in the round in flight.
+    pub fn batches_in_hand(&self, group: GroupId) -> Vec<GroupId> {
+        if let Some(check) = self.reviews.checks.iter().find(|it| it.by == group) {
+            vec![check.of]
+        } else if self.position < self.committed() {
+            self.round().parts().filter(|it| it.1 == group).map(|it| it.0.group).collect()
+        } else {
+            Vec::from_iter(self.participants.contains(group).then_some(group))
+        }
+    }
+}
+
+impl Fault {
+    /// Whether a pass has missed its deadline, and nothing says yet that it would never have ended.
+    pub fn is_late_pass(&self) -> bool {
+        matches!(self.cause, Cause::Late | Cause::Stuck)
+            && matches!(self.evidence, Evidence::Overdue { phase: HostPhase::Compute, .. })
+    }
+}
