@@ -192,7 +192,7 @@ def plan_of_rollbacks(seed):
     plan["run"].pop("stored_sums", None)
     plan["run"]["checkpoint_every_steps"] = [0, 40, 20][seed % 3]
     rounds = ["every_disk_is_lost", "every_sum_is_lost", "machines_boot_late", "all_hosts_pause"]
-    random.Random(seed).shuffle(rounds)
+    random.Random(seed).shuffle(rounds := [*rounds, "preempted"])
     plan |= {"rounds": rounds, "ending": ["a-save-is-lost", "stop"][seed % 4 == 3], "fault": "kill"}
     return plan | {"family": "rollbacks", "noisy": True, "store": True}
 
@@ -800,6 +800,22 @@ class Driver:
             c.start(*c.coordinators, *rng.sample(c.hosts, quorum))
             time.sleep(rng.choice([25, 40]))
             self.settle()
+
+    def preempted(self):
+        """SIGTERM to every node, in any order. The next job gets other machines."""
+        c, rng = self.c, self.rng
+        if not self.settle() or not c.until(self.have_all_joined, 60):
+            return
+        time.sleep(max(0, c.last_death + 16 - now()))
+        began, gap, nodes = now(), rng.choice([0, 0.01, 0.3]), c.coordinators + c.hosts
+        for name in rng.sample(nodes, len(nodes)):
+            c.terminate(name)
+            time.sleep(gap)
+        exited = c.until(lambda: not any(map(c.alive, nodes)), self.patience + 30)
+        c.note("preempted", t0=began, gap=gap, exited=exited, in_store=c.steps_in_store())
+        for name in c.hosts:
+            c.swap_disk(name, "empty")
+        self.settle()
 
     def all_hosts_pause(self):
         c = self.c

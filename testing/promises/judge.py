@@ -13,7 +13,7 @@ import rollbacks
 
 from cluster import machine_of
 
-IDS = [f"B{i}" for i in range(1, 19)] + [f"D{i}" for i in range(1, 81)]
+IDS = [f"B{i}" for i in range(1, 19)] + [f"D{i}" for i in range(1, 84)]
 
 
 def load(folder):
@@ -899,6 +899,14 @@ class Judge:
                 e,
                 why,
             )
+        for e in self.kinds["preempted"]:
+            last = self.committed.before(e["t"])
+            self.check(
+                "D81",
+                e["exited"] and max(e["in_store"], default=0) >= last,
+                e,
+                f"SIGTERM {e['gap']} s apart after step {last}: all exited: {e['exited']}; the store has {e['in_store']}",
+            )
         for e in self.kinds["copies"]:
             self.check(
                 "B4 D31",
@@ -1103,9 +1111,10 @@ class Judge:
                 # A mistake after `run.step` follows a commit. Other groups may go on when a loop is left.
                 before = self.committed.before(e["t0"]) + (e.get("place") == "after the step")
                 steps = self.committed.before(e["t"]) - max(e["first"] or 1, before)
-                self.check("D61", e["codes"] == [3] or (e["codes"] == [1] and is_named), e, why)
+                ids = "D61" + " D83" * (e["what"] in ("clipping", "noise"))
+                self.check(ids, e["codes"] == [3] or (e["codes"] == [1] and is_named), e, why)
                 self.check(
-                    "D61",
+                    ids,
                     steps <= 0 or "exit" in e["what"],
                     e,
                     f"{steps} steps were committed with {why}",
