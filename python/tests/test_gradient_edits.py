@@ -1,10 +1,12 @@
 """The body changes `grad` only inside `run.scaling_gradients()`, or in ways known to be linear."""
 
 from collections.abc import Callable
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
 import torch
+from torch.distributed._functional_collectives import AsyncCollectiveTensor
 
 import gradient_edits_script
 import spareline
@@ -208,6 +210,39 @@ def test_factors_that_vary_by_parameter_cost_no_pass(stub):
 
     model = torch.nn.Sequential(*(torch.nn.Linear(2, 2) for _ in range(12)))
     assert train(scale, model) == USUAL_PASSES
+
+
+@pytest.mark.parametrize("is_clipped", [False, True])
+def test_a_block_may_leave_the_result_of_a_functional_collective(is_clipped: bool, stub):
+    def edit(run, model, inputs):
+        with run.scaling_gradients():
+            model.weight.grad = AsyncCollectiveTensor(model.weight.grad * 2)
+        if is_clipped:
+            model.weight.grad.clamp_(-1, 1)
+
+    model = zeros()
+    with pytest.raises(spareline.BadInputError, match=REFUSAL) if is_clipped else nullcontext():
+        train(edit, model)
+    torch.testing.assert_close(model.weight, torch.full([1, 2], 0 if is_clipped else -2.0).float())
+
+
+def test_damage_in_a_later_warmup_pass_ends_nothing(stub, monkeypatch):
+    """That gradient is thrown away, and a refusal would halt the run."""
+    run_pass = spareline.Run._run_pass
+
+    def after_a_warm_up(run, load, task):
+        if task.step == 4:
+            yield from run._trainer.probes.offer()
+        yield from run_pass(run, load, task)
+
+    def damage(run, model, inputs):
+        if run.is_warmup_pass and run.current_step == 3:
+            model.weight.grad.data.mul_(8)
+
+    monkeypatch.setattr(spareline.Run, "_run_pass", after_a_warm_up)
+    model = zeros()
+    assert train(damage, model) == [1, 1, 2, 3, 3, 3, 4]
+    torch.testing.assert_close(model.weight, torch.full([1, 2], -1.0))
 
 
 def test_a_gradient_that_is_damaged_once_is_computed_again(stub, tmp_path):
