@@ -234,6 +234,9 @@ pub struct Manifest {
     pub log_id: LogId,
     /// The last step that the checkpoint includes.
     pub step: Step,
+    /// How many updates the model has had, those of a continued run included. Earlier releases
+    /// left it out.
+    pub updates: Option<u64>,
     /// See [`CheckpointId::term`].
     pub saved_in_term: u64,
     /// The run's [`seed`](crate::RunSpec::seed).
@@ -272,6 +275,19 @@ impl Manifest {
             groups.iter().for_each(|group| batches[group.index()] += end.0.saturating_sub(first.0));
         }
         batches
+    }
+
+    /// The [`updates`](Self::updates). If the manifest lacks them, they follow from the rewinds in
+    /// the run's record. `None` if that does not have every rewind of the step log.
+    pub fn count_updates(&self, record: Option<&RunRecord>) -> Option<u64> {
+        self.updates.or_else(|| {
+            let rewinds = record.map(|it| it.rewinds.clone()).unwrap_or_default();
+            let ends = self.step_log.iter().skip(1).map(|it| it.0).chain([self.step.next()]);
+            let spans = self.step_log.iter().zip(ends).filter(|((_, groups), _)| groups.is_empty());
+            let mut of_rewinds = spans.flat_map(|((first, _), end)| first.0..end.0);
+            let are_known = of_rewinds.all(|step| rewinds.0.iter().any(|it| it.step.0 == step));
+            are_known.then(|| self.step.0 - rewinds.unused_steps(self.step))
+        })
     }
 
     /// The identity of the checkpoint that this manifest describes.

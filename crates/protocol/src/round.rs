@@ -35,8 +35,9 @@ pub struct Round {
     /// seed (step 0) or from a checkpoint, and not from peers.
     pub loading: bool,
     /// How many of the step numbers before this one have left no update in the state, because of
-    /// rewinds. It changes only with `restore`.
-    pub unused_steps: u64,
+    /// rewinds, less the updates of a run that this one continues. So a step's number less this is
+    /// that of its update. It changes only with `restore`.
+    pub unused_steps: i64,
     /// Set if the step before this one is a rewind that the run has just arrived at. The state is
     /// then that of the step named here.
     pub rewound_to: Option<Step>,

@@ -92,6 +92,33 @@ pub struct Origin {
     pub run: RunId,
     /// The checkpoint's step in that run.
     pub step: Step,
+    /// What the new run takes from the checkpoint.
+    #[serde(default)]
+    pub takes: Takes,
+    /// The updates that the new run counts on from. It is 0 unless the run takes everything.
+    #[serde(default)]
+    pub updates: u64,
+}
+
+impl Origin {
+    /// That of a run which takes only the weights.
+    pub fn weights(store: impl Into<String>, run: RunId, step: Step) -> Self {
+        Self { store: store.into(), run, step, takes: Takes::Weights, updates: 0 }
+    }
+}
+
+/// What a run takes from its [`Origin`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Takes {
+    /// The state, the count of updates and the place in the data, as a restart does.
+    Everything,
+    /// The model alone.
+    Weights,
+    /// The state, but not the count of updates. No flag chooses this: it is the meaning of an origin
+    /// that was stored without the field.
+    #[default]
+    State,
 }
 
 /// The run's `stored_sums` setting.
@@ -157,6 +184,11 @@ impl RunSpec {
     /// Above this many slots, heartbeats are rarer.
     const SMALL_RUN_SLOTS_MAX: usize = 1024;
     const SLOTS_MAX: u64 = 1 << 20;
+
+    /// The updates that the model had had at step 0.
+    pub fn earlier_updates(&self) -> u64 {
+        self.origin.as_ref().map_or(0, |origin| origin.updates)
+    }
 
     /// Refuses a run that could never start.
     pub fn validate(&self) -> Result<(), Refusal> {

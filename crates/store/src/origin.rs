@@ -15,7 +15,7 @@ pub fn read_origin(
     wanted: impl Fn(&Shard) -> bool,
     mut each: impl FnMut(&Shard, Bytes) -> anyhow::Result<()>,
 ) -> anyhow::Result<Manifest> {
-    let Origin { store, run, step } = origin;
+    let Origin { store, run, step, .. } = origin;
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.enable_all().max_blocking_threads(1).build()?;
     let mut read = || {

@@ -367,11 +367,7 @@ fn draw_spec(rng: &mut SimRng, slots_max: u32) -> RunSpec {
             store_wait: rng.pick(&[secs(10), Timeouts::default().store_wait]),
             ..Timeouts::default()
         },
-        origin: rng.chance(0.2).then(|| Origin {
-            store: "origin".into(),
-            run: RunId(u64::MAX),
-            step: Step(9),
-        }),
+        origin: rng.chance(0.2).then(|| Origin::weights("origin", RunId(u64::MAX), Step(9))),
         stored_sums: rng.pick(&[Off, Auto, Auto, Auto, Sync]),
         ..RunSpec::default()
     }

@@ -205,7 +205,7 @@ fn a_dozen_damaged_checkpoints_all_expire_once_two_sound_ones_follow() {
 /// Hosts that are told to load an origin which is gone exit before they can verify any shard.
 #[test]
 fn an_origin_that_is_cleared_during_its_restore_gives_way_to_a_checkpoint() {
-    let origin = Origin { store: "origin".into(), run: RunId(1), step: Step(9) };
+    let origin = Origin::weights("origin", RunId(1), Step(9));
     let mut world = start(0, 12, |shape| {
         (shape.spec.origin, shape.chunk_time) = (Some(origin), SECOND / 2);
     });

@@ -124,8 +124,8 @@ fn a_new_run_starts_from_the_store_alone_with_other_ranks() {
     let temp = tempdir().unwrap();
     let [parent, wide, narrow] = ["parent", "wide", "narrow"].map(|name| temp.path().join(name));
     Run::start(&parent, 2, "", "--steps 5").finish();
-    Run::start(&wide, 3, "--from-store ../parent/store", "--steps 5").finish();
-    Run::start(&narrow, 1, "--from-store ../parent/store", "--steps 5").finish();
+    Run::start(&wide, 3, "--from-store ../parent/store", "--steps 10").finish();
+    Run::start(&narrow, 1, "--from-store ../parent/store", "--steps 10").finish();
 
     let everything = "--store store --optimizer";
     assert!(export(&wide, everything) == export(&narrow, everything));
@@ -136,8 +136,30 @@ fn a_new_run_starts_from_the_store_alone_with_other_ranks() {
 
     // The same command line goes on working once the parent's store is gone.
     fs::remove_dir_all(&parent).unwrap();
-    Run::start(&wide, 3, "--from-store ../parent/store", "--steps 8").finish();
-    assert_eq!(list(&wide).as_array().unwrap().last().unwrap()["step"], 8);
+    Run::start(&wide, 3, "--from-store ../parent/store", "--steps 13").finish();
+    assert_eq!(newest(&wide), [8, 13]);
+}
+
+/// The step and the updates of the newest checkpoint.
+fn newest(dir: &Path) -> [u64; 2] {
+    let list = output(dir, "checkpoint list --store store --json", 0).parse::<Value>().unwrap();
+    ["step", "updates"].map(|key| list.as_array().unwrap().last().unwrap()[key].as_u64().unwrap())
+}
+
+#[test]
+fn updates_count_on_through_a_chain_of_runs_unless_one_takes_only_the_weights() {
+    let temp = tempdir().unwrap();
+    let [a, b, c, d] = ["a", "b", "c", "d"].map(|name| temp.path().join(name));
+    Run::start(&a, 1, "", "--steps 2").finish();
+    Run::start(&b, 1, "--from-store ../a/store", "--steps 5").finish();
+    Run::start(&c, 1, "--from-store ../b/store", "--steps 6").finish();
+    Run::start(&d, 1, "--from-store ../c/store --weights-only", "--steps 4").finish();
+    assert_eq!([&b, &c, &d].map(|dir| newest(dir)), [[3, 5], [1, 6], [4, 4]]);
+
+    let start = "coordinator --config run.toml --name c0 --dir c0 --from-store";
+    assert!(output(&d, &format!("{start} ../c/store"), 2).contains(", with --weights-only"));
+    let refusal = output(&c, &format!("{start} ../b/store --weights-only"), 2);
+    assert!(refusal.contains(", without --weights-only"));
 }
 
 #[test]
@@ -357,7 +379,7 @@ fn flags_that_ask_for_another_origin_are_refused() {
     let [parent, child] = ["parent", "child"].map(|name| temp.path().join(name));
     Run::start(&parent, 1, "", "--steps 2").finish();
     Run::start(&parent, 1, "", "--steps 4").finish();
-    Run::start(&child, 1, "--from-store ../parent/store", "--steps 1").finish();
+    Run::start(&child, 1, "--from-store ../parent/store", "--steps 5").finish();
     let start = "coordinator --config run.toml --name c0 --dir c0 --from-store";
     for flags in ["../parent/store --from-step 2", "../parent/store --from-run other", "store"] {
         assert!(output(&child, &format!("{start} {flags}"), 2).contains("starts from step 4"));
@@ -368,6 +390,12 @@ fn flags_that_ask_for_another_origin_are_refused() {
     cluster.start_with("c0", &format!("--from-store {}", parent.join("store").display()));
     cluster.start(&["c1", "c2"]);
     assert!(cluster.refusal("init").contains("c1 has no --from-store"));
+
+    let (mut cluster, store) = (Cluster::new(), parent.join("store"));
+    for (name, flag) in COORDINATORS.into_iter().zip(["", "--weights-only", ""]) {
+        cluster.start_with(name, &format!("--from-store {} {flag}", store.display()));
+    }
+    assert!(cluster.refusal("init").contains("c1 would take only the weights"));
 }
 
 #[test]
@@ -376,7 +404,7 @@ fn flags_that_no_longer_name_the_step_ask_for_the_newest() {
     let [parent, child] = ["parent", "child"].map(|name| temp.path().join(name));
     Run::start(&parent, 1, "", "--steps 2").finish();
     Run::start(&parent, 1, "", "--steps 4").finish();
-    Run::start(&child, 1, "--from-store ../parent/store --from-step 2", "--steps 1").finish();
+    Run::start(&child, 1, "--from-store ../parent/store --from-step 2", "--steps 3").finish();
     let start = "coordinator --config run.toml --name c0 --dir c0 --from-store ../parent/store";
     // A coordinator that accepted the flags would otherwise run for ever.
     let taken = TcpListener::bind("127.0.0.1:0").unwrap();

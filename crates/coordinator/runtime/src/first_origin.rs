@@ -23,7 +23,7 @@ pub(crate) fn write(folder: &Path, spec: &RunSpec) -> io::Result<()> {
 /// Gives a spec without an origin the first one, and refuses any other.
 pub(crate) fn keep(folder: &Path, spec: &mut RunSpec) -> Result<(), Refusal> {
     let Some(first) = first_origin(folder) else { return Ok(()) };
-    let id = |origin: &Option<Origin>| origin.as_ref().map(|it| (it.run, it.step));
+    let id = |origin: &Option<Origin>| origin.as_ref().map(|it| (it.run, it.step, it.takes));
     if spec.origin.is_none() {
         spec.origin = first;
     } else if id(&spec.origin) != id(&first) {

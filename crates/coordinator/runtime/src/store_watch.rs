@@ -267,8 +267,7 @@ mod tests {
         };
         let runs = [stored(1, "gpt", None), stored(2, "gpt", Some(1)), stored(3, "other", Some(2))];
         let in_the_way = |origin: Option<u64>| {
-            let origin =
-                origin.map(|id| Origin { store: "s".into(), run: RunId(id), step: Step(5) });
+            let origin = origin.map(|id| Origin::weights("s", RunId(id), Step(5)));
             let spec = RunSpec { name: "gpt".into(), origin, ..RunSpec::default() };
             runs_of_same_name(&spec, runs.to_vec()).iter().map(|run| run.id.0).collect::<Vec<_>>()
         };

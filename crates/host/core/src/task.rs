@@ -40,8 +40,9 @@ pub enum Task {
     /// Run the forward and backward pass on one batch, without changing the state. Gives
     /// `Computed`, `Raised`, `Unskippable` or `Failed`.
     ///
-    /// After a rewind, the state has fewer updates than steps. `unused_steps` is the difference.
-    Compute { step: Step, unused_steps: u64, part: Part, purpose: Purpose, members: GroupMembers },
+    /// `step` less `unused_steps` is the number of the update, which differs after a rewind and in a
+    /// run that continues another.
+    Compute { step: Step, unused_steps: i64, part: Part, purpose: Purpose, members: GroupMembers },
     /// Unless the host has an exchange of its own: finish the all-reduce of this round, as the
     /// roster's `reduction` says. Gives `Exchanged`, `Overflowed`, `Unreachable` or `Failed`.
     ///
@@ -62,7 +63,7 @@ pub enum Task {
     /// update of a chunk may depend only on that chunk, on chunk 0 and on this task.
     Apply {
         step: Step,
-        unused_steps: u64,
+        unused_steps: i64,
         sum: Sum,
         norm_squared: f64,
         whole: bool,

@@ -44,7 +44,7 @@ pub enum Task {
         batch: u64,
         members: GroupMembers,
         dealt: Option<(u64, u32)>,
-        unused_steps: u64,
+        unused_steps: i64,
         is_check: bool,
     },
     Exchange {
@@ -69,7 +69,7 @@ pub enum Task {
         whole: bool,
         is_participant: bool,
         is_first_participant: bool,
-        unused_steps: u64,
+        unused_steps: i64,
     },
     /// The host has no more work: the run stopped after `step`, or goes on without this host.
     End {
@@ -199,6 +199,34 @@ pub struct Origin(protocol::Origin);
 
 #[pymethods]
 impl Origin {
+    /// What the run takes from it: "everything", "weights" or "state".
+    #[getter]
+    fn takes(&self) -> &'static str {
+        match self.0.takes {
+            protocol::Takes::Everything => "everything",
+            protocol::Takes::Weights => "weights",
+            protocol::Takes::State => "state",
+        }
+    }
+
+    /// The updates that the run counts on from.
+    #[getter]
+    fn updates(&self) -> u64 {
+        self.0.updates
+    }
+
+    /// The id of the run that saved the checkpoint.
+    #[getter]
+    fn run(&self) -> String {
+        self.0.run.to_string()
+    }
+
+    /// The checkpoint's step in that run's log.
+    #[getter]
+    fn step(&self) -> u64 {
+        self.0.step.0
+    }
+
     /// Calls `each` with every shard of every rank, because that run may have sharded its model
     /// differently. Returns that run's seed, the number of each group's next batch, and the
     /// manifest's `used_batches`.

@@ -20,6 +20,7 @@ struct Document {
     origin: Option<Origin>,
     log_entry: LogId,
     step: Step,
+    updates: Option<u64>,
     saved_in_term: u64,
     seed: u64,
     groups: u32,
@@ -81,6 +82,7 @@ pub fn encode(manifest: &Manifest) -> Vec<u8> {
         origin: manifest.origin.clone(),
         log_entry: manifest.log_id,
         step: manifest.step,
+        updates: manifest.updates,
         saved_in_term: manifest.saved_in_term,
         seed: manifest.seed,
         groups: manifest.groups,
@@ -140,6 +142,7 @@ pub fn decode(bytes: &[u8]) -> Result<Manifest, String> {
         origin: document.origin,
         log_id: document.log_entry,
         step,
+        updates: document.updates,
         saved_in_term: document.saved_in_term,
         seed: document.seed,
         groups,
@@ -177,6 +180,7 @@ pub fn hex(text: &str) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use spareline_protocol::{GroupSet, Rewind, RunRecord, RunSpec};
 
     use super::*;
 
@@ -192,9 +196,10 @@ mod tests {
         Manifest {
             run: RunId(u64::MAX),
             run_name: "kestrel".into(),
-            origin: Some(Origin { store: "s3://old".into(), run: RunId(1), step: Step(2) }),
+            origin: Some(Origin::weights("s3://old", RunId(1), Step(2))),
             log_id: LogId { term: 2, index: 31 },
             step: Step(9),
+            updates: Some(9),
             saved_in_term: 3,
             seed: 7,
             groups: 3,
@@ -219,6 +224,25 @@ mod tests {
         assert_eq!(decode(&encode(&manifest)).unwrap().next_batches(), [10, 10]);
         manifest.used_batches = vec![vec![4, 2], vec![13]];
         assert_eq!(decode(&encode(&manifest)).unwrap(), manifest);
+    }
+
+    #[test]
+    fn a_manifest_without_its_updates_needs_the_record_only_after_a_rewind() {
+        let mut manifest = Manifest { updates: None, ..sample() };
+        assert_eq!(manifest.count_updates(None), Some(9));
+
+        let groups = manifest.step_log[0].1.clone();
+        manifest.step_log.extend([(Step(5), GroupSet::default()), (Step(7), groups)]);
+        let mut record = RunRecord::new(manifest.run, &RunSpec::default());
+        record.rewinds.0.push(Rewind { step: Step(5), to: Step(3) });
+        assert_eq!(manifest.count_updates(None), None);
+        assert_eq!(manifest.count_updates(Some(&record)), None);
+        record
+            .rewinds
+            .0
+            .extend([(6, 2), (12, 1)].map(|it| Rewind { step: Step(it.0), to: Step(it.1) }));
+        assert_eq!(manifest.count_updates(Some(&record)), Some(5));
+        assert_eq!(Manifest { updates: Some(40), ..manifest }.count_updates(None), Some(40));
     }
 
     #[test]

@@ -530,6 +530,7 @@ mod tests {
             origin: None,
             log_id: LogId::default(),
             step,
+            updates: None,
             saved_in_term: 1,
             seed: 0,
             groups: 1,

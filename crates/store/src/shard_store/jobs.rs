@@ -97,7 +97,7 @@ impl ShardStore {
                 };
                 Ok(store.write_record(&record).await?)
             }
-            Job::FindOrigin(Origin { store, run, step }) => {
+            Job::FindOrigin(Origin { store, run, step, .. }) => {
                 let store = blocking(move || Store::open(&store)).await;
                 let store = store.map_err(|refusal| Outcome::StoreFailed(refusal.cause))?;
                 Ok(store.check_shards(&store.manifest(run, step).await?).await?)

@@ -114,7 +114,7 @@ fn a_folder_is_a_store_and_a_run_can_start_from_it() {
     tokio::runtime::Runtime::new().unwrap().block_on(exercise(&Store::open(&location).unwrap()));
     assert!(!killed_upload.exists());
 
-    let origin = |step| Origin { store: location.clone(), run: RUN, step: Step(step) };
+    let origin = |step| Origin::weights(location.clone(), RUN, Step(step));
     let mut sizes = Vec::new();
     let each = |_: &_, bytes: bytes::Bytes| {
         sizes.push(bytes.len());
@@ -247,7 +247,7 @@ fn nobody_opens_a_store_that_another_user_has_made_again() {
             for opened in [Store::open(&store), Store::open_for_new_run(&store)] {
                 assert!(opened.err().unwrap().cause.contains("uid 4242"), "{store}");
             }
-            let origin = Origin { store, run: RUN, step: Step(1) };
+            let origin = Origin::weights(store, RUN, Step(1));
             let read = read_origin(&origin, |_| true, |_, _| Ok(()));
             assert!(format!("{:#}", read.unwrap_err()).contains("uid 4242"));
         }
@@ -443,7 +443,7 @@ async fn what_a_stranger_has_left_in_a_store_gets_no_request_and_gives_no_eviden
         ] {
             assert!(matches!(done, Err(StoreError::Unavailable(why)) if why.contains("uid 4242")));
         }
-        let origin = Origin { store: temp.path().display().to_string(), run: RUN, step: Step(1) };
+        let origin = Origin::weights(temp.path().display().to_string(), RUN, Step(1));
         let read = std::thread::spawn(move || read_origin(&origin, |_| true, |_, _| Ok(())));
         assert!(format!("{:#}", read.join().unwrap().unwrap_err()).contains("uid 4242"));
         assert!(store.is_foreign(RUN).await.unwrap());

@@ -31,6 +31,7 @@ fn manifest(shard: Shard) -> Manifest {
         origin: None,
         log_id: LogId { term: 1, index: shard.id.step.0 + 5 },
         step: shard.id.step,
+        updates: Some(shard.id.step.0),
         saved_in_term: 1,
         seed: 7,
         groups: 1,

@@ -423,7 +423,7 @@ async fn a_host_finds_an_origin_only_while_it_is_whole() {
     let [first, second, store] = [(); 3].map(|()| tempdir().unwrap());
     make_durable(&mut Host::start(first.path(), Some(store.path())), 5).await;
     let mut host = Host::start(second.path(), None);
-    let origin = Origin { store: store.path().display().to_string(), run: RUN, step: Step(5) };
+    let origin = Origin::weights(store.path().display().to_string(), RUN, Step(5));
     assert_eq!(host.run(Job::FindOrigin(origin.clone())).await, Outcome::Done);
     let folder = store.path().join(format!("{RUN}/step-000000000005"));
     let object = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).max().unwrap();
@@ -450,7 +450,7 @@ fn a_store_that_hangs_takes_no_thread_of_the_local_disk() {
         fs::create_dir_all(hung.0.parent().unwrap()).unwrap();
         assert!(std::process::Command::new("mkfifo").arg(&hung.0).status().unwrap().success());
         let mut host = Host::start(dir.path(), None);
-        let origin = Origin { store: store.path().display().to_string(), run: RUN, step: Step(5) };
+        let origin = Origin::weights(store.path().display().to_string(), RUN, Step(5));
         let jobs = vec![(JobId::default(), Job::FindOrigin(origin))];
         host.shard_store.storage_task(StorageTask::Jobs { jobs, in_store: vec![], store: None });
         let saves = async {

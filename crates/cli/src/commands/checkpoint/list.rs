@@ -89,6 +89,7 @@ fn to_json(found: &Found, has_labels: bool) -> Value {
         "run_name": found.run_name,
         "origin": origin.map(|o| json!({"store": o.store, "run": o.run.to_string(), "step": o.step})),
         "step": found.step,
+        "updates": found.updates,
         "ranks": found.ranks,
         "size_bytes": found.size_bytes(),
         "shards": found.shards.len(),

@@ -3,7 +3,7 @@
 use std::{fs, io, path::Path};
 
 use anyhow::Context;
-use spareline_protocol::{Origin, Refusal, RunSpec};
+use spareline_protocol::{Origin, Refusal, RunSpec, Takes};
 use spareline_store::{Store, is_same_store};
 
 use super::locator::Locator;
@@ -18,7 +18,8 @@ const CHOSEN: &str = "from-step";
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "A new run from another's checkpoint")]
 pub struct FromStore {
-    /// Take the newest checkpoint in this store as step 0. Groups and ranks may differ
+    /// Continue from the newest checkpoint in this store, with its step, schedule and data. Groups
+    /// and ranks may differ
     #[arg(long, value_name = "URL")]
     pub from_store: Option<String>,
     /// The run in that store, by name or by id, if it has several
@@ -27,6 +28,9 @@ pub struct FromStore {
     /// This checkpoint, not the newest
     #[arg(long, value_name = "N", requires = "from_store")]
     pub from_step: Option<u64>,
+    /// Take only its weights. The step, the optimizer, the schedule and the data begin anew
+    #[arg(long, requires = "from_store")]
+    pub weights_only: bool,
 }
 
 impl FromStore {
@@ -52,14 +56,21 @@ impl FromStore {
         let location = resolve_store(location, Path::new(""))?;
         let has = match recorded {
             Some(origin) if self.may_mean(&location, origin, dir).await => return Ok(()),
-            Some(Origin { store, run, step }) => format!("step {step} of run {run} in {store}"),
+            Some(Origin { store, run, step, takes, .. }) => {
+                let flag = match takes {
+                    Takes::Everything => ", without --weights-only",
+                    Takes::Weights => ", with --weights-only",
+                    Takes::State => "",
+                };
+                format!("step {step} of run {run} in {store}{flag}")
+            }
             None => "the script's own initial state".into(),
         };
         Err(Refusal::new(
             format!(
                 "--from-store asks for another start, but the run in this folder starts from {has}"
             ),
-            "pass a new folder as --dir to start from that checkpoint, or leave out the --from flags \
+            "pass a new folder as --dir to start from that checkpoint, or leave out these flags \
              to resume this run",
         ))
     }
@@ -86,6 +97,7 @@ impl FromStore {
         (record.is_some() || is_same_store(location, &origin.store))
             && self.from_run.as_ref().is_none_or(is_run)
             && is_step
+            && origin.takes != if self.weights_only { Takes::Everything } else { Takes::Weights }
     }
 
     /// Notes in `dir` whether the flags, which have been accepted, name a step.
@@ -114,8 +126,17 @@ impl FromStore {
         let mut locator = Locator::of_store(&store, self.from_run.as_deref()).await?;
         locator.keep_run(self.from_run.as_deref());
         let found = locator.pick(self.from_step, "--from-run")?;
-        let origin = Origin { store, run: found.run, step: found.step };
-        tracing::info!(run = %origin.run, step = %origin.step, "starting from a checkpoint");
+        let mut origin = Origin::weights(store, found.run, found.step);
+        if !self.weights_only {
+            let updates = found.updates.ok_or_else(|| {
+                Refusal::new(
+                    "the run was rewound, and its run.json does not show how many updates are left",
+                    "put that file back, or add --weights-only",
+                )
+            })?;
+            (origin.takes, origin.updates) = (Takes::Everything, updates);
+        }
+        tracing::info!(run = %origin.run, step = %origin.step, origin.updates, "starting from a checkpoint");
         Ok(origin)
     }
 }

@@ -107,6 +107,7 @@ fn progress_line(status: &Status) -> String {
     let steps_left = status.last_step.map(|last| last.0.saturating_sub(status.step.0));
     let fields = [
         Some(step),
+        (status.updates > status.step.0).then(|| format!("update {}", status.updates)),
         status.loss.map(|loss| format!("loss {loss:.4}")),
         step_s.map(|seconds| match seconds {
             ..1.0 => format!("{:.1} steps/s", 1.0 / seconds),

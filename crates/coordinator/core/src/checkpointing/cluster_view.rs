@@ -53,6 +53,8 @@ pub struct ClusterView<'a> {
     pub digests: &'a dyn Fn(Step) -> Option<&'a [Digest]>,
     /// The step log up to a step: each first step of a span, with the groups of that span.
     pub step_log: &'a dyn Fn(Step) -> Vec<(Step, GroupSet)>,
+    /// How many updates the model has had after a step.
+    pub updates: &'a dyn Fn(Step) -> u64,
     /// How many batches of a group were skipped up to a step.
     pub skips: &'a dyn Fn(Step, GroupId) -> u64,
     /// A manifest's `undealt_batches`, from its step and the batch that each group had reached.

@@ -222,6 +222,7 @@ pub(super) fn manifest(cluster: &ClusterView, checkpoint: &Checkpoint) -> Manife
         origin: cluster.spec.origin.clone(),
         log_id: checkpoint.log_id,
         step: checkpoint.step,
+        updates: Some((cluster.updates)(checkpoint.step)),
         saved_in_term: checkpoint.term,
         seed: cluster.spec.seed,
         groups: cluster.groups_max,

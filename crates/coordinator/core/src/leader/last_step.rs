@@ -3,7 +3,7 @@
 //! The scripts name that step, so a job that is started again may name another. But one host among
 //! others that go on may not: it would end their run early, or train it for longer than they ask.
 
-use spareline_protocol::{HostId, Notice, Now, Refusal, Step};
+use spareline_protocol::{HostId, Notice, Now, Refusal, Step, Takes};
 
 use super::{Leader, Presence, View};
 use crate::run_state::{Entry, RunState};
@@ -13,6 +13,20 @@ impl View<'_> {
     /// leader has yet to hear from the hosts that may disagree.
     pub(super) fn check_last_step(&self, updates: Step) -> Result<(), Option<Refusal>> {
         let run_state = self.run_state;
+        if let Some(origin) = &run_state.spec().origin
+            && origin.takes == Takes::Everything
+            && updates.0 <= origin.updates
+        {
+            return Err(Some(Refusal::new(
+                format!(
+                    "this host's script ends after {updates} steps, but --from-store continues a \
+                     run that has already had {}",
+                    origin.updates
+                ),
+                "count that run's steps or epochs too; or, to take only its weights and count \
+                 from 1, add --weights-only and begin in a new folder",
+            )));
+        }
         let step = run_state.step_of_update(updates);
         if run_state.last_step() == Some(step) {
             return Ok(());

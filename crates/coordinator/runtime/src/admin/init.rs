@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Command, ErrorClass, Refusal, RunId};
+use spareline_protocol::{Command, ErrorClass, Refusal, RunId, Takes};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -193,12 +193,15 @@ fn check_same_origin(disks: &[DiskContents]) -> Result<(), Error> {
         return Ok(());
     };
     let describe = |DiskContents { coordinator, origin, .. }: &DiskContents| match origin {
-        Some((run, step)) => format!("{coordinator} would start from step {step} of run {run}"),
+        Some((run, step, Takes::Weights)) => {
+            format!("{coordinator} would take only the weights of step {step} of run {run}")
+        }
+        Some((run, step, _)) => format!("{coordinator} would start from step {step} of run {run}"),
         None => format!("{coordinator} has no --from-store"),
     };
     Err(Error::Refused(Refusal::new(
         format!("{}, but {}", describe(&pair[0]), describe(&pair[1])),
-        "start every coordinator on a new folder, with the same --from-store and --from-step",
+        "start every coordinator on a new folder, with the same --from-store, --from-step and --weights-only",
     )))
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use spareline_coordinator_core::run_state::{Catalog, SkippedBatch};
 use spareline_protocol::{
     ConfigFile, GroupId, IssuedCommand, LogId, PlanEvent, Refusal, RefusalKind, RunId, RunSpec,
-    Step,
+    Step, Takes,
 };
 
 use crate::status::{Detail, Status};
@@ -139,8 +139,9 @@ pub(crate) struct DiskContents {
     pub has_entries: bool,
     /// A host that has told this coordinator of a run that it took part in.
     pub host_of_a_run: Option<(String, RunId)>,
-    /// The run and the step of the checkpoint that it would begin the run from.
-    pub origin: Option<(RunId, Step)>,
+    /// The run and the step of the checkpoint that it would begin the run from, and what it would
+    /// take from that.
+    pub origin: Option<(RunId, Step, Takes)>,
 }
 
 /// Consecutive steps of the log that list the same groups.

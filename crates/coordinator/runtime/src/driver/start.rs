@@ -35,7 +35,7 @@ impl Driver {
             run: replica.run(),
             has_entries: replica.status().last.index > 0,
             host_of_a_run: self.startup.host_of_a_run.clone(),
-            origin: self.spec.origin.as_ref().map(|origin| (origin.run, origin.step)),
+            origin: self.spec.origin.as_ref().map(|origin| (origin.run, origin.step, origin.takes)),
         })
     }
 

@@ -317,7 +317,7 @@ fn an_absent_store_is_waited_for_as_long_as_the_replay_would_take_and_nothing_is
 #[test]
 fn a_run_that_began_from_another_saves_at_once_and_waits_for_its_store_if_the_origin_is_gone() {
     let mut rig = Rig::new(4, 3);
-    rig.spec.origin = Some(Origin { store: "other".into(), run: RunId(2), step: Step(7) });
+    rig.spec.origin = Some(Origin::weights("other", RunId(2), Step(7)));
     rig.run_to(9);
     assert_eq!(rig.durable, [1]);
     (rig.store.is_absent, rig.store.is_origin_gone) = (true, true);
@@ -498,7 +498,7 @@ fn a_run_that_began_from_another_goes_back_to_it_only_if_it_is_still_there() {
     for is_origin_put_back in [false, true] {
         let mut rig = Rig::new(4, 3);
         rig.spec.store = None;
-        rig.spec.origin = Some(Origin { store: "other".into(), run: RunId(2), step: Step(7) });
+        rig.spec.origin = Some(Origin::weights("other", RunId(2), Step(7)));
         rig.run_to(15);
         rig.store.is_origin_gone = true;
         let late = [1, 10].map(|step| holders_of_first_shard(&rig, step)).concat();

@@ -139,6 +139,7 @@ impl Rig {
             hosts: &self.hosts,
             digests: &|step| (step < position || paused).then_some(&logged[..]),
             step_log: &|_| Vec::new(),
+            updates: &|step| step.0,
             skips: &|_, _| 0,
             undealt: &|_, _| Vec::new(),
             used: &|_, _| Vec::new(),
