@@ -7,6 +7,9 @@ from enum import Enum
 from spareline import launcher
 from spareline._native import BadInputError
 
+#: Ends the hint of a refusal that a command meets if it takes `--from-store` for a fresh start.
+OR_WEIGHTS_ONLY = "or, to take only the weights, add --weights-only and begin in a new folder"
+
 
 class ExitReason(Enum):
     """Why a host leaves its loop without a finished model."""

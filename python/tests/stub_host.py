@@ -18,8 +18,8 @@ class StubRun:
     """A run of one group, whose hosts take turns. Each resumes from the last one's state."""
 
     def __init__(self) -> None:
-        self.step = 0
-        #: By how much the steps' numbers in the log exceed `step`, after rewinds.
+        self.id = self.step = 0
+        #: By how much the steps' numbers in the log exceed `step`, after rewinds or from the store.
         self.unused_steps = 0
         self.shards: list = []
         self.digest: int | None = None
@@ -78,7 +78,7 @@ class _Host:
         return lambda *_: None
 
     def _work(self, run: StubRun, steps: int) -> Generator[Task, Done, None]:
-        yield Task.Prepare(0, 1, 1, 0, None, 0)
+        yield Task.Prepare(0, 1, 1, 0, None, run.id)
         yield Task.Install(run.shards) if run.shards and not run.sums else Task.Seed()
         for step, total in enumerate(run.sums or [], 1):
             yield Task.Digest()
@@ -93,7 +93,7 @@ class _Host:
             for _ in range(1 + step % 2):
                 done = yield Task.Compute(step, 0, step - 1, members, unused_steps=unused)
                 assert done.digest == digest
-            if (done.stop_asked_in or 0) > run.step or self._finish_asked_in < step:
+            if (done.stop_asked_in or 0) > run.step + unused or self._finish_asked_in < step:
                 steps, is_finished = step - 1 - unused, True
                 break
             done = yield Task.Exchange(alone(step))

@@ -1,8 +1,9 @@
-"""A run from the store takes over all of the checkpoint, or is refused by name."""
+"""A run from the store goes on as a restart does, or takes only the weights, or is refused."""
 
 import json
 import random
 from contextlib import closing, suppress
+from copy import copy, deepcopy
 from dataclasses import replace
 from itertools import product
 
@@ -15,13 +16,13 @@ from torch.utils.data import DataLoader
 
 import spareline
 import stub_host
-from cluster import Cluster
+from cluster import Cluster, lines
 from spareline import BatchId, convert
 from spareline._native import Task
 from spareline.data.continuation import EarlierData, begin_after
 from spareline.data.loader import BatchFunction, open_source
 from spareline.data.resume_points import ResumePoints
-from trainer_faults import start_from_store, use_stub
+from trainer_faults import start_from_store, stopping_after, use_stub
 
 
 @pytest.fixture
@@ -55,31 +56,184 @@ def test_other_tensors_are_refused(stub, monkeypatch, names: str, entry: str, ca
     train(build("a", "b"), state={"mean": {"x": torch.ones(2)}})
     start_from_store(monkeypatch, stub)
     with pytest.raises(spareline.BadInputError, match=f'(?s){cause}.*skip_checks."from-store"'):
-        train(build(*names.split()), state={entry: {"x": torch.ones(2)}})
+        train(build(*names.split()), steps=4, state={entry: {"x": torch.ones(2)}})
 
 
 def test_without_the_check_new_tensors_keep_their_initial_values(stub, monkeypatch):
     train(old := build("a", "b"))
-    start_from_store(monkeypatch, stub)
+    start_from_store(monkeypatch, stub, takes="weights")
     spareline.skip_checks("from-store")
     train(new := build("a", "c"), torch.optim.SGD(new.parameters(), 0))
     assert new.a.weight.equal(old.a.weight) and new.c.weight.equal(build("a", "c").c.weight)
 
 
 @pytest.mark.parametrize(
-    ("first", "flags", "expected_steps"),
-    [("SGD", {}, 2), ("AdamW", {"amsgrad": True}, 2), ("AdamW", {"lr": 0.5}, 4)],
+    ("first", "flags", "cause", "steps_if_stored"),
+    [
+        ("SGD", {}, "the optimizer differs", 4),
+        ("AdamW", {"amsgrad": True}, r"param_groups.0.` differs", 4),
+        ("AdamW", {"lr": 0.5}, r"param_groups.0.` differs", 6),
+    ],
 )
-def test_another_optimizer_starts_anew(stub, monkeypatch, first, flags, expected_steps):
+@pytest.mark.parametrize("takes", ["everything", "weights", "state"])
+def test_another_optimizer_is_refused_or_starts_anew(
+    stub, monkeypatch, first, flags, cause, steps_if_stored, takes
+):
     model = build("a")
     train(model, None if first == "SGD" else torch.optim.AdamW(model.parameters()))
+    start_from_store(monkeypatch, stub, takes=takes)
+    optimizer = torch.optim.AdamW((model := build("a")).parameters(), **flags)
+    if takes == "everything":
+        with pytest.raises(spareline.BadInputError, match=f"(?s){cause}.*--weights-only"):
+            train(model, optimizer, 4)
+    else:
+        train(model, optimizer, 4)
+        expected = 4 if takes == "weights" else steps_if_stored
+        assert optimizer.state[model.a.weight]["step"] == expected
+
+
+def test_a_script_that_has_dropped_its_scheduler_is_refused(stub, monkeypatch):
+    optimizer = torch.optim.SGD((model := build("a")).parameters(), 0.1, momentum=0.9)
+    train(model, optimizer, state={"scheduler": torch.optim.lr_scheduler.StepLR(optimizer, 1)})
     start_from_store(monkeypatch, stub)
-    train(model := build("a"), optimizer := torch.optim.AdamW(model.parameters(), **flags))
-    assert optimizer.state[model.a.weight]["step"] == expected_steps
+    with pytest.raises(spareline.BadInputError, match=r"(?s)had a scheduler.*--weights-only"):
+        train(build("a"), steps=4)
+
+
+SAMPLES = torch.rand(99, 3, 2, generator=torch.Generator().manual_seed(0))
+#: What a body makes of its batch and its step. Each would repeat something if the step began anew.
+BODIES = {
+    "the batch": lambda batch, _: SAMPLES[batch],
+    "a schedule": lambda batch, step: SAMPLES[batch] / step,
+    "samples by the step": lambda _, step: SAMPLES[step],
+    "samples by the step, later": lambda batch, step: SAMPLES[batch if step < 3 else 50 + step],
+    "both": lambda batch, step: torch.cat([SAMPLES[batch][0], SAMPLES[step]]),
+}
+#: Each gives the batch [n] in the step n + 1, unless steps have been abandoned.
+SOURCES = {
+    "loader": lambda _: DataLoader(range(99), 1, collate_fn=list),
+    "function": lambda _: lambda it: it.indices(1, 99, shuffle=False),
+    "function of the step": lambda run: lambda _: [run.current_step - 1],
+    "stream": lambda _: spareline.Stream(lambda it: ([n] for n in range(it.index, 99, it.count))),
+}
+
+
+class Recipe:
+    """Has moments, a scheduler, a rate from a table, a buffer and an entry of `state`."""
+
+    def __init__(self, body) -> None:
+        torch.manual_seed(0)
+        self.model = nn.Sequential(nn.Linear(2, 2), nn.Flatten(0, -2), nn.BatchNorm1d(2))
+        groups = [{"params": it.parameters()} for it in self.model[::2]]
+        self.optimizer = torch.optim.Adam(groups, 0.1)
+        self.scheduler = torch.optim.lr_scheduler.CosineAnnealingLR(self.optimizer, 12)
+        self.body, self.kept, self.trained_on = body, {"updates": 0}, []
+
+    def backward(self, batch: list[int], step: int) -> None:
+        self.model(self.body(torch.tensor(batch), step).flatten(0, -2)).pow(3).sum().backward()
+
+    def before_update(self, step: int) -> None:
+        self.optimizer.param_groups[1]["lr"] = [1 / n for n in range(1, 13)][step - 1]
+        self.kept["updates"] += 1
+
+    def state_dict(self) -> dict:
+        parts = self.model, self.optimizer, self.scheduler
+        return deepcopy({"parts": [it.state_dict() for it in parts], "kept": self.kept})
+
+    def train_plainly(self, batches: dict[int, int], checkpoint: dict | None = None) -> "Recipe":
+        """`batches` has the sample of each step."""
+        if checkpoint is not None:
+            parts = self.model, self.optimizer, self.scheduler
+            for part, saved in zip(parts, checkpoint["parts"], strict=True):
+                part.load_state_dict(saved)
+            self.kept = checkpoint["kept"]
+        for step, batch in batches.items():
+            self.backward([batch], step)
+            self.before_update(step)
+            self.optimizer.step()
+            self.optimizer.zero_grad()
+            self.scheduler.step()
+            self.trained_on.append((step, batch))
+        return self
+
+    def train(self, source, steps: int) -> "Recipe":
+        def step(batch: list[int]) -> None:
+            self.backward(batch, run.current_step)
+            if commit := run.step():
+                self.trained_on.append((commit.step, *batch))
+
+        self.optimizer.register_step_pre_hook(lambda *_: self.before_update(run.current_step))
+        state = {"scheduler": self.scheduler, "kept": self.kept}
+        run = spareline.Run(self.model, self.optimizer, state=state)
+        run.train(step, source(run), steps=steps)
+        assert run.current_step == steps
+        return self
+
+    def assert_equals(self, plain: "Recipe") -> None:
+        assert (self.trained_on, self.kept) == (plain.trained_on, plain.kept)
+        torch.testing.assert_close(self.model.state_dict(), plain.model.state_dict())
+
+
+@pytest.mark.parametrize("source", SOURCES)
+@pytest.mark.parametrize("body", BODIES)
+def test_a_chain_of_runs_trains_what_plain_restarts_do(stub, monkeypatch, body: str, source: str):
+    checkpoint = None
+    for first, last in (1, 3), (4, 7), (8, 12):
+        batches = {step: step - 1 for step in range(first, last + 1)}
+        plain = Recipe(BODIES[body]).train_plainly(batches, checkpoint)
+        Recipe(BODIES[body]).train(SOURCES[source], last).assert_equals(plain)
+        checkpoint = plain.state_dict()
+        start_from_store(monkeypatch, stub)
+
+
+@pytest.mark.parametrize("source", ["loader", "function", "stream"])
+def test_a_run_continues_a_checkpoint_that_followed_a_rewind(stub, monkeypatch, source: str):
+    body, data = BODIES["both"], SOURCES[source]
+    Recipe(body).train(data, 2)
+    early = copy(stub)
+    Recipe(body).train(data, 5)
+    stub.rewind(early)
+    [(step, batch)] = Recipe(body).train(data, 3).trained_on
+    assert step == 3 and batch >= 5
+    checkpoint = Recipe(body).train_plainly({1: 0, 2: 1, 3: batch}).state_dict()
+    start_from_store(monkeypatch, stub)
+    plain = Recipe(body).train_plainly({4: batch + 1, 5: batch + 2}, checkpoint)
+    Recipe(body).train(data, 5).assert_equals(plain)
+
+
+@pytest.mark.parametrize("source", SOURCES)
+def test_a_run_from_the_weights_is_a_new_script_that_loads_them(stub, monkeypatch, source: str):
+    body = BODIES["both"]
+    weights = Recipe(body).train(SOURCES[source], 5).model.state_dict()
+    start_from_store(monkeypatch, stub, takes="weights")
+    (plain := Recipe(body)).model.load_state_dict(weights)
+    plain.train_plainly({1: 0, 2: 1, 3: 2})
+    Recipe(body).train(SOURCES[source], 3).assert_equals(plain)
+
+
+def test_the_weights_have_the_models_extra_state_and_no_other(stub, monkeypatch):
+    class Versioned(nn.Linear):
+        version = 1
+
+        def get_extra_state(self) -> int:
+            return self.version
+
+        def set_extra_state(self, version: int) -> None:
+            self.version = version
+
+    def train_versioned(**options) -> Versioned:
+        train(model := nn.ModuleDict({"a": Versioned(2, 2)}), **options)
+        return model.a
+
+    (model := nn.ModuleDict({"a": Versioned(2, 2)})).a.version = 1
+    bump = lambda _: model.a.set_extra_state(7)  # noqa: E731
+    train(model, state={"mean": {"x": torch.ones(2)}}, on_step=bump)
+    start_from_store(monkeypatch, stub, takes="weights")
+    assert train_versioned().version == 7
 
 
 def test_a_schedule_goes_on_when_the_optimizer_is_divided(stub, monkeypatch):
-    def train_with(*parts: str) -> list[float]:
+    def train_with(steps: int, *parts: str) -> list[float]:
         model = build("a", "b")
         groups = ([p for name in part for p in model[name].parameters()] for part in parts)
         optimizers = [torch.optim.SGD(group, 1 / 16) for group in groups]
@@ -88,12 +242,12 @@ def test_a_schedule_goes_on_when_the_optimizer_is_divided(stub, monkeypatch):
             for each in optimizers:
                 each.param_groups[0]["lr"] /= 2
 
-        train(model, optimizers, on_step=halve)
+        train(model, optimizers, steps, on_step=halve)
         return [each.param_groups[0]["lr"] for each in optimizers]
 
-    train_with("ab")
+    train_with(2, "ab")
     start_from_store(monkeypatch, stub)
-    assert train_with("a", "b") == [1 / 256] * 2
+    assert train_with(4, "a", "b") == [1 / 256] * 2
 
 
 def numbers(shard: spareline.StreamShard) -> range:
@@ -115,9 +269,9 @@ def read(source, steps: int | None, **options) -> list:
 def test_a_stream_goes_on_after_the_earlier_runs_samples(stub, monkeypatch, steps: int, seed: int):
     stream = spareline.Stream(numbers)
     seen = read(stream, steps)
-    for _ in range(2):
+    for done in steps, 2 * steps:
         start_from_store(monkeypatch, stub, seed)
-        seen += read(stream, 2) + read(stream, steps)
+        seen += read(stream, done + 2) + read(stream, done + steps)
     assert seen == list(range(3 * steps))
 
 
@@ -145,15 +299,15 @@ def test_a_stream_goes_on_with_the_random_numbers_that_it_had(
         expected = read(stream, 31)
         stub.step, stub.shards, stub.digest = 0, [], None
         seen = read(stream, 25)
-    for earlier_seed in seed, 0:
+    for earlier_seed, done in (seed, 25), (0, 28):
         start_from_store(monkeypatch, stub, earlier_seed)
-        seen += read(stream, 2) + read(stream, 3)
+        seen += read(stream, done + 2) + read(stream, done + 3)
     assert seen == expected
 
 
 def test_a_run_that_an_earlier_version_began_reads_from_the_beginning(stub, monkeypatch):
     first = read(spareline.Stream(numbers), 2)
-    start_from_store(monkeypatch, stub)
+    start_from_store(monkeypatch, stub, takes="state")
     prepare_with(monkeypatch, seed=0, has_distinct_seeds=False)
     assert read(spareline.Stream(numbers), 2) == first
 
@@ -166,42 +320,58 @@ def test_other_data_need_not_fill_a_step_of_the_earlier_run(stub, monkeypatch, e
 
     read(spareline.Stream(numbers, microbatches=8), 1)
     start_from_store(monkeypatch, stub)
-    assert read(spareline.Stream(few, epochs=epochs), 2) == [100, 101]
+    with pytest.raises(spareline.BadInputError, match=r"(?s)another batch.*--weights-only"):
+        read(spareline.Stream(few, epochs=epochs), 3)
+    spareline.skip_checks("new-samples")
+    assert read(spareline.Stream(few, epochs=epochs), 3) == [100, 101]
 
 
 def test_a_stream_that_only_begins_as_the_earlier_one_is_refused_by_name(stub, monkeypatch):
     read(spareline.Stream(numbers), 25)
     start_from_store(monkeypatch, stub)
     with pytest.raises(spareline.BadInputError, match=r"(?s)begins as that of.*new-samples"):
-        read(spareline.Stream(lambda shard: (n + n // 9 for n in numbers(shard))), 1)
+        read(spareline.Stream(lambda shard: (n + n // 9 for n in numbers(shard))), 26)
 
 
 def test_a_stream_that_cannot_go_on_is_refused_unless_it_may_repeat(stub, monkeypatch):
     read(spareline.Stream(numbers), 2)
     start_from_store(monkeypatch, stub, seed=1)
-    with pytest.raises(spareline.BadInputError, match=r"(?s)repeat.*dataloader\.seed.*new folder"):
-        read(spareline.Stream(numbers, microbatches=2), 1)
+    with pytest.raises(spareline.BadInputError, match=r"(?s)microbatches.*--weights-only"):
+        read(spareline.Stream(numbers, microbatches=2), 3)
     spareline.skip_checks("new-samples")
-    assert read(spareline.Stream(numbers, microbatches=2), 1) == [[0, 1]]
+    assert read(spareline.Stream(numbers, microbatches=2), 3) == [[0, 1]]
 
 
 @pytest.mark.parametrize(
-    ("source", "seed", "options", "may_repeat"),
+    "source",
     [
-        (spareline.Stream(lambda shard: range(shard.seed, 1 << 33)), 1, {}, True),
-        (spareline.Stream(lambda it: (n + random.random() for n in numbers(it))), 1, {}, True),
-        (lambda batch_id: batch_id.indices(2, 50), 1, {}, True),
-        (spareline.Stream(numbers), 1, {"epochs": 1}, True),
-        (DataLoader(range(50), 2, shuffle=True, collate_fn=list), 1, {}, True),
+        spareline.Stream(lambda shard: range(shard.seed, 1 << 33)),
+        spareline.Stream(lambda it: (n + random.random() for n in numbers(it))),
+        lambda batch_id: batch_id.indices(2, 50),
+        DataLoader(range(50), 2, shuffle=True, collate_fn=list),
     ],
 )
-def test_other_data_begins_anew_but_never_silently_in_the_same_order(
-    stub, monkeypatch, caplog, source, seed: int, options: dict, may_repeat: bool
-):
-    first = read(source, 2, **options)
-    start_from_store(monkeypatch, stub, seed)  # The stub's own seed is always 0.
-    assert read(source, 2, **options) == first
-    assert ("those samples again" in caplog.text) == may_repeat
+def test_data_that_another_seed_shuffles_is_refused(stub, monkeypatch, source):
+    first = read(source, 2)
+    start_from_store(monkeypatch, stub, seed=1)  # The stub's own seed is always 0.
+    with pytest.raises(spareline.BadInputError, match=r"(?s)had --seed 1.*--weights-only"):
+        read(source, 4)
+    spareline.skip_checks("new-samples")
+    assert read(source, 4) == first
+
+
+@pytest.mark.parametrize("stops_after", [3, 5, 7])
+def test_a_stream_goes_on_to_the_end_of_its_epochs(stub, monkeypatch, stops_after: int):
+    def stream(epochs: int) -> spareline.Stream:
+        return spareline.Stream(lambda it: range(10 * it.epoch, 50)[:5][it.index :], epochs=epochs)
+
+    seen = read(stream(2), stops_after)
+    start_from_store(monkeypatch, stub)
+    assert seen + read(stream(2), 99) == [*range(5), *range(10, 15)]
+    start_from_store(monkeypatch, stub)
+    with pytest.raises(spareline.BadInputError, match=r"(?s)all of its epochs.*--weights-only"):
+        read(stream(2), 99)
+    assert read(stream(3), 99) == [*range(20, 25)]
 
 
 def loader(size: int = 2, *, samples: int = 50, shuffle: bool = True) -> DataLoader:
@@ -222,40 +392,59 @@ def test_data_with_random_access_goes_on_too(stub, monkeypatch, caplog, source, 
     expected = read(source, 11)
     stub.step, stub.shards, stub.digest = 0, [], None
     seen = read(source, 3)
-    for _ in range(2):
+    for done in 3, 7:
         start_from_store(monkeypatch, stub, seed)
-        seen += read(source, 2) + read(source, 4)
-    assert seen == expected
-    assert "those samples again" not in caplog.text
+        seen += read(source, done + 2) + read(source, done + 4)
+    assert seen == expected and not caplog.text
 
 
-def test_the_body_goes_on_with_its_batch_id_and_its_random_numbers(stub, monkeypatch):
-    def draw() -> list:
+@pytest.mark.parametrize("source", [lambda it: it.batch, spareline.Stream(numbers)])
+def test_the_body_goes_on_with_its_batch_id_and_its_random_numbers(stub, monkeypatch, source):
+    def draw(steps: int) -> list:
         model = build("a")
         run, seen = spareline.Run(model, torch.optim.SGD(model.parameters())), []
-        for batch in run.batches(lambda batch_id: batch_id.batch, steps=2):
+        for batch in run.batches(source, steps=steps):
             noted = batch, run.batch_id.batch, torch.rand(()).item()
             model.a(torch.ones(2)).sum().backward()
             seen += [noted] if run.step() else []
         return seen
 
-    first = draw()
+    expected = draw(4)
+    stub.step, stub.shards, stub.digest = 0, [], None
+    first = draw(2)
     start_from_store(monkeypatch, stub)
-    batches, numbers, drawn = zip(*first, *draw(), strict=True)
-    assert batches == numbers == (0, 1, 2, 3) and len(set(drawn)) == 4
+    assert first + draw(4) == expected and [it[1] for it in expected] == [0, 1, 2, 3]
 
 
 def test_a_dataset_goes_on_with_another_batch_size(stub, monkeypatch):
     read(loader(shuffle=False), 5)
     start_from_store(monkeypatch, stub)
-    assert read(loader(3, shuffle=False), 2) == [[10, 11, 12], [13, 14, 15]]
+    assert read(loader(3, shuffle=False), 7) == [[10, 11, 12], [13, 14, 15]]
 
 
-def test_an_epoch_from_the_store_is_whole_and_has_a_new_order(stub, monkeypatch):
-    first = read(loader(4), 3)
+def test_epochs_count_on_unless_the_global_batch_has_changed(stub, monkeypatch):
+    expected = read(loader(4), None, epochs=2)
+    stub.step, stub.shards, stub.digest = 0, [], None
+    with stopping_after(monkeypatch, stub, 3):
+        read(loader(4), None, epochs=2)
     start_from_store(monkeypatch, stub)
+    with pytest.raises(spareline.BadInputError, match=r"(?s)had 4 samples.*--weights-only"):
+        read(loader(5), None, epochs=2)
+    assert read(loader(4), None, epochs=2) == expected[3:]
+
+
+def test_a_stored_run_that_counts_from_1_keeps_its_whole_epochs(stub, monkeypatch):
+    first = read(loader(4), 3)
+    start_from_store(monkeypatch, stub, takes="state")
     seen = read(loader(4), None, epochs=1)
-    assert seen[:3] != first and {it for batch in seen for it in batch} == set(range(50))
+    assert seen[0] == BatchId(0, 25, 0, 1, 1, 0).indices(4, 50) and seen[:3] != first
+    assert {it for batch in seen for it in batch} == set(range(50))
+
+
+def test_a_stored_run_that_counts_from_1_reads_a_stream_with_epochs_anew(stub, monkeypatch):
+    first = read(spareline.Stream(numbers), 2, epochs=1)
+    start_from_store(monkeypatch, stub, takes="state")
+    assert read(spareline.Stream(numbers), 2, epochs=1) == first
 
 
 @pytest.mark.parametrize(
@@ -265,10 +454,15 @@ def test_an_epoch_from_the_store_is_whole_and_has_a_new_order(stub, monkeypatch)
         (lambda it: [it.batch + 7], lambda it: [2 * it.batch, 2 * it.batch + 1]),
     ],
 )
-def test_other_data_with_random_access_begins_at_its_beginning(stub, monkeypatch, first, other):
+@pytest.mark.parametrize("takes", ["everything", "weights", "state"])
+def test_other_data_is_refused_or_begins_at_its_beginning(stub, monkeypatch, first, other, takes):
     read(first, 3)
-    start_from_store(monkeypatch, stub)
-    assert read(other, 1) == [[0, 1]]
+    start_from_store(monkeypatch, stub, takes=takes)
+    if takes == "everything":
+        with pytest.raises(spareline.BadInputError, match=r"(?s)continues the data.*--weights-o"):
+            read(other, 4)
+        spareline.skip_checks("new-samples")
+    assert read(other, stub.step + 1) == [[0, 1]]
 
 
 BATCHES = [[0, 1], [2, 3], [4, 5]]
@@ -283,18 +477,28 @@ BATCHES = [[0, 1], [2, 3], [4, 5]]
     ],
 )
 @pytest.mark.filterwarnings("ignore:To copy construct")
-def test_a_list_that_is_used_up_begins_anew(stub, monkeypatch, caplog, source):
+def test_a_list_that_is_used_up_is_refused(stub, monkeypatch, source):
     read(source, 3)
     start_from_store(monkeypatch, stub)
-    assert [list(it) for it in read(source, 3)] == BATCHES
-    assert "has used up" in caplog.text
+    with pytest.raises(spareline.BadInputError, match=r"(?s)has used up.*--weights-only"):
+        read(source, 6)
 
 
-def test_a_function_that_ignores_its_batch_id_does_not_repeat_silently(stub, monkeypatch, caplog):
-    read(lambda _: [0], 3)
+@pytest.mark.parametrize(
+    "source", [loader(), lambda it: it.indices(2, 50), spareline.Stream(numbers)], ids=type
+)
+def test_data_goes_on_from_a_checkpoint_that_does_not_note_how_it_was_read(
+    stub, monkeypatch, caplog, source
+):
+    expected = read(source, 28)
+    stub.step, stub.shards, stub.digest = 0, [], None
+    with monkeypatch.context() as patch:
+        patch.setattr("spareline.state.state._READING", "something else")
+        seen = read(source, 25)
     start_from_store(monkeypatch, stub)
-    read(lambda _: [0], 1)
-    assert "not by run.current_step" in caplog.text
+    with pytest.raises(spareline.BadInputError, match="continues the data"):
+        read(lambda it: it.indices(3, 50), 28)
+    assert seen + read(source, 28) == expected and "no skips and no resize" in caplog.text
 
 
 @pytest.mark.parametrize("shapes", [((2, 1), (4, 1)), ((1, 2), (2, 1)), ((2, 2), (3, 1))], ids=str)
@@ -319,7 +523,7 @@ def test_a_function_repeats_nothing_in_another_shape(shapes, function, is_withou
                     begin_after(earlier, source, own, BatchId(0, 0, rank, groups, ranks, 0))
                 return
             if earlier is not None:
-                begin_after(earlier, source, own, BatchId(0, 0, rank, groups, ranks, 0))
+                assert not begin_after(earlier, source, own, BatchId(0, 0, rank, groups, ranks, 0))
             for group, batch in product(range(groups), range(6)):
                 seen.append(source(source.place(BatchId(group, batch, rank, groups, ranks, 0))))
         earlier = EarlierData(0, [6] * groups, {}, points)
@@ -334,7 +538,7 @@ def read_in_shapes(runs) -> list[int]:
         for rank, own in enumerate(points):
             _, facts = (source := open_source(data, own)).probe(BatchId(0, 0, rank, 1, ranks, 0))
             if earlier is not None:
-                begin_after(earlier, source, own, BatchId(0, 0, rank, groups, ranks, 0))
+                assert not begin_after(earlier, source, own, BatchId(0, 0, rank, groups, ranks, 0))
             for group, count in enumerate(counts):
                 for batch in range(count):
                     seen += source(source.place(BatchId(group, batch, rank, groups, ranks, 0)))
@@ -450,7 +654,7 @@ def test_a_resized_run_whose_shards_began_unevenly_leaves_its_unused_samples(ran
         for rank, own in enumerate(points := [ResumePoints() for _ in range(ranks)]):
             (source := open_source(function, own)).probe(BatchId(0, 0, rank, 1, ranks, 0))
             if earlier is not None:
-                begin_after(earlier, source, own, BatchId(0, 0, rank, groups, ranks, 0))
+                assert not begin_after(earlier, source, own, BatchId(0, 0, rank, groups, ranks, 0))
             for batch, group in (divmod(it, groups) for it in positions):
                 seen.extend(source(source.place(BatchId(group, batch, rank, groups, ranks, 0))))
         return points
@@ -472,35 +676,13 @@ def read_by_step(choose, steps: int) -> list:
     return seen
 
 
-@pytest.mark.parametrize("noise", [0, 1])
-def test_a_function_that_samples_by_the_step_is_refused(stub, monkeypatch, noise: int):
-    def after(offset: int):
-        return lambda _, step: [offset + step + noise * random.random()]
-
-    assert read_by_step(after(0), 3) == [1, 2, 3]
-    start_from_store(monkeypatch, stub)
-    with pytest.raises(spareline.BadInputError, match=r"(?s)run\.current_step.*add that run's"):
-        read_by_step(after(0), 3)
-    assert read_by_step(after(3), 3) == [4, 5, 6]
-
-
-def test_another_seed_lets_a_function_go_on_that_draws_at_random(stub, monkeypatch):
-    def annealed(_, step: int) -> list[int]:
-        return [random.randrange(1 << 30), step]
-
-    read_by_step(annealed, 3)
-    start_from_store(monkeypatch, stub, seed=1)
-    assert len(read_by_step(annealed, 3)) == 3
-
-
-def test_steps_that_take_turns_with_one_batch_go_on(stub, monkeypatch, caplog):
+def test_steps_that_take_turns_with_one_batch_go_on(stub, monkeypatch):
     def in_turns(it: BatchId, step: int) -> list[int]:
         return [*replace(it, batch=it.batch // 2).indices(1, 99, shuffle=False), step % 2]
 
     assert read_by_step(in_turns, 4) == [0, 0, 1, 1]
     start_from_store(monkeypatch, stub)
-    assert read_by_step(in_turns, 4) == [2, 2, 3, 3]
-    assert "from the beginning" not in caplog.text
+    assert read_by_step(in_turns, 8) == [2, 2, 3, 3]
 
 
 @pytest.mark.parametrize(
@@ -512,126 +694,68 @@ def test_steps_that_take_turns_with_one_batch_go_on(stub, monkeypatch, caplog):
     ],
 )
 def test_a_curriculum_by_the_step_goes_on(stub, monkeypatch, choose):
+    expected = read_by_step(choose, 6)
+    stub.step, stub.shards, stub.digest = 0, [], None
     seen = read_by_step(choose, 3)
     start_from_store(monkeypatch, stub)
-    assert len({*seen, *read_by_step(choose, 3)}) == 6
+    assert seen + read_by_step(choose, 6) == expected
 
 
-SAMPLES = torch.rand(99, 3, 2, generator=torch.Generator().manual_seed(0))
+# Every gradient is 1 and the rate of step n is n. Its arguments are a folder and a step.
+COUNTED = """
+import json, sys, time, torch, spareline
+model = torch.nn.Linear(1, 1, bias=False)
+torch.nn.init.zeros_(model.weight)
+optimizer = torch.optim.SGD(model.parameters(), 1.0)
+optimizer.register_step_pre_hook(lambda it, *_: it.param_groups[0].update(lr=run.current_step))
+run = spareline.Run(model, optimizer)
+loader = torch.utils.data.DataLoader(range(10**6), collate_fn=sum)
+for batch in run.batches(loader, steps=int(sys.argv[2])):
+    model(torch.ones(1)).backward()
+    time.sleep(0.02)
+    if commit := run.step():
+        print(json.dumps([commit.step, batch]), file=open(f"{sys.argv[1]}/seen", "a"), flush=True)
+"""
 
 
-def train_body(body, source=lambda it: SAMPLES[it.batch]) -> None:
-    model = build("a", "b")
-    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
-
-    def step(batch) -> None:
-        body(model, batch, run.current_step).square().sum().backward()
-        run.step()
-
-    run.train(step, source, steps=3)
-
-
-@pytest.mark.parametrize(
-    "body",
-    [
-        lambda model, _, step: model.a(SAMPLES[step]),
-        lambda model, _, step: model.a(torch.full((2,), 1.0 * step)),
-        lambda model, _, step: model.a(SAMPLES[step] * torch.rand(2)),
-        lambda model, _, step: model.a(SAMPLES[step, :step]),
-        lambda model, _, step: model.a.weight * SAMPLES[step, 0],
-        lambda model, batch, step: model.a(batch + step),
-        lambda model, batch, step: model.a(torch.cat([batch, SAMPLES[step]])),
-        lambda model, batch, step: model.a(batch) + model.b(SAMPLES[step]),
-    ],
-)
-@pytest.mark.parametrize("source", [lambda _: torch.rand(3, 2), lambda it: SAMPLES[it.batch]])
-def test_a_body_that_samples_by_the_step_is_refused(stub, monkeypatch, body, source):
-    train_body(body, source)
-    start_from_store(monkeypatch, stub)
-    with pytest.raises(spareline.BadInputError, match=r"(?s)by the step.*step-samples"):
-        train_body(body, source)
-    assert stub.step == 0
-    spareline.skip_checks("step-samples")
-    train_body(body, source)
-
-
-def level(step: int) -> torch.Tensor:
-    return (torch.tensor([1.0, 0.1]) / step).sin()
-
-
-def in_turns(model, batch, step: int):
-    made = model.a(torch.randn(3, 2))
-    return model.b(batch) - model.b(made.detach()) if step % 2 else model.b(made)
-
-
-@pytest.mark.parametrize(
-    "body",
-    [
-        lambda model, batch, step: model.a(batch) / step,
-        lambda model, batch, step: model.a.weight * batch[0] / step,
-        lambda model, batch, step: model.a(batch.lerp(batch.flip(0), 1 / step)),
-        lambda model, batch, step: model.a(batch + torch.randn(3, 2) / step),
-        lambda model, batch, step: model.a(batch[:step]),
-        lambda model, batch, step: model.a(batch) * model.b(torch.full((2,), 1 / step)),
-        lambda model, _, step: model.a(torch.rand(3, 2)) / step,
-        in_turns,
-        lambda model, batch, step: model.a(batch) * model.b(level(step).expand(3, 2)),
-        lambda model, batch, step: model.a(batch) * model.b(torch.ones(3, 2).tril(step - 2)),
-        lambda model, batch, step: model.a(batch.requires_grad_()) * model.b(torch.ones(2) / step),
-    ],
-)
-@pytest.mark.parametrize("source", [lambda _: torch.rand(3, 2), lambda it: SAMPLES[it.batch]])
-def test_a_body_with_a_schedule_by_the_step_trains_as_without_the_check(
-    stub, monkeypatch, body, source
+def test_real_runs_count_on_after_a_rewind_a_kill_and_in_a_chain(
+    cluster: Cluster, tmp_path_factory
 ):
-    train_body(body, source)
-    start_from_store(monkeypatch, stub)
-    train_body(body, source)
-    checked, stub.step, stub.shards, stub.digest = stub.digest, 0, [], None
-    spareline.skip_checks("step-samples")
-    train_body(body, source)
-    assert stub.digest == checked
+    (script := cluster.out / "counted.py").write_text(COUNTED)
+    options = "--groups 1 --spares 1 --coordinators 1"
+    cluster.launch(options, script, cluster.out, "100000")
+    cluster.train(groups=1)
+    target = cluster.command("checkpoint", "save").strip()
+    cluster.train(groups=1, steps=5)
+    cluster.command("rewind", "--to", target, "--wait")
+    cluster.train(groups=1, steps=3)
+    cluster.stop()
+    (step, batch), origin = lines(cluster.out / "seen")[-1], cluster
+    assert step < len(cluster.log()) - 5
 
+    for more in 60, 3:
+        with closing(Cluster(tmp_path_factory.mktemp("new"))) as new:
+            flags = f"{options} --from-store {origin.dir / 'store'}"
+            new.launch(flags, script, new.out, str(step))
+            new.finish(1)
+            assert f"already had {step}" in new.output() and "--weights-only" in new.output()
+            new.launch(flags, script, new.out, str(step + more))
+            if more > 3:
+                new.train(groups=1, steps=10)
+                new.black_out()
+                new.launch(flags, script, new.out, str(step + more))
+            (origin := new).finish()
+            seen = dict(lines(new.out / "seen"))
+            assert len(seen) >= more - 1 and all(at - step == it - batch for at, it in seen.items())
+            step, batch = step + more, batch + more
+            assert max(seen) == step and new.export()["weight"] == -step * (step + 1) // 2
 
-def test_turns_that_share_a_batch_are_no_choice_by_the_step(stub, monkeypatch):
-    def body(model, batch, step: int):
-        """No module's input can be seen, as in a compiled model."""
-        return batch @ (model.a if step % 2 else model.b).weight.T
-
-    train_body(body, source := lambda it: SAMPLES[it.batch // 2])
-    start_from_store(monkeypatch, stub)
-    train_body(body, source)
-    assert stub.step == 3
-
-
-def test_a_run_of_one_step_is_not_asked_for_a_second(stub, monkeypatch):
-    def train(weights: list[float]) -> None:
-        model = build("a")
-        run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
-        for batch in run.batches(lambda it: SAMPLES[it.batch], steps=len(weights)):
-            (model.a(batch).sum() * weights[run.current_step - 1]).backward()
-            run.step()
-
-    train([1.0, 2.0])
-    start_from_store(monkeypatch, stub)
-    train([1.0])
-    assert stub.step == 1
-
-
-def test_the_first_step_never_trains_with_what_the_second_sets(stub, monkeypatch):
-    def train() -> None:
-        model, weight = build("a"), 1.0
-        run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
-        for batch in run.batches(lambda it: SAMPLES[it.batch], steps=3):
-            if run.current_step >= 2:
-                weight = 0.5
-            (model.a(batch).sum() * weight).backward()
-            run.step()
-
-    train()
-    start_from_store(monkeypatch, stub)
-    with pytest.raises(spareline.BadInputError, match=r"(?s)step 1 would now.*step-samples"):
-        train()
+    with closing(Cluster(tmp_path_factory.mktemp("anew"))) as new:
+        flags = f"{options} --from-store {origin.dir / 'store'} --weights-only"
+        new.launch(flags, script, new.out, "2")
+        new.finish()
+        assert lines(new.out / "seen") == [[1, 0], [2, 1]]
+        assert new.export()["weight"] == origin.export()["weight"] - 3
 
 
 # Each rank notes the samples of its committed steps. Its arguments are a folder and a step.
@@ -657,11 +781,11 @@ def test_the_shards_of_a_stream_go_on_in_another_shape(cluster: Cluster, tmp_pat
     cluster.finish()
     options += f" --from-store {cluster.dir / 'store'} --seed 1"
     with closing(Cluster(tmp_path_factory.mktemp("same"))) as new:
-        new.launch(f"{options} --groups 2 --min-groups 2", script, cluster.out, "5")
+        new.launch(f"{options} --groups 2 --min-groups 2", script, cluster.out, "30")
         new.finish()
     assert sorted(map(int, (cluster.out / "samples").read_text().split())) == list(range(60))
     with closing(Cluster(tmp_path_factory.mktemp("other"))) as new:
-        new.launch(f"{options} --groups 1", script, cluster.out, "5")
+        new.launch(f"{options} --groups 1", script, cluster.out, "30")
         new.finish(1)
         assert "it had 2 shards, and this run has 1" in new.output()
 
@@ -673,10 +797,10 @@ def test_a_dataset_goes_on_in_any_shape(cluster: Cluster, tmp_path_factory):
     cluster.launch(f"{options} --groups 1 --hosts-per-group 2 --spares 0", script, cluster.out, "5")
     cluster.finish()
     origin = cluster
-    for shape in "--groups 2 --min-groups 2 --spares 0", "--groups 1 --spares 1":
+    for shape, steps in ("--groups 2 --min-groups 2 --spares 0", 10), ("--groups 1 --spares 1", 15):
         with closing(Cluster(tmp_path_factory.mktemp("new"))) as new:
             shape += f" --from-store {origin.dir / 'store'}"
-            new.launch(f"{options} {shape}", script, cluster.out, "5")
+            new.launch(f"{options} {shape}", script, cluster.out, str(steps))
             (origin := new).finish()
     assert sorted(map(int, (cluster.out / "samples").read_text().split())) == list(range(25))
 
@@ -708,12 +832,13 @@ def test_a_run_from_the_store_of_a_resized_run_loses_no_sample(cluster: Cluster,
     used = sum(map(len, cluster.log()))
     with closing(Cluster(tmp_path_factory.mktemp("new"))) as new:
         options = f"--groups 1 --spares 1 --coordinators 1 --from-store {cluster.dir / 'store'}"
-        new.launch(options, script, new.out, "1")
+        new.launch(options, script, new.out, str(steps + 1))
         new.finish()
     assert int((new.out / "samples").read_text()) == used
 
 
-# Each rank is a stage with a layer of its own. Its argument says what only the last one keeps.
+# Each rank is a stage with a layer of its own. Its arguments are what only the last one keeps,
+# and a step.
 STAGES = """
 import sys, torch, spareline
 spareline.init_process_group()
@@ -723,32 +848,30 @@ model = torch.nn.ModuleDict({f"stage{rank}": torch.nn.Linear(2, 2)})
 if rank and "buffer" in kept:
     model.stage1.register_buffer("mean", torch.ones(2))
 run = spareline.Run(model, torch.optim.SGD(model.parameters()))
-for batch in run.batches(lambda it: torch.rand(2), steps=2):
-    model[f"stage{rank}"](SAMPLE).sum().backward()
+for batch in run.batches(lambda it: torch.rand(2), steps=int(sys.argv[2])):
+    model[f"stage{rank}"](batch / run.current_step).sum().backward()
     run.step()
 """
 
 
-def test_a_pipeline_is_refused_for_a_lost_buffer_or_samples_by_the_step(
-    cluster: Cluster, tmp_path_factory
-):
-    script, shape = cluster.out / "stages.py", "--groups 1 --hosts-per-group 2 --spares 0"
-    script.write_text(STAGES.replace("SAMPLE", "batch / run.current_step"))
-    cluster.launch(f"{shape} --coordinators 1", script, "buffer")
+def test_a_pipeline_is_refused_for_a_lost_buffer(cluster: Cluster, tmp_path_factory):
+    script = cluster.out / "stages.py"
+    shape = "--groups 1 --hosts-per-group 2 --spares 0 --coordinators 1"
+    script.write_text(STAGES)
+    cluster.launch(shape, script, "buffer", "2")
     cluster.finish()
-    for kept, sample, cause in (
-        ("buffer", "batch / run.current_step", ""),
-        ("nothing", "batch", "this script lacks `stage1.mean`"),
-        ("buffer", "batch if rank else torch.eye(3, 2)[run.current_step]", "samples by the step"),
+    for kept, steps, cause in (
+        ("buffer", "4", ""),
+        ("nothing", "4", "this script lacks `stage1.mean`"),
+        ("buffer", "2", "add --weights-only"),
     ):
-        script.write_text(STAGES.replace("SAMPLE", sample))
         with closing(Cluster(tmp_path_factory.mktemp("new"))) as new:
-            new.launch(f"{shape} --coordinators 1 --from-store {cluster.dir}/store", script, kept)
+            new.launch(f"{shape} --from-store {cluster.dir}/store", script, kept, steps)
             new.finish(1 if cause else 0)
             assert cause in new.output()
 
 
-# Each rank counts in its own way. Its argument is a folder.
+# Each rank counts in its own way. Its arguments are a folder and a step.
 COUNTING = """
 import json, sys, torch, spareline
 from torch.distributed.fsdp import fully_shard
@@ -758,7 +881,7 @@ rank, model = torch.distributed.get_rank(), fully_shard(torch.nn.Linear(2, 2))
 own = {"count": torch.zeros(())}
 optimizer = torch.optim.SGD(model.parameters())
 run = spareline.Run(model, optimizer, state={"own": own}, on_step=lambda _: own["count"].add_(rank))
-for batch in run.batches(lambda _: torch.randn(2), steps=2):
+for batch in run.batches(lambda _: torch.randn(2), steps=int(sys.argv[2])):
     model(batch).sum().backward()
     run.step()
 open(f"{sys.argv[1]}/{rank}.json", "w").write(json.dumps(own["count"].item()))
@@ -769,27 +892,28 @@ def test_each_rank_gets_its_own_state_or_is_refused(cluster: Cluster, tmp_path_f
     script = cluster.out / "counting.py"
     script.write_text(COUNTING)
     shape = "--groups 1 --spares 0 --coordinators 1 --hosts-per-group"
-    cluster.launch(f"{shape} 2", script, cluster.out)
+    cluster.launch(f"{shape} 2", script, cluster.out, "2")
     cluster.finish()
     origin = f"--from-store {cluster.dir / 'store'}"
     with closing(Cluster(tmp_path_factory.mktemp("same"))) as new:
-        new.launch(f"{shape} 2 {origin}", script, new.out)
+        new.launch(f"{shape} 2 {origin}", script, new.out, "4")
         new.finish()
         assert [json.loads((new.out / f"{rank}.json").read_text()) for rank in (0, 1)] == [0, 4]
     with closing(Cluster(tmp_path_factory.mktemp("other"))) as new:
-        new.launch(f"{shape} 1 {origin}", script, new.out)
+        new.launch(f"{shape} 1 {origin}", script, new.out, "4")
         new.finish(1)
         assert "state['own'] differed between the ranks" in new.output()
 
 
-# The ranks' copies of the weight drift apart, because their rates differ. Its argument is a folder.
+# The ranks' copies of the weight drift apart, because their rates differ. Its arguments are a
+# folder and a step.
 DRIFTING = """
 import sys, torch, spareline
 spareline.init_process_group()
 rank, model = torch.distributed.get_rank(), torch.nn.Linear(1, 1, bias=False)
 torch.nn.init.zeros_(model.weight)
 run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=1.0 + rank))
-for batch in run.batches(lambda _: torch.ones(1), steps=2):
+for batch in run.batches(lambda _: torch.ones(1), steps=int(sys.argv[2])):
     model(batch).backward()
     run.step()
 open(f"{sys.argv[1]}/{rank}.json", "w").write(str(model.weight.item()))
@@ -800,18 +924,18 @@ def test_each_rank_gets_its_own_copy_or_is_refused(cluster: Cluster, tmp_path_fa
     script, file, store = cluster.out / "drifting.py", cluster.out / "model", cluster.dir / "store"
     script.write_text(DRIFTING)
     shape = "--groups 1 --spares 0 --coordinators 1 --hosts-per-group"
-    cluster.launch(f"{shape} 2", script, cluster.out)
+    cluster.launch(f"{shape} 2", script, cluster.out, "2")
     cluster.finish()
     cluster.command("checkpoint", "export", file, "--store", store, check=False)
     assert not file.exists()
     cluster.command("checkpoint", "export", file, "--store", store, "--first-copy")
     assert load_file(file)["weight"] == -2
     with closing(Cluster(tmp_path_factory.mktemp("same"))) as new:
-        new.launch(f"{shape} 2 --from-store {store}", script, new.out)
+        new.launch(f"{shape} 2 --from-store {store}", script, new.out, "4")
         new.finish()
         assert [json.loads((new.out / f"{rank}.json").read_text()) for rank in (0, 1)] == [-4, -8]
     with closing(Cluster(tmp_path_factory.mktemp("other"))) as new:
-        new.launch(f"{shape} 1 --from-store {store}", script, new.out)
+        new.launch(f"{shape} 1 --from-store {store}", script, new.out, "4")
         new.finish(1)
         assert "`weight` differed between the ranks" in new.output()
 

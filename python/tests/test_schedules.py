@@ -194,32 +194,43 @@ def test_a_rate_that_is_a_tensor_goes_through_new_settings(stub, monkeypatch):
     assert rates == [(it / 8,) * 3 for it in (6, 5, 4, 3)]
 
 
+@pytest.mark.parametrize("is_recorded", [True, False])
+def test_a_run_from_the_store_continues_the_function_or_is_refused(stub, monkeypatch, is_recorded):
+    with monkeypatch.context() as patch:
+        if not is_recorded:
+            patch.setattr("spareline.state.schedules.Schedules.describe", lambda _: [])
+        train(closure(8), 2)
+    start_from_store(monkeypatch, stub)
+    with pytest.raises(spareline.BadInputError, match=r"(?s)function differs.*--weights-only"):
+        train(closure(16), 8)
+    assert train(closure(8), 8).rates == [1 - n / 8 for n in range(2, 8)]
+
+
+@pytest.mark.parametrize(("first_steps", "length"), [(2, 8), (2, 16), (8, 8)])
+def test_a_run_from_the_weights_has_a_whole_schedule(stub, monkeypatch, first_steps, length):
+    train(closure(8), first_steps)
+    start_from_store(monkeypatch, stub, takes="weights")
+    assert train(closure(length), 6).rates == [1 - n / length for n in range(6)]
+
+
 @pytest.mark.parametrize(
     ("first_steps", "length", "steps", "first_rate"),
     [(2, 8, 6, 6 / 8), (2, 16, 6, 1), (2, 8, 8, 1), (8, 8, 8, 1)],
     ids=["it goes on", "another function", "it would end", "it has ended"],
 )
-def test_a_run_from_the_store(stub, monkeypatch, first_steps, length, steps, first_rate):
+def test_a_stored_run_that_counts_from_1_keeps_its_schedule(
+    stub, monkeypatch, first_steps, length, steps, first_rate
+):
     train(closure(8), first_steps)
-    start_from_store(monkeypatch, stub)
+    start_from_store(monkeypatch, stub, takes="state")
     assert train(closure(length), steps).rates == [first_rate - n / length for n in range(steps)]
 
 
-@pytest.mark.parametrize(("length", "first_rate"), [(8, 6 / 8), (16, 1)])
-def test_a_run_from_a_store_that_has_no_record_of_the_function(
-    stub, monkeypatch, length, first_rate
-):
-    with monkeypatch.context() as patch:
-        patch.setattr("spareline.state.schedules.Schedules.describe", lambda _: [])
-        train(closure(8), 2)
-    start_from_store(monkeypatch, stub)
-    assert train(closure(length), 2).rates == [first_rate, first_rate - 1 / length]
-
-
-def test_a_run_from_the_store_does_not_climb_a_cosine_that_has_ended(stub, monkeypatch):
+@pytest.mark.parametrize("takes", ["weights", "state"])
+def test_a_run_that_counts_from_1_does_not_climb_a_cosine_that_has_ended(stub, monkeypatch, takes):
     cosine = partial(CosineAnnealingLR, eta_min=0.25)
     first = train(4, 4, kind=cosine).rates
-    start_from_store(monkeypatch, stub)
+    start_from_store(monkeypatch, stub, takes=takes)
     assert train(4, 4, kind=cosine).rates == pytest.approx(first, rel=1e-5)
 
 

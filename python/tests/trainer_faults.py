@@ -126,18 +126,21 @@ def stopping_after(monkeypatch, stub: StubRun, step: int) -> Iterator[None]:
     assert stub.step == step
 
 
-def start_from_store(monkeypatch, stub: StubRun, seed: int = 0) -> None:
+def start_from_store(monkeypatch, stub: StubRun, seed: int = 0, takes: str = "everything") -> None:
     """Makes the stub's run a new one, whose origin is the checkpoint that it has now."""
-    shards, step = stub.shards, stub.step
+    shards, step = stub.shards, stub.step + stub.unused_steps
 
     def read(each) -> tuple[int, list[int], list]:
         for shard in shards:
             each(shard)
         return seed, [step], []
 
-    origin = SimpleNamespace(read=read)
+    updates = stub.step if takes == "everything" else 0
+    fields = {"takes": takes, "updates": updates, "run": f"{stub.id:016x}", "step": step}
+    origin = SimpleNamespace(read=read, **fields)
     monkeypatch.setattr("spareline.training.trainer.Trainer._origin", lambda _: origin)
-    stub.step, stub.shards, stub.digest = 0, [], None
+    stub.id, stub.step, stub.unused_steps = stub.id + 1, updates, -updates
+    stub.shards, stub.digest = [], None
 
 
 def change_settings(monkeypatch, run: spareline.Run, after: int) -> None:

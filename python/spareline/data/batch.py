@@ -5,8 +5,11 @@ The step log alone thus decides them: a group that sits out skips nothing, and a
 any group's part.
 """
 
+import operator
 import random
 from bisect import bisect_right
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from functools import cache
 from hashlib import blake2b
@@ -15,7 +18,73 @@ from typing import NamedTuple
 import numpy as np
 import torch
 
+from spareline.errors import refusal
+
 _MASK = (1 << 64) - 1
+
+
+class Sizes(NamedTuple):
+    """The size of each of a shard's batches."""
+
+    #: The first batch of each size, with that size, in order.
+    changes: tuple[tuple[int, int], ...]
+
+    @classmethod
+    def of(cls, size: int | Mapping[int, int]) -> "Sizes":
+        if not isinstance(size, Mapping):
+            return cls(((0, operator.index(size)),))
+        pairs = sorted(size.items())
+        if not pairs or pairs[0][0] != 0 or any(it < 1 or it % 1 or at % 1 for at, it in pairs):
+            raise refusal(
+                f"indices() was given the schedule {size}",
+                "map the first batch of each size to that size, from 0 on, as in {0: 8, 1000: 16}",
+            )
+        before = [0, *(it for _, it in pairs)]
+        news = (pair for pair, last in zip(pairs, before, strict=False) if pair[1] != last)
+        return cls(tuple((int(first), int(it)) for first, it in news))
+
+    @property
+    def is_constant(self) -> bool:
+        return len(self.changes) == 1
+
+    def until(self, batch: int) -> "Sizes":
+        return Sizes(tuple(it for it in self.changes if it[0] <= max(batch, 0)))
+
+    def at(self, batch: int) -> int:
+        return self.until(batch).changes[-1][1]
+
+    def before(self, batch: int) -> int:
+        """How many samples the batches before this one have."""
+        changes = self.until(batch).changes
+        ends = [*(first for first, _ in changes[1:]), batch]
+        return sum((end - first) * size for (first, size), end in zip(changes, ends, strict=True))
+
+    def __str__(self) -> str:
+        return str(self.at(0) if self.is_constant else dict(self.changes))
+
+
+class Request(NamedTuple):
+    """A call of `BatchId.indices`."""
+
+    sizes: Sizes
+    samples: int
+    #: The batch's number as a schedule counts it.
+    batch: int
+    shards: int
+
+
+_requests: list[Request] | None = None
+
+
+@contextmanager
+def noting_requests() -> Iterator[list[Request]]:
+    """The list gets those of all threads, until the block ends or another begins inside it."""
+    global _requests
+    outer, _requests = _requests, []
+    try:
+        yield _requests
+    finally:
+        _requests = outer
 
 
 class Redealing(NamedTuple):
@@ -100,20 +169,49 @@ class BatchId:
         """Counts the pieces of all groups and ranks."""
         return (self.batch * self.groups + self.group) * self.ranks + self.rank
 
-    def indices(self, size: int, samples: int, *, shuffle: bool = True) -> list[int]:
+    def indices(
+        self, size: int | Mapping[int, int], samples: int, *, shuffle: bool = True
+    ) -> list[int]:
         """The `size` indices that this part takes from a dataset of `samples`.
 
         The epochs, one after another, are cut into batches and dealt to the groups in turn. So
         every epoch has each sample exactly once, whatever pace the groups keep.
+
+        Args:
+            size: The same in every batch, or a schedule that maps the first `batch` of each size
+                to that size, such as `{0: 8, 1000: 16}`. Any other change of it is refused.
         """
-        positions = list(range(self._position * size, (self._position + 1) * size))
-        for redealing in reversed(self.redealings):
-            positions, size = redealing.positions(positions, size), redealing.size or size
+        sizes = Sizes.of(size)
+        batch, shard, shards = self._place_in_schedule()
+        if _requests is not None:
+            _requests.append(Request(sizes, samples, batch, self.groups * self.ranks))
+        size = sizes.at(batch)
+        if sizes.is_constant:
+            positions = list(range(self._position * size, (self._position + 1) * size))
+            for redealing in reversed(self.redealings):
+                positions, size = redealing.positions(positions, size), redealing.size or size
+        elif any(it.size for it in self.redealings):
+            raise refusal(
+                "indices() was given a schedule, but --from-store has changed the batch size",
+                "keep one size, or go on from the store again with another",
+            )
+        else:
+            first = sizes.before(batch) * shards + shard * size
+            positions = list(range(first, first + size))
         places = [divmod(position, samples) for position in positions]
         if not shuffle:
             return [index for _, index in places]
         keys = {epoch: derive_seed(self.run_seed, epoch, "shuffle") for epoch in dict(places)}
         return [_permute(index, samples, keys[epoch]) for epoch, index in places]
+
+    def _place_in_schedule(self) -> tuple[int, int, int]:
+        """The batch, the shard and the number of shards, in the shape of a chain's first run."""
+        position, shards = self._position, self.groups * self.ranks
+        for redealing in reversed(self.redealings):
+            if redealing.size:
+                break
+            [position], shards = redealing.positions([position], 1), len(redealing.used)
+        return *divmod(position, shards), shards
 
     def following(self) -> "BatchId":
         """The batch that the same group will probably need next."""

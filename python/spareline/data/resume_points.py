@@ -24,6 +24,7 @@ from torch import Tensor
 
 from spareline import tree
 from spareline.data.batch import Redealing
+from spareline.data.sizes import SizeHistory
 from spareline.tensors import Memory
 
 _FLOATS_MIN = 4096
@@ -134,6 +135,9 @@ class ResumePoints:
         self.reading: Reading | None = None
         #: Only such a run has one. The digest covers it.
         self.continuation: Continuation | None = None
+        #: Whether that run counts on from the earlier one's steps, and so from its batches.
+        self.counts_on = False
+        self.sizes = SizeHistory()
         self._complete: dict[int, bytes] = {}
         self._arriving: dict[int, bytes] = {}
 

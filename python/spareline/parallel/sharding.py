@@ -172,16 +172,15 @@ class Sharding:
         self._needs_warmup = False
         self._warmup_attempts.clear()
 
-    def agrees_on(self, task: Task.Compute, flag: bool) -> tuple[bool, bool]:
-        """Whether all ranks are about to compute this batch and step, and if any has set `flag`."""
+    def agrees_on(self, task: Task.Compute) -> bool:
+        """Whether all ranks are about to compute this batch and step."""
         self._begin_task()
         with suppress(GroupBroken):
             values = task.members.version, task.step, task.group, task.batch
-            agrees, flag = self.group.compare(values, flag)
-            if agrees:
-                return True, flag
+            if self.group.compare(values, flag=False)[0]:
+                return True
         self.group.router.abort("the ranks were asked for different steps")
-        return False, False
+        return False
 
     def end_task(self) -> None:
         self.group.router.end_task()

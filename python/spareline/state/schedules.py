@@ -20,15 +20,7 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import (
-    CosineAnnealingLR,
-    LambdaLR,
-    LinearLR,
-    MultiplicativeLR,
-    OneCycleLR,
-    PolynomialLR,
-    SequentialLR,
-)
+from torch.optim.lr_scheduler import LambdaLR, MultiplicativeLR
 
 from spareline import torch_compat
 from spareline.heuristics import Check, unless_unreadable
@@ -104,23 +96,20 @@ class Schedules:
                         _set_rate(group, base * function(scheduler.last_epoch))
                     torch_compat.note_last_rates(scheduler)
 
+    def outermost(self) -> Iterator[Any]:
+        """PyTorch's schedulers, except those that another of them steps."""
+        for _, holder in self._entries:
+            yield from _schedulers(holder, set(), into_chains=False)
+
     def give_the_present_rates(self) -> bool:
         """Whether this script's functions can be those that have led to the present state."""
-        holders = (holder for _, holder in self._entries)
-        found = (each for it in holders for each in _schedulers(it, set(), into_chains=False))
-        for it in (each for each in found if isinstance(each, LambdaLR)):
+        for it in (each for each in self.outermost() if isinstance(each, LambdaLR)):
             for group, function in zip(it.optimizer.param_groups, it.lr_lambdas, strict=True):
-                for factor in [] if _has_state(function) else _values(function, [it.last_epoch]):
+                for factor in [] if has_state(function) else values_at(function, [it.last_epoch]):
                     rate = float(group["initial_lr"]) * factor if isinstance(factor, float) else -1
                     if not math.isclose(rate, float(group["lr"]), rel_tol=1e-6):
                         return False
         return True
-
-    def run_out(self, steps: int) -> bool:
-        """Whether a schedule would end within this many more updates, and a new one would not."""
-        holders = (holder for _, holder in self._entries)
-        found = (each for it in holders for each in _schedulers(it, set(), into_chains=False))
-        return any(_runs_out(each, each.last_epoch, steps, 0) for each in found)
 
 
 def digests_in(named: Mapping[str, str]) -> set[str]:
@@ -136,58 +125,15 @@ def _set_rate(group: dict[str, Any], rate: Any) -> None:
         group["lr"] = rate
 
 
-def _runs_out(scheduler: Any, count: int, steps: int, start: int) -> bool:
-    """`scheduler` takes over at update `start` of a schedule that has had `count` updates."""
-    if isinstance(scheduler, SequentialLR):
-        last, milestone = torch_compat.last_of_sequence(scheduler)
-        return _runs_out(last, count, steps, start + milestone)
-    if (end := _last_update(scheduler)) is not None:
-        return steps <= start + end < count + steps
-    if not isinstance(scheduler, LambdaLR) or not Check.SCHEDULE.is_on:
-        return False
-
-    def ends(function: _Function, first: int) -> bool:
-        if (length := _length(function)) is not None:
-            return first + steps > start + length
-        # A warm-up may begin at 0.
-        updates = range(max(first - start, 1), first + steps - start)
-        return any(not isinstance(it, float) or it <= 0 for it in _values(function, updates))
-
-    functions = [each for each in scheduler.lr_lambdas if not _has_state(each)]
-    return any(ends(each, count) and not ends(each, 0) for each in functions)
-
-
-def _last_update(scheduler: Any) -> int | None:
-    """Beyond it, one of PyTorch's schedules raises, stays at the rate 0, or rises again."""
-    if isinstance(scheduler, OneCycleLR):
-        return int(scheduler.total_steps)
-    if isinstance(scheduler, CosineAnnealingLR):
-        return int(scheduler.T_max)
-    falls_to_zero = isinstance(scheduler, LinearLR) and scheduler.end_factor == 0
-    return scheduler.total_iters if falls_to_zero or isinstance(scheduler, PolynomialLR) else None
-
-
-def _length(function: _Function) -> int | None:
-    """Hugging Face's and torchtitan's schedules say how many updates they are made for."""
-    given = function.keywords if isinstance(function, partial) else {}
-    if {"warmup_steps", "stable_steps", "decay_steps", "lr_decay_type"} <= given.keys():
-        # One of torchtitan's stable steps is never taken.
-        return int(given["warmup_steps"] + given["stable_steps"] + given["decay_steps"]) - 1
-    if (total := given.get("num_training_steps")) is not None:
-        return int(total)
-    phases = [given.get(f"num_{phase}_steps") for phase in ("warmup", "stable", "decay")]
-    return None if None in phases else int(sum(filter(None, phases)))
-
-
 def _slots(holder: object, seen: set[int]) -> Iterator[_Slot]:
     for scheduler in _schedulers(holder, seen, into_chains=True):
         if isinstance(scheduler, LambdaLR | MultiplicativeLR):
             for position, function in enumerate(scheduler.lr_lambdas):
-                if not _has_state(function):
+                if not has_state(function):
                     yield _Slot(scheduler, position, function)
 
 
-def _has_state(function: object) -> bool:
+def has_state(function: object) -> bool:
     """The scheduler saves the attributes of an object, and a call may change them."""
     is_function = isinstance(function, FunctionType | MethodType | partial)
     return not is_function and bool(getattr(function, "__dict__", None))
@@ -226,13 +172,13 @@ def _describe(function: _Function, entry: str) -> str:
 
 
 def _digest(function: _Function) -> str:
-    values = _values(function, _SAMPLED_STEPS)
+    values = values_at(function, _SAMPLED_STEPS)
     # The last bits of a cosine may depend on the machine's libraries.
     texts = [f"{each:.7g}" if isinstance(each, float) else each for each in values]
     return f"{of_text(' '.join(texts)):016x}"
 
 
-def _values(function: _Function, steps: Iterable[int]) -> list[float | str]:
+def values_at(function: _Function, steps: Iterable[int]) -> list[float | str]:
     """There are none if the function changes something, as one does that sets a dropout rate."""
 
     def value(step: int) -> float | str:

@@ -1,0 +1,180 @@
+"""A batch size that changes follows a schedule, or is refused before it commits."""
+
+from dataclasses import replace
+from itertools import product
+
+import pytest
+import torch
+
+import spareline
+from cluster import Cluster, lines
+from spareline import BatchId
+from test_from_store import UNEVEN_RUNS, build, read_in_shapes
+from trainer_faults import start_from_store, use_stub
+
+RAMP = {0: 2, 3: 4, 7: 8}
+REFUSAL = r"(?s)asks indices\(\) for the size.*schedule.*batch-size"
+
+
+@pytest.fixture
+def stub(monkeypatch, tmp_path):
+    return use_stub(monkeypatch, tmp_path)
+
+
+@pytest.fixture(params=["function", "body"])
+def train(request, stub):
+    """Takes a function of the `BatchId` and the step. `seen` gets the committed samples."""
+
+    def train(choose, steps: int) -> None:
+        model = build("a")
+        run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+
+        def load(batch_id: BatchId) -> list[int]:
+            return choose(batch_id, run.current_step) if request.param == "function" else [0]
+
+        def body(batch: list[int]) -> None:
+            batch = batch if request.param == "function" else choose(run.batch_id, run.current_step)
+            model.a(torch.tensor(batch).float().mean().expand(2)).sum().backward()
+            seen.extend(batch if run.step() else [])
+
+        run.train(body, load, steps=steps)
+
+    seen = train.seen = []
+    return train
+
+
+def of_size(size):
+    return lambda it, _: it.indices(size, 999, shuffle=False)
+
+
+@pytest.mark.parametrize("shuffle", [False, True])
+def test_a_schedule_has_each_sample_once_in_each_epoch(shuffle: bool):
+    parts = (BatchId(g, batch, r, 3, 2, 0) for batch, g, r in product(range(9), range(3), range(2)))
+    batches = [it.indices(RAMP, 114, shuffle=shuffle) for it in parts]
+    assert [len(it) for it in batches[::6]] == [2, 2, 2, 4, 4, 4, 4, 8, 8]
+    samples = [index for batch in batches for index in batch]
+    assert sorted(samples[:114]) == sorted(samples[114:]) == list(range(114))
+
+
+@pytest.mark.parametrize("schedule", [{}, {1: 2}, {0: 2, 4: 0}, {-1: 2, 0: 2}, {0: 2, 1.5: 4}])
+def test_a_malformed_schedule_is_refused(schedule):
+    with pytest.raises(spareline.BadInputError, match="from 0 on"):
+        BatchId(0, 0, 0, 1, 1, 0).indices(schedule, 99)
+
+
+def test_a_schedule_goes_on_through_a_restart_and_from_the_store(train, stub, monkeypatch):
+    train(of_size(RAMP), 2)
+    train(of_size(RAMP), 5)
+    start_from_store(monkeypatch, stub)
+    train(of_size(RAMP), 9)
+    assert train.seen == list(range(3 * 2 + 4 * 4 + 2 * 8))
+
+
+def test_a_schedule_loses_no_sample_in_other_shapes():
+    def ramp(it: BatchId) -> list[int]:
+        return it.indices({0: 1, 2: 2, 5: 3, 9: 5}, 9999, shuffle=False)
+
+    seen = read_in_shapes((ramp, *run) for run in UNEVEN_RUNS)
+    assert sorted(seen) == list(range(len(seen)))
+
+
+@pytest.mark.parametrize(
+    "size",
+    [
+        lambda it, _: 2 if it.batch < 3 else 4,
+        lambda it, _: 2 if it.batch < 3 else 1,
+        lambda _, step: 2 if step <= 3 else 4,
+        lambda it, _: 2 if it.batch < 3 else {0: 2, 2: 4},
+    ],
+)
+@pytest.mark.parametrize("process", ["the same", "restarted", "from the store", "without history"])
+def test_a_size_that_changes_is_refused_until_it_has_a_schedule(
+    train, stub, monkeypatch, size, process: str
+):
+    def choose(it: BatchId, step: int) -> list[int]:
+        return it.indices(size(it, step), 999, shuffle=False)
+
+    if process != "the same":
+        with monkeypatch.context() as patch:
+            if process == "without history":
+                patch.setattr("spareline.data.sizes.SizeHistory.saved", lambda _: [])
+            train(choose, 3)
+    if process == "from the store":
+        start_from_store(monkeypatch, stub)
+    with pytest.raises(spareline.BadInputError, match=REFUSAL):
+        train(choose, 9)
+    assert train.seen == list(range(6))
+    if process != "the same":
+        train(of_size({0: 2, 3: 4}), 5)
+        assert train.seen == list(range(14))
+
+
+@pytest.mark.parametrize("edited", [{0: 2, 2: 4}, {0: 2, 3: 4, 4: 8}, 2])
+@pytest.mark.parametrize("is_from_store", [False, True])
+def test_a_schedule_can_be_edited_only_for_later_batches(
+    train, stub, monkeypatch, edited, is_from_store: bool
+):
+    train(of_size(RAMP), 5)
+    if is_from_store:
+        start_from_store(monkeypatch, stub)
+    with pytest.raises(spareline.BadInputError, match=REFUSAL):
+        train(of_size(edited), 9)
+    train(of_size({0: 2, 3: 4, 6: 3}), 8)
+    assert train.seen == list(range(3 * 2 + 3 * 4 + 2 * 3))
+
+
+def test_a_dataset_that_comes_later_keeps_its_own_size(train, stub):
+    def choose(it: BatchId, _) -> list[int]:
+        return it.indices(2, 50) if it.batch < 2 else it.indices(3 + (it.batch > 3), 60)
+
+    train(choose, 4)
+    with pytest.raises(spareline.BadInputError, match=REFUSAL):
+        train(choose, 5)
+
+
+def test_several_sizes_in_each_batch_are_no_change(train):
+    def choose(it: BatchId, _) -> list[int]:
+        return it.indices(2, 50) + it.indices(3, 60) + replace(it, run_seed=1).indices(4, 50)
+
+    train(choose, 2)
+    train(choose, 4)
+    assert len(train.seen) == 4 * 9
+
+
+def test_the_check_can_be_skipped(train):
+    spareline.skip_checks("batch-size")
+    train(lambda it, step: it.indices(step, 999, shuffle=False), 3)
+    assert train.seen == [0, 2, 3, 6, 7, 8]
+
+
+# The body's own size follows the shape, as for a fixed global batch. Its argument is a folder.
+SCRIPT = """
+import sys, time, torch, spareline
+torch.manual_seed(0)
+model = torch.nn.Linear(1, 1)
+run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.001))
+
+def body(indices):
+    other = run.batch_id.indices(12 // run.batch_id.groups, 10**5)
+    model(torch.tensor(indices + other)[:, None] % 5.0).sum().backward()
+    time.sleep(0.02)
+    if run.step():
+        print(indices, file=open(f"{sys.argv[1]}/seen", "a"), flush=True)
+
+run.train(body, lambda it: it.indices(SIZE, 10**6, shuffle=False), steps=30)
+"""
+
+
+def test_a_ramp_halts_a_real_run_which_goes_on_with_a_schedule(cluster: Cluster):
+    script, options = cluster.out / "ramp.py", "--groups 2 --min-groups 2 --coordinators 1"
+    script.write_text(SCRIPT.replace("SIZE", "4 // it.groups << min(it.batch // 10, 2)"))
+    cluster.launch(options, script, cluster.out)
+    assert cluster.launcher.wait(90) != 0
+    assert "the size 4 in batch 10, but has had 2" in cluster.output()
+    assert len(cluster.commits()) == 10
+
+    script.write_text(SCRIPT.replace("SIZE", "{0: 4 // it.groups, 10: 4, 20: 8}"))
+    cluster.launch(options, script, cluster.out)
+    cluster.finish()
+    seen = {tuple(it) for it in lines(cluster.out / "seen")}
+    assert sorted(index for it in seen for index in it) == list(range(2 * 10 * 14))
