@@ -208,14 +208,16 @@ def test_the_last_checkpoint_is_ignored_only_if_the_run_wrote_it(stub, monkeypat
         train(huggingface, "plain")
 
 
-def test_a_run_from_the_store_has_a_whole_schedule_and_its_own_totals(stub, monkeypatch, tmp_path):
+def test_a_run_from_the_weights_has_a_whole_schedule_and_its_own_totals(
+    stub, monkeypatch, tmp_path
+):
     def train(name: str) -> dict:
         trainer = script.build(huggingface, tmp_path / name, max_steps=6)
         trainer.train()
         return curves(trainer.state.log_history)
 
     first = train("first")
-    trainer_faults.start_from_store(monkeypatch, stub)
+    trainer_faults.start_from_store(monkeypatch, stub, takes="weights")
     for (step, key), value in train("second").items():
         if key != "grad_norm":
             assert value == pytest.approx(first[step, key], 0.1 if "loss" in key else 0)

@@ -295,16 +295,21 @@ class Manual(script.Classifier):
     automatic_optimization = False
 
 
-def test_a_run_from_the_store_goes_on_averaging(stub, monkeypatch, tmp_path):
+@pytest.mark.parametrize(("takes", "runs"), [("everything", 2), ("weights", 1), ("state", 2)])
+def test_a_run_from_the_store_goes_on_averaging(stub, monkeypatch, tmp_path, takes, runs):
     def fit(name: str) -> int:
         average = callbacks.EMAWeightAveraging(decay=0.8)
-        trainer = script.build(SparelineStrategy(), tmp_path / name, [average], max_steps=4)
-        script.fit(trainer, script.Classifier())
+        steps = stub.step + 4
+        trainer = script.build(SparelineStrategy(), tmp_path / name, [average], max_steps=steps)
+        (model := script.Classifier()).configure_optimizers = lambda: torch.optim.AdamW(
+            model.parameters()
+        )
+        script.fit(trainer, model)
         return int(average._average_model.n_averaged)
 
     first = fit("first")
-    trainer_faults.start_from_store(monkeypatch, stub)
-    assert fit("second") == 2 * first
+    trainer_faults.start_from_store(monkeypatch, stub, takes=takes)
+    assert fit("second") == runs * first
 
 
 class Shadow(pl.Callback):

@@ -47,13 +47,20 @@ def test_a_sharded_run_and_changes_of_its_settings(cluster: Cluster, tmp_path_fa
         assert cluster.launcher.wait() != 0
         assert cause in cluster.output()
 
-    # A new run from its weights goes on with the schedule, unless it asks for another rate.
-    for rate, expected in [(0.05, 0.05 * 0.99**9), (0.001, 0.001 * 0.99)]:
+    # A new run goes on with the schedule, unless it takes only the weights.
+    for flag, steps, rate, expected in [
+        ("", 9, 0.05, 0.05 * 0.99**9),
+        ("", 9, 0.001, None),
+        ("--weights-only", 1, 0.001, 0.001 * 0.99),
+    ]:
         with closing(Cluster(tmp_path_factory.mktemp("next"))) as new:
-            options = f"--groups 2 --from-store {cluster.dir / 'store'}"
-            new.launch(options, SCRIPT, new.out, "--steps=1", f"--lr={rate}")
-            new.finish()
-            assert reports(new)[1][0]["lr"] == pytest.approx(expected)
+            options = f"--groups 2 --from-store {cluster.dir / 'store'} {flag}"
+            new.launch(options, SCRIPT, new.out, f"--steps={steps}", f"--lr={rate}")
+            new.finish(int(expected is None))
+            if expected is None:
+                assert "add --weights-only" in new.output() and not new.commits()
+            else:
+                assert reports(new)[steps][0]["lr"] == pytest.approx(expected)
 
 
 def reports(cluster: Cluster) -> dict[int, list[dict]]:

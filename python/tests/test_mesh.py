@@ -219,7 +219,7 @@ def test_a_checkpoint_moves_between_layouts_and_formats(tmp_path: Path):
             exports.append(cluster.export())
             export, store = cluster.out / "all.safetensors", cluster.dir / "store"
             cluster.command("checkpoint", "export", export, "--store", store, "--optimizer")
-            origin = f"--from-store {store}"
+            origin = f"--from-store {store} --weights-only"
     assert_identical(*exports)
 
     model = nn.ModuleDict({"head": nn.Linear(32, 256)})

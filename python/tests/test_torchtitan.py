@@ -253,10 +253,11 @@ def test_through_every_kind_of_event_it_ends_as_plain_torchtitan_that_follows_th
         # The loss shows the samples. Abandoned steps have logged under the same numbers.
         for name in LOSS, "grad_norm", "lr/AdamW":
             assert len(ours[name]) >= steps - 4, "only a fault may cost a step its metrics"
-            for step in ours[name].keys() & range(steps + 1):
-                expected = pytest.approx(plain[name][before + step][0], 1e-4)
+            assert min(ours[name]) > before
+            for step in ours[name].keys() & range(before + steps + 1):
+                expected = pytest.approx(plain[name][step][0], 1e-4)
                 assert expected in ours[name][step], (name, before, step)
-        final = weights(run.out / f"spareline/checkpoint/export/step-{steps}")
+        final = weights(run.out / f"spareline/checkpoint/export/step-{before + steps}")
         expected = weights(cluster.out / f"plain/checkpoint/step-{before + steps}")
         worst = max(float((it - expected[k]).norm() / it.norm()) for k, it in final.items())
         print(f"{case}: after {before + steps} updates, the weights differ by {worst}")

@@ -35,21 +35,18 @@ class Plain:
     halves_after: int | None = None
     origin: "Plain | None" = None
     weights: dict[int, dict] = field(default_factory=dict)
-    moments: dict = field(default_factory=dict)
 
     def before_step(self, done: int, model, optimizer, scheduler) -> None:
         if done == 0 and self.origin:
             model.load_state_dict(self.origin.weights[len(self.origin.batches)])
-            optimizer.load_state_dict(optimizer.state_dict() | {"state": self.origin.moments})
         if done == self.halves_after:
             scheduler.base_lrs = [it / 2 for it in scheduler.base_lrs]
             for group in optimizer.param_groups:
                 group["lr"] /= 2
 
-    def after_step(self, step: int, model, optimizer) -> bool:
+    def after_step(self, step: int, model) -> bool:
         """Returns whether it was the last."""
         self.weights[step] = deepcopy(dict(model.state_dict()))
-        self.moments = optimizer.state_dict()["state"]
         return step == len(self.batches)
 
 
@@ -62,8 +59,8 @@ def follow_huggingface(plain: Plain) -> None:
         def on_step_begin(self, args, state, control, model, optimizer, lr_scheduler, **_):
             plain.before_step(state.global_step, model, optimizer, lr_scheduler)
 
-        def on_step_end(self, args, state, control, model, optimizer, **_):
-            control.should_training_stop = plain.after_step(state.global_step, model, optimizer)
+        def on_step_end(self, args, state, control, model, **_):
+            control.should_training_stop = plain.after_step(state.global_step, model)
 
     options = {"trainer": Following, "gradient_accumulation_steps": 1, "max_steps": plain.length}
     huggingface_script.build(transformers, plain.out, [Follow()], **options).train()
@@ -77,7 +74,7 @@ def follow_lightning(plain: Plain) -> None:
 
         def on_train_batch_end(self, trainer, model, *_):
             step = trainer.global_step
-            trainer.should_stop = plain.after_step(step, model, trainer.optimizers[0])
+            trainer.should_stop = plain.after_step(step, model)
 
     options = {"accumulate_grad_batches": 1, "max_steps": plain.length, "max_epochs": -1}
     trainer = lightning_script.build("auto", plain.out, [Follow()], **options)
@@ -155,7 +152,7 @@ def test_a_kill_a_blackout_a_rewind_new_settings_and_a_start_from_the_store(
     compare(cluster, first := Plain(cluster.out / "plain", batches(cluster), LENGTH, halves_after))
 
     with closing(Cluster(tmp_path_factory.mktemp("new"))) as new:
-        options += f" --seed 1 --from-store {cluster.dir / 'store'}"
+        options += f" --seed 1 --from-store {cluster.dir / 'store'} --weights-only"
         new.launch(options, script.__file__, kind, new.out, str(RATE), "12")
         new.finish()
         compare(new, Plain(new.out / "plain", batches(new, seed=1), 12, origin=first))

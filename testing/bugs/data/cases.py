@@ -233,7 +233,7 @@ def hf_from_store_keeps_the_old_schedule(lab: Lab):
     )
     before, store, lab.dir = saved_weight(lab), lab.dir / "store", lab.out / "second"
     script = lab.script("hf", folder="second-model", arguments=linear | {"max_steps": 20})
-    status = lab.run(f"--groups 2 --seed 1 --from-store {store}", script)
+    status = lab.run(f"--groups 2 --seed 1 --from-store {store} --weights-only", script)
     if status == 0 and saved_weight(lab, "second-model") == before:
         log = [it for it in lab.result()["log"] if "loss" in it]
         rates = {it["learning_rate"] for it in log}
@@ -246,7 +246,7 @@ def lightning_from_store_freezes_the_average(lab: Lab):
     need(lab.run("--groups 2", lab.script("lightning", ema=1)) == 0, "the first run failed", lab)
     before, store, lab.dir = lab.result()["weight"], lab.dir / "store", lab.out / "second"
     script = lab.script("lightning", ema=1, folder="second-model", arguments={"max_steps": 20})
-    status = lab.run(f"--groups 2 --seed 1 --from-store {store}", script)
+    status = lab.run(f"--groups 2 --seed 1 --from-store {store} --weights-only", script)
     if status == 0 and lab.result()["weight"] < before + 15:
         return f"exit 0; the final weight is {lab.result()['weight']:.1f}, as it was {before:.1f} before 20 steps of +1"
 

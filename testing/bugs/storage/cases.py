@@ -286,6 +286,7 @@ def renamed_tensors(lab):
             lab.dir / name,
             "--from-store",
             a / "store",
+            "--weights-only",
             script=["--steps=1", "--lr=0", f"--attribute={name}"],
         )
         found[name] = (
@@ -316,7 +317,7 @@ def ranks_state(lab):
         "--from-store",
         lab.dir / "a/store",
         file="sharded.py",
-        script=["--steps=1", "--out", lab.dir / "b"],
+        script=["--steps=11", "--out", lab.dir / "b"],
     )
     if status != 0:
         return False, f"the new run was refused (exit {status})"
@@ -324,7 +325,7 @@ def ranks_state(lab):
     def read(run, step, key):
         return [json.loads((lab.dir / f"{run}.{r}.json").read_text())[step][key] for r in (0, 1)]
 
-    saved, taken = read("a", "10", "after"), read("b", "1", "before")
+    saved, taken = read("a", "10", "after"), read("b", "11", "before")
     origins = [saved.index(each) if each in saved else None for each in taken]
     return origins != [
         0,
@@ -338,13 +339,9 @@ def ignored_origin(lab):
     a, b = lab.dir / "a", lab.dir / "b"
     done(lab.run(a, "--checkpoint-every=30", script=["--steps=60"]))
     wanted = export(lab, "--store", a / "store", "--step=30")[2]
-    need(
-        lab.run(b, "--from-store", a / "store", script=["--no-such-flag"])[0] != 0,
-        "the script should fail",
-    )
-    status, _ = lab.run(
-        b, "--from-store", a / "store", "--from-step=30", script=["--steps=1", "--lr=0"]
-    )
+    flags = ["--from-store", a / "store", "--weights-only"]
+    need(lab.run(b, *flags, script=["--no-such-flag"])[0] != 0, "the script should fail")
+    status, _ = lab.run(b, *flags, "--from-step=30", script=["--steps=1", "--lr=0"])
     if status != 0:
         return False, f"refused (exit {status})"
     step = lab.listed("--store", b / "store")[0]["origin"]["step"]
@@ -713,6 +710,7 @@ def other_optimizer(lab):
         lab.dir / "b",
         "--from-store",
         lab.dir / "a/store",
+        "--weights-only",
         script=["--steps=10", "--optimizer=adamw"],
     )
     return (

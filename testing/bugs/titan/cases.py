@@ -53,7 +53,7 @@ def hf_export_mixes_two_models(folder):
     with Job(
         folder / "b", layout="fsdp", groups=1, output=str(output), set=in_hf | {RATE: 2e-3}
     ) as second:
-        status = second.start("--from-store", first.dir / "store").wait()
+        status = second.start("--from-store", first.dir / "store", "--weights-only").wait()
         if is_refused(second, status):
             return False, "the second run is refused"
         second.finish()
@@ -73,7 +73,7 @@ def hf_export_mixes_two_models(folder):
 def from_store_keeps_the_old_schedule(folder):
     with Job(folder / "a") as first, Job(folder / "b", set={STEPS: 16}) as second:
         first.start().finish()
-        status = second.start("--from-store", first.dir / "store").wait()
+        status = second.start("--from-store", first.dir / "store", "--weights-only").wait()
         if is_refused(second, status):
             return False, "refused"
         rates = short(second.finish().rates())
@@ -85,13 +85,17 @@ def from_store_repeats_the_samples(folder):
     def read(job):
         return {(each["step"], *each["at"]): each["data"] for each in job.passes()}
 
-    with Job(folder / "a") as first, Job(folder / "b", set={RATE: 5e-4}) as second:
+    fixed = {f"{SCHEDULE}.total_steps": 40}
+    with (
+        Job(folder / "a", set=fixed) as first,
+        Job(folder / "b", set=fixed | {STEPS: 24}) as second,
+    ):
         first.start().finish()
         status = second.start("--from-store", first.dir / "store", "--seed", 5).wait()
         if is_refused(second, status):
             return False, "refused"
         old, new = read(first), read(second.finish())
-    same = sum(old.get(key) == batch for key, batch in new.items())
+    same = sum(batch in old.values() for key, batch in new.items() if key[0] > 12)
     return (
         same > 0,
         f"exit 0; with another --seed, {same} of {len(new)} batches are the first run's",
@@ -153,16 +157,19 @@ def a_restarted_host_has_another_schedule(folder):
 @case
 def new_settings_move_an_inherited_schedule_back(folder):
     fixed = {f"{SCHEDULE}.total_steps": 40}
-    with Job(folder / "a", set=fixed) as first, Job(folder / "b", set=fixed | {STEPS: 2}) as second:
+    with (
+        Job(folder / "a", set=fixed) as first,
+        Job(folder / "b", set=fixed | {STEPS: 14}) as second,
+    ):
         first.start().finish()
         before = second.start("--from-store", first.dir / "store").finish().rates()
-        second.start("--new-settings", set=fixed | {STEPS: 6, RATE: 5e-4}).finish()
+        second.start("--new-settings", set=fixed | {STEPS: 18, RATE: 5e-4}).finish()
         after = second.rates()
-    # Update 4 of the second run is number 16 of the schedule.
     expected = 5e-4 * (1 - (16 - 6) / 35)
-    return abs(
-        after[4] / expected - 1
-    ) > 0.01, f"rates {short(before)}, then {short(after)}; the fourth should be {expected:.2g}"
+    return (
+        abs(after[16] / expected - 1) > 0.01,
+        f"rates {short(before)}, then {short(after)}; that of step 16 should be {expected:.2g}",
+    )
 
 
 @case
@@ -170,15 +177,15 @@ def another_layout_restarts_the_schedule(folder):
     options = {"groups": 1, "layers": 4, "set": {f"{SCHEDULE}.total_steps": 40}}
     with Job(folder / "a", layout="fsdp", **options) as first:
         before = first.start().finish().rates()
-    # With another data-parallel size, the same order of the data would be refused.
-    options["set"] = options["set"] | {"dataloader.seed": 1}
-    with Job(folder / "b", layout="pp", features="interleaved", **options) as second:
+    # With another data-parallel size, the data cannot go on.
+    options["set"] = options["set"] | {"dataloader.seed": 1, STEPS: 24}
+    with Job(folder / "b", layout="pp", features="interleaved other-data", **options) as second:
         status = second.start("--from-store", first.dir / "store").wait()
         if is_refused(second, status):
             return False, "refused"
         after = second.finish().rates()
     return abs(
-        after[1] / before[12] - 1
+        after[13] / before[12] - 1
     ) > 0.1, f"the rate was {before[12]:.2g}, and goes on with {short(after)[:6]}"
 
 

@@ -24,6 +24,8 @@ from torchtitan.components.data.text_datasets import TextProcessor
 from torchtitan.components.loss import IGNORE_INDEX
 from torchtitan.observability.logging import init_logger
 
+import spareline
+
 OUT, OPTIONS = Path(sys.argv[1]), json.loads(sys.argv[2])
 titan_script.GROUPS = OPTIONS.get("groups", 2)
 
@@ -86,6 +88,8 @@ def recipe(folder: Path):
             "FirstFitPackingConfig" if "first-fit" in features else "ConcatThenSplitPackingConfig"
         )
         config.dataloader.dataset = getattr(data, packing)(dataset=documents)
+    if "other-data" in features:
+        spareline.skip_checks("new-samples")
     if "lora" in features:
         from torchtitan.config.transform import LoRATransform, apply_transforms
 
