@@ -27,6 +27,7 @@ A sum or a mean in place passes through our own process group, which tells the w
 
 **What the first prototype got wrong.** It only took new marks at the end of a block, so clipping *before* the block was forgiven. Now the gradients are compared on the way in too.
 It also refused a loop that averages by hand only `if world_size > 1`, for what that did in the warm-up pass that pretends to have more ranks.
+The second version read the storage of every gradient, which the result of a functional collective lacks. The old case `functional-gradient` showed that.
 
 **Damage or an edit?** A write that autograd counts is the script's, and is refused at once. One that shows only in the norm may be damaged memory, so the pass is repeated.
 If the same gradient changes again, that is the script, and the run halts. If another one does, the process starts over: a machine that computes norms wrongly must not halt the run in the script's name.

@@ -14,7 +14,7 @@ No copy can be right over several epochs, since the changed data is state that a
 In every pass those parts are compared with a copy, before the gradient is handed in and again before the next batch. A change is refused under `batch-writes`. So is another value in a container that the source keeps, as after `batch["x"] = batch["x"] / 255`.
 Values decide, so `squeeze_`, a write that changes nothing, and a move to another device or type go on. Nothing is watched for a source that returns new tensors.
 
-**Tests.** All ten cases of `test_a_body_that_changes_the_dataset_is_refused_before_that_commits` fail under the first fix. `test_a_body_may_change_a_batch_that_its_source_does_not_keep` and the two tests after it are the controls.
+**Tests.** All ten cases of the forerunner of `test_a_body_cannot_change_the_dataset` fail under the first fix. `test_a_body_may_change_a_batch_that_its_source_does_not_keep` and the two tests after it are the controls.
 They replace the first fix's two tests, which demanded the copy, and its expected failure, which is the case `late`.
 The second reader also checked the first fix's change to the original expected failure. That had accepted a refusal or inputs that were doubled once. Its replacement demanded the latter, but of step 1 only, and demanded an unchanged dataset, which plain PyTorch does not leave. So it was not as strict.
 
@@ -27,7 +27,7 @@ On one core of a busy machine that took 0.6 ms a step for two slices of 8 by 2,0
 A second reader compared about 40 pairs of a source and a body with plain PyTorch. The sources were a list of ready-made batches, loaders with and without workers, a stream, a memmap, a constant batch and a static buffer.
 A new key, `BatchEncoding.to`, a move or a cast of each entry, `view` and `requires_grad_` gave the same weights. Hugging Face and Lightning ran with a list of batches and a step that pops and replaces entries, and moves and pinned memory ran on the fake GPU.
 
-- batch-f3: on a tensor object that the source keeps, `x.t_()`, `x.data = x * 2`, `x.unsqueeze_(0)` and `batch["x"] = batch["x"].unsqueeze(0)` ended with other weights and no error, since they write no element. Such an object is now compared as the next load would give it, and a part that the warm-up has reshaped must not be reshaped again. All cases of `test_a_change_of_a_kept_tensor_that_writes_nothing_is_refused` fail without that.
+- batch-f3: on a tensor object that the source keeps, `x.t_()`, `x.data = x * 2`, `x.unsqueeze_(0)` and `batch["x"] = batch["x"].unsqueeze(0)` ended with other weights and no error, since they write no element. Such an object is now compared as the next load would give it, and a part that the warm-up has reshaped must not be reshaped again. All cases of the forerunner of `test_a_change_that_writes_nothing_does_not_reach_a_kept_tensor` fail without that.
 - batch-f4: a `view` of a kept part of over a million elements was refused, and so was `t_` of such a slice. Those two cases of `test_a_body_may_reshape_its_batch_if_each_pass_gets_the_same` fail without the fix. A write that changes nothing in such a part is still refused, because the sample cannot show that.
 - The gradient of an input [was kept too](a-kept-batch-keeps-its-gradient.md).
 
@@ -37,5 +37,5 @@ The reader also checked the tests that replace those of the first fix. They dema
 A third reader looked only for correct loops that the fixes of batch-f3 and batch-f4 harm, and found none. In one process they ran eleven bodies into a third epoch, with a kept dict and with a copy of it, and got the weights of plain PyTorch.
 Among them were `view`, `flatten`, `squeeze`, `squeeze_`, `channels_last`, `share_memory_` and a cast through `.data`. Each batch also had an array, NaNs, and an empty and a sparse tensor. Parts of over a million elements were not run.
 
-**What is open.** `test_a_write_into_a_slice_is_refused_if_the_first_batch_was_a_copy` is expected to fail. Only a second load tells a slice from a copy, so to close this every batch that a body writes into would be loaded twice, and a stream cannot do that.
-A write that PyTorch does not count is missed if it lies outside the sample of a large part, or begins on a GPU after the warm-up. To see those, each step would read whole tables and wait for the device. `test_an_uncounted_write_into_a_few_of_many_elements_is_refused` is expected to fail.
+**What is open.** The forerunner of `test_no_write_reaches_a_large_slice` was expected to fail. Only a second load tells a slice from a copy, so to close this every batch that a body writes into would be loaded twice, and a stream cannot do that.
+A write that PyTorch does not count is missed if it lies outside the sample of a large part, or begins on a GPU after the warm-up. To see those, each step would read whole tables and wait for the device. The forerunner of `test_no_write_reaches_a_large_slice` was expected to fail.

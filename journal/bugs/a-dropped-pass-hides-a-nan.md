@@ -10,7 +10,7 @@ Ids: promise-e9.
 
 In a sharded group, no rank drops its pass if any rank's gradient is not finite. That travels in the collective in which the ranks agree on a test.
 
-**Tests.** `test_a_nan_is_handed_in_even_if_its_pass_has_a_new_edit` and `test_a_ranks_nan_is_handed_in_even_if_another_rank_has_a_new_edit`.
+**Tests.** The forerunner of `test_damage_that_leaves_a_nan_is_handed_in` and the forerunner of `test_a_ranks_nan_is_handed_in_even_if_another_ranks_gradient_is_damaged`.
 
 **Cost.** None. A finite error in a dropped pass goes unnoticed, and does not commit.
 

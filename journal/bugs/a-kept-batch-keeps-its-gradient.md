@@ -15,4 +15,4 @@ Ids: batch-f5. *The body has since been given [a private batch](../a-private-bat
 **Attack.** Its author tried a tensor that the body casts and puts back into the kept dict. A second reader looked only for correct loops that the fix harms, and found none.
 They ran a body that calls `requires_grad_()` on a kept batch into a third epoch, and got the weights of plain PyTorch. By reading, a gradient is dropped only when the next pass begins, which is after the update.
 
-**What is open.** Plain PyTorch adds up those gradients over the epochs unless the script clears them. That sum is state which a new host lacks, and nothing shows whether a body reads it. `test_the_gradient_of_a_kept_batch_adds_up_over_epochs` is expected to fail.
+**What is open.** Plain PyTorch adds up those gradients over the epochs unless the script clears them. That sum is state which a new host lacks, and nothing shows whether a body reads it. The forerunner of `test_the_gradient_of_a_kept_batch_does_not_add_up` was expected to fail.

@@ -9,7 +9,7 @@ Ids: promise-e8.
 **Fix.** The test repeats the pass that showed the edit, with its batch, its `batch_id` and its seed. If the edit has changed a norm, one plain warm-up pass shows whether the loop makes the same edit there. If it does not, the test runs with `is_warmup_pass` false.
 Clipping below its limit changes nothing, and the first pass that reaches the limit is a new kind of edit.
 
-**Tests.** `test_clipping_is_refused_before_it_commits` fails without the fix in all six cases. `test_a_mask_outside_the_warmup_is_tested_once` and `test_a_loop_that_scales_by_its_batch_may_assert_outside_the_warmup` are its controls.
+**Tests.** `test_clipping_is_refused_before_it_commits` fails without the fix in all six cases. The forerunner of `test_a_declared_mask_that_begins_after_the_warmup_costs_no_pass` and the forerunner of `test_a_loop_may_assert_on_its_gradient_in_every_pass` are its controls.
 The script `GradientNoiseThatIsMeantForEachGroup` had used this bug to get past the check. It now calls `skip_checks("gradient-edits")`, as the documents say, and must still give plain PyTorch's weights.
 
 **Cost.** A test takes one more pass, and loads its batch for each pass. A loop that edits its gradient in another way outside warm-up passes sees huge gradients there, after a warning. If it asserts on them, its process ends.

@@ -8,9 +8,9 @@ Ids: clip-f4.
 
 **Fix.** After a process's sixteenth test, a factor that any gradient has had with as many writes is no news. A gradient that is changed for the first time, or with another number of writes, is still tested.
 
-**Tests.** `test_factors_that_vary_by_parameter_are_not_tested_in_every_step` fails without the fix.
+**Tests.** The forerunner of `test_factors_that_vary_by_parameter_cost_no_pass` fails without the fix.
 
 **Cost.** In such a loop, late clipping can look like the scaling of another gradient. That widens promise-e4, which is open.
 
-**Attack.** `test_clipping_after_many_harmless_edits_is_refused_at_once` still passes. A second reader looked only for correct loops that the fix harms, and found none.
+**Attack.** The forerunner of `test_clipping_after_many_declared_edits_is_refused_at_once` still passes. A second reader looked only for correct loops that the fix harms, and found none.
 They ran a sum of `torch.autograd.grad` and a division by a varying count for 28 steps in one process, and got the weights of plain PyTorch. They did not count the tests, or try to get clipping past them.

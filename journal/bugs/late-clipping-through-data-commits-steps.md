@@ -13,8 +13,8 @@ A varying number of backward passes is no edit any more. Factors are told apart 
 **What is left.** A loop may halve a gradient in one step, and clip it to half its size in the next. Both passes have the same gradients before and after, so nothing in them shows whether the factor depends on the gradient. Only another pass can.
 To run that in every step would make each correct loop that scales its gradient at least twice as slow. To refuse every factor that varies would refuse a division by the number of tokens. A change that is lost in the rounding of a float32 norm is not seen either.
 
-**Tests.** Three cases of `test_clipping_is_refused_before_it_commits` write through `.data` or numpy. They, `test_clipping_after_many_harmless_edits_is_refused_at_once` and `test_a_varying_number_of_backward_passes_is_no_edit` fail without the fix.
-`test_late_clipping_that_looks_like_a_tested_scaling_commits_nothing` is expected to fail.
+**Tests.** Three cases of `test_clipping_is_refused_before_it_commits` write through `.data` or numpy. They, the forerunner of `test_clipping_after_many_declared_edits_is_refused_at_once` and `test_a_varying_number_of_backward_passes_is_no_edit` fail without the fix.
+The forerunner of `test_clipping_is_refused_before_it_commits` was expected to fail.
 
 **Cost.** Every script reads its gradient once more in each backward pass, and once at `run.step`, with one kernel for each tensor. On one core, a step with one backward pass took 12 ms more with 1,134 small tensors, and 6 ms more with a gradient of 64 MiB. It is not measured on a GPU.
 The norms come to the host in one copy, after the wait that each step has anyway. `skip_checks("gradient-edits")` saves all of that.
