@@ -207,7 +207,7 @@ class Driver:
         self.known, self.calm, self.done = [], threading.Event(), threading.Event()
         self.busy, self.bad_disk = [threading.Lock() for _ in range(3)], None
         self.patience = 120 + 8 * plan["step_s"]
-        self.is_torch = plan["trainer"] == "pytorch"
+        self.is_torch, self.from_step_0 = plan["trainer"] == "pytorch", None
         # A host's disk is lost only where the documents say that the run survives it.
         self.may_lose_disks = plan["store"] and not plan["noisy"]
 
@@ -317,17 +317,25 @@ class Driver:
                 pass
 
     def moves_on(self, excused):
-        """Waits for two commits. Up to `excused` seconds of an announced wait before step 0 do not count."""
+        """Waits for two commits. Up to `excused` seconds of an announced wait before step 0 do not count.
+
+        Nor does the replay from step 0 after such a wait, as far as it keeps the pace of training.
+        """
         c = self.c
         step, left, last = c.step, self.patience, now()
+        has_waited, replayed = False, 0
         while c.step <= step + 1 and left > 0:
             time.sleep(0.05)
             passed, last = now() - last, now()
             is_waiting = "replays from step 0 instead" in (c.latest.get("summary") or "")
             if is_waiting and excused > 0:
-                excused -= passed
+                excused, has_waited = excused - passed, True
             else:
                 left -= passed
+            found = re.search(r"replaying the log: at step (\d+)", c.latest.get("summary") or "")
+            if has_waited and found and int(found[1]) > replayed:
+                left += (int(found[1]) - replayed) * self.plan["step_s"]
+                self.from_step_0, replayed = self.from_step_0 or c.latest, int(found[1])
         return c.step > step + 1
 
     def settle(self, why="recovery", excused=0):
@@ -1067,6 +1075,7 @@ class Driver:
             log=c.ask("log", "--json")["value"],
             exports=[[step, it] for step, it in exports.items() if step in listed],
             unknown=len(unknown),
+            from_step_0=self.from_step_0,
             changed=[name for name in unknown if left.get(name) != unknown[name]],
         )
 

@@ -13,7 +13,7 @@ import rollbacks
 
 from cluster import machine_of
 
-IDS = [f"B{i}" for i in range(1, 19)] + [f"D{i}" for i in range(1, 84)]
+IDS = [f"B{i}" for i in range(1, 19)] + [f"D{i}" for i in range(1, 87)]
 
 
 def load(folder):
@@ -593,7 +593,8 @@ class Judge:
             for place, value in e["trace"]:
                 wobbles.setdefault((e["step"], place), value - 1)
         rates = dict(enumerate([self.plan["rate"]] + [e["rate"] for e in self.kinds["settings"]]))
-        hashes, slices, losses = replay.pytorch(self.plan, self.log, batches, wobbles, rates)
+        self.inputs = dealt, batches, wobbles, rates
+        hashes, slices, losses = replay.pytorch(self.plan, self.log, *self.inputs)
         self.check(
             "B3",
             len(hashes) == len(self.log) + 1,
@@ -1160,6 +1161,13 @@ class Judge:
             e,
             "steps that the backups had are lost",
         )
+        if e["from_step_0"] and e["unknown"]:
+            self.check(
+                "D80",
+                "--from-store" in str(e["from_step_0"]),
+                e,
+                f"a replay from step 0 names no other way forward: {e['from_step_0']}",
+            )
         hashes = replay.simulated(self.plan, log)[0]
         for step, export in e["exports"] if log else []:
             self.check("D24", export, e, f"step {step} is listed, and cannot be exported")
@@ -1169,6 +1177,51 @@ class Judge:
                 )
         if e["unknown"]:
             self.check("D37", not e["changed"], e, f"{e['changed']} were removed or replaced")
+
+    def continued(self, e):
+        """A PyTorch run from the store is the first run's log, gone on with."""
+        import recipe
+
+        dealt, batches, wobbles, rates = map(dict, self.inputs)
+        first, groups = len(self.log), self.plan["run"]["groups"]
+        # This keeps the second run's batches apart from the first's, and their places in a trace.
+        apart = recipe.TRACE * 10**6
+        passes = [x for x in self.beyond if x["kind"] == "pass"]
+        batches |= {(x["batch"] + apart, x["rank"]): (x["samples"], x["draw"]) for x in passes}
+        begun = {x["batch"] % groups: x["batch"] for x in sorted(passes, key=lambda x: -x["batch"])}
+        ours = {
+            first + step: [begun.get(b % groups, 0) + b // groups * groups for b in own]
+            for step, own in replay.deal(e["log"], groups).items()
+        }
+        dealt |= {step: [apart + batch for batch in own] for step, own in ours.items()}
+        both = self.log + [it | {"step": first + it["step"]} for it in e["log"]]
+        # After a resize, the second run numbers the batches that are left anew.
+        if not any("resized_to" in it for it in self.log):
+            due = replay.deal(both, groups)
+            self.check("D47 D84", ours.items() <= due.items(), e, f"it has the batches {ours}")
+            for x in passes:
+                was = batches.get((x["batch"], x["rank"]), now := (x["samples"], x["draw"]))
+                self.check("D57 D84", was == now, x, f"batch {x['batch']} was different before")
+        for x in (x for x in self.beyond if x["kind"] == "applied"):
+            wobbles |= {(first + x["step"], place): value - 1 for place, value in x["trace"]}
+            self.check(
+                "D84",
+                x["updates"] == x["calls"] == self.updates + x["step"],
+                x,
+                f"step {x['step']} after {self.updates} updates is update {x['updates']}",
+            )
+        hashes = replay.pytorch(self.plan, both, dealt, batches, wobbles, rates)[0]
+        step, weights = e["export"]
+        self.check("D36 D84", hashes.get(first + step) == weights, e, "it differs from the replay")
+        if self.plan["stream"]:
+            samples = [
+                sample
+                for step, own in dealt.items()
+                for batch in own * (not replay.is_rolled_back(self.log, step))
+                for rank in range(self.plan["run"]["hosts_per_group"])
+                for sample in batches.get((batch, rank), [[]])[0]
+            ]
+            self.check("D48 D84", len(set(samples)) == len(samples), e, "it repeats a sample")
 
     def epilogue(self):
         for e in self.beyond:
@@ -1250,6 +1303,8 @@ class Judge:
                         e,
                         "its weights differ from the replay",
                     )
+                elif e["log"] and e["export"]:
+                    self.continued(e)
             elif (
                 e["kind"] == "commit"
                 and e["step"] == 1

@@ -112,7 +112,7 @@ def simulated(plan, log):
     return hashes, {}, {}
 
 
-def pytorch(plan, log, batches, wobbles, rates):
+def pytorch(plan, log, dealt, batches, wobbles, rates):
     """The same in plain PyTorch, with the hashes of each rank's slice and the losses. It ends at a batch that no script saw."""
     import recipe
     import torch
@@ -120,7 +120,7 @@ def pytorch(plan, log, batches, wobbles, rates):
     torch.set_num_threads(1)
     ranks, rate, updates = plan["run"]["hosts_per_group"], plan["rate"], 0
     model, optimizer = recipe.build(plan, rate)
-    targets, kept, dealt = set(map(target_of, log)), {}, deal(log, plan["run"]["groups"])
+    targets, kept = set(map(target_of, log)), {}
     hashes, slices, losses = {}, {}, {}
     for entry in [{"step": 0}, *log]:
         step = entry["step"]
