@@ -71,6 +71,9 @@ spec:
             - --dir=/var/lib/spareline/data
             - --listen=0.0.0.0:7400
             - --http=0.0.0.0:8400
+            # On new volumes, to continue another run from its checkpoint, or to take only its weights:
+            # - --from-store=s3://bucket/example
+            # - --weights-only
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}

@@ -10,6 +10,8 @@
 # beyond the run's slots are its spares. To resume a run, submit it again with the same RUN_DIR.
 # To end a hold or a halt, or to go on after run.stop(), put --resume right after RUN_DIR.
 # Only the first job begins a run. It leaves the file RUN_DIR/initialized, and no later job does.
+# To begin from another run's checkpoint, export SPARELINE_FROM_STORE=URL. SPARELINE_FROM_RUN,
+# SPARELINE_FROM_STEP and SPARELINE_WEIGHTS_ONLY=1 stand for the coordinator's other such flags.
 #
 #SBATCH --job-name=spareline
 #SBATCH --ntasks-per-node=1
@@ -79,10 +81,14 @@ coordinator() {
     [[ ! . -ef /tmp ]] || cd /
     local name=c$SLURM_PROCID addresses
     IFS=, read -ra addresses <<<"$SPARELINE_COORDINATORS"
-    local ip
+    local ip weights_only=()
+    [[ ${SPARELINE_WEIGHTS_ONLY:-0} == 0 ]] || weights_only=(--weights-only)
     ip=$(getent ahostsv4 "${addresses[SLURM_PROCID]%:*}" | awk '{print $1; exit}')
     supervise spareline coordinator --name "$name" --dir "$run_dir/coordinators/$name" \
-        --history "$run_dir/history/$name.jsonl" --http "$ip:$SPARELINE_HTTP_PORT"
+        --history "$run_dir/history/$name.jsonl" --http "$ip:$SPARELINE_HTTP_PORT" \
+        ${SPARELINE_FROM_STORE:+--from-store "$SPARELINE_FROM_STORE"} \
+        ${SPARELINE_FROM_RUN:+--from-run "$SPARELINE_FROM_RUN"} \
+        ${SPARELINE_FROM_STEP:+--from-step "$SPARELINE_FROM_STEP"} "${weights_only[@]}"
 }
 
 machine() {

@@ -86,7 +86,8 @@ def test_hugging_face_forgets_what_followed_the_checkpoint_and_a_rewind(
 
 
 def fit(strategy, folder: Path, *callbacks) -> pl.Trainer:
-    trainer = lightning_script.build(strategy, folder, callbacks, max_steps=-1, max_epochs=4)
+    options = {"max_steps": -1, "max_epochs": 4, "use_distributed_sampler": False}
+    trainer = lightning_script.build(strategy, folder, callbacks, **options)
     lightning_script.fit(trainer, lightning_script.Classifier())
     return trainer
 
