@@ -207,19 +207,31 @@ def test_groups_that_the_loop_makes_work_after_a_rank_is_replaced(cluster: Clust
     assert (cluster.out / "killed").exists() and len(cluster.log()) == 5
 
 
+AT_RATE_0 = f"""
+import runpy, sys
+from torch.optim.optimizer import register_optimizer_step_post_hook as after_step
+from torch.optim.optimizer import register_optimizer_step_pre_hook as before_step
+before_step(lambda it, *_: it.param_groups[0].update(lr=0.0))
+after_step(lambda it, *_: it.param_groups[0].update(lr=0.01))
+sys.path.insert(0, "{EXAMPLE.parent}")
+runpy.run_path("{EXAMPLE}", run_name="__main__")
+"""
+
+
 def test_a_checkpoint_moves_between_layouts_and_formats(tmp_path: Path):
     """A step at a learning rate of 0 changes no weight, so both runs must end alike."""
     exports, origin = [], ""
-    for layout, ranks, rate in [("fsdp+tp", 4, 0.01), ("fsdp+pp", 2, 0)]:
+    (frozen := tmp_path / "at_rate_0.py").write_text(AT_RATE_0)
+    for layout, ranks, script, steps in [("fsdp+tp", 4, EXAMPLE, 1), ("fsdp+pp", 2, frozen, 2)]:
         (tmp_path / layout).mkdir()
         with closing(Cluster(tmp_path / layout)) as cluster:
             options = f"--groups 1 --hosts-per-group {ranks} --spares 0 {origin}"
-            cluster.launch(options, EXAMPLE, f"--layout={layout}", "--steps=1", f"--lr={rate}")
+            cluster.launch(options, script, f"--layout={layout}", f"--steps={steps}", "--lr=0.01")
             cluster.finish()
             exports.append(cluster.export())
             export, store = cluster.out / "all.safetensors", cluster.dir / "store"
             cluster.command("checkpoint", "export", export, "--store", store, "--optimizer")
-            origin = f"--from-store {store} --weights-only"
+            origin = f"--from-store {store}"
     assert_identical(*exports)
 
     model = nn.ModuleDict({"head": nn.Linear(32, 256)})
