@@ -198,3 +198,17 @@ fn late_min_is_a_floor_of_the_margin() {
     train(&mut world, 10);
     assert_eq!(causes(&world.take_changes()), []);
 }
+
+#[test]
+fn batches_of_every_length_make_no_host_a_straggler() {
+    let mut shape = Shape::plain(16, 1);
+    shape.spec.min_groups = 8;
+    let mut world = at_step(shape, 0, 10);
+    let mut draw = 1_u64;
+    for (ahead, group) in (1..200).flat_map(|ahead| (0..16).map(move |group| (ahead, group))) {
+        draw = draw.wrapping_mul(6364136223846793005).wrapping_add(1);
+        world.lengthen(GroupId(group), ahead, Duration::from_millis((draw >> 33) % 3000));
+    }
+    train(&mut world, 140);
+    assert!(!has_moves(&world.take_changes()) && failures(&world) == 0);
+}

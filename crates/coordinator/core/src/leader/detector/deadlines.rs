@@ -114,9 +114,13 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
     let progress = StepProgress { finished: times.len(), total: working.len(), pass: compute };
 
     for group in run_state.participants().iter() {
-        out.extend(
-            view.members(group).filter_map(|host| check_abort(view, host, view.heartbeat_timeout)),
-        );
+        // At the quorum, a spare may have taken the slot of one rank that was in a long pass.
+        let is_late = view.has_late_batch(group);
+        out.extend(view.members(group).filter_map(|host| {
+            let may_be_long = is_late && view.is_at_own_pace(host);
+            let limit = view.timeouts().late_max * u32::from(may_be_long);
+            check_abort(view, host, limit.max(view.heartbeat_timeout))
+        }));
         if is_comparable {
             let margin = margin(view, group, progress);
             let is_pending = |&it: &_| {

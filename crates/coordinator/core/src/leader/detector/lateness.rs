@@ -51,16 +51,21 @@ impl View<'_> {
         self.members(check.of).filter(|&it| self.participates(it)).filter_map(time).max()
     }
 
+    /// Whether the host is in a pass, and waits for nobody.
+    pub(super) fn is_at_own_pace(&self, host: HostId) -> bool {
+        let Activity { phase, waits_for, .. } = self.activity(host);
+        phase == HostPhase::Compute && waits_for.is_none()
+    }
+
     /// How long an evicted host may stay in a pass that may only be long, and keep its slot. Most
     /// passes cannot be interrupted. After a batch's first overrun, `fatal_batches` moves the slots.
     pub(super) fn time_to_end_late_pass(&self, host: HostId) -> Option<Duration> {
         let (assignments, group) = (self.run_state.assignments(), self.group(host)?);
-        let Activity { phase, waits_for, .. } = self.activity(host);
         let late = self.members(group).find(|&host| {
             let HostRecord { blamed, evidence, .. } = *assignments.host(host);
             blamed.is_some_and(|cause| Fault { host, cause, evidence }.is_late_pass())
         });
-        let late = late.filter(|_| (phase, waits_for) == (HostPhase::Compute, None))?;
+        let late = late.filter(|_| self.is_at_own_pace(host))?;
         let record = assignments.host(late);
         let has_overrun_elsewhere =
             |it: &LatePass| it.later_faults > 0 && self.group(it.fault.host) != Some(group);

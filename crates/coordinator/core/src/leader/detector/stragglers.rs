@@ -23,6 +23,8 @@ pub struct Stragglers {
     streaks: BTreeMap<GroupId, Streak>,
     /// For each group of that step, how long the step would have been if no other were slower.
     step_times: BTreeMap<GroupId, Duration>,
+    /// How long each group of that step took for its gradient.
+    passes: BTreeMap<GroupId, Duration>,
 }
 
 #[derive(Debug)]
@@ -52,11 +54,16 @@ impl Stragglers {
         // Leaving out one of n groups pays once it stretches the step by more than 1/(n-1).
         let step = timing.step.get().saturating_sub(timing.spread.get()).max(peers_took);
         let pays_from = step / (groups.len() as u32 - 1).max(1);
-        let least = Timeouts::STRAGGLER_MIN.max(run_state.spec().timeouts.late_min);
+        // Machines keep their pace from one step to the next, so what changes is the batches' length.
+        let change =
+            |&(slot, took): &(Slot, Duration)| Some(self.passes.get(&slot.group)?.abs_diff(took));
+        let unevenness = median(groups.iter().filter_map(change)).unwrap_or_default() * 2;
+        let least = Timeouts::STRAGGLER_MIN.max(run_state.spec().timeouts.late_min).max(unevenness);
         let limit = peers_took + pays_from.max(peers_took / 4).max(least);
         let senders: Vec<_> = run_state.spec().ranks().filter_map(|it| votes.laggard(it)).collect();
         let earlier = std::mem::take(self).streaks;
         for (slot, computed) in groups {
+            self.passes.insert(slot.group, computed);
             // A slow link delays the step as a slow processor does, but only receivers can see it.
             let sent = senders.iter().filter(|(sender, _)| sender.group == slot.group);
             let sent = sent.map(|&(sender, lag)| (sender, peers_took + lag));
