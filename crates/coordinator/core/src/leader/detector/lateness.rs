@@ -48,7 +48,9 @@ impl View<'_> {
             it if self.has_gradient(owner) => it.times.get(HostPhase::Compute),
             it => (it.phase == HostPhase::Compute).then_some(it.elapsed),
         };
-        self.members(check.of).filter(|&it| self.participates(it)).filter_map(time).max()
+        // A replay may check the batch of a group that the run no longer has.
+        let is_at_work = self.run_state.participants().contains(check.of);
+        is_at_work.then(|| self.members(check.of).filter_map(time).max())?
     }
 
     /// Whether the host is in a pass, and waits for nobody.
