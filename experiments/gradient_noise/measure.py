@@ -5,7 +5,8 @@
 It needs only torch. A GPU has its own noise, from flash attention and from atomics. A CPU imitates
 that: it changes the last bits of the queries' gradient, and adds the experts up in a random order.
 Each table has a row for each measure, in percent: the worst that healthy passes gave, and then the
-median that each error gave. See journal/declared-noise.md.
+median that each error gave. Every step of the training is computed twice too, which shows the
+tails. See journal/declared-noise.md.
 """
 
 import itertools
@@ -81,6 +82,11 @@ class Figures(NamedTuple):
     signed: Tensor
 
 
+def signs_like(rows: Tensor, count: int) -> Tensor:
+    signs = torch.empty((count, *rows.shape), dtype=torch.int8, device=DEVICE)
+    return signs.random_(2).mul_(2).sub_(1)
+
+
 def figures(rows: Tensor, sizes: list[int], signs: Tensor, ranks: int) -> Figures:
     sums = torch.stack([it.sum(1) for it in rows.split(sizes, 1)], 1).double()
     eighths = torch.stack([sums[:, first::8].sum(1) for first in range(8)], 1)
@@ -124,8 +130,7 @@ def report(title: str, gradient, draw) -> None:
             continue
         noise, caught, true = defaultdict(list), defaultdict(lambda: defaultdict(list)), []
         other, sizes = gradient(draw(), layout)
-        signs = torch.empty((PROJECTIONS, *other.shape), dtype=torch.int8, device=DEVICE)
-        signs.random_(2).mul_(2).sub_(1)
+        signs = signs_like(other, PROJECTIONS)
         for batch in batches:
             passes = [gradient(batch, layout)[0] for _ in range(REPEATS)]
             seen = [figures(it, sizes, signs, ranks) for it in passes]
@@ -179,11 +184,19 @@ def run(kind: str, data: Tensor) -> None:
         return torch.cat(parts, 1), [it.shape[1] for it in parts]
 
     report(f"{kind} at the start", gradient, draw)
-    end, steps = time.monotonic() + SECONDS, 0
+    end, steps, noise = time.monotonic() + SECONDS, 0, defaultdict(list)
+    signs = signs_like(gradient(draw(), "by experts")[0], 4)
     while not steps or time.monotonic() < end:
-        loss, steps = backward(draw()), steps + 1
+        batch, steps = draw(), steps + 1
+        passes = [gradient(batch, "by experts" if kind == "experts" else "by rows") for _ in "ab"]
+        for name, values in measures(*(figures(*it, signs, RANKS) for it in passes)).items():
+            noise[name] += values.tolist()
         nn.utils.clip_grad_norm_(model.parameters(), 1.0)
         optimizer.step()
+    print(f"\n{kind}, {RANKS} ranks, in each of {steps} steps: the median and the worst")
+    for name, values in noise.items():
+        print(f"{name:22}{100 * median(values):9.4f}{100 * max(values):9.4f}")
+    loss = backward(draw())
     report(f"{kind} after {steps} steps, loss {float(loss):.2f}", gradient, draw)
 
 

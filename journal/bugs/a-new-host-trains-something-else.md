@@ -33,14 +33,16 @@ At first this let two machines that had been caught before halt the run when the
 The same reader had two caught machines return as spares, with three kinds of fault, four pairs of lost hosts and three gaps (`two_caught_machines_that_return_as_spares_halt_nothing_and_cost_no_batch`).
 Two that were wrong alike still counted as new processes that agree against an older one. A majority of caught machines now decides nothing, and a spare gives the further opinion. A third reader has read that rule and found no hole. A run of it with further faults did not end in the time at hand.
 
-**Still open: newhosts-b1, for which no complete fix is possible.** Take two runs of one script that halves its inputs once a file of its own process exists. In the first, native code creates that file just after the last commit. In the second it never does.
+**newhosts-b1, for which no complete fix is possible.** Take two runs of one script that halves its inputs once a file of its own process exists. In the first, native code creates that file just after the last commit. In the second it never does.
 Then all processes end, and new ones start without the file. Nothing that Spareline can read differs between the runs: the log, the checkpoints, the sums, and every pass that a new process can compute. So it must do the same in both.
 Going on is wrong in the first, and refusing is wrong in the second, which is every correct script after a stop. A blackout leaves no time to compute a further batch on the old processes, and that batch would only move the example by one step.
 
 With kernels that may be noisy, no fix is possible even if the value changed earlier. Such a run is promised that its passes, its loader and their code may differ from one job to the next. A correct script whose loader gives the second job other inputs
 reports the same norms as one that lacks a value. The comparison with the log was first built for all kernels, and [it halted correct runs](a-replay-hides-that-new-processes-differ.md).
-A wider bound for such kernels, such as 25%, was not built. It would break the same promise, as `passes_that_need_not_repeat_may_differ_from_the_log` has it with a factor of two, and would miss every smaller difference.
+A wider bound for such kernels, such as 25%, was not built. It would break the same promise, and would miss every smaller difference.
 
 With exact kernels, if the value changed before the last committed pass and that step is replayed, [the run now halts](a-replay-hides-that-new-processes-differ.md). So it does [after a clean stop](a-stop-hides-that-new-processes-differ.md).
 
 A hidden value that every pass advances makes each host differ from itself. That has [its own page](hidden-state-is-taken-for-noise.md).
+
+**Later.** [Noise is now declared](../declared-noise.md), so hosts are compared with the log whatever their kernels. What is left of newhosts-b1 is a sentence of the contract.

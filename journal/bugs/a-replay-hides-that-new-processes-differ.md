@@ -34,7 +34,7 @@ So does a faulty machine, old or new, if its group is the only one that is compa
 A second reader found two kinds of correct run that it halted, and mended both.
 
 - Passes that need not repeat may differ from the log alike in every try, which no repeat measures. Now only exact passes are compared, and none with `sample_share = 0`, as in the rule for noise. Other runs compute nothing in a replay, as before.
-  The test is `passes_that_need_not_repeat_may_differ_from_the_log`. The author's four tests therefore use a tiny `sample_share` in place of 0, and their noise is that of one group which was exact in its warm-up.
+  The test is `passes_may_differ_from_the_log_by_as_much_as_the_run_has_declared`. The author's four tests therefore use a tiny `sample_share` in place of 0, and their noise is that of one group which was exact in its warm-up.
 - A stop during the replay could end in the halt, without a checkpoint. Now nothing is compared if the run stops at that step (`a_stop_saves_although_the_new_processes_differ_from_the_log`).
 
 The same reader killed the only host of a script with BatchNorm, dropout and two accumulated passes: with a function, with a function that could no longer load the batch, and with a stream.

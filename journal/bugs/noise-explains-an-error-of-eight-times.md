@@ -1,6 +1,6 @@
 # Noise explains an error of eight times
 
-Ids: sums-d1, stops-e2, stops-e5, and reader-e1, which is open in part.
+Ids: sums-d1, stops-e2, stops-e5, and reader-e1.
 
 **How it showed.** In the simulator, two groups had kernels with a noise of up to 5%, and both erred grossly for a while. One machine then went on with gradients that were too large by a fixed factor, but no outliers.
 Of 40 seeds, the step committed in 25 with a factor of 4, in 6 with a factor of 8, and in none with 16 or 64.
@@ -31,17 +31,19 @@ Healthy runs were tried in a changed simulator, with 20 seeds each for two and t
 None halted. With three groups one seed lost a healthy host, with or without the bound. If that rank was three times as large in 3% of its passes, 4 seeds lost a host without the bound, 10 with it, and 4 after stops-e5.
 A rank that is zero in most passes, and not in some others of the same batch, gets its host blamed either way.
 
-`remembered_noise_does_not_excuse_a_rank_that_a_majority_shows_to_be_far_too_small` now covers the majority, and commits a wrong gradient without that part. The first test moved into a helper with the same shape, seeds, factors and time, so it is as strict.
+`declared_noise_does_not_excuse_a_rank_that_a_majority_shows_to_be_far_too_small` now covers the majority, and commits a wrong gradient without that part. The first test moved into a helper with the same shape, seeds, factors and time, so it is as strict.
 
 A fourth reader attacked stops-e5 in the simulator. One host that was four times too large or too small, on and off, got no wrong gradient committed in 50 runs with two or three groups of one to four ranks.
 But if one host's error lasted, and the same rank of the other group made the same error for 8 s, that one latest result excused it (reader-e1). It committed in 6 of 12 runs, and in none before stops-e5.
-Most of a process's results must now be within reach too, which costs a run up to two more tries after a slip. `a_slip_of_the_sound_machine_does_not_excuse_a_lasting_error_like_it` failed before that.
+Most of a process's results must now be within reach too, which costs a run up to two more tries after a slip. `a_slip_of_the_sound_machine_does_not_excuse_a_lasting_error_of_another_size` failed before that.
 The same reader found that [two slips can be remembered as noise](two-slips-are-remembered-as-noise.md). Since that fix, only faint ranks are exempt from the bound.
 
 A fifth reader attacked the rule of reader-e1 with slips of 2, 5 and 9 s in one rank, half of them with a change of leader. With two groups and no spare, all 30 runs went on, and none committed a wrong gradient.
 With spares, 9 of 60 such runs halted, and none committed one. The reader did not trace those halts, but found that [a spare settles nothing among noisy kernels](noise-keeps-a-spare-from-settling-a-dispute.md).
 
-**Still open: the rest of reader-e1, for which no fix is possible.** The same error in both groups commits if it lasts for three tries, or for one if the results then agree within the tolerance, as with exact kernels.
+**The rest of reader-e1, for which no fix is possible.** The same error in both groups commits if it lasts for three tries, or for one if the results then agree within the tolerance, as with exact kernels.
 Take two runs of two groups. In the first, one group always gets the gradient A, which is wrong. The other gets the right one, B, in the first tries, and then begins to get A too. In the second run A is right, and B is a fault that passes.
 The leader gets the same reports in both, so it must do the same in both. To halt would let every passing fault of one machine end a run of two groups. That was tried for noisy kernels, where the first result counted for good, and it was the bug stops-e5.
-To keep more results would only make the run wait longer before the same choice. The expected failure is `a_lasting_error_does_not_commit_when_the_other_group_begins_to_make_it_too`.
+To keep more results would only make the run wait longer before the same choice.
+
+**Later.** [Noise is now declared](../declared-noise.md), which replaces the rules above. The rest of reader-e1 is a sentence of the contract.

@@ -11,7 +11,7 @@ It is the same without [the fix for one slip](noise-explains-an-error-of-eight-t
 **Fix.** A healthy rank can vary that much only if its gradient is mostly rounding, and then it is *faint*: its norm is under a tenth of the root mean square of all ranks' norms, in both results.
 If any other rank differs from itself by over 25%, that difference is left out of the noise. And a noise of over 25% lifts the factor of two only for faint ranks. Nothing changes while the noise is under 25%.
 
-**Tests.** `slips_of_two_groups_are_not_remembered_as_noise`, which was the expected failure. It now also has a factor of two, and asserts the level. `a_faint_rank_may_vary_widely_but_excuses_no_other` has a healthy run with such ranks, and then a faulty rank beside them.
+**Tests.** `slips_of_two_groups_halt_nothing_and_excuse_nothing`, which was the expected failure. It now also has a factor of two, and asserts the level. `a_faint_rank_may_vary_widely_but_excuses_no_other` has a healthy run with such ranks, and then a faulty rank beside them.
 
 **Cost.** Without a spare, large slips of two groups in one step halt the run more often, because the log keeps results that no noise explains. With two groups of two ranks and a factor of four, that was so in 9 of 10 runs, and before in 6 to 8.
 Kernels that change a rank with a real share of the gradient by over 25% in every pass may halt the run or cost a host, unless other ranks are noisy enough to explain that. A larger `tolerance`, or `sample_share = 0`, lifts the bound as it does for the whole gradient.
@@ -26,3 +26,5 @@ In 162 runs with faulty ranks, wrong gradients committed only with an error of a
 
 Two limits remain, which BAD-DATA.md states. An error that leaves a rank faint goes unseen once faint ranks of two groups have varied, since a healthy run gives the same reports. And an error below ten times the noise goes unseen.
 A wrong sign is often such an error, because it shows only in the sum of the elements, so it committed in many of these runs with and without the fix.
+
+**Later.** [Noise is now declared](../declared-noise.md), and none is remembered.

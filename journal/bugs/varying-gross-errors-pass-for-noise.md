@@ -1,6 +1,6 @@
 # Gross errors that vary pass for noise
 
-Ids: noise-d2, noise-d3, noise2-d1, and seeds-c1, which is open in part.
+Ids: noise-d2, noise-d3, noise2-d1, and seeds-c1.
 
 **How it showed.** In seed 8002499, both of two groups made gradients ten million times too large, by a factor that changed from pass to pass. The step committed, although one of its batches had given an ordinary gradient in an earlier try.
 
@@ -26,11 +26,13 @@ A fourth reader ran 240 such cases with two and three groups, with and without a
 But a machine that goes on with gradients four or eight times too large [passed for noise](noise-explains-an-error-of-eight-times.md) here, as it could in other disputes. That is mended.
 
 **Exact kernels.** Hosts now [say whether they can have noise](hidden-state-is-taken-for-noise.md). If none can, outliers that vary are retried and then skipped, and a replay does not use them.
-`gross_errors_that_vary_on_every_host_with_exact_kernels_do_not_commit` has two and three groups, in training and in a replay. It failed before.
+`gross_errors_that_vary_on_every_host_do_not_commit` has two and three groups, in training and in a replay. It failed before.
 
-**Still open.** If the kernels may be noisy and every group errs like this in every pass, now more and now less, the step commits. The leader gets the same reports from noisy kernels whose weights make every gradient an outlier, as in `noise_gets_no_real_outlier_skipped`,
+**What stayed open.** If the kernels may be noisy and every group errs like this in every pass, now more and now less, the step commits. The leader gets the same reports from noisy kernels whose weights make every gradient an outlier, as in `noise_gets_no_real_outlier_skipped`,
 so no rule over the reports can pass both. Refusing both would halt a correct noisy script at a real spike, or skip batches until it halts.
 The noise of earlier steps is no bound, since a spike is where rounding is amplified most. Nor would a pass with a known answer help: a fault may depend on the values, and earlier weights are gone.
 No participant is sound, as with the error that all groups make alike. A spare may be, but it may as well share a fault that all others have, and a run need not have one.
 To ask one would hold up every real spike for a resync, and that was not built. `max_grad_norm` keeps such a step from committing.
-The expected failure is `gross_errors_that_every_group_makes_and_that_vary_do_not_commit`.
+The expected failure was `gross_errors_that_vary_on_every_host_do_not_commit`.
+
+**Later.** [Noise is now declared](../declared-noise.md), which closes seeds-c1, and replaces the rules above.

@@ -16,8 +16,8 @@ pub struct CheckPolicy {
     /// The share of the run's time that is spent on recomputing sampled steps. 0 turns that off.
     pub sample_share: f64,
     /// Two gradients of one batch agree if they differ by at most this share of their norm. It is all
-    /// the noise that a run may have.
-    pub tolerance: f64,
+    /// the noise that a run may have. The default [depends on the kernels](Self::tolerance_for).
+    pub tolerance: Option<f64>,
     /// A step is skipped if its loss is above this.
     pub max_loss: Option<f64>,
     /// A step is skipped if its loss is more than this many times the recent mean.
@@ -34,7 +34,7 @@ impl Default for CheckPolicy {
             skip_budget: 0.01,
             outlier_factor: 10.0,
             sample_share: 0.002,
-            tolerance: 0.01,
+            tolerance: None,
             max_loss: None,
             loss_spike_factor: None,
             max_grad_norm: None,
@@ -47,6 +47,11 @@ impl Default for CheckPolicy {
 impl Eq for CheckPolicy {}
 
 impl CheckPolicy {
+    /// The tolerance in force. Noise moves the norm of a healthy mixture of experts by up to 1%.
+    pub fn tolerance_for(&self, may_be_noisy: bool) -> f64 {
+        self.tolerance.unwrap_or(if may_be_noisy { 0.05 } else { 0.01 })
+    }
+
     pub(crate) fn validate(&self) -> Result<(), Refusal> {
         type Range = (fn(f64) -> bool, &'static str);
         let share: Range = (|it| (0.0..=1.0).contains(&it), "a share from 0 to 1");
@@ -56,7 +61,7 @@ impl CheckPolicy {
             ("skip_budget", Some(self.skip_budget), share),
             ("outlier_factor", Some(self.outlier_factor), outlier),
             ("sample_share", Some(self.sample_share), share),
-            ("tolerance", Some(self.tolerance), (|it| it >= 0.0, "a share of 0 or more")),
+            ("tolerance", self.tolerance, (|it| it >= 0.0, "a share of 0 or more")),
             ("max_loss", self.max_loss, (|_| true, "a finite number")),
             ("loss_spike_factor", self.loss_spike_factor, factor),
             ("max_grad_norm", self.max_grad_norm, (|it| it > 0.0, "a number above 0")),

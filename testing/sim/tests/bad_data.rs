@@ -14,9 +14,12 @@ const FOR_GOOD: Duration = Duration::from_secs(3600);
 const DECLARED: f64 = 0.12;
 
 fn declaring_noise(mut shape: Shape) -> Shape {
-    shape.spec.checks.tolerance = DECLARED;
+    shape.spec.checks.tolerance = Some(DECLARED);
     shape
 }
+
+/// A tenth of that, whatever the kernels.
+const NARROW: Option<f64> = Some(0.01);
 
 /// Four groups of two ranks that compute in collectives, with steps of 1 s.
 fn shape() -> Shape {
@@ -1078,6 +1081,7 @@ fn passes_that_drift_or_differ_widely_are_not_taken_for_noise() {
         for (groups, spares_per_domain) in [(2, 0), (2, 2), (3, 2), (4, 0), (6, 2)] {
             let mut shape = Shape { spares_per_domain, ..Shape::plain(groups, 1) };
             (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 1.0);
+            shape.spec.checks.tolerance = NARROW;
             let mut world = start(shape);
             world.host_nodes().for_each(|node| world.inflict(fault(node), FOR_GOOD));
             let (step, case) = (world.committed(), format!("{name}, {groups} groups"));
@@ -1178,6 +1182,7 @@ fn undeclared_noise_halts_the_run_names_its_size_and_seldom_costs_a_host() {
         let costs_a_host = |&seed: &u64| {
             let mut shape = Shape { spares_per_domain: 2, jitter: 0.1, ..Shape::plain(groups, 1) };
             (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 1.0);
+            shape.spec.checks.tolerance = NARROW;
             let mut world = World::new(shape, seed, Detail::Summary);
             commit(&mut world, 3);
             world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
@@ -1195,7 +1200,7 @@ fn undeclared_noise_halts_the_run_names_its_size_and_seldom_costs_a_host() {
 fn undeclared_noise_gets_no_real_outlier_skipped() {
     for (groups, seed) in [2, 3, 4].into_iter().flat_map(|it| (0..5).map(move |seed| (it, seed))) {
         let mut shape = all_needed(groups);
-        shape.spec.checks.sample_share = 0.0;
+        (shape.spec.checks.sample_share, shape.spec.checks.tolerance) = (0.0, NARROW);
         let mut world = World::new(shape, seed, Detail::Summary);
         commit(&mut world, 3);
         world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
@@ -1209,7 +1214,7 @@ fn undeclared_noise_gets_no_real_outlier_skipped() {
 #[test]
 fn the_noise_of_real_kernels_costs_no_retry_under_the_default_tolerance() {
     for (groups, ranks) in [(2, 1), (3, 4), (2, 8)] {
-        let mut world = always_checked(groups, ranks, 0, 0.01);
+        let mut world = always_checked(groups, ranks, 0, None);
         (0..5).for_each(|_| assert_eq!(blamed(&commit(&mut world, 20)), []));
         let counts = world.run_state().unwrap().reviews().counts;
         assert!(counts.retries == 0 && counts.recomputed >= 200, "{counts:?}");
@@ -1259,7 +1264,7 @@ fn a_drift_whose_direction_depends_on_the_batch_is_not_taken_for_noise() {
     for groups in [2, 3, 4] {
         let mut shape = Shape::plain(groups, 1);
         (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 1.0);
-        shape.spec.checks.tolerance = 0.001;
+        shape.spec.checks.tolerance = Some(0.001);
         let mut world = start(shape);
         world.host_nodes().for_each(|node| world.inflict(Fault::Parting(node), FOR_GOOD));
         assert_halts_at_once(&mut world);
@@ -1294,7 +1299,7 @@ fn gross_errors_that_vary_on_every_host_do_not_commit() {
     for ((groups, is_replay), vary) in kernels.into_iter().flat_map(|it| cases.map(|c| (c, it))) {
         let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(groups, 1) };
         (shape.spec.min_groups, shape.spec.checkpoint_every_steps) = (groups, 0);
-        shape.spec.stored_sums = StoredSumsMode::Off;
+        (shape.spec.stored_sums, shape.spec.checks.tolerance) = (StoredSumsMode::Off, NARROW);
         let mut world = start(shape);
         for node in world.host_nodes() {
             if is_replay {
@@ -1491,7 +1496,7 @@ fn processes_are_compared_with_the_log_whatever_their_kernels_and_samples() {
 fn passes_may_differ_from_the_log_by_as_much_as_the_run_has_declared() {
     for groups in [1, 2, 3] {
         let mut shape = all_needed(groups);
-        shape.spec.checks.tolerance = 0.51;
+        shape.spec.checks.tolerance = Some(0.51);
         let mut world = blacked_out_with(shape, 1e-6, 0, None);
         // The checker allows no scaled gradient in a new step.
         let is_replayed = |it: &World| {
@@ -1685,7 +1690,7 @@ fn assert_noise_explains_no_scale(ranks: u32, doublings: [i32; 2], tolerance: f6
         let mut shape =
             Shape { has_collectives: true, spares_per_domain: 0, ..Shape::plain(2, ranks) };
         shape.spec.min_groups = 2;
-        shape.spec.checks.tolerance = tolerance;
+        shape.spec.checks.tolerance = Some(tolerance);
         let mut world = World::new(shape, seed, Detail::Summary);
         commit(&mut world, 3);
         world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
@@ -1708,7 +1713,7 @@ fn noise_of_a_tenth_does_not_explain_a_rank_that_is_several_times_too_small() {
 }
 
 /// A run that checks every step, and has no spare.
-fn always_checked(groups: u32, ranks: u32, seed: u64, tolerance: f64) -> World {
+fn always_checked(groups: u32, ranks: u32, seed: u64, tolerance: Option<f64>) -> World {
     let mut shape =
         Shape { has_collectives: true, spares_per_domain: 0, ..Shape::plain(groups, ranks) };
     (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 1.0);
@@ -1720,18 +1725,18 @@ fn always_checked(groups: u32, ranks: u32, seed: u64, tolerance: f64) -> World {
 
 /// The same, with every host as noisy as the run has declared.
 fn always_checked_and_noisy(groups: u32, ranks: u32, seed: u64) -> World {
-    let mut world = always_checked(groups, ranks, seed, DECLARED);
+    let mut world = always_checked(groups, ranks, seed, Some(DECLARED));
     world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
     world
 }
 
-/// The two other groups agree closely, because the noise has just ended.
 #[test]
 fn declared_noise_does_not_excuse_a_rank_that_a_majority_shows_to_be_far_too_small() {
-    for seed in 0..10 {
-        let (mut world, lasts) = (always_checked(3, 6, seed, DECLARED), Duration::from_secs(15));
+    let ended = Duration::from_secs(15);
+    for (seed, lasts) in (0..10).flat_map(|seed| [(seed, ended)]) {
+        let mut world = always_checked(3, 6, seed, Some(DECLARED));
         world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), lasts));
-        assert_eq!(world.run_for(lasts), Ok(()));
+        assert_eq!(world.run_for(ended), Ok(()));
         let node = holder(&world, "g1r0");
         world.inflict(Fault::Scale(node, -2), FOR_GOOD);
         commit(&mut world, 3);
@@ -1786,7 +1791,7 @@ fn a_slip_of_the_sound_machine_does_not_excuse_a_lasting_error_of_another_size()
 #[test]
 fn a_faint_rank_may_vary_widely_but_excuses_no_other() {
     for groups in [2, 3] {
-        let mut world = always_checked(groups, 4, 0, 0.01);
+        let mut world = always_checked(groups, 4, 0, None);
         for group in 0..groups {
             world.inflict(Fault::Faint(holder(&world, &format!("g{group}r0"))), FOR_GOOD);
         }

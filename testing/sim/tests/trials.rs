@@ -155,7 +155,7 @@ fn a_process_that_has_passed_its_trial_stands_in_for_the_older_one() {
 fn noise_passes_no_trial_of_a_rank_that_is_several_times_too_small() {
     for seed in 0..4 {
         let mut shape = Shape { spares_per_domain: 0, compute_time: secs(10), ..shape(2, 2, 1) };
-        (shape.spec.checks.sample_share, shape.spec.checks.tolerance) = (0.002, 0.12);
+        (shape.spec.checks.sample_share, shape.spec.checks.tolerance) = (0.002, Some(0.12));
         let mut world = at_step(shape, seed, 2);
         world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), FOR_GOOD));
         let node = holder(&world, "g1r0");

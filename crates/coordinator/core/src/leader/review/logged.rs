@@ -172,7 +172,7 @@ impl Comparison {
             let batch = Batch { part: run_state.next_part(result.by), results: vec![result] };
             let now = dispute::opinion(view, &batch, batch.own());
             let error = apart(norm, logged);
-            if error <= run_state.spec().checks.tolerance {
+            if error <= run_state.spec().checks.tolerance_for(batch.own().may_be_noisy()) {
                 comparison.tried.extend([now.by]);
             } else {
                 comparison.differing.push(now);

@@ -2,9 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use spareline_protocol::{
-    Check, CheckPolicy, Digest, GroupId, GroupSet, Part, PassOutcome, Passes, Summary,
-};
+use spareline_protocol::{Check, Digest, GroupId, GroupSet, Part, PassOutcome, Passes, Summary};
 
 use super::compare::{GroupResult, Limits};
 use crate::{leader::View, run_state::ROUNDED_BITS};
@@ -234,7 +232,9 @@ fn lopsided(view: View, batches: &[Batch]) -> GroupSet {
 /// The first step has only its own median, which counts if most norms are near it. Also returns
 /// whether they are not.
 pub fn limits(view: View, batches: &[Batch]) -> (Limits, bool) {
-    let CheckPolicy { outlier_factor: factor, tolerance, .. } = view.run_state.spec().checks;
+    let policy = view.run_state.spec().checks;
+    let may_be_noisy = batches.iter().flat_map(|it| &it.results).any(GroupResult::may_be_noisy);
+    let (factor, tolerance) = (policy.outlier_factor, policy.tolerance_for(may_be_noisy));
     let none = Limits { norm_min: 0.0, norm_max: f64::INFINITY, tolerance };
     let around = |(low, high): (f64, f64)| Limits {
         norm_min: low / factor,
