@@ -38,7 +38,7 @@ pub enum Task {
     /// that no step has to wait for that. Gives `Rendezvous`, `Unreachable` or `Failed`.
     Rendezvous(GroupMembers),
     /// Run the forward and backward pass on one batch, without changing the state. Gives
-    /// `Computed`, `Raised`, `Unskippable` or `Failed`.
+    /// `Computed`, `Raised`, `Unskippable`, `SourceDown` or `Failed`.
     ///
     /// `step` less `unused_steps` is the number of the update, which differs after a rewind and in a
     /// run that continues another.
@@ -122,6 +122,8 @@ pub enum Done {
     Raised,
     /// Like `Raised`, from a stream, which cannot be read past this batch.
     Unskippable,
+    /// Like `Raised`, but other batches do not load either, so this one is not at fault.
+    SourceDown,
     Exchanged(Reduced),
     /// The gradients add up to something that is not finite.
     Overflowed,

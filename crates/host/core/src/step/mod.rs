@@ -214,6 +214,11 @@ impl CurrentStep {
         self.gradients.iter_mut().for_each(|it| it.passes.unskippable.push(group));
     }
 
+    pub fn on_source_down(&mut self, group: GroupId, purpose: Purpose) {
+        self.on_outcome(group, purpose, PassOutcome::Raised);
+        self.gradients.iter_mut().for_each(|it| it.passes.awaiting_data.push(group));
+    }
+
     /// Keeps a finite gradient for the sum.
     pub fn on_computed(
         &mut self,
