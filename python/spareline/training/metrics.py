@@ -5,7 +5,7 @@ They travel after the gradient as float32, and are summed over the groups with i
     | the divisor | each statistic, in the order of the names |
 
 An integer travels as four digits in base 4096. Their sums are exact in float32 for up to 4,096
-groups, so a count of tokens is never rounded.
+groups, so a count of tokens is never rounded. An integer whose top digit is too large is refused.
 """
 
 from collections.abc import Callable, Mapping, Sequence
@@ -22,6 +22,8 @@ Number = Tensor | float | int
 
 _DIGIT_BITS = 12
 _DIGITS = 4
+# The bits of an exact integer. Ranks add in float64, and groups add each digit in float32.
+_FLOAT64_BITS, _FLOAT32_BITS = 53, 24
 
 
 @dataclass(frozen=True)
@@ -132,6 +134,21 @@ class MetricsFormat:
         group_loss = loss if metrics.loss is not None or sum_over_ranks is not None else None
         return group_loss, torch.cat(floats).float() if self.floats else None
 
+    def read_divisor(self, floats: Tensor, groups: int) -> float:
+        """Waits for what `pack` has given, and refuses an integer that would be rounded."""
+        floats, shift = floats[: self.floats].cpu(), _DIGIT_BITS * (_DIGITS - 1)
+        bits = min(_FLOAT64_BITS, _FLOAT32_BITS + shift - (groups - 1).bit_length())
+        pieces = floats[1:].split([each.floats for each in self._statistics.values()])
+        for (name, each), piece in zip(self._statistics.items(), pieces, strict=False):
+            last_digits = piece[each.floats - each.shape.numel() :]
+            if each.is_integer and (last_digits.abs() >= 1 << (bits - shift)).any():
+                raise refusal(
+                    f"stats[{name!r}] has an integer of 2**{bits} or more, which is too large to "
+                    "be summed exactly",
+                    "pass it as a float, or count in larger units",
+                )
+        return float(floats[0]) if self.floats else 1
+
     def unpack(self, summed: Tensor) -> dict[str, Number]:
         """The statistics, from the sum of all groups' floats."""
         stats: dict[str, Number] = {}
@@ -166,7 +183,8 @@ class MetricsFormat:
 
 
 def _describe(value: Number) -> _Statistic:
-    tensor = torch.as_tensor(value)
+    # A Python integer may not fit a tensor.
+    tensor = torch.as_tensor(0 if isinstance(value, int) else value)
     device = value.device if isinstance(value, Tensor) else None
     return _Statistic(tensor.shape, not tensor.is_floating_point(), device)
 
