@@ -10,7 +10,6 @@ from pathlib import Path
 from signal import SIGINT, SIGKILL
 
 import pytest
-from safetensors import safe_open
 from safetensors.torch import load_model
 
 from cluster import PATIENCE_S, SCRIPT, SPARELINE, Cluster
@@ -62,46 +61,6 @@ def test_an_example_learns_and_its_export_loads(cluster: Cluster, monkeypatch, s
     untrained = cross_entropy(model(inputs[None])[0], targets)
     load_model(model, cluster.out / "export.safetensors")
     assert cross_entropy(model(inputs[None])[0], targets) < 0.7 * untrained
-
-
-def test_a_recomputed_step_that_differs_stops_the_run_unless_it_is_accepted(cluster: Cluster):
-    cluster.start("--groups 1 --checkpoint-every 0 --stored-sums off", "--noisy")
-    cluster.train(groups=1)
-    cluster.send(SIGKILL, "h0")
-    cluster.finish(3)
-    assert "use_deterministic_algorithms" in cluster.output()
-    assert "accept" in cluster.output()
-
-    cluster.start("--accept-divergence", "--noisy")
-    cluster.train(groups=1)
-    cluster.stop()
-    assert cluster.events("diverged")
-
-
-def test_the_store_alone_shows_which_weights_a_replay_has_diverged_from(cluster: Cluster):
-    cluster.start("--groups 1 --spares 1 --checkpoint-every 0 --stored-sums off", "--noisy")
-    cluster.train(groups=1)
-    older = cluster.command("checkpoint", "save", "--durable").strip()
-    cluster.train(groups=1)
-    cluster.stop()
-    last = max(cluster.commits())
-
-    # The last checkpoint cannot be read while the run restores, and is sound again afterwards.
-    files = [*cluster.dir.glob(f"nodes/*/shards/*/step-{last}.*")]
-    files += cluster.dir.glob(f"store/*/step-{last:012}/*.safetensors")
-    contents = {file: file.read_bytes() for file in files}
-    [file.write_bytes(bytes(len(it))) for file, it in contents.items()]
-    cluster.start("--accept-divergence", "--noisy")
-    cluster.train(groups=1)
-    store = "--store", cluster.dir / "store"
-    cluster.until(
-        "the store knew", lambda: "diverged" in cluster.command("checkpoint", "list", *store)
-    )
-    cluster.black_out()
-    [file.write_bytes(it) for file, it in contents.items()]
-    cluster.export()
-    with safe_open(cluster.out / "export.safetensors", "pt") as exported:
-        assert exported.metadata()["spareline.step"] == older
 
 
 def test_a_script_that_crashes_everywhere_ends_with_its_traceback(cluster: Cluster):

@@ -31,7 +31,7 @@ fn parse(path: &Path, bytes: io::Result<Vec<u8>>) -> Result<ConfigFile, Refusal>
         let cause = format!("cannot read {}: {error}", path.display());
         Refusal::new(cause, "check the path given to --config")
     })?;
-    let mut file: ConfigFile = toml::from_slice(&bytes).map_err(|error| {
+    let mut file: ConfigFile = toml::from_slice(&without_former_keys(&bytes)).map_err(|error| {
         let cause = format!("in {}: {}", path.display(), error.to_string().trim_end());
         Refusal::new(cause, "docs/CONFIGURATION.md lists every key")
     })?;
@@ -42,6 +42,16 @@ fn parse(path: &Path, bytes: io::Result<Vec<u8>>) -> Result<ConfigFile, Refusal>
         *store = resolve_store(store, folder)?;
     }
     Ok(file)
+}
+
+/// Empties the lines of keys that an earlier `spareline run` has written, so that errors keep their lines.
+fn without_former_keys(bytes: &[u8]) -> Vec<u8> {
+    let is_former = |line: &[u8]| {
+        let key = line.split(|&it| it == b'=').next().unwrap_or_default().trim_ascii();
+        RunSpec::FORMER_KEYS.iter().any(|it| it.as_bytes() == key)
+    };
+    let lines = bytes.split(|&it| it == b'\n');
+    Vec::from_iter(lines.map(|it| if is_former(it) { &[] } else { it })).join(&b'\n')
 }
 
 /// Where a folder of `spareline run` was when its nodes were last listed.

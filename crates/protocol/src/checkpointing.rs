@@ -360,8 +360,8 @@ impl RunRecord {
     }
 }
 
-/// From some step on, the run has other weights than it once had. Either a replay reached another
-/// state and went on from it under `accept_divergence`, or `accept-loss` gave up the log's end.
+/// From some step on, the run has other weights than it once had. Either `accept-loss` gave up the
+/// log's end, or a replay of an earlier release reached another state and went on from it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Divergence {
     /// The first step that was found to differ, or was given up.

@@ -49,9 +49,9 @@ impl Command {
             | Self::Resume
             | Self::NewJob
             | Self::ScriptFailed(_)
-            | Self::Plan(PlanChange::Rewind { .. } | PlanChange::NewSettings) => {
-                Some(Subject::Course)
-            }
+            | Self::Plan(
+                PlanChange::Rewind { .. } | PlanChange::NewSettings | PlanChange::RollBack,
+            ) => Some(Subject::Course),
             Self::Plan(PlanChange::Pin(step) | PlanChange::Unpin(step)) => {
                 Some(Subject::Checkpoint(*step))
             }
@@ -60,6 +60,7 @@ impl Command {
             Self::Save | Self::ForgetStore | Self::ScriptEvaluated { .. } | Self::HostsStarting => {
                 None
             }
+            Self::Plan(PlanChange::ConfirmSave(_)) => None,
             // It names the end that it is about.
             Self::Epilogue { .. } => None,
         }

@@ -22,6 +22,11 @@ pub enum PlanChange {
     Resize(u32),
     /// Let the hosts that start next bring other [`Settings`]. No host may be training.
     NewSettings,
+    /// Where the replay cannot go on exactly, roll back at once, whatever that gives up. The order
+    /// lapses with that rollback, or with the next commit.
+    RollBack,
+    /// The checkpoint of this step is being reported as saved, so no rollback may pass it.
+    ConfirmSave(Step),
 }
 
 /// A change that has taken effect.
@@ -45,6 +50,9 @@ pub enum PlanEventKind {
     MinGroups(u32, u32),
     /// The script's settings have this version. Those that the run began with are version 0.
     SettingsVersion(usize),
+    /// The step trained nothing. Its state is that of this earlier step, beyond which a replay could not
+    /// go exactly. The batches of the steps in between are trained again.
+    RolledBackTo(Step),
 }
 
 impl fmt::Display for PlanEvent {
@@ -53,6 +61,9 @@ impl fmt::Display for PlanEvent {
         match self.kind {
             PlanEventKind::RewoundTo(to) => {
                 write!(f, "step {step} rewinds to the state of step {to}")
+            }
+            PlanEventKind::RolledBackTo(to) => {
+                write!(f, "step {step} rolls back to the state of step {to}")
             }
             PlanEventKind::ResizedTo(groups) => write!(f, "from step {step} on, groups = {groups}"),
             PlanEventKind::MinGroups(_, min) => {
@@ -74,7 +85,7 @@ pub struct Rewind {
     pub to: Step,
 }
 
-/// A run's rewinds, oldest first.
+/// A run's rewinds and rollbacks, oldest first.
 ///
 /// A step is *abandoned* if the run's latest state does not descend from it. A rewind to an
 /// abandoned checkpoint makes that checkpoint's steps count again.

@@ -58,8 +58,6 @@ pub struct RunSpec {
     /// The limit on what all hosts together move to and from the store, in Mbit/s. 0 means no
     /// limit.
     pub store_mbit: u64,
-    /// Whether a replay may go on from a state that differs from the logged one.
-    pub accept_divergence: bool,
     /// Whether each step's reduced gradient is stored on the hosts' disks, so that a replay needs
     /// no deterministic kernels.
     pub stored_sums: StoredSumsMode,
@@ -130,7 +128,7 @@ pub enum StoredSumsMode {
     /// A step commits once its sum is synced.
     #[default]
     Auto,
-    /// The same, and a replay waits for absent holders of a sum before it tries to compute the step.
+    /// The same.
     Sync,
 }
 
@@ -165,7 +163,6 @@ impl Default for RunSpec {
             link_mbit: 0,
             resync_mbit: 0,
             store_mbit: 0,
-            accept_divergence: false,
             stored_sums: StoredSumsMode::Auto,
             reduction: Reduction::Ordered,
             new_hosts_resume: true,
@@ -179,6 +176,9 @@ impl Default for RunSpec {
 }
 
 impl RunSpec {
+    /// The keys that earlier releases have written into a run's folders, and that mean nothing now.
+    pub const FORMER_KEYS: [&str; 1] = ["accept_divergence"];
+
     /// Up to this many slots, the leader talks to every host itself.
     const SLOTS_WITHOUT_RELAYS_MAX: usize = 128;
     /// Above this many slots, heartbeats are rarer.
@@ -275,7 +275,6 @@ impl RunSpec {
     #[must_use]
     pub fn amended(&self, wanted: &Self) -> Self {
         Self {
-            accept_divergence: wanted.accept_divergence,
             borrow_spares: wanted.borrow_spares,
             checkpoint_every_steps: wanted.checkpoint_every_steps,
             hosts_per_block: wanted.hosts_per_block,

@@ -90,8 +90,11 @@ timeouts! {
     outage, "outage_s" = 15_000;
     /// A clean stop gives up its last checkpoint when that has made no progress for this long.
     final_save, "final_save_s" = 120_000;
-    /// Once a recomputed step has given another state than the log has, a replay waits this long
-    /// for missing hosts that may have a stored sum.
+    /// Before a rollback, the run waits this long for an absent host that has a stored sum or a newer
+    /// checkpoint. Each such host that returns begins the wait anew, up to twice this in all.
+    boot_wait, "boot_wait_s" = 900_000;
+    /// The same wait if the job has all of its hosts on other machines. Silent hosts that may have
+    /// the state in memory get as long before a restore that would end in a rollback.
     sum_holder, "sum_holder_s" = 120_000;
 
     /// A copy, upload or download of a shard fails after this long, plus the time that its bytes

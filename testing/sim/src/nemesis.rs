@@ -90,6 +90,7 @@ const AGAINST_CHECKPOINTS: &[Kind] = &[
     |_| vec![Fault::BadRead],
     World::black_out_with_latecomers,
     World::black_out_twice,
+    World::lose_sums,
 ];
 
 const CHANGES_OF_PLAN: &[Kind] = &[
@@ -100,6 +101,10 @@ const CHANGES_OF_PLAN: &[Kind] = &[
     World::pin,
     World::hand_back_machines,
     World::change_settings,
+    World::lose_sums,
+    |world| {
+        [world.any_checkpoint()].map(|it| world.change_plan(PlanChange::ConfirmSave(it))).concat()
+    },
 ];
 
 pub struct Nemesis {
@@ -281,6 +286,25 @@ impl World {
             self.inflict(Fault::BadRead, secs(20));
         }
         Vec::from_iter(self.rng.chance(0.3).then_some(Fault::StoreAbsent))
+    }
+
+    /// A blackout a few steps on, after which some hosts have empty disks and others come late. An operator
+    /// may lose patience.
+    fn lose_sums(&mut self) -> Vec<Fault> {
+        let (steps, holders) = (self.rng.within(1..=6), self.any_holders());
+        self.wait_for_steps(steps);
+        let empty_chance = self.rng.pick(&[0.0, 0.5, 1.0]);
+        for node in self.host_nodes() {
+            let disk = if self.rng.chance(empty_chance) { Disk::Empty } else { Disk::Kept };
+            let lasting =
+                self.rng.between(ms(100), secs(if holders.contains(&node) { 60 } else { 2 }));
+            self.inflict(Fault::Crash { node, disk, loses_power: true }, lasting);
+        }
+        self.wait_until(secs(30), |world| world.impasse().is_some());
+        if self.rng.chance(0.2) {
+            self.command(Command::Plan(PlanChange::RollBack));
+        }
+        Vec::new()
     }
 
     /// The hosts that have one shard of each of some checkpoints, or one part of a sum.

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use spareline_host_core::Layout;
 use spareline_protocol::{
-    BuiltModel, CheckPolicy, Chunk, NeedsGroup, Origin, Rank, RestoreId, RunId, RunSpec, Step,
-    StoredSumsMode, Timeouts,
+    BuiltModel, CheckPolicy, Chunk, NeedsGroup, Origin, Rank, Reduction, RestoreId, RunId, RunSpec,
+    Step, StoredSumsMode, Timeouts,
 };
 
 use crate::{
@@ -20,18 +20,24 @@ pub const RUN: RunId = RunId(0);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Determinism {
     Always,
-    /// Only in the steps up to this one, as when the code has changed there.
+    /// Only in the steps up to this one, as when the kernels have changed there.
     Until(Step),
     Never,
+    /// It gets a gradient that no noise explains, as when the script has lost some state.
+    Changed,
 }
 
 impl Determinism {
-    /// What the trainer adds to each float of a gradient that it computes again in this restore.
+    pub(crate) fn is_exact(self, step: Step) -> bool {
+        self == Self::Always || matches!(self, Self::Until(last) if step <= last)
+    }
+
+    /// The error of each float of a gradient that the trainer computes again in this restore.
     pub(crate) fn noise(self, step: Step, restore: RestoreId) -> f32 {
         match self {
-            Self::Always => 0.0,
-            Self::Until(last) if step <= last => 0.0,
-            Self::Until(_) | Self::Never => restore.0 as f32 * 1e-3,
+            _ if self.is_exact(step) => 0.0,
+            Self::Changed => 5.0,
+            _ => (1 + restore.0 % 64) as f32 * 1e-4,
         }
     }
 }
@@ -181,9 +187,10 @@ impl Shape {
                 1 => rng.between(compute_time / 10, compute_time * 2),
                 _ => rng.between(Duration::from_micros(100), ms(15)),
             },
-            determinism: match rng.within(1..=10) {
-                1..=3 => Determinism::Never,
-                4 => Determinism::Until(Step(rng.within(1..=10).into())),
+            determinism: match rng.within(1..=20) {
+                1..=7 => Determinism::Never,
+                8..=9 => Determinism::Until(Step(rng.within(1..=10).into())),
+                10 => Determinism::Changed,
                 _ => Determinism::Always,
             },
             spec,
@@ -197,10 +204,12 @@ impl Shape {
         if shape.spec.stored_sums == StoredSumsMode::Sync {
             shape.sum_sync_time = shape.sum_sync_time.min(shape.sync_time);
         }
-        // An operator who has once needed this key tends to leave it in the configuration.
-        shape.spec.accept_divergence = rng.chance(0.25);
+        if shape.own_exchange && shape.determinism != Determinism::Always && rng.chance(0.25) {
+            shape.spec.reduction = Reduction::Backend;
+        }
         // A host needs as long to list its sums as to sync one.
         shape.spec.timeouts.sum_holder += shape.sum_sync_time * 2;
+        shape.spec.timeouts.boot_wait = shape.spec.timeouts.sum_holder + secs(5);
         if shape.coordinators == 5 {
             shape.spec.bad_coordinator_disks = rng.pick(&[None, Some(2)]);
         }

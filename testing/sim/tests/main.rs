@@ -18,6 +18,7 @@ mod refusals;
 mod restarts;
 mod restores;
 mod returns;
+mod rollbacks;
 mod sabotage;
 mod seeds;
 mod slow_machines;

@@ -203,7 +203,7 @@ fn a_finish_and_a_halt_last_until_the_script_changes_or_an_operator_resumes() {
 
 #[test]
 fn no_change_of_the_script_ends_a_halt_for_a_replay_that_differs() {
-    let mut shape = Shape { determinism: Determinism::Never, ..Shape::plain(2, 1) };
+    let mut shape = Shape { determinism: Determinism::Changed, ..Shape::plain(2, 1) };
     shape.spec.stored_sums = StoredSumsMode::Off;
     let mut world = at_step(shape, 0, 1);
     world.expect_halt();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::{Change, RunState};
 use spareline_protocol::{Command, Origin, PlanChange, RunId, Step, StoredSumsMode};
-use spareline_sim::{Determinism, Disk, Fault, Node, Shape, World};
+use spareline_sim::{Disk, Fault, Node, Shape, World};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -103,23 +103,6 @@ fn a_restore_does_not_wait_for_the_store_once_every_lane_has_loaded() {
     let rewound_at = world.committed();
     assert_eq!(world.run_until(20 * SECOND, |world| world.committed() > rewound_at), Ok(true));
     assert_eq!(recovery(&mut world).0, [5]);
-}
-
-/// The replay has written checkpoint 5 again, and its holders are away for a moment.
-#[test]
-fn a_replay_that_is_retried_allows_holders_to_reconnect() {
-    let mut world = start(0, 12, |shape| shape.determinism = Determinism::Until(Step(5)));
-    // A spare that stays away may have the sums, so the replay is worth a second try.
-    let (holders, mut hosts) = (assigned(&world), Vec::from_iter(world.host_nodes()));
-    hosts.sort_by_key(|node| !holders.contains(node));
-    crash(&mut world, hosts.pop(), Disk::Kept, 2 * FOR_GOOD);
-    crash(&mut world, hosts, Disk::Empty, SECOND);
-    until(&mut world, RunState::must_retry_replay);
-    let holders = assigned(&world);
-    crash(&mut world, holders, Disk::Kept, SECOND / 2);
-    // The later sums are gone, so the second try halts.
-    until(&mut world, |run| run.ending().is_some());
-    assert_eq!(recovery(&mut world).0, [0, 5]);
 }
 
 /// The replay has written checkpoint 5 again on other hosts, and the log does not name those yet.

@@ -45,3 +45,18 @@ fn without_the_rejoin_gate_a_step_commits_twice() {
 fn without_the_order_of_commands_a_late_one_undoes_a_confirmed_one() {
     assert_caught(Safeguard::CommandOrder, Rule::Confirmed);
 }
+
+#[test]
+fn without_the_comparison_of_bits_a_committed_step_gets_other_weights() {
+    assert_caught(Safeguard::ExactReplay, Rule::Log);
+}
+
+#[test]
+fn without_the_wait_for_holders_a_rollback_gives_up_steps_that_could_be_had() {
+    assert_caught(Safeguard::WaitForHolders, Rule::Rollback);
+}
+
+#[test]
+fn without_its_bounds_a_rollback_passes_what_was_confirmed() {
+    assert_caught(Safeguard::RollbackBounds, Rule::Rollback);
+}

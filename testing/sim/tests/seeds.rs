@@ -24,7 +24,8 @@ fn the_promises_hold() {
     ];
     let changes = [counts.rewinds, counts.abandoned_skips, counts.resizes, counts.settings_changes];
     assert!(changes.iter().all(|&count| count > 0), "{counts:?}");
-    let promises = [counts.pins, counts.drains, counts.halts, counts.divergences];
+    let promises = [counts.pins, counts.drains, counts.rollbacks, counts.ordered_rollbacks];
+    assert!(counts.halts > 0 && counts.rollbacks > counts.ordered_rollbacks + 20, "{counts:?}");
     assert!(promises.iter().all(|&count| count > 20), "{counts:?}");
     assert!(counts.runs_over_budget > 50 && counts.losses_over_budget > 10, "{counts:?}");
     assert!(seen.iter().all(|&count| count > 100) && counts.checkpoints > 100, "{counts:?}");

@@ -305,20 +305,7 @@ fn with_a_lone_checkpoint_in(shape: Shape, host_down_s: u64, store_down_s: u64) 
     let mut shape = Shape { spares_per_domain: 0, ..shape };
     (shape.spec.min_groups, shape.spec.store) = (1, Some("store".into()));
     (shape.spec.checkpoint_every_steps, shape.spec.timeouts.final_save) = (2, secs(20));
-    let diverges = shape.spec.accept_divergence;
     let mut world = staging::at_step(shape, 0, 1);
-    // A replay that differs before a checkpoint in the store shows that the next would differ too.
-    if diverges {
-        world.command(Command::Hold { after: Some(Step(3)) });
-        assert_eq!(world.run_for(secs(10)), Ok(()));
-        world.inflict(Fault::StoreDown, secs(200));
-        for node in world.host_nodes() {
-            world.inflict(Fault::Crash { node, disk: Disk::Empty, loses_power: false }, secs(1));
-        }
-        assert_eq!(world.run_for(secs(260)), Ok(()));
-        world.command(Command::Resume);
-        assert_eq!(world.run_until(secs(60), |world| world.committed() == Step(4)), Ok(true));
-    }
     world.inflict(Fault::StoreDown, secs(store_down_s));
     world.command(Command::Hold { after: Some(Step(5)) });
     assert_eq!(world.run_for(secs(10)), Ok(()));
@@ -352,12 +339,12 @@ fn the_last_hosts_only_copy_gets_its_second_before_it_is_restored() {
     }
 }
 
-/// A replay could diverge, so the restore waits without limit, but only until a copy can be made.
+/// A replay would end in a rollback, so the run waits until a copy can be made.
 #[test]
 fn a_restore_that_must_wait_for_the_second_copy_goes_on_with_a_host_or_the_store() {
     for (host_down_s, store_down_s) in [(400, 3600), (3600, 400)] {
         let mut shape = Shape::plain(2, 1);
-        (shape.spec.accept_divergence, shape.determinism) = (true, Determinism::Never);
+        (shape.spec.stored_sums, shape.determinism) = (StoredSumsMode::Off, Determinism::Never);
         let (mut world, last) = with_a_lone_checkpoint_in(shape, host_down_s, store_down_s);
         world.inflict(Fault::Crash { node: last, disk: Disk::Kept, loses_power: true }, secs(60));
         assert_eq!(world.run_for(secs(59)), Ok(()));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_coordinator_core::run_state::{Change, Tier};
+use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::{
     Command, Ending, GroupId, PlanChange, Reduction, Refusal, Step, StoredSumsMode,
 };
@@ -252,29 +252,13 @@ fn holders_that_return_late_are_waited_for_once_a_recomputed_step_has_differed()
         (Disk::Kept, if late.contains(&node) { SECOND * 60 } else { SECOND })
     });
     train(&mut world, 2);
-    assert_eq!((restores(&mut world), world.counts().loaded_steps), (2, 10));
-}
-
-/// No digest of the last step is logged, so nothing would show that it had been computed otherwise.
-#[test]
-fn late_holders_are_waited_for_at_once_for_the_last_step_or_if_sums_are_synced() {
-    for (mode, steps, late_s) in [(StoredSumsMode::Auto, 1, 9), (StoredSumsMode::Sync, 10, 60)] {
-        let mut shape = shape();
-        shape.spec.stored_sums = mode;
-        let mut world = trained(shape, steps);
-        let late = holders(&world);
-        black_out(&mut world, |node| {
-            (Disk::Kept, if late.contains(&node) { SECOND * late_s } else { SECOND })
-        });
-        train(&mut world, 2);
-        assert_eq!((restores(&mut world), world.counts().loaded_steps), (1, steps));
-    }
+    assert_eq!((restores(&mut world), world.counts().loaded_steps), (1, 10));
 }
 
 #[test]
 fn the_pass_that_shows_a_last_step_to_differ_does_not_use_up_the_wait_for_its_holders() {
     let mut shape = Shape { compute_time: SECOND * 20, ..shape() };
-    shape.spec.timeouts.sum_holder = SECOND * 25;
+    shape.spec.timeouts.boot_wait = SECOND * 50;
     let mut world = trained(shape, 1);
     let late = holders(&world);
     black_out(&mut world, |node| (Disk::Kept, SECOND * if late.contains(&node) { 80 } else { 1 }));
@@ -283,26 +267,26 @@ fn the_pass_that_shows_a_last_step_to_differ_does_not_use_up_the_wait_for_its_ho
 }
 
 #[test]
-fn a_last_step_that_comes_out_otherwise_waits_for_its_holders_and_then_halts_the_run() {
+fn a_last_step_that_comes_out_otherwise_waits_for_its_holders_and_is_then_redone() {
     use Determinism::{Always, Never, Until};
-    // The kernels, the steps, when the holders return and with what; whether the run halts.
-    for (determinism, steps, late_s, disk, halts) in [
+    // The kernels, the steps, when the holders return and with what; whether the step is redone.
+    for (determinism, steps, late_s, disk, is_redone) in [
         (Never, 1, 60, Disk::Kept, false),
         (Until(Step(2)), 3, 60, Disk::Kept, false),
         (Never, 1, 150, Disk::Kept, true),
         (Never, 1, 1, Disk::Empty, true),
         (Always, 3, 1, Disk::Empty, false),
     ] {
-        let mut world = trained(Shape { determinism, ..shape() }, steps);
+        let mut shape = Shape { determinism, ..shape() };
+        shape.spec.timeouts.boot_wait = SECOND * 120;
+        let mut world = trained(shape, steps);
         let late = holders(&world);
         black_out(&mut world, |node| match late.contains(&node) {
             true => (disk, SECOND * late_s),
             false => (Disk::Kept, SECOND),
         });
-        let is_over = |it: &World| it.committed() > Step(steps) || halt(it).is_some();
-        assert_eq!(world.run_until(LIMIT, is_over), Ok(true));
-        let has_halted = halt(&world).is_some_and(|it| it.contains("gave other gradients"));
-        assert_eq!(has_halted, halts, "{determinism:?} {late_s}");
+        train(&mut world, 2);
+        assert_eq!(world.counts().redone_steps, u64::from(is_redone), "{determinism:?} {late_s}");
         assert_eq!(world.counts().loaded_steps, u64::from(late_s == 60));
         assert_eq!(restores(&mut world), 1);
     }
@@ -311,35 +295,6 @@ fn a_last_step_that_comes_out_otherwise_waits_for_its_holders_and_then_halts_the
 fn halt(world: &World) -> Option<&str> {
     let Ending::Failed(Refusal { cause, .. }) = world.run_state()?.ending()? else { return None };
     Some(cause)
-}
-
-#[test]
-fn a_last_step_without_a_sum_gets_other_weights_only_with_accept_divergence() {
-    for accepts in [false, true] {
-        let mut shape = shape();
-        (shape.spec.stored_sums, shape.spec.accept_divergence) = (StoredSumsMode::Off, accepts);
-        let mut world = trained(shape, 1);
-        black_out(&mut world, |_| (Disk::Kept, SECOND));
-        assert_eq!(world.run_for(SECOND * 30), Ok(()));
-        let changed = world.run_state().unwrap().stored_sums().changed();
-        assert_eq!((halt(&world).is_none(), changed), (accepts, accepts.then_some(Step(1))));
-    }
-}
-
-#[test]
-fn a_sum_that_is_gone_for_good_halts_the_run_and_is_named() {
-    let mut world = trained(shape(), 10);
-    let wiped = holders(&world);
-    black_out(&mut world, |it| {
-        (if wiped.contains(&it) { Disk::Empty } else { Disk::Kept }, SECOND)
-    });
-    assert_eq!(world.run_for(SECOND * 30), Ok(()));
-    let Some(Ending::Failed(Refusal { cause: halt, .. })) = world.run_state().unwrap().ending()
-    else {
-        panic!("the run has not halted");
-    };
-    assert!(halt.contains("replaying step 1") && halt.contains("could not be read"), "{halt}");
-    assert_eq!(restores(&mut world), 1, "no host is missing, so a second try cannot help");
 }
 
 #[test]
@@ -365,7 +320,7 @@ fn with_backend_reduction() -> Shape {
 }
 
 #[test]
-fn the_backends_all_reduce_waits_for_late_holders_without_trying_to_compute() {
+fn the_backends_all_reduce_waits_for_late_holders() {
     let mut world = trained(with_backend_reduction(), 10);
     let late = holders(&world);
     black_out(&mut world, |node| {
@@ -373,21 +328,6 @@ fn the_backends_all_reduce_waits_for_late_holders_without_trying_to_compute() {
     });
     train(&mut world, 2);
     assert_eq!((restores(&mut world), world.counts().loaded_steps), (1, 10));
-}
-
-#[test]
-fn the_backends_all_reduce_halts_rather_than_compute_a_last_step_that_nothing_checks() {
-    let mut world = trained(with_backend_reduction(), 1);
-    let wiped = holders(&world);
-    black_out(&mut world, |it| {
-        (if wiped.contains(&it) { Disk::Empty } else { Disk::Kept }, SECOND)
-    });
-    assert_eq!(world.run_for(SECOND * 30), Ok(()));
-    let Some(Ending::Failed(Refusal { cause: halt, .. })) = world.run_state().unwrap().ending()
-    else {
-        panic!("the run has not halted");
-    };
-    assert!(halt.contains("step 1 cannot be replayed exactly"), "{halt}");
 }
 
 #[test]
@@ -407,35 +347,17 @@ fn a_save_follows_steps_without_a_stored_sum() {
     assert_eq!(restores(&mut world), 1);
 }
 
-/// No step follows in a held run, so no vote compares the replayed state with the log.
 #[test]
-fn a_replay_whose_last_step_differs_halts_a_held_run() {
-    let mut shape = shape();
-    shape.spec.stored_sums = StoredSumsMode::Off;
-    let mut world = trained(shape, 2);
-    let hold = |after| Command::Hold { after: Some(Step(after)) };
-    for command in [hold(3), Command::Save, hold(4)] {
-        world.command(command);
-        assert_eq!(world.run_for(SECOND * 4), Ok(()));
-    }
-    black_out(&mut world, |_| (Disk::Kept, SECOND));
-    let has_ended = |world: &World| world.run_state().is_some_and(|it| it.ending().is_some());
-    assert_eq!(world.run_until(SECOND * 30, has_ended), Ok(true));
-    assert_eq!(world.run_state().unwrap().restored_from(), Step(3));
-}
-
-#[test]
-fn a_replay_that_may_diverge_waits_for_disks_that_are_slow_to_list_their_sums() {
-    let mut shape = Shape { sum_sync_time: SECOND * 7, compute_time: SECOND * 10, ..shape() };
-    shape.spec.accept_divergence = true;
+fn a_replay_waits_for_disks_that_are_slow_to_list_their_sums() {
+    let shape = Shape { sum_sync_time: SECOND * 7, compute_time: SECOND * 10, ..shape() };
     let mut world = trained(shape, 3);
     black_out(&mut world, |_| (Disk::Kept, SECOND));
     train(&mut world, 2);
-    assert_eq!(world.counts().divergences, 0);
+    assert_eq!(world.counts().rollbacks, 0);
 }
 
 #[test]
-fn a_held_run_whose_recomputed_last_step_differs_restores_again_and_waits_for_the_holders() {
+fn a_held_run_whose_recomputed_last_step_differs_waits_for_the_holders() {
     let mut world = trained(shape(), 2);
     let hold = |after| Command::Hold { after: Some(Step(after)) };
     for command in [hold(3), Command::Save, hold(4)] {
@@ -449,7 +371,7 @@ fn a_held_run_whose_recomputed_last_step_differs_restores_again_and_waits_for_th
     assert_eq!(world.run_for(SECOND * 70), Ok(()));
     world.command(Command::Resume);
     train(&mut world, 2);
-    assert_eq!(restores(&mut world), 2);
+    assert_eq!((restores(&mut world), world.counts().rollbacks), (1, 0));
 }
 
 #[track_caller]
@@ -532,86 +454,6 @@ fn a_sum_is_not_given_up_while_its_holders_are_sending_it() {
     }
 }
 
-fn accepting_divergence() -> Shape {
-    let mut shape =
-        Shape { spares_per_domain: 0, determinism: Determinism::Never, ..Shape::plain(2, 1) };
-    (shape.spec.accept_divergence, shape.spec.stored_sums) = (true, StoredSumsMode::Off);
-    shape
-}
-
-#[test]
-fn an_absent_store_is_waited_for_before_a_replay_diverges() {
-    // The kernels, and whether the run must wait.
-    for (determinism, waits) in [
-        (Determinism::Never, true),
-        (Determinism::Until(Step(8)), true),
-        (Determinism::Always, false),
-    ] {
-        for fault in [Fault::StoreAbsent, Fault::StoreDown] {
-            let mut shape = Shape { determinism, ..accepting_divergence() };
-            (shape.spec.store, shape.spec.checkpoint_every_steps) = (Some("store".into()), 5);
-            let mut world = trained(shape, 12);
-            let saved = world.run_state().unwrap().catalog().newest_in(Tier::Store).unwrap();
-            world.inflict(fault, SECOND * 600);
-            black_out(&mut world, |_| (Disk::Empty, SECOND));
-            let goes_on = world.run_until(SECOND * 590, |it| it.committed() > Step(12));
-            assert_eq!(goes_on, Ok(!waits), "{determinism:?}");
-            train(&mut world, 2);
-            let run_state = world.run_state().unwrap();
-            assert!(run_state.catalog().divergences().iter().all(|it| it.step > saved));
-        }
-    }
-}
-
-#[test]
-fn a_store_that_an_operator_has_given_up_is_not_waited_for() {
-    let mut shape = accepting_divergence();
-    (shape.spec.store, shape.spec.checkpoint_every_steps) = (Some("store".into()), 5);
-    let mut world = trained(shape, 12);
-    world.inflict(Fault::StoreAbsent, SECOND * 6000);
-    black_out(&mut world, |_| (Disk::Empty, SECOND));
-    assert_eq!(world.run_for(SECOND * 200), Ok(()));
-    world.command(Command::ForgetStore);
-    train(&mut world, 2);
-}
-
-#[test]
-fn a_run_that_stops_at_the_step_of_a_diverged_checkpoint_saves_its_weights() {
-    for (has_store, is_pinned) in [(false, false), (true, false), (false, true)] {
-        let mut shape = accepting_divergence();
-        shape.spec.store = has_store.then(|| "store".into());
-        let mut world = trained(shape, 5);
-        let give = |world: &mut World, command| {
-            world.command(command);
-            assert_eq!(world.run_for(SECOND * 5), Ok(()));
-        };
-        // A checkpoint that has not reached the store is lost with the disks.
-        world.inflict(Fault::StoreDown, SECOND * 30);
-        give(&mut world, Command::Hold { after: None });
-        give(&mut world, Command::Save);
-        let step = world.committed();
-        if is_pinned {
-            give(&mut world, Command::Plan(PlanChange::Pin(step)));
-        }
-        black_out(&mut world, |_| (Disk::Empty, SECOND));
-        assert_eq!(world.run_for(SECOND * 60), Ok(()));
-        let listed =
-            |world: &World| world.run_state().unwrap().catalog().get(step).unwrap().clone();
-        assert_eq!(world.counts().divergences, 1);
-        if is_pinned {
-            give(&mut world, Command::Save);
-            assert!(listed(&world).is_diverged);
-            give(&mut world, Command::Plan(PlanChange::Unpin(step)));
-        }
-        give(&mut world, Command::Stop);
-        assert_eq!(world.run_state().unwrap().ending(), Some(&Ending::Stopped(step)));
-        assert_eq!(
-            (listed(&world).is_restorable(), listed(&world).is_durable()),
-            (true, has_store)
-        );
-    }
-}
-
 #[test]
 fn a_replay_gets_past_an_outlier_that_its_only_checker_cannot_check() {
     let mut shape = Shape { has_collectives: true, spares_per_domain: 0, ..Shape::plain(2, 1) };
@@ -633,11 +475,10 @@ fn a_replay_gets_past_an_outlier_that_its_only_checker_cannot_check() {
 /// A redo would start the read again, and no exchange is at stake.
 #[test]
 fn a_sum_that_is_slow_to_come_gets_as_long_as_a_few_steps() {
-    let mut shape = Shape { compute_time: SECOND * 5, ..shape() };
-    (shape.spec.min_groups, shape.spec.stored_sums) = (2, StoredSumsMode::Sync);
+    let mut shape = Shape { compute_time: SECOND * 18, ballast_bytes: 2_200_000, ..shape() };
+    (shape.link_bytes_per_s, shape.spec.link_mbit) = (Some(250_000), 2);
     let mut world = trained(shape, 3);
-    let late = holders(&world);
-    black_out(&mut world, |node| (Disk::Kept, if late.contains(&node) { LIMIT } else { SECOND }));
+    black_out(&mut world, |_| (Disk::Kept, SECOND));
     let is_replaying = |world: &World| {
         world
             .run_state()
@@ -646,14 +487,14 @@ fn a_sum_that_is_slow_to_come_gets_as_long_as_a_few_steps() {
     assert_eq!(world.run_until(LIMIT, is_replaying), Ok(true));
     let generation = world.run_state().unwrap().generation();
     assert_eq!(world.run_for(SECOND * 6), Ok(()));
-    assert!(is_replaying(&world));
+    assert!(is_replaying(&world) && world.counts().loaded_steps == 0);
     assert_eq!(world.run_state().unwrap().generation(), generation);
 }
 
 #[test]
 fn a_replay_that_halts_at_its_first_step_uses_the_sum_once_it_is_back() {
-    let mut shape = shape();
-    shape.spec.timeouts.sum_holder = SECOND * 10;
+    let mut shape = Shape { determinism: Determinism::Changed, ..shape() };
+    shape.spec.timeouts.boot_wait = SECOND * 10;
     let mut world = trained(shape, 1);
     let late = holders(&world);
     black_out(&mut world, |node| (Disk::Kept, if late.contains(&node) { LIMIT } else { SECOND }));
@@ -662,6 +503,7 @@ fn a_replay_that_halts_at_its_first_step_uses_the_sum_once_it_is_back() {
     assert_eq!(world.run_for(SECOND), Ok(()));
     world.heal();
     black_out(&mut world, |_| (Disk::Kept, SECOND));
+    world.command(Command::Plan(PlanChange::NewSettings));
     world.command(Command::Resume);
     train(&mut world, 1);
     assert_eq!(world.counts().loaded_steps, 1);

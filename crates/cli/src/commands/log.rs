@@ -4,7 +4,7 @@ use spareline_coordinator::{
     admin::{Span, write_steps},
     status::{Detail, Eviction},
 };
-use spareline_protocol::GroupId;
+use spareline_protocol::{GroupId, PlanEventKind::RolledBackTo};
 
 use crate::{exit::Exit, options, runtime};
 
@@ -47,9 +47,17 @@ fn write_text(spans: &[Span], evictions: &[Eviction], mut out: impl Write) -> io
         {
             writeln!(out, "  after step {}, evicted {it}", it.after_step)?;
         }
-        if let Some(Span { first, last, groups, events, skipped }) = span {
+        if let Some(Span { first, last, groups, events, skipped, redone_steps, .. }) = span {
             skipped.iter().try_for_each(|it| writeln!(out, "  skipped {it}"))?;
-            events.iter().try_for_each(|event| writeln!(out, "  {event}"))?;
+            for event in events {
+                match (event.kind, redone_steps) {
+                    (RolledBackTo(_), Some(1)) => writeln!(out, "  {event}, so 1 step is redone")?,
+                    (RolledBackTo(_), Some(n)) => {
+                        writeln!(out, "  {event}, so {n} steps are redone")?
+                    }
+                    _ => writeln!(out, "  {event}")?,
+                }
+            }
             if groups.is_empty() {
                 continue;
             }
@@ -82,6 +90,8 @@ mod tests {
             groups: (0..groups).map(GroupId).collect(),
             events: Vec::new(),
             skipped: Vec::new(),
+            batches: Vec::new(),
+            redone_steps: None,
         };
         let (slot, reason) = ("g1r0".parse().ok(), "its connection closed".into());
         let eviction = Eviction { number: 1, after_step: Step(7), slot, host: "h1".into(), reason };

@@ -122,6 +122,9 @@ fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 1
     };
     let step = [
         Some(status.step.to_string()),
+        Some(format!("durable up to {}", status.durable_step)),
+        (status.redone_steps > 0)
+            .then(|| format!("{} redone after rollbacks", status.redone_steps)),
         status.step_s.map(|seconds| format!("{seconds:.3} s a step")),
         status.loss.map(|loss| format!("loss {loss:.5}")),
     ];
@@ -285,7 +288,7 @@ mod tests {
         reduced: 2 of 3 groups train on, without g2
 
         run          gpt
-        step         120, 0.200 s a step
+        step         120, durable up to 0, 0.200 s a step
         groups       2 of 3 in generation 2; pauses below 2
         coordinators c0 leader (10.0.0.1:7400)
         checkpoints  disks: step 100, 20 behind

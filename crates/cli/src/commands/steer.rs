@@ -87,6 +87,13 @@ pub enum Command {
         #[command(flatten)]
         options: Options,
     },
+    /// End a restore's wait for missing hosts, and redo the steps that cannot be replayed exactly
+    ///
+    /// The run does that by itself in the end. This also lets it give up what it otherwise keeps
+    /// waiting for, such as a checkpoint in a store that is lost, and go on with a changed script.
+    /// No sample is lost, and step numbers still only rise. The order lapses with the next commit.
+    #[command(after_help = "Example:\n  spareline roll-back --config run.toml --wait")]
+    RollBack(Options),
     /// Add or remove groups while training goes on, without losing or repeating a sample
     ///
     /// New groups are made of spares, so start hosts for them. The hosts of removed groups, which
@@ -159,6 +166,28 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                     ),
                 };
                 options.wait_until(is_loaded).await
+            }
+            Command::RollBack(options) => {
+                let state = options.cluster.client()?.current_status(Detail::Summary).await?.state;
+                let message = match state {
+                    State::Training | State::Reduced => {
+                        let hint = "`spareline rewind` goes back to a checkpoint";
+                        return Err(Refusal::new(
+                            "the run is training, and waits for no replay",
+                            hint,
+                        )
+                        .into());
+                    }
+                    State::Stopped | State::Halted => {
+                        "once it is resumed, the run will redo what it cannot replay"
+                    }
+                    _ => "the run will redo what it cannot replay",
+                };
+                let has_gone_on = |status: &Status| match status.state {
+                    State::Halted => state == State::Halted,
+                    now => !matches!(now, State::Starting | State::Paused | State::Restoring),
+                };
+                options.send(Plan(PlanChange::RollBack), message, has_gone_on).await
             }
             Command::Resize { groups, options } => {
                 let is_whole =

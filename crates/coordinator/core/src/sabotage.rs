@@ -22,6 +22,12 @@ pub enum Safeguard {
     RejoinGate,
     /// A command yields to what has been logged since it was given.
     CommandOrder,
+    /// A replay applies a step that it has computed again only if it has got the logged bits.
+    ExactReplay,
+    /// A rollback first waits for the hosts that may have what the replay lacks.
+    WaitForHolders,
+    /// A rollback passes nothing that an operator was told is kept.
+    RollbackBounds,
 }
 
 thread_local! {

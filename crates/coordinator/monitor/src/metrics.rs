@@ -56,6 +56,8 @@ impl Metrics {
         let states = State::VARIANTS.iter().map(|&state| (state, (state == status.state).into()));
         self.gauges("state", "1 for the state that the run is in", "state", states);
         self.gauge("committed_step", "The last committed step", status.step.0 as f64);
+        let durable = status.durable_step.0 as f64;
+        self.gauge("durable_step", "The last step that a restore can reach exactly", durable);
         self.gauge("generation", "The version of the participants", status.generation.0 as f64);
         self.gauge("groups", "The groups of the run", status.groups);
         self.gauge("groups_min", "Below this many groups, training pauses", status.min_groups);
@@ -100,6 +102,13 @@ impl Metrics {
         };
         let rewinds = count(|kind| matches!(kind, PlanEventKind::RewoundTo(_)));
         self.counter("rewinds", "Returns to a checkpoint that an operator asked for", rewinds);
+        let rollbacks = count(|kind| matches!(kind, PlanEventKind::RolledBackTo(_)));
+        self.counter("rollbacks", "Replays that could not reach the last step exactly", rollbacks);
+        self.counter(
+            "redone_steps",
+            "The steps that rollbacks took back",
+            status.redone_steps as f64,
+        );
         let resizes = count(|kind| matches!(kind, PlanEventKind::ResizedTo(_)));
         self.counter("resizes", "Changes of the number of groups", resizes);
         let changes = count(|kind| {

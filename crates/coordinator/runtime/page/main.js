@@ -97,7 +97,8 @@ function drawResyncs({ resyncs }) {
   byId("resyncs").replaceChildren(...resyncs.slice(0, RESYNCS_SHOWN_MAX).map(item), ...rest);
 }
 
-function describeChange({ rewound_to, resized_to, min_groups }) {
+function describeChange({ rewound_to, rolled_back_to, resized_to, min_groups }) {
+  if (rolled_back_to !== undefined) return `rolled back to the state of step ${count(rolled_back_to)}`;
   if (rewound_to !== undefined) return `rewound to the state of step ${count(rewound_to)}`;
   if (resized_to !== undefined) return `resized to ${counted(resized_to, "group")}`;
   return min_groups ? `min_groups changed from ${min_groups[0]} to ${min_groups[1]}` : "new settings in the script";

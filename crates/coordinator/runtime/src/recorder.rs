@@ -118,7 +118,7 @@ fn write_history(history: &History, run_state: &RunState, index: u64, change: &C
             fields["step"] = json!(step);
             return history.note(index, "plan", fields);
         }
-        Change::Diverged { step } => return history.note(index, "diverged", json!({"step": step})),
+        Change::RollbackOrdered => return history.note(index, "roll_back_ordered", json!({})),
         _ => return,
     };
     history.record(index, event);
@@ -162,15 +162,13 @@ fn log(run_state: &RunState, change: &Change) {
             debug!(step = step.0, groups = groups.len(), loss, "committed")
         }
         Change::Replayed { step } => debug!(step = step.0, "replayed"),
-        Change::Diverged { step } => {
-            warn!(step = step.0, "a replay diverged from the logged state")
+        Change::Impasse(it) => {
+            warn!(
+                step = it.step.0,
+                "a step has no stored sum at hand, and cannot be computed exactly"
+            )
         }
-        Change::RecomputedLastStep { step, has_changed: true } => {
-            warn!(step = step.0, "the last committed step was computed again, with another result")
-        }
-        Change::RecomputedLastStep { step, has_changed: false } => {
-            info!(step = step.0, "the last committed step was computed again; its gradients match")
-        }
+        Change::RollbackOrdered => info!("an operator has ordered a rollback"),
         Change::Restore { id, step } => {
             warn!(id = id.0, step = step.0, "restoring from a checkpoint")
         }
@@ -208,7 +206,7 @@ fn log(run_state: &RunState, change: &Change) {
         Change::Plan(event) => info!("{event}"),
         Change::Refused(why) => warn!(cause = why.cause, "a command was refused"),
         Change::SkippedAbandonedSteps { step, .. } => {
-            info!(step = step.0, "the replay skipped the steps that a rewind abandoned")
+            info!(step = step.0, "the run skipped the abandoned steps")
         }
     }
 }

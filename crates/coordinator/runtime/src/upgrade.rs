@@ -7,11 +7,12 @@
 
 use std::{fs, io, path::Path};
 
+use ciborium::Value;
 use serde::{Deserialize, Serialize};
 use spareline_consensus::{Image, Write};
 use spareline_coordinator_core::machine::{Coordinator, ReplicatedState};
 use spareline_node::{Hooks, write_atomically};
-use spareline_protocol::Refusal;
+use spareline_protocol::{Refusal, RunSpec};
 
 use crate::disk::{self, Disk, OpenError, RunLabel, SavedLog};
 
@@ -72,7 +73,18 @@ fn read(path: &Path) -> Result<StoppedRun<ReplicatedState>, OpenError> {
     };
     let file = fs::read(path)?;
     let body = checked(&file).ok_or_else(|| refuse("its checksum is wrong".into()))?;
-    ciborium::from_reader(body).map_err(|error| refuse(error.to_string()))
+    let mut run: Value = ciborium::from_reader(body).map_err(|error| refuse(error.to_string()))?;
+    drop_former_keys(&mut run);
+    run.deserialized().map_err(|error| refuse(error.to_string()))
+}
+
+/// A spec refuses keys that it does not know.
+fn drop_former_keys(value: &mut Value) {
+    if let Value::Map(fields) = value {
+        fields
+            .retain(|(key, _)| key.as_text().is_none_or(|it| !RunSpec::FORMER_KEYS.contains(&it)));
+        fields.iter_mut().for_each(|(_, field)| drop_former_keys(field));
+    }
 }
 
 fn checked(file: &[u8]) -> Option<&[u8]> {

@@ -57,13 +57,6 @@ impl World {
 
     /// A coordinator receives a message from a host.
     pub(crate) fn check_last_seen_entries(&mut self, node: Node, up: &Up) {
-        if let Up::Requests(requests) = up {
-            let hellos = requests.iter().filter(|(_, it)| matches!(it, Request::Hello(_)));
-            for (from, _) in hellos {
-                let processes = (self.process(node).life, Some(from.0));
-                self.checker.heard_at.entry(processes).or_insert(self.now);
-            }
-        }
         let of_run =
             |said: &LastSeen| Vec::from_iter((said.run == Some(RUN)).then_some(said.log_id));
         // An inventory names no run, so it is proof only from a host that this leader knows.

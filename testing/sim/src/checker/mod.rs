@@ -8,6 +8,7 @@ mod ledger;
 mod log;
 mod plan;
 mod restores;
+mod rollbacks;
 mod steps;
 mod store;
 mod sums;
@@ -119,6 +120,10 @@ impl World {
         match *change {
             Change::Committed { step, .. } | Change::Replayed { step } => {
                 self.check_ancestor(step);
+                if matches!(change, Change::Committed { .. }) {
+                    let rollbacks = &mut self.checker.rollbacks;
+                    (rollbacks.is_ordered, rollbacks.blocked_at) = (false, None);
+                }
                 self.checker.steps_since_arithmetic_fault += 1;
                 self.check_spread();
                 self.check_round(by, log_id, step);
@@ -129,10 +134,7 @@ impl World {
                     _ => self.check_replayed(step, decided_at),
                 }
             }
-            Change::Participants { generation, ref participants, ref left, ref entered } => {
-                if participants == entered {
-                    self.checker.unpaused_at = decided_at;
-                }
+            Change::Participants { generation, ref participants, ref left, .. } => {
                 self.checker.has_ended &= participants.is_empty();
                 (self.checker.generation, self.checker.participants) =
                     (generation, participants.clone());
@@ -149,18 +151,17 @@ impl World {
                     self.check_restore(step, decided_at);
                 }
                 self.note_stored_sums(by, log_id, step);
-                let loaded = match self.checker.ledger.get(step) {
-                    Some(checkpoint) => Some(self.state_of(&checkpoint.shards)),
-                    None => self.checker.replay.state(step).map(Vec::from),
-                };
                 self.checker.restored_at = decided_at;
-                self.checker.move_to(id, self.checker.replay.resumes_at(step), loaded);
+                (self.checker.restore, self.checker.position) =
+                    (id, self.checker.replay.resumes_at(step));
             }
             Change::SkippedAbandonedSteps { id, step } => {
                 self.checker.counts.abandoned_skips += 1;
-                self.checker.move_to(id, step, None);
+                (self.checker.restore, self.checker.position) = (id, step);
             }
-            Change::Plan(event) => self.check_plan_event(log_id, event),
+            Change::Plan(event) => self.check_plan_event(log_id, event, decided_at),
+            Change::Impasse(_) => drop(self.checker.rollbacks.blocked_at.get_or_insert(decided_at)),
+            Change::RollbackOrdered => self.checker.rollbacks.is_ordered = true,
             Change::Catalog(CatalogChange::Complete { step, ref shards }) => {
                 self.check_holders(by, log_id, shards);
                 let is_stopping = self
@@ -177,7 +178,6 @@ impl World {
             Change::Reopened if self.checker.is_halted && !self.checker.log.was_over_budget() => {
                 self.breach(Rule::Restart, "a halted run goes on by itself".into());
             }
-            Change::Diverged { step } => self.check_accepted_divergence(step),
             _ => {}
         }
         if matches!(change, Change::Assigned { .. } | Change::Participants { .. }) {
@@ -189,6 +189,11 @@ impl World {
     fn check_end(&mut self, ending: &Ending) {
         match ending {
             Ending::Finished(last) => self.check_finish(*last),
+            // The comparison of new processes sees a changed script even if every sum is loaded.
+            Ending::Failed(refusal) if self.is_change_seen(&refusal.cause) => {
+                self.checker.counts.halts += 1;
+                (self.checker.is_halted, self.checker.has_halted_for_data) = (true, true);
+            }
             Ending::Failed(refusal) if refusal.kind == RefusalKind::BadData => {
                 self.checker.counts.halts += u64::from(self.checker.expects_halt);
                 self.check_halt_for_data(&refusal.cause);
@@ -199,30 +204,18 @@ impl World {
             {
                 self.checker.counts.halts += 1;
                 self.checker.is_halted = true;
-                // No replay can help with a step whose update itself goes wrong.
-                if !self.checker.bad_updates.contains(&self.checker.position) {
-                    self.check_divergence(&format!("the run halts ({})", refusal.cause));
-                }
+                self.check_halted_replay(&refusal.cause);
             }
             _ => {}
+        }
+        let saved = self.checker.ledger.ancestors().next().map(|it| it.step);
+        if ending.is_clean() && saved == Some(self.committed())
+            || matches!(ending, Ending::Finished(_))
+        {
+            self.checker.rollbacks.confirmed = self.committed();
         }
         self.checker.has_ended = true;
         self.checker.stops.insert(self.committed());
         self.checker.dismissed.extend(self.processes.iter().map(|process| process.life));
-    }
-
-    fn check_accepted_divergence(&mut self, step: Step) {
-        self.checker.counts.divergences += 1;
-        let what = format!("the replay of step {step} diverges");
-        if self.shape.spec.accept_divergence {
-            self.check_divergence(&what);
-        } else {
-            self.breach(Rule::Log, format!("{what}, though nobody has accepted that"));
-        }
-        let checker = &mut self.checker;
-        checker.drift.iter_mut().for_each(|drift| drift.diverge(&mut checker.replay, step));
-        checker.sums.split_off(&step);
-        checker.diverged = Some((step, self.now));
-        self.write_ledger(|ledger, _| ledger.diverge(step));
     }
 }

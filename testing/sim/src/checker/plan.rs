@@ -4,16 +4,20 @@ use spareline_protocol::{Command, LogId, PlanChange, PlanEvent, PlanEventKind, S
 
 use crate::{
     record::{orders::Order, verdict::Rule},
+    time::Time,
     world::World,
 };
 
 impl World {
-    pub(super) fn check_plan_event(&mut self, log_id: LogId, event: PlanEvent) {
+    pub(super) fn check_plan_event(&mut self, log_id: LogId, event: PlanEvent, decided_at: Time) {
         if event.step != self.committed().next() {
             return self.breach(Rule::Log, format!("{event}, which is not the next step"));
         }
+        if let PlanEventKind::RolledBackTo(to) = event.kind {
+            return self.check_rollback(log_id, to, decided_at);
+        }
         let checker = &mut self.checker;
-        checker.replay.change_plan(log_id, event);
+        checker.replay.change_plan(log_id, event.step, event.kind);
         match event.kind {
             PlanEventKind::RewoundTo(to) => {
                 checker.counts.rewinds += 1;
@@ -27,19 +31,21 @@ impl World {
                 (checker.steps_since_loss, checker.full_steps) = (0, 0);
             }
             PlanEventKind::SettingsVersion(_) => checker.counts.settings_changes += 1,
-            PlanEventKind::MinGroups(..) => {}
+            PlanEventKind::MinGroups(..) | PlanEventKind::RolledBackTo(_) => {}
         }
     }
 
     /// No restore and no replay may come to weights that a rewind has abandoned.
     pub(super) fn check_ancestor(&mut self, step: Step) {
-        if self.checker.counts.rewinds > 0 && !self.checker.replay.ancestors().contains(&step) {
+        let counts = &self.checker.counts;
+        if counts.rewinds + counts.rollbacks > 0 && !self.checker.replay.ancestors().contains(&step)
+        {
             self.breach(Rule::Checkpoint, format!("the run comes to the abandoned step {step}"));
         }
     }
 
     fn check_rewind(&mut self, event: PlanEvent, to: Step) {
-        let Some(target) = self.checker.ledger.get(to).filter(|it| !it.is_diverged) else {
+        let Some(target) = self.checker.ledger.get(to) else {
             return self.breach(Rule::Checkpoint, format!("{event}, which has no checkpoint"));
         };
         let is_meant = |order: &&Order| matches!(order.issued.command, Command::Plan(PlanChange::Rewind { to: it, .. }) if it == to);

@@ -17,8 +17,6 @@ impl World {
         {
             self.checker.store.log_id = record.log_id;
             self.checker.store.rewinds = record.rewinds.0.len();
-            let replayed = record.divergences.iter().rfind(|it| !it.is_loss);
-            self.checker.store.divergence = replayed.map(|it| it.step);
             self.checker.store.loss = record.divergences.iter().rfind(|it| it.is_loss).cloned();
         }
         let (record, log) = (&mut self.checker.store, &self.checker.log);
@@ -40,11 +38,10 @@ impl World {
         }
     }
 
-    /// Whether the store tells `export` and `--from-store` of every rewind and divergence.
+    /// Whether the store tells `export` and `--from-store` of every rewind and rollback.
     pub(crate) fn are_rewinds_recorded(&self) -> bool {
         self.shape.spec.store.is_none()
             || self.checker.store.rewinds == self.checker.replay.rewinds().len()
-                && self.checker.store.divergence == self.checker.diverged.map(|(step, _)| step)
     }
 
     /// Whether the store marks every checkpoint of another log as given up, and none that this log

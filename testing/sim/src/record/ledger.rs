@@ -45,8 +45,6 @@ pub struct Confirmed {
     pub is_rewind_target: bool,
     /// A rewind has left its step behind.
     pub is_abandoned: bool,
-    /// A replay has come to another state at its step or before, and the run has accepted that.
-    pub is_diverged: bool,
     /// A stop has listed it with one copy of some shard, and neither a host nor the store has a
     /// second yet. It is owed, but it is not complete: it replaces nothing and is not restored.
     pub is_lone: bool,
@@ -55,7 +53,7 @@ pub struct Confirmed {
 impl Confirmed {
     /// Whether the run's present weights descend from it, so that a restore may use it.
     pub fn is_ancestor(&self) -> bool {
-        !self.is_abandoned && !self.is_diverged
+        !self.is_abandoned
     }
 
     pub fn is_owed(&self) -> bool {
@@ -175,8 +173,13 @@ impl Ledger {
         self.release(spec);
     }
 
-    pub fn diverge(&mut self, step: Step) {
-        self.confirmed.range_mut(step..).for_each(|(_, it)| it.is_diverged = true);
+    /// The same for a rollback, which pins the newest checkpoint that it abandons.
+    pub fn roll_back(&mut self, spec: &RunSpec, ancestors: &[Step], pinned: Option<Step>) {
+        for checkpoint in self.confirmed.values_mut() {
+            checkpoint.is_abandoned = ancestors.binary_search(&checkpoint.step).is_err();
+            checkpoint.is_pinned |= Some(checkpoint.step) == pinned && checkpoint.is_owed();
+        }
+        self.release(spec);
     }
 
     /// An operator has given up whatever only the store had.
@@ -255,7 +258,6 @@ mod tests {
                 is_pinned: false,
                 is_rewind_target: false,
                 is_abandoned: false,
-                is_diverged: false,
                 is_lone: false,
             };
             ledger.confirm(&spec(), new, true);
@@ -293,11 +295,11 @@ mod tests {
     }
 
     #[test]
-    fn a_diverged_checkpoint_is_owed_but_replaces_none() {
+    fn an_abandoned_checkpoint_is_owed_but_replaces_none() {
         let mut ledger = Ledger::default();
         save(&mut ledger, &[1, 5]);
-        ledger.diverge(Step(3));
-        save(&mut ledger, &[4]);
+        ledger.roll_back(&spec(), &[0, 1, 2, 7].map(Step), None);
+        save(&mut ledger, &[8]);
         assert!(ledger.iter().all(Confirmed::is_owed));
     }
 }

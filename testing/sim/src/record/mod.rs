@@ -1,7 +1,7 @@
 //! What the checker remembers of a run. The checks that use it are in `checker`.
 
 pub mod branches;
-pub mod drift;
+pub mod deck;
 pub mod ledger;
 pub mod log;
 pub mod orders;
@@ -20,16 +20,14 @@ use spareline_protocol::{
 };
 
 use crate::{
-    model::Slice,
     record::{
-        drift::Drift,
         ledger::Ledger,
         log::LogRecord,
         orders::Orders,
         replay::Replay,
         verdict::{Breach, Counts},
     },
-    shape::{Determinism, Shape},
+    shape::Shape,
     state::{fault::Flaw, node::Node},
     time::Time,
 };
@@ -67,10 +65,6 @@ pub struct Checker {
     pub restored_at: Time,
     pub generation: Generation,
     pub participants: GroupSet,
-    /// When the groups last took up work after a pause.
-    pub unpaused_at: Time,
-    /// When each coordinator process first heard from each host process.
-    pub heard_at: BTreeMap<(Option<u64>, Option<u64>), Time>,
     pub settled_by: LogId,
     pub votes: BTreeMap<(Generation, Step, Slot), Vote>,
     /// A script's request to stop no longer counts if it was made in this step or before, because
@@ -82,10 +76,7 @@ pub struct Checker {
     pub finished_at: Option<Step>,
     /// The last step that may commit, now that such a call has returned.
     pub last_step_allowed: Option<Step>,
-    /// Set if the trainer is not deterministic.
-    pub drift: Option<Drift>,
-    /// The latest step at which the run has accepted another state, and when it did.
-    pub diverged: Option<(Step, Time)>,
+    pub rollbacks: Rollbacks,
     /// The steps at which the run has stopped.
     pub stops: BTreeSet<Step>,
     /// The run has ended, and no group has taken up work since.
@@ -164,9 +155,7 @@ pub struct Checker {
 
 impl Checker {
     pub fn new(shape: &Shape) -> Self {
-        let replay = Replay::new(shape);
-        let drift = (shape.determinism != Determinism::Always).then(|| Drift::new(&replay));
-        Self { replay, drift, ..Self::default() }
+        Self { replay: Replay::new(shape), ..Self::default() }
     }
 
     /// Whether the group's next batch gives no gradient on any host.
@@ -175,30 +164,6 @@ impl Checker {
         flaw.is_some_and(|it| {
             !matches!(it, Flaw::LossSpike | Flaw::Outlier | Flaw::FirstOfOutliers)
         })
-    }
-
-    /// A new restore has begun, in which the hosts load this state or else keep theirs.
-    pub fn move_to(&mut self, restore: RestoreId, step: Step, loaded: Option<Vec<Slice>>) {
-        (self.restore, self.position) = (restore, step);
-        if let Some(drift) = &mut self.drift {
-            drift.move_to(step, loaded);
-        }
-    }
-
-    /// Works out the hosts' state after a replayed step.
-    pub fn follow_replay(&mut self, step: Step, is_loaded: bool, noise: f32) {
-        if let Some(drift) = &mut self.drift {
-            drift.build_on(&mut self.replay, step.previous());
-            match self.sums.get(&step) {
-                Some(sum) if is_loaded => drift.load(&self.replay, step, sum.generation),
-                _ => drift.compute(&self.replay, step, self.generation, noise),
-            }
-        }
-        // The result that may now stand is not the one that the stored sum leads to.
-        let is_open = self.drift.as_ref().is_some_and(|drift| drift.is_open(step));
-        if !is_loaded && (is_open || step == self.committed()) {
-            self.sums.remove(&step);
-        }
     }
 
     pub fn committed(&self) -> Step {
@@ -237,6 +202,19 @@ impl Checker {
     }
 }
 
+/// What decides whether a rollback is allowed.
+#[derive(Default)]
+pub struct Rollbacks {
+    /// An operator has ordered one since the last commit.
+    pub is_ordered: bool,
+    /// When a replay first came to a step that it could not reach, since the last commit.
+    pub blocked_at: Option<Time>,
+    /// The latest step that an operator was told is saved.
+    pub confirmed: Step,
+    /// The count of updates that each rollback has gone back from.
+    pub reached: Vec<u64>,
+}
+
 /// The part of the record that follows from the log, and must go back when the log does.
 #[derive(Clone, Default)]
 pub struct Bookmark {
@@ -252,8 +230,6 @@ pub struct StoreRecord {
     pub manifests: BTreeMap<Step, LogId>,
     /// How many rewinds the run's record has. `export` knows of no others.
     pub rewinds: usize,
-    /// The step of the latest divergence in that record.
-    pub divergence: Option<Step>,
     /// The latest accepted loss in that record.
     pub loss: Option<Divergence>,
     /// The log entry that the record was made from.

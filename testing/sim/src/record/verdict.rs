@@ -16,8 +16,11 @@ pub enum Rule {
     Log,
     /// The second: two copies of every shard, and restores from the newest checkpoint.
     Checkpoint,
-    /// Only a fault destroys what an operator was told is kept, and only then may a replay halt.
+    /// Only a fault destroys what an operator was told is kept.
     Confirmed,
+    /// A run rolls back only what it cannot replay, after its wait and within its bounds. Noise alone
+    /// halts no replay.
+    Rollback,
     /// The third: the loss of one group costs under 30 s, and no rollback.
     OneGroup,
     /// The fourth: only a host with the current state contributes.
@@ -86,11 +89,12 @@ pub struct Counts {
     pub pins: u64,
     /// Machines that were taken away after a drain.
     pub drains: u64,
-    /// Replays that came to another state than the log has, and halted or went on.
+    /// Replays that came to another result than the log has, and halted.
     pub halts: u64,
-    pub divergences: u64,
-    /// The halts that the run came back from without accepting another state.
-    pub exact_resumes: u64,
+    pub rollbacks: u64,
+    /// Those of them that an operator had ordered.
+    pub ordered_rollbacks: u64,
+    pub redone_steps: u64,
     pub elections: u64,
     /// Runs in which several ranks had to share a machine.
     pub runs_with_blocks: u64,
@@ -122,8 +126,9 @@ impl AddAssign for Counts {
         self.pins += other.pins;
         self.drains += other.drains;
         self.halts += other.halts;
-        self.divergences += other.divergences;
-        self.exact_resumes += other.exact_resumes;
+        self.rollbacks += other.rollbacks;
+        self.ordered_rollbacks += other.ordered_rollbacks;
+        self.redone_steps += other.redone_steps;
         self.elections += other.elections;
         self.runs_with_blocks += other.runs_with_blocks;
         self.runs_over_budget += other.runs_over_budget;

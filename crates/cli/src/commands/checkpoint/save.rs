@@ -9,7 +9,7 @@ use spareline_coordinator::{
     admin::Client,
     status::{Detail, State, Status, TierStatus},
 };
-use spareline_protocol::{Command, Refusal, Step};
+use spareline_protocol::{Command, PlanChange, Refusal, Step};
 use tokio::time::{Instant, sleep};
 
 use super::{confirm_store, may_be_unchecked};
@@ -48,6 +48,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let saved = wait(&client, &args, status.step, &spinner).await;
     spinner.finish_and_clear();
     let saved = saved?;
+    client.command(Command::Plan(PlanChange::ConfirmSave(saved))).await?;
     if args.durable {
         let after = client.status(Detail::Summary).await?;
         if may_be_unchecked(&status, &after) {

@@ -66,9 +66,9 @@ pub struct Args {
     /// The durable tier: a folder or an s3:// URL [default: DIR/store]
     #[arg(long, value_name = "URL")]
     store: Option<String>,
-    /// Let a replay go on from a state that differs from the logged one, and log that it did
+    /// Resume the run, and redo the steps that cannot be replayed exactly, as `spareline roll-back` does
     #[arg(long)]
-    accept_divergence: bool,
+    pub(super) roll_back: bool,
     /// Store each step's reduced gradient, so that a restore needs no deterministic kernels:
     /// auto, sync or off [default: auto]
     #[arg(long, value_name = "MODE", value_parser = parse_stored_sums)]
@@ -127,7 +127,6 @@ impl Args {
             keep_last_checkpoints: self.keep_last.unwrap_or(before.keep_last_checkpoints),
             pin_checkpoint_every_steps: self.pin_every.unwrap_or(before.pin_checkpoint_every_steps),
             store: self.store.clone().or(before.store),
-            accept_divergence: self.accept_divergence,
             stored_sums: self.stored_sums.unwrap_or(before.stored_sums),
             ..before
         };

@@ -37,8 +37,6 @@ pub struct RunFolder {
     run_id: Option<String>,
     /// Each coordinator's address, by name.
     pub coordinators: BTreeMap<String, String>,
-    /// Whether this command is the first to pass `--accept-divergence`.
-    pub newly_accepts_divergence: bool,
     /// The hosts that `nodes.json` listed before this command started, without their processes.
     earlier_hosts: Vec<Value>,
     _ports: Vec<Port>,
@@ -87,8 +85,6 @@ impl RunFolder {
             },
         }
         let lock = lock(&path)?;
-        let newly_accepts_divergence =
-            spec.accept_divergence && before.run.as_ref().is_some_and(|it| !it.accept_divergence);
 
         // Every way to spell the folder must give the default store the same location.
         let path = spareline_node::existing_path(&path)?;
@@ -120,16 +116,8 @@ impl RunFolder {
         }
         let earlier_hosts = earlier_hosts(&path);
         let run_id = before.run_id;
-        let folder = Self {
-            path,
-            spec,
-            run_id,
-            coordinators,
-            newly_accepts_divergence,
-            earlier_hosts,
-            _ports: ports,
-            _lock: lock,
-        };
+        let folder =
+            Self { path, spec, run_id, coordinators, earlier_hosts, _ports: ports, _lock: lock };
         let cannot_write = || format!("cannot write to {}", folder.path.display());
         folder.describe().with_context(cannot_write)?;
         args.from_store.note_choice(&folder.path).with_context(cannot_write)?;

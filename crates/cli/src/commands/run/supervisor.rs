@@ -115,7 +115,7 @@ impl<'a> Supervisor<'a> {
             return Err(Refusal::new("a new run has no checkpoint to go back to", hint).into());
         } else if self.folder.is_new() {
             self.initialize().await?;
-        } else if self.args.new_settings || self.args.rewind_to.is_some() {
+        } else if self.args.new_settings || self.args.roll_back || self.args.rewind_to.is_some() {
             let change = change_plan(
                 Cluster {
                     config: Some(self.folder.config()),
@@ -124,7 +124,10 @@ impl<'a> Supervisor<'a> {
                 },
                 self.folder.nodes(),
                 self.args.rewind_to,
-                self.args.new_settings,
+                [
+                    (self.args.new_settings, PlanChange::NewSettings),
+                    (self.args.roll_back, PlanChange::RollBack),
+                ],
             );
             self.without_hosts(change).await??;
         }
@@ -222,12 +225,10 @@ impl<'a> Supervisor<'a> {
         if self.is_announced || !self.status.current {
             return;
         }
-        let is_accepted =
-            self.status.state == State::Halted && self.folder.newly_accepts_divergence;
         let began_at = *self
             .began_at
             .get_or_insert_with(|| steer::start_of_job(&self.status, Some(&self.folder.nodes())));
-        let resumes = self.args.resume || is_accepted;
+        let resumes = self.args.resume;
         if !resumes && self.status.state == State::Stopped && self.status.is_finished {
             eprintln!(
                 "the run has finished; it trains on only with more steps, a changed script, \
@@ -371,14 +372,14 @@ impl<'a> Supervisor<'a> {
     }
 }
 
-/// Rewinds a run whose hosts have not started yet, or lets them bring new settings, and resumes it.
+/// Changes the plan of a run whose hosts have not started yet, and resumes it.
 ///
 /// Each command counts as given right after the one before, so an operator's stop in between stands.
 async fn change_plan(
     cluster: Cluster,
     hosts_dir: PathBuf,
     rewind_to: Option<u64>,
-    new_settings: bool,
+    others: [(bool, PlanChange); 2],
 ) -> anyhow::Result<()> {
     let client = cluster.client()?.with_timeout(INIT_TIMEOUT);
     let status = client.current_status(Detail::Summary).await?;
@@ -397,8 +398,8 @@ async fn change_plan(
             client.command_as_of(Command::Plan(PlanChange::Rewind { to: Step(to) }), seen).await?;
         steer::follow_rewind(&client, to, true).await?;
     }
-    if new_settings {
-        seen = client.command_as_of(Command::Plan(PlanChange::NewSettings), seen).await?;
+    for (_, change) in others.into_iter().filter(|(is_wanted, _)| *is_wanted) {
+        seen = client.command_as_of(Command::Plan(change), seen).await?;
     }
     Ok(client.command_as_of(Command::Resume, seen).await.map(drop)?)
 }

@@ -38,8 +38,8 @@ pub struct ClusterView<'a> {
     pub loading: Option<Step>,
     /// The checkpoint of the last restore, while that must be repeated because its replay diverged.
     pub retried_restore: Option<Step>,
-    /// Whether a replay is likely to give other weights, and the run would go on from them.
-    pub would_diverge: bool,
+    /// Whether a replay cannot go on exactly, so that only a newer checkpoint may spare it a rollback.
+    pub is_at_impasse: bool,
     /// Whether no group is working on a step.
     pub paused: bool,
     /// Whether the run ends once its present state is saved.

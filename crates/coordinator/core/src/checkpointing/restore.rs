@@ -50,6 +50,20 @@ impl CheckpointManager {
         self.first_usable(now, cluster, ahead)
     }
 
+    /// The hosts that have not listed their disks, and that would complete a checkpoint ahead of the replay.
+    pub fn unheard_holders(&self, cluster: &ClusterView) -> BTreeSet<HostId> {
+        let ahead = cluster.catalog.restorable().rev().take_while(|it| it.step > cluster.position);
+        let mut holders = BTreeSet::new();
+        for checkpoint in ahead.filter(|it| it.on_disks) {
+            let silent = |placed| self.inventories.silent(cluster, placed);
+            let missing = self.missing(cluster, checkpoint, false);
+            if missing.iter().all(|it| silent(it).next().is_some()) {
+                holders.extend(missing.into_iter().flat_map(silent));
+            }
+        }
+        holders
+    }
+
     /// Forgets what earlier reads have shown, so that [`Self::check_target`] reads every shard anew.
     pub fn begin_check(&mut self, step: Step) {
         self.forget_verified(|(it, _)| it == step);
@@ -181,8 +195,7 @@ impl CheckpointManager {
     ) -> Choice {
         let began = self.search.as_ref().map_or(now, |search| search.began);
         let is_in_time = patience.is_some_and(|limit| now < began + limit);
-        // A divergence cannot be undone.
-        if !(is_in_time || cluster.would_diverge && self.is_choosing()) {
+        if !(is_in_time || cluster.is_at_impasse) {
             return Choice::Nothing;
         }
         self.under_replicated = 0;
@@ -198,7 +211,7 @@ impl CheckpointManager {
     /// Whether a restore waits for an upload that would make its checkpoint complete.
     pub(super) fn awaits_upload(&self, cluster: &ClusterView) -> bool {
         let candidate = self.candidate().and_then(|step| cluster.catalog.get(step));
-        self.is_choosing() && candidate.is_some_and(Checkpoint::is_lone)
+        (self.is_choosing() || cluster.is_at_impasse) && candidate.is_some_and(Checkpoint::is_lone)
     }
 
     /// The shards that no live host has. For a checkpoint that `is_loading`, the lanes that have
@@ -263,11 +276,7 @@ impl CheckpointManager {
             return patience.is_some()
                 || cluster.living().any(|(host, _)| self.inventories.has_reported(host));
         };
-        // A divergence cannot be undone, so only an operator may give up an absent store for one.
-        let must_wait =
-            cluster.would_diverge && self.is_choosing() && self.store_down_since.is_some();
         let time_left = match patience.filter(|_| !is_damaged) {
-            _ if must_wait => None,
             None => Some(Duration::ZERO),
             // Waiting costs nothing while too few hosts are alive to replay.
             Some(_) if self.quorate_since.is_none() => None,

@@ -17,11 +17,10 @@ use super::{
         Suspicion, blame_hiccups, detect, is_reduction_stalled, standstill, time_in_exchange,
     },
     last_replay::LastReplay,
-    last_vote,
+    last_vote, replays,
     response::{evict, evict_stragglers, ready_replacements, respond},
     review::{self, Need, StepResults},
     scheduling::Scheduler,
-    stored_sums::{check_replay_is_verifiable, end_replay, must_await_store},
     votes::DigestCheck,
 };
 use crate::run_state::{
@@ -138,6 +137,7 @@ impl Leader {
                 suspicions.extend(self.fatal_batches.wants_spares(run_state));
                 self.schedule(now, run_state, &suspicions)
             })
+            .or_else(|| self.leave_impasse(now, run_state))
             .or_else(|| self.unpause(now, run_state))
             .or_else(|| review::log_next_passes(self.sessions.view(now, run_state)))
     }
@@ -155,26 +155,15 @@ impl Leader {
                 Entry::Finish(step)
             }
             DigestCheck::Agreed(_) if review::is_in_extra_step(run_state) => Entry::StopAfter(step),
-            DigestCheck::Agreed(digests) if must_await_store(run_state, &digests) => {
-                Entry::RetryReplay(step)
-            }
-            // The replay has left the logged states, so the stored sums no longer apply to it.
-            DigestCheck::Agreed(digests)
-                if run_state.sum_handling().is_load()
-                    && run_state.steps().digests(step).is_some_and(|logged| logged != digests) =>
+            DigestCheck::Agreed(_)
+                if let Some(it) = replays::check_recomputed(run_state, results) =>
             {
-                Entry::Recompute(step.next())
-            }
-            DigestCheck::Agreed(_) if let Err(refusal) = check_replay_is_verifiable(run_state) => {
-                end_replay(self.sessions.view(now, run_state), step.next(), refusal)
+                // The time of the passes must not count as time spent waiting for the sum.
+                self.sums.reset_wait();
+                it
             }
             DigestCheck::Agreed(digests) => {
                 let view = self.sessions.view(now, run_state);
-                if let Some(entry) = self.sums.on_changed_last_step(view, results.fingerprint()) {
-                    // The time of the passes must not count as time spent waiting for the sum.
-                    self.sums.reset_wait();
-                    return entry;
-                }
                 let figures = Baseline::of_step(results.norm_range(), self.votes.loss());
                 let usual = view.timing().step.get();
                 let has_time = self.step_began.is_none_or(|at| now < at + usual + SAMPLE_DELAY_MAX);
@@ -185,9 +174,7 @@ impl Leader {
                     .unwrap_or_else(|| self.commit(now, run_state, digests, results))
             }
             DigestCheck::Outvoted(hosts) => outvote(self.sessions.view(now, run_state), hosts),
-            DigestCheck::Diverged(rank) => {
-                self.sums.on_divergence(self.sessions.view(now, run_state), rank)
-            }
+            DigestCheck::Diverged(rank) => replays::on_wrong_state(run_state, rank),
         }
     }
 
@@ -437,7 +424,7 @@ impl Leader {
         review::log_next_passes(view).or_else(|| (!awaits_pass).then(|| last_vote::stop(view)))
     }
 
-    fn last_vote(&mut self, now: Now, run_state: &RunState) -> Option<DigestCheck> {
+    pub(super) fn last_vote(&mut self, now: Now, run_state: &RunState) -> Option<DigestCheck> {
         // The hosts' state is known to be wrong, and a restore is due.
         if run_state.must_retry_replay() {
             return None;
@@ -490,6 +477,7 @@ impl Leader {
     fn unpause(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
         if !matches!(run_state.phase(), Phase::Starting | Phase::BelowQuorum | Phase::Loading(_))
             || run_state.must_retry_replay()
+            || run_state.impasse().is_some()
             || self.may_choose_again
             // The run may be at a script's last step already.
             || !self.built.last_steps.is_empty()
@@ -525,18 +513,20 @@ impl Leader {
 
     /// What follows from the vote on a state from which no step is computed. Returns `None` if every
     /// voter has the state that the log has.
-    fn settle(&self, now: Now, run_state: &RunState, vote: DigestCheck) -> Option<Entry> {
+    pub(super) fn settle(
+        &self,
+        now: Now,
+        run_state: &RunState,
+        vote: DigestCheck,
+    ) -> Option<Entry> {
         let (view, step) = (self.sessions.view(now, run_state), run_state.position());
         match vote {
             DigestCheck::Agreed(digests) if run_state.steps().digests(step) == Some(&digests) => {
                 None
             }
-            DigestCheck::Agreed(digests) if must_await_store(run_state, &digests) => {
-                Some(Entry::RetryReplay(step))
-            }
             DigestCheck::Agreed(digests) => Some(Entry::LogDigests { step, digests }),
             DigestCheck::Outvoted(hosts) => Some(outvote(view, hosts)),
-            DigestCheck::Diverged(rank) => Some(self.sums.on_divergence(view, rank)),
+            DigestCheck::Diverged(rank) => Some(replays::on_wrong_state(run_state, rank)),
         }
     }
 }

@@ -115,7 +115,7 @@ impl Recovery {
             };
             view.now < since + view.timeouts().outage
                 && lost_lane(view).is_some()
-                && lost_lanes(view).all(is_near)
+                && lost_lanes(view, view.timeouts().outage).all(is_near)
         };
         self.lost_since.is_some_and(|since| is_sure(since) && !is_copy_near(since))
             && !(self.expects_returns(view.now)
@@ -141,7 +141,8 @@ fn is_blackout(view: View) -> bool {
 
 /// A rank whose state no live host has, and no absent host is expected to bring back.
 pub(super) fn lost_lane(view: View) -> Option<Rank> {
-    lost_lanes(view).find(|&rank| !(view.run_state.is_loading() && is_copy_arriving(view, rank)))
+    lost_lanes(view, view.timeouts().outage)
+        .find(|&rank| !(view.run_state.is_loading() && is_copy_arriving(view, rank)))
 }
 
 /// Whether a host is still receiving, installing or verifying this rank's state, and so may need
@@ -175,7 +176,23 @@ fn lane_sessions(view: View<'_>, rank: Rank) -> impl Iterator<Item = &Session> {
     lane.filter(move |&(host, _)| view.is_alive(host)).map(move |(host, _)| view.session(host))
 }
 
-fn lost_lanes(view: View) -> impl Iterator<Item = Rank> {
+/// Whether a restore would end in a rollback, and silent hosts may yet make it needless. A pause must
+/// not cost committed steps.
+pub(super) fn may_wake_with_state(view: View) -> bool {
+    let run_state = view.run_state;
+    let is_silent = |(host, _)| view.presence(host) == Presence::Silent && !view.is_dismissed(host);
+    run_state.position() == run_state.committed()
+        && !(run_state.is_loading()
+            || run_state.is_starting_up()
+            || run_state.is_rollback_ordered())
+        && !view.is_asked_to_stop()
+        && run_state.assignments().hosts().any(is_silent)
+        && lost_lanes(view, view.timeouts().sum_holder).next().is_none()
+        && run_state.would_restore_roll_back()
+}
+
+/// `patience` is how long a silent host is expected back.
+fn lost_lanes(view: View, patience: Duration) -> impl Iterator<Item = Rank> {
     let assignments = view.run_state.assignments();
     let may_have_copy = |host: HostId| {
         let silent_for = view.session(host).silent_for(view.now);
@@ -186,7 +203,7 @@ fn lost_lanes(view: View) -> impl Iterator<Item = Rank> {
             Presence::Awaited | Presence::Silent => {
                 let is_unknown = view.session(host).told_assignment.is_none()
                     && assignments.host(host).blamed != Some(Cause::Closed);
-                silent_for < view.timeouts().outage && (has_copy || is_unknown)
+                silent_for < patience && (has_copy || is_unknown)
             }
         }
     };

@@ -9,7 +9,7 @@ use spareline_protocol::{Now, PlanChange, Refusal, RefusalKind, Step};
 use super::{
     Action, CommandId, Leader, PendingRewind, Presence,
     copies::Copies,
-    recovery::{lost_lane, ready_groups},
+    recovery::{lost_lane, may_wake_with_state, ready_groups},
 };
 use crate::{
     checkpointing::Choice,
@@ -22,7 +22,7 @@ impl Leader {
     pub(super) fn restore(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
         self.may_choose_again = false;
         let view = self.sessions.view(now, run_state);
-        let is_loading = run_state.is_loading() && run_state.position() > Step(0);
+        let is_loading = run_state.is_loading() && run_state.restored_from() > Step(0);
         let is_needed = self.recovery.needs_restore(view)
             || run_state.must_retry_replay()
             || is_loading && view.is_paused() && ready_groups(view).len() < view.quorum();
@@ -41,8 +41,12 @@ impl Leader {
                 if is_needed { run_state.restored_from() } else { run_state.position().next() };
             let choice =
                 self.with_cluster(now, run_state, |it, cluster| it.look_ahead(now, cluster, from));
-            self.may_choose_again = run_state.is_loading() && choice == Choice::Undecided;
+            let is_waiting = run_state.is_loading() || run_state.impasse().is_some();
+            self.may_choose_again = is_waiting && choice == Choice::Undecided;
             return after_look_ahead(run_state, choice, is_needed);
+        }
+        if may_wake_with_state(view) {
+            return None;
         }
         // Hosts that are too few for a replay must not fall back on an older checkpoint.
         let step = if view.alive_hosts() < run_state.spec().quorum_hosts() {

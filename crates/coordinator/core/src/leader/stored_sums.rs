@@ -1,19 +1,10 @@
 //! The leader's part in stored sums: logging the ones that hosts have written, and deciding in a
-//! replay whether to load a sum, to wait for it, or to compute the step again.
+//! replay whether to load a sum or to compute the step again.
 //!
 //! A step commits only once its sum is on a disk, unless every disk for some stripe is full or stuck.
 //!
-//! Computing a step again is safe if the result is checked against a logged digest. So the first
-//! replay hardly waits for a missing sum, unless it is the last step's or sums are synced. If that
-//! check fails, the kernels are not deterministic. The run then restores once more, and waits for
-//! the hosts that may have the sum.
-//!
-//! The last committed step has no digest, so the fingerprint of its gradients stands in. If that
-//! differs, the run waits in the same way, and halts in the end as for any other step.
-//!
-//! The backend's own all-reduce is known not to be deterministic, so such a run waits from the start.
-//!
-//! A stop cuts the first wait short. Where another replay would halt for want of a sum, it ends unsaved.
+//! A replay hardly waits for a missing sum before it computes the step, since that may give the very
+//! same bits. Only if it does not are absent hosts worth waiting for, which `impasse` does.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,12 +12,12 @@ use std::{
 };
 
 use spareline_protocol::{
-    Digest, Ending, Generation, HostId, Notice, Now, Rank, Reduction, Refusal, RestoreId, Step,
-    StoredLane, StoredSum, StoredSumsMode, SumFile, SumHandling, SumReport, SumSource, Timeouts,
+    Generation, HostId, Notice, Now, Rank, RestoreId, Step, StoredLane, StoredSum, StoredSumsMode,
+    SumFile, SumHandling, SumReport, SumSource, Timeouts,
 };
 
 use super::View;
-use crate::run_state::{Entry, Recomputation, RunState, WrittenSum};
+use crate::run_state::{Entry, RunState, WrittenSum};
 
 /// After a step without a stored sum, a save waits until this many steps in a row have had one.
 /// A disk that keeps failing would otherwise cause a save in every step.
@@ -36,8 +27,6 @@ const STEPS_BETWEEN_SAVES: u64 = 20;
 /// How long a host's failure to write stays among the warnings.
 const FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
 const FAILURES_SHOWN_MAX: usize = 8;
-const ACCEPT: &str = "set accept_divergence to go on from the replayed state";
-const BACKEND_VARIES: &str = "with reduction = \"backend\" the order of addition varies";
 
 /// The stripes of one round's sum that hosts have reported.
 #[derive(Debug, Default)]
@@ -99,8 +88,6 @@ pub(super) struct SumTracker {
     unreadable: Option<(Step, Now)>,
     /// Since when the replay has been unable to load a sum. Consecutive steps share one wait.
     blocked_since: Option<Now>,
-    /// For how much of that wait live hosts were still listing their disks.
-    listed_after: Duration,
 }
 
 /// Logging the sums that hosts write.
@@ -197,7 +184,8 @@ impl SumTracker {
         }
         // The sum of the latest step may still be on its way to the disks.
         let settled = position.previous();
-        if run_state.stored_sums().get(settled).is_none() {
+        let has_trained = run_state.steps().groups(settled).is_none_or(|it| !it.is_empty());
+        if has_trained && run_state.stored_sums().get(settled).is_none() {
             self.unsaved_gap = Some(settled);
         }
         let saved = run_state.replay_start();
@@ -242,7 +230,7 @@ impl SumTracker {
 
     /// The replay has got further or the run has restored, so the next obstacle gets a wait of its own.
     pub fn reset_wait(&mut self) {
-        (self.blocked_since, self.listed_after, self.unreadable) = Default::default();
+        (self.blocked_since, self.unreadable) = Default::default();
     }
 
     /// Gives up on the stored sum of the round in flight, if that is not worth waiting for.
@@ -251,8 +239,11 @@ impl SumTracker {
         let obstacle = self.obstacle(view)?;
         let waited = view.now.saturating_sub(*self.blocked_since.get_or_insert(view.now));
         let step = view.run_state.position().next();
-        (waited >= self.wait(view, obstacle, waited, has_arrivals))
-            .then_some(Entry::Recompute(step))
+        let mut hosts = view.run_state.assignments().hosts();
+        let may_pass_soon = obstacle == Obstacle::Unreadable
+            || hosts
+                .any(|(it, _)| (has_arrivals || view.is_alive(it)) && !self.has_reported(view, it));
+        (!may_pass_soon || waited >= Timeouts::CHUNK_REPLY).then_some(Entry::Recompute(step))
     }
 
     /// Whether the replay cannot get the stored sum of its next step.
@@ -276,41 +267,15 @@ impl SumTracker {
         files.find(|file| !at_hand.contains(file))
     }
 
-    /// Whether it is worth trying for a sum that the replay has given up without a full wait. It is
-    /// not if every host has listed its disk, and a part of the sum is on none.
-    fn may_yet_load(&self, view: View, step: Step) -> bool {
-        let sums = view.run_state.stored_sums();
-        let mut hosts = view.run_state.assignments().hosts();
-        let is_lost = sums.get(step).is_some_and(|it| self.missing_file(view, step, it).is_some())
-            && hosts.all(|(host, _)| self.has_reported(view, host));
-        sums.is_recomputed(step) && !is_inexact(view.run_state) && !is_lost
-    }
-
-    /// What the run does instead of a commit, if the round has computed the last committed step
-    /// otherwise than at first.
-    pub fn on_changed_last_step(&self, view: View, fingerprint: Digest) -> Option<Entry> {
-        let step = view.run_state.position().next();
-        view.run_state.would_change_last_step(fingerprint).then(|| {
-            if self.may_yet_load(view, step) {
-                return Entry::AwaitSum(step);
-            }
-            let what = "other gradients than it was committed with";
-            end_replay(view, step, divergence(view, step, what))
-        })
-    }
-
-    /// What the run does when a whole lane has replayed a step to another state than the log has.
-    pub fn on_divergence(&self, view: View, rank: Rank) -> Entry {
-        let step = view.run_state.position();
-        let what = format!("rank {} another state than the log has", rank.0);
-        match self.may_yet_load(view, step) {
-            true => Entry::RetryReplay(step),
-            false => end_replay(view, step, divergence(view, step, &what)),
-        }
+    /// Whether the log lists a sum of this step, and live hosts list all of its files.
+    pub fn is_at_hand(&self, view: View, step: Step) -> bool {
+        let sum = view.run_state.stored_sums().get(step);
+        view.run_state.spec().stored_sums != StoredSumsMode::Off
+            && sum.is_some_and(|it| self.missing_file(view, step, it).is_none())
     }
 
     /// Whether the host has listed its disk since the latest restore.
-    fn has_reported(&self, view: View, host: HostId) -> bool {
+    pub fn has_reported(&self, view: View, host: HostId) -> bool {
         self.is_reachable(view, host) && self.inventories[&host].0 == view.run_state.restore()
     }
 
@@ -318,42 +283,6 @@ impl SumTracker {
     fn is_reachable(&self, view: View, host: HostId) -> bool {
         let peer = view.run_state.assignments().host(host).peer;
         view.is_alive(host) && self.inventories.get(&host).is_some_and(|it| it.1.holder == peer)
-    }
-
-    fn wait(
-        &mut self,
-        view: View,
-        obstacle: Obstacle,
-        waited: Duration,
-        has_arrivals: bool,
-    ) -> Duration {
-        let (run_state, timeouts) = (view.run_state, view.timeouts());
-        let hosts = || run_state.assignments().hosts().map(|(host, _)| host);
-        let has_reported = |host| self.has_reported(view, host);
-        let is_any_unheard = !hosts().all(has_reported);
-        let may_pass = obstacle == Obstacle::Unreadable || is_any_unheard;
-        let is_listing = hosts().any(|host| view.is_alive(host) && !has_reported(host));
-        let may_pass_soon = obstacle == Obstacle::Unreadable || has_arrivals || is_listing;
-        let may_diverge = run_state.spec().accept_divergence;
-        // A replay that may diverge gets no second try. It does not wait for hosts that are away, but
-        // the time that live hosts take to list their disks is not counted.
-        if may_diverge && is_listing {
-            self.listed_after = waited.min(timeouts.sum_holder);
-        }
-        let is_synced = run_state.spec().stored_sums == StoredSumsMode::Sync;
-        let is_needed = is_inexact(run_state) || is_any_unheard && is_synced;
-        // A stop must have time left to compute the step, unless that is known to be in vain.
-        let holder_time = match view.is_asked_to_stop() && !is_inexact(run_state) {
-            true if view.is_job_ending() => timeouts.holder_wait.min(timeouts.absence_in_stop()),
-            true => timeouts.absence_in_stop(),
-            false => timeouts.sum_holder,
-        };
-        match may_pass {
-            true if is_needed && !may_diverge => holder_time.min(timeouts.sum_holder),
-            true if is_unchecked(run_state) && !may_diverge => timeouts.holder_wait,
-            true if may_pass_soon => self.listed_after + Timeouts::CHUNK_REPLY,
-            _ => Duration::ZERO,
-        }
     }
 
     /// What an operator should know, one sentence each.
@@ -367,7 +296,7 @@ impl SumTracker {
         let gap = (count > 0).then(|| {
             format!(
                 "steps after step {saved} without a stored sum: {count}; until the next \
-                 checkpoint, a restore needs deterministic kernels"
+                 checkpoint, a restore may have to redo steps"
             )
         });
         let waiting = self.obstacle(view).map(|obstacle| {
@@ -384,98 +313,6 @@ impl SumTracker {
         });
         waiting.into_iter().chain(slow).chain(gap).chain(failures).collect()
     }
-}
-
-/// Whether a replay that has come to these digests must restore once more before it may diverge,
-/// because the store has a checkpoint that would take it past this step. That restore waits for an
-/// absent store without limit.
-pub(super) fn must_await_store(run_state: &RunState, digests: &[Digest]) -> bool {
-    let step = run_state.position();
-    run_state.steps().digests(step).is_some_and(|logged| logged != digests)
-        && run_state.stored_sums().recomputation() == Recomputation::Exact
-        && run_state.catalog().restorable().any(|it| it.step >= step && it.is_durable())
-}
-
-/// Ends a run that cannot replay this step as the log has it. If that is for want of a stored sum, a
-/// stop ends unsaved and is no halt, because the next job may bring the sum.
-pub(super) fn end_replay(view: View, step: Step, why: Refusal) -> Entry {
-    let is_stop = view.is_asked_to_stop() && view.run_state.stored_sums().is_recomputed(step);
-    Entry::End(if is_stop {
-        Ending::Stopped(view.run_state.committed())
-    } else {
-        Ending::Failed(why)
-    })
-}
-
-/// Whether computing a step again is known to give other bits.
-fn is_inexact(run_state: &RunState) -> bool {
-    run_state.spec().reduction == Reduction::Backend
-        || run_state.stored_sums().recomputation() == Recomputation::Inexact
-}
-
-/// Refuses to replay a step from a new all-reduce of the backend's, if the log has no digest that
-/// would show a difference. That is the last step, when its sum is lost.
-pub(super) fn check_replay_is_verifiable(run_state: &RunState) -> Result<(), Refusal> {
-    let (spec, step) = (run_state.spec(), run_state.position().next());
-    let is_recomputed = step <= run_state.committed() && !run_state.sum_handling().is_load();
-    let is_unchecked = is_recomputed && run_state.steps().digests(step).is_none();
-    if spec.reduction == Reduction::Ordered || spec.accept_divergence || !is_unchecked {
-        return Ok(());
-    }
-    let cause = format!(
-        "step {} cannot be replayed exactly: no live host has its stored sum, and {BACKEND_VARIES}",
-        step.0
-    );
-    let hint = format!("resume the run with all hosts and their `sums` folders, or {ACCEPT}");
-    Err(Refusal::halted(cause, hint))
-}
-
-/// Whether no digest would show that computing the step in flight again has given another state. The
-/// last step has no logged digest. But if the step before it was computed again too, this round's
-/// votes show whether the kernels are deterministic.
-fn is_unchecked(run_state: &RunState) -> bool {
-    let step = run_state.position().next();
-    step == run_state.committed()
-        && run_state.steps().digests(step).is_none()
-        && !run_state.stored_sums().is_recomputed(step.previous())
-}
-
-/// Says why a replay has reached another state than the log has, and what can be done.
-fn divergence(view: View, step: Step, what: &str) -> Refusal {
-    const RECOMPUTE: &str = "make the forward and backward pass give the same bits as before: \
-        unchanged code, the same kind of hardware, and torch.use_deterministic_algorithms(True) \
-        with CUBLAS_WORKSPACE_CONFIG=:4096:8 from the start of the run";
-    let run_state = view.run_state;
-    let (sums, is_off) =
-        (run_state.stored_sums(), run_state.spec().stored_sums == StoredSumsMode::Off);
-    let (how, hint) = if sums.is_recomputed(step) {
-        let hosts = run_state.assignments().hosts();
-        let away = hosts.filter(|&(host, _)| !view.is_alive(host)).map(|(_, it)| it.name.as_str());
-        let hint = match &away.take(FAILURES_SHOWN_MAX).collect::<Vec<_>>()[..] {
-            [] => {
-                format!("put back the `sums` folders of the hosts that ran that step, or {ACCEPT}")
-            }
-            away => format!(
-                "resume the run together with the missing hosts and their folders ({}), or \
-                 {ACCEPT}",
-                away.join(", ")
-            ),
-        };
-        ("its stored sum could not be read from any live host, so it was computed again", hint)
-    } else if is_off || sums.get(step).is_none() {
-        let hint = match run_state.spec().reduction {
-            Reduction::Ordered => format!("{RECOMPUTE}; or {ACCEPT}"),
-            Reduction::Backend => format!("{BACKEND_VARIES}, so {ACCEPT}"),
-        };
-        ("it was computed again, because it has no stored sum", hint)
-    } else {
-        let hint = format!(
-            "the optimizer, the schedulers and on_step must be deterministic and unchanged, on \
-             the same kind of hardware; or {ACCEPT}"
-        );
-        ("its stored sum was applied, so the update itself differs", hint)
-    };
-    Refusal::halted(format!("replaying step {step} gave {what}: {how}"), hint)
 }
 
 #[cfg(test)]

@@ -142,7 +142,7 @@ impl SumHolders {
         let step = self.lost.filter(|&step| step > run_state.replay_start())?;
         Some(format!(
             "no live host has a part of the stored sum of step {step}; until the next checkpoint, \
-             a restore needs those hosts back, or deterministic kernels"
+             a restore needs those hosts back, or may have to redo steps"
         ))
     }
 

@@ -205,8 +205,8 @@ impl DigestCheck {
             let digests = lane.iter().map(|&(_, digest)| digest);
             let right = match logged.map(|logged| logged[rank.index()]) {
                 Some(logged) if digests.clone().any(|digest| digest == logged) => Some(logged),
-                Some(_) if !run_state.spec().accept_divergence => return Self::Diverged(rank),
-                _ => majority(digests),
+                Some(_) => return Self::Diverged(rank),
+                None => majority(digests),
             };
             agreed.extend(right);
             outvoted.extend(lane.into_iter().filter(|&(_, digest)| Some(digest) != right));

@@ -22,7 +22,9 @@ impl RunState {
     pub fn apply(&mut self, log_id: LogId, entry: Entry) -> Vec<Change> {
         assert!(log_id.index > self.log_id.index, "entries are applied once, in order");
         self.log_id = log_id;
-        self.changes_of(entry)
+        let changes = self.changes_of(entry);
+        self.follow_for_rollbacks(&changes);
+        changes
     }
 
     pub(super) fn changes_of(&mut self, entry: Entry) -> Vec<Change> {
@@ -58,10 +60,9 @@ impl RunState {
                 self.apply_review(review, membership, out)
             }
             Entry::LogDigests { step, digests }
-                if step == self.position
-                    && (self.spec.accept_divergence || !self.contradicts(&digests)) =>
+                if step == self.position && !self.contradicts(&digests) =>
             {
-                self.note_digests(&digests, out);
+                self.note_digests(&digests);
             }
             Entry::Restore { step } if self.may_restore(step) => self.restore_from(step, out),
             Entry::Loaded => {
@@ -144,17 +145,15 @@ impl RunState {
                 self.stored_sums.recompute(step);
                 self.set_participants(self.participants.clone(), true, out);
             }
-            Entry::RetryReplay(step) if step == self.position => {
-                self.stored_sums.on_diverged();
-                self.set_participants(GroupSet::default(), true, out);
-            }
-            Entry::AwaitSum(step) if step == self.position.next() => {
-                self.stored_sums.await_sum(step);
-                // The batches may be dealt otherwise by the time that the sum is given up.
-                for group in self.participants.iter() {
-                    self.assignments.bump_group_version(group, self.log_id.index);
-                }
-                self.set_participants(self.participants.clone(), true, out);
+            Entry::WrongReplay(why) => self.note_wrong_replay(why, out),
+            Entry::Inexact(it) if it.step == self.position.next() => self.note_impasse(it, out),
+            Entry::RetrySum(step) => self.stored_sums.try_again(step),
+            // A checkpoint may have reached the store since the leader looked.
+            Entry::RollBack { to, digests }
+                if self.impasse().is_some_and(|it| it.step == to.next())
+                    && self.rollback_bound().is_none() =>
+            {
+                self.roll_back(&digests, out)
             }
             Entry::BeginTransfer(to) if self.transfer.is_none() && self.phase().is_working() => {
                 self.begin_transfer(to, out)
@@ -181,8 +180,8 @@ impl RunState {
             | Entry::FinishAsked(_)
             | Entry::SkipAbandonedSteps(_)
             | Entry::Recompute(_)
-            | Entry::RetryReplay(_)
-            | Entry::AwaitSum(_)
+            | Entry::Inexact(_)
+            | Entry::RollBack { .. }
             | Entry::NextPasses(..)
             | Entry::BeginTransfer(_)
             | Entry::Restore { .. } => {}
@@ -202,8 +201,7 @@ impl RunState {
             self.note_end(main_group, with_result);
         }
         self.dismiss_all(ending(step), out);
-        let updates = step.0 - self.steps.rewinds().unused_steps(step);
-        let finished_after = self.is_finished().then_some(updates);
+        let finished_after = self.is_finished().then(|| self.updates_after(step));
         self.final_state =
             digests.map(|digests| FinalState { step, digests, main_group, finished_after });
     }
@@ -229,7 +227,7 @@ impl RunState {
             && vote_result.step == self.position.next()
             && self.phase().is_working()
             && self.reviews.checks.is_empty()
-            && (self.spec.accept_divergence || !self.contradicts(&vote_result.digests))
+            && !self.contradicts(&vote_result.digests)
     }
 
     fn may_restore(&self, step: Step) -> bool {
@@ -253,47 +251,21 @@ impl RunState {
         self.steps.digests(self.position).is_some_and(|logged| logged != digests)
     }
 
-    /// Logs the digests of the state at `position`. If the log has others, the run has accepted that.
-    fn note_digests(&mut self, digests: &[Digest], out: &mut Vec<Change>) {
-        if self.contradicts(digests) {
-            // The replay has diverged, so the later digests and checkpoints describe a state that
-            // the run no longer has.
-            self.steps.forget_digests_from(self.position);
-            self.stored_sums.forget_from(self.position);
-            let (step, log_id) = (self.position, self.log_id);
-            self.catalog.note_divergence(Divergence {
-                step,
-                log_id,
-                is_loss: false,
-                kept: Vec::new(),
-            });
-            out.push(Change::Diverged { step: self.position });
-        }
+    /// Logs the digests of the state at `position`.
+    fn note_digests(&mut self, digests: &[Digest]) {
         self.steps.note_digests(self.position, digests);
         self.failed_update.take_if(|failed| failed.step <= self.position);
     }
 
     fn apply_commit(&mut self, vote_result: VoteResult, out: &mut Vec<Change>) {
         let is_loaded = self.sum_handling().is_load();
-        self.note_digests(&vote_result.digests, out);
+        self.note_digests(&vote_result.digests);
         let VoteResult {
             generation, step, digests, loss, batch_norms, timings, written_sums, ..
         } = vote_result;
         let logged_norm = self.stored_sums.norm_squared(step).filter(|_| is_loaded);
         let norm_squared = logged_norm.unwrap_or(vote_result.norm_squared);
-        // With no digest to check it against, the new sum takes the place of any earlier one.
-        if !is_loaded && self.steps.is_undigested(step) {
-            self.stored_sums.forget(step);
-            if step >= self.committed() {
-                let has_changed = self.stored_sums.note_fingerprint(step, vote_result.fingerprint);
-                let change = Change::RecomputedLastStep { step, has_changed };
-                out.extend((step == self.committed()).then_some(change));
-                let passes = vote_result.passes;
-                self.reviews.last_passes = (!passes.is_empty()).then_some((step, passes));
-                self.reviews.next_passes.clear();
-                self.reviews.unfinished_repeats = 0;
-            }
-        }
+        let (is_new, passes) = (step > self.committed(), vote_result.passes);
         let (contributors, on_trial) =
             (self.contributors(), std::mem::take(&mut self.reviews.on_trial));
         let (figures, is_alone) = (Baseline::of_step(batch_norms, loss), contributors.len() < 2);
@@ -318,6 +290,14 @@ impl RunState {
         self.reviews.late_batches.settle(|it| groups.contains(it) || it.0 >= self.spec.groups);
         for (group, absences) in (0..).map(GroupId).zip(&mut self.absences) {
             *absences += u64::from(!groups.contains(group));
+        }
+        if is_new {
+            self.log_passes(vote_result.fingerprint, &passes);
+        }
+        if !is_loaded && step == self.committed() {
+            self.reviews.last_passes = (!passes.is_empty()).then_some((step, passes));
+            self.reviews.next_passes.clear();
+            self.reviews.unfinished_repeats = 0;
         }
         (self.position, self.loading, self.loss, self.timings) = (step, false, loss, timings);
 
@@ -617,6 +597,7 @@ impl RunState {
         if participants.len() < self.spec.min_groups as usize
             || self.is_held()
             || self.is_before_abandoned_steps()
+            || self.impasse().is_some()
             || self.ending.is_some()
         {
             participants = GroupSet::default();

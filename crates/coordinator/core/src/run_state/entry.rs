@@ -9,7 +9,9 @@ use spareline_protocol::{
     Summary,
 };
 
-use super::{CatalogChange, CatalogEntry, Fault, NextPass, Review, SkippedBatch, WrittenSum};
+use super::{
+    CatalogChange, CatalogEntry, Fault, Impasse, NextPass, Review, SkippedBatch, WrittenSum,
+};
 use crate::placement::Move;
 
 /// One entry of the replicated log. The run state ignores an entry that an earlier one has made
@@ -116,9 +118,8 @@ pub enum Entry {
     SumsWritten(Vec<WrittenSum>),
     /// The replay computes this step again, because its stored sum cannot be loaded.
     Recompute(Step),
-    /// Computing this step again has given another state than the log has. The run restores once
-    /// more, and then waits for the hosts that may have the stored sum.
-    RetryReplay(Step),
+    /// A replay has reached another state than the log has.
+    WrongReplay(Refusal),
     /// These groups are to get the state from the participants' trainers.
     BeginTransfer(GroupSet),
     /// Gives up the state transfer. The round goes on.
@@ -126,9 +127,17 @@ pub enum Entry {
     /// An operator has given up whatever was committed after this point. The store may have
     /// checkpoints of those steps, which must not pass for the run's newest.
     LossAccepted,
-    /// Computing the last committed step again has given other gradients than at first. The replay
-    /// drops them, and waits for the hosts that may have the stored sum.
-    AwaitSum(Step),
+    /// Computing a committed step again has given other bits than at first. Nobody applies them.
+    Inexact(Impasse),
+    /// The replay tries once more to load the sum of this step, which live hosts now list.
+    RetrySum(Step),
+    /// Abandons the steps that a replay cannot reach exactly. Their batches are trained again.
+    RollBack {
+        /// The last step that the replay has reached.
+        to: Step,
+        /// The digest of each rank's state.
+        digests: Vec<Digest>,
+    },
     /// An operator's or a launcher's command. A refusal is logged too, so that no delayed copy of
     /// the command takes effect after it.
     Command {
@@ -197,8 +206,8 @@ pub struct VoteResult {
     pub loss: Option<f32>,
     /// The smallest and the largest norm of one batch's gradient.
     pub batch_norms: Option<(f64, f64)>,
-    /// A hash of the summary that each rank got for each batch. The state after the last
-    /// committed step has no digest, so a replay of that step is compared with this.
+    /// A hash of the summary that each rank got for each batch. A replay applies a step that it has
+    /// computed again only if it gets the same.
     pub fingerprint: Digest,
     /// Each batch's gradient over all ranks, with which new processes are compared after a restore.
     #[serde(default)]
@@ -338,19 +347,10 @@ pub enum Change {
         /// The replayed step.
         step: Step,
     },
-    /// A replay produced another state than the log has, and `accept_divergence` lets the run go
-    /// on.
-    Diverged {
-        /// The step after which the state differed.
-        step: Step,
-    },
-    /// A replay has computed the last committed step again, and the result stands without a digest.
-    RecomputedLastStep {
-        /// That step.
-        step: Step,
-        /// Whether its gradients were found to differ from the first ones.
-        has_changed: bool,
-    },
+    /// A replay cannot go on exactly.
+    Impasse(Impasse),
+    /// An operator has ordered that the replay roll back wherever it cannot go on exactly.
+    RollbackOrdered,
     /// The run has gone back to a checkpoint.
     Restore {
         /// The number of the restore.
@@ -372,7 +372,7 @@ pub enum Change {
     Plan(PlanEvent),
     /// A command was refused, and changed nothing.
     Refused(Refusal),
-    /// A replay has skipped the steps that a rewind abandoned.
+    /// A replay has skipped the steps that a rewind or a rollback abandoned.
     SkippedAbandonedSteps {
         /// The restore that the hosts' state now belongs to.
         id: RestoreId,

@@ -1,5 +1,7 @@
 //! What the run state remembers of an operator's changes of plan.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{PlanEvent, SettingsVersion};
 
@@ -14,11 +16,20 @@ pub(super) struct Plan {
     pub wanted_groups: Option<u32>,
     /// Oldest first, and never empty.
     pub settings: Vec<SettingsVersion>,
+    /// The positions of the batches that a rollback has given back, and that must not be trained on.
+    #[serde(default)]
+    pub spent_batches: BTreeSet<u64>,
 }
 
 impl Default for Plan {
     fn default() -> Self {
         let (resizes, settings) = (Resizes::default(), vec![SettingsVersion::default()]);
-        Self { events: Vec::new(), resizes, wanted_groups: None, settings }
+        Self {
+            events: Vec::new(),
+            resizes,
+            wanted_groups: None,
+            settings,
+            spent_batches: BTreeSet::new(),
+        }
     }
 }

@@ -64,6 +64,13 @@ impl RunState {
                 ))
             }
             PlanChange::Rewind { to } => self.check_listed(to),
+            PlanChange::ConfirmSave(step) if self.steps.rewinds().is_abandoned(step) => {
+                Err(Refusal::new(
+                    format!("the run has gone back to before its checkpoint of step {step}"),
+                    "save again",
+                ))
+            }
+            PlanChange::RollBack | PlanChange::ConfirmSave(_) => Ok(()),
             PlanChange::Resize(groups) => self.check_resize(groups),
             PlanChange::NewSettings => self.check_new_settings(!self.participants.is_empty()),
         }
@@ -142,10 +149,12 @@ impl RunState {
                 self.plan.wanted_groups = Some(groups).filter(|&it| it != self.spec.groups);
             }
             PlanChange::NewSettings => self.begin_settings_version(out),
+            PlanChange::RollBack => self.order_rollback(out),
+            PlanChange::ConfirmSave(step) => self.confirm_save(step),
         }
     }
 
-    fn note_event(&mut self, step: Step, kind: PlanEventKind, out: &mut Vec<Change>) {
+    pub(super) fn note_event(&mut self, step: Step, kind: PlanEventKind, out: &mut Vec<Change>) {
         self.plan.events.push(PlanEvent { step, kind });
         out.push(Change::Plan(PlanEvent { step, kind }));
     }
@@ -153,6 +162,7 @@ impl RunState {
     fn rewind(&mut self, to: Step, out: &mut Vec<Change>) {
         let step = self.committed().next();
         let digests = self.catalog.get(to).map(|it| it.digests()).unwrap_or_default();
+        self.spend_batches_of(to);
         self.steps.rewind(Rewind { step, to }, &digests);
         self.catalog.note_rewind(to, self.steps.rewinds());
         self.note_event(step, PlanEventKind::RewoundTo(to), out);
@@ -167,12 +177,7 @@ impl RunState {
 
     /// The hosts keep the state that they have, under the number of the rewind that leads back to it.
     pub(super) fn skip_abandoned_steps(&mut self, out: &mut Vec<Change>) {
-        let is_recomputed = self.stored_sums.is_recomputed(self.position);
         self.move_to(self.position);
-        // The next vote checks this state, so a difference is still that step's.
-        if is_recomputed {
-            self.stored_sums.recompute(self.position);
-        }
         out.push(Change::SkippedAbandonedSteps { id: self.restore, step: self.position });
         self.set_participants(GroupSet::default(), true, out);
     }
@@ -256,7 +261,7 @@ impl RunState {
     /// That step is saved at once.
     pub fn step_to_save_early(&self) -> Option<Step> {
         let changed = self.plan.events.iter().rev().find_map(|event| match event.kind {
-            PlanEventKind::RewoundTo(_) => Some(event.step.next()),
+            PlanEventKind::RewoundTo(_) | PlanEventKind::RolledBackTo(_) => Some(event.step.next()),
             // The code may have changed too, and could then not repeat the steps before.
             PlanEventKind::SettingsVersion(_) => Some(event.step),
             PlanEventKind::ResizedTo(_) | PlanEventKind::MinGroups(..) => None,

@@ -5,7 +5,7 @@
 //! are then dealt to the new number of groups, in ascending order. No batch is lost or used twice.
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{DealtBatch, GroupId, Step};
+use spareline_protocol::{DealtBatch, GroupId, Rewind, Step};
 
 /// Every change of the number of groups, oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -22,14 +22,56 @@ struct Resize {
     /// The most that any of those groups used, and the total of all.
     used_max: u64,
     used_total: u64,
+    /// How many of the resizes just before this one a rollback has put it in the place of.
+    #[serde(default)]
+    replaces: usize,
 }
 
 impl Resizes {
-    pub fn push(&mut self, after: Step, (from, to): (u32, u32), first_batches: Vec<u64>) {
-        let earlier = |group: usize| self.0.last().map_or(0, |last| last.first_batches[group]);
+    pub fn push(&mut self, after: Step, sizes: (u32, u32), first_batches: Vec<u64>) {
+        self.push_on(self.0.len(), after, sizes, first_batches);
+    }
+
+    /// Deals the batches that were unused at a rollback's target to the present number of groups, if the
+    /// run has been resized since. The groups have gone back to `reached`.
+    pub fn roll_back(&mut self, rollback: Rewind, (initial, now): (u32, u32), reached: Vec<u64>) {
+        let kept = self.0.partition_point(|resize| resize.after <= rollback.to);
+        if kept < self.0.len() {
+            let then = self.0[..kept].last().map_or(initial, |it| it.groups);
+            self.push_on(kept, rollback.step, (then, now), reached);
+        }
+    }
+
+    /// Adds a resize that follows the first `kept`.
+    fn push_on(
+        &mut self,
+        kept: usize,
+        after: Step,
+        (from, to): (u32, u32),
+        first_batches: Vec<u64>,
+    ) {
+        let earlier = |group: usize| self.0[..kept].last().map_or(0, |it| it.first_batches[group]);
         let used: Vec<_> = (0..from as usize).map(|it| first_batches[it] - earlier(it)).collect();
         let (used_max, used_total) = (used.iter().copied().max().unwrap_or(0), used.iter().sum());
-        self.0.push(Resize { after, groups: to, first_batches, used, used_max, used_total });
+        let replaces = self.0.len() - kept;
+        self.0.push(Resize {
+            after,
+            groups: to,
+            first_batches,
+            used,
+            used_max,
+            used_total,
+            replaces,
+        });
+    }
+
+    /// The resizes that decide the batches of this step, oldest first.
+    fn before(&self, step: Step) -> Vec<&Resize> {
+        let last = self.0.partition_point(|resize| resize.after < step).checked_sub(1);
+        let line = std::iter::successors(last, |&at| at.checked_sub(1 + self.0[at].replaces));
+        let mut resizes = Vec::from_iter(line.map(|at| &self.0[at]));
+        resizes.reverse();
+        resizes
     }
 
     /// The step after which the unused batches were last dealt anew.
@@ -39,7 +81,7 @@ impl Resizes {
 
     /// Which batch of the data this is, or `None` if the step comes before any resize.
     pub fn deal(&self, step: Step, group: GroupId, batch: u64) -> Option<DealtBatch> {
-        let resizes = &self.0[..self.0.partition_point(|resize| resize.after < step)];
+        let resizes = self.before(step);
         let Resize { groups, first_batches, .. } = resizes.last()?;
         let nth = (batch - first_batches[group.index()]) * u64::from(*groups) + u64::from(group.0);
         let position = resizes.iter().rev().fold(nth, |nth, resize| resize.nth_unused(nth));
@@ -50,7 +92,7 @@ impl Resizes {
     /// the groups had `reached` these batch numbers. Empty without a resize.
     pub fn undealt(&self, step: Step, reached: &[u64]) -> Vec<u64> {
         let Some(first) = self.0.first() else { return Vec::new() };
-        let resizes = &self.0[..self.0.partition_point(|resize| resize.after < step)];
+        let resizes = self.before(step);
         let mut ends = resizes.iter().map(|it| &it.first_batches[..]).chain([reached]);
         let mut undealt = ends.next().expect("`reached` is there")[..first.used.len()].to_vec();
         for ((index, resize), end) in resizes.iter().enumerate().zip(ends) {
@@ -70,7 +112,7 @@ impl Resizes {
     /// How many batches each group used before the first resize, and after each one up to `step`.
     /// Empty without a resize before it.
     pub fn used(&self, step: Step, reached: &[u64]) -> Vec<Vec<u64>> {
-        let resizes = &self.0[..self.0.partition_point(|resize| resize.after < step)];
+        let resizes = self.before(step);
         let Some(last) = resizes.last() else { return Vec::new() };
         let ends = reached.iter().zip(&last.first_batches).take(last.groups as usize);
         let since = ends.map(|(end, start)| end.saturating_sub(*start)).collect();

@@ -1,6 +1,6 @@
 //! The record of which groups took part in which step.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{Digest, GroupId, GroupSet, Rewind, Rewinds, Step};
@@ -25,8 +25,22 @@ pub struct StepLog {
     rewinds: Rewinds,
     /// Every batch that was skipped, oldest first.
     skipped: Vec<SkippedBatch>,
-    /// The steps of the same, by group.
+    /// By group, the steps of the same, and of the batches that were passed over after a rollback.
     skipped_at: BTreeMap<GroupId, Vec<Step>>,
+    #[serde(default)]
+    rollbacks: Vec<Rollback>,
+    /// The steps whose batch numbers do not follow from the steps and the skips before them.
+    #[serde(default)]
+    jumps: BTreeSet<Step>,
+}
+
+/// One of the rewinds, from which the groups count their batches as they did at its target.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Rollback {
+    rewind: Rewind,
+    /// By group, how many of its batches had been used, and how many skipped.
+    used: Vec<u64>,
+    skips: Vec<u64>,
 }
 
 impl StepLog {
@@ -80,11 +94,55 @@ impl StepLog {
         self.note_digests(rewind.step, digests);
     }
 
-    /// For each of `group_count` groups, how many of the steps up to `step` it missed.
+    /// The rewinds that have given their batches back, oldest first.
+    pub fn rollbacks(&self) -> impl DoubleEndedIterator<Item = Rewind> {
+        self.rollbacks.iter().map(|it| it.rewind)
+    }
+
+    /// Whether some rollback has abandoned this step.
+    pub fn is_rolled_back(&self, step: Step) -> bool {
+        self.rollbacks().any(|it| it.to < step && step < it.step)
+    }
+
+    /// The steps whose batch numbers do not follow from the steps and the skips before them.
+    pub fn jumps(&self) -> &BTreeSet<Step> {
+        &self.jumps
+    }
+
+    pub(super) fn roll_back(&mut self, rewind: Rewind, digests: &[Digest], group_count: usize) {
+        let used =
+            self.absences(rewind.to, group_count).iter().map(|it| rewind.to.0 - it).collect();
+        let skips = (0..group_count as u32).map(|it| self.skips_until(rewind.to, GroupId(it)));
+        self.rollbacks.push(Rollback { rewind, used, skips: skips.collect() });
+        self.jumps.insert(rewind.step);
+        self.rewind(rewind, digests);
+    }
+
+    fn rollback_before(&self, step: Step) -> Option<&Rollback> {
+        self.rollbacks.iter().rfind(|it| it.rewind.step <= step)
+    }
+
+    /// The spans up to `step`, with no groups in the steps whose batches a rollback has given back.
+    pub fn spans_with_batches(&self, step: Step) -> Vec<(Step, GroupSet)> {
+        let (mut spans, mut end) = (self.spans_until(step).to_vec(), step);
+        while let Some(&Rollback { rewind: Rewind { step, to }, .. }) = self.rollback_before(end) {
+            let after = |step| spans.partition_point(|(first, _)| *first <= step);
+            let given_back = after(to)..after(step);
+            spans.splice(given_back, [(to.next(), GroupSet::default())]);
+            end = to;
+        }
+        spans
+    }
+
+    /// For each of `group_count` groups, how many of the steps up to `step` have used no batch of it.
     pub(super) fn absences(&self, step: Step, group_count: usize) -> Vec<u64> {
-        let spans = self.spans_until(step);
+        let (mut absences, mut from) = (vec![step.0; group_count], Step(0));
+        if let Some(Rollback { rewind, used, .. }) = self.rollback_before(step) {
+            absences.iter_mut().zip(used).for_each(|(it, used)| *it -= used);
+            from = rewind.step;
+        }
+        let spans = &self.spans_until(step)[self.spans_until(from).len()..];
         let ends = spans.iter().skip(1).map(|(first, _)| *first).chain([step.next()]);
-        let mut absences = vec![step.0; group_count];
         for ((first, groups), end) in spans.iter().zip(ends) {
             groups.iter().for_each(|group| absences[group.index()] -= end.0 - first.0);
         }
@@ -98,8 +156,18 @@ impl StepLog {
 
     /// How many of the group's batches were skipped in the steps up to `step`.
     pub(crate) fn skips_until(&self, step: Step, group: GroupId) -> u64 {
-        self.skipped_at.get(&group).map_or(0, |steps| steps.partition_point(|&it| it <= step))
-            as u64
+        let steps = self.skipped_at.get(&group).map_or(&[][..], Vec::as_slice);
+        let until = |step| steps.partition_point(|&it| it <= step) as u64;
+        let Some(Rollback { rewind, skips, .. }) = self.rollback_before(step) else {
+            return until(step);
+        };
+        skips.get(group.index()).unwrap_or(&0) + until(step) - until(rewind.step)
+    }
+
+    /// Leaves out the group's next batch, which the log has skipped or used before.
+    pub(super) fn pass_over(&mut self, group: GroupId) {
+        self.skipped_at.entry(group).or_default().push(self.last.next());
+        self.jumps.insert(self.last.next());
     }
 
     pub(super) fn skip(&mut self, batch: SkippedBatch) {
@@ -131,10 +199,9 @@ impl StepLog {
         }
     }
 
-    pub(super) fn forget_digests_from(&mut self, step: Step) {
-        // The places stay, because a replay that skips abandoned steps leaves a gap.
-        let kept = step.0.saturating_sub(self.first_digested.0) as usize;
-        self.digests.iter_mut().skip(kept).for_each(Vec::clear);
+    /// The log has dropped the digests of the steps before this one.
+    pub(super) fn first_digested(&self) -> Step {
+        self.first_digested
     }
 
     pub(super) fn forget_digests_before(&mut self, step: Step) {

@@ -108,9 +108,9 @@ impl StatusBuilder<'_> {
             status.warnings = self.warnings(&status, run_state);
         }
         (status.state, status.summary, status.hint) = match run_state {
-            Some(run_state) if self.current => {
-                self.shard_wait(run_state).unwrap_or_else(|| of_run(&status, run_state))
-            }
+            Some(run_state) if self.current => (self.impasse(run_state))
+                .or_else(|| self.shard_wait(run_state))
+                .unwrap_or_else(|| of_run(&status, run_state)),
             _ => self.of_coordinators(&status, replica.as_ref()),
         };
         status.is_success = status.state == State::Stopped
@@ -118,6 +118,12 @@ impl StatusBuilder<'_> {
             && status.script_error.as_ref().or(status.end.trouble()).is_none()
             && !status.end.is_pending();
         status
+    }
+
+    /// The diagnosis of a run whose replay cannot go on exactly.
+    fn impasse(&self, run_state: &RunState) -> Option<Diagnosis> {
+        let Refusal { cause, hint, .. } = self.coordinator.ok()?.0.leader()?.impasse(run_state)?;
+        Some((State::Paused, cause.clone(), Some(hint.clone())))
     }
 
     /// The diagnosis of a run whose restore is waiting for the store, or for the run's origin.
@@ -288,12 +294,14 @@ impl StatusBuilder<'_> {
         if let Some(step) = replayed.map(|it| it.step) {
             warnings.push(format!("a replay diverged from the logged state at step {step}"));
         }
-        warnings.extend(run_state.stored_sums().changed().map(|step| {
-            format!(
-                "step {step} was computed again without a stored sum, and gave other weights than \
-                 were first applied; the run has gone on from the new ones"
-            )
-        }));
+        if run_state.position() < run_state.committed()
+            && run_state.restored_from() == Step(0)
+            && run_state.catalog().has_ever_listed()
+        {
+            let what = "no checkpoint of this log can be read, so the replay has begun at step 0; \
+                        if the store has a sound one, a new run with --from-store is quicker";
+            warnings.push(what.into());
+        }
         if let Some(groups) = run_state.wanted_groups() {
             let min_groups = run_state.spec().min_groups;
             warnings.push(format!("the resize to {groups} groups waits for a new step in which {min_groups} of those groups go on training"));
@@ -322,7 +330,7 @@ fn data_warnings(status: &Status, run_state: &RunState) -> impl Iterator<Item = 
 
 /// Fills in what follows from the log alone.
 pub fn read_run_state(status: &mut Status, run_state: &RunState) {
-    let updates = |step: Step| step.0 - run_state.steps().rewinds().unused_steps(step);
+    let updates = |step| run_state.updates_after(step);
     let tier = |tier| {
         let step = run_state.catalog().newest_in(tier);
         TierStatus {
@@ -333,7 +341,8 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
     };
     status.run_id = Some(run_state.run().to_string());
     status.index = run_state.log_id().index;
-    status.step = run_state.committed();
+    (status.step, status.durable_step) = (run_state.committed(), run_state.durable_step());
+    status.redone_steps = run_state.steps().rollbacks().map(|it| run_state.redone_by(it)).sum();
     status.generation = run_state.generation();
     status.restores = run_state.restore().0;
     status.participants = run_state.participants().iter().collect();
@@ -364,6 +373,8 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
         store_location: run_state.spec().store.clone(),
         pinned_only_on_disks: (run_state.catalog().in_tier(run_state::Tier::Disks))
             .filter(|it| it.is_pinned && !it.is_durable() && run_state.spec().store.is_some())
+            // A rollback pins a checkpoint that it could not read, and that may never come back.
+            .filter(|it| !(it.is_abandoned && run_state.steps().is_rolled_back(it.step)))
             .map(|it| it.step)
             .collect(),
         disks: tier(run_state::Tier::Disks),

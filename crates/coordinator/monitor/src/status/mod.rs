@@ -31,6 +31,10 @@ pub struct Status {
     pub has_no_log: bool,
     /// The last committed step.
     pub step: Step,
+    /// The last step whose very bits a restore can reach, from a checkpoint and by stored sums.
+    pub durable_step: Step,
+    /// How many steps all rollbacks together have had to redo.
+    pub redone_steps: u64,
     /// The step after which the training script ends, if it has named one.
     pub last_step: Option<Step>,
     /// The current generation, which rises with every change of the participants.
@@ -88,7 +92,7 @@ pub struct Status {
     pub checks: CheckCounts,
     /// The newest checkpoint of each tier.
     pub checkpoints: Checkpoints,
-    /// The rewinds, resizes and changes of settings so far, oldest first.
+    /// The rewinds, rollbacks, resizes and changes of settings so far, oldest first.
     pub plan_events: Vec<PlanEvent>,
     /// How many updates the model has had. After a rewind it is less than `step`.
     pub updates: u64,

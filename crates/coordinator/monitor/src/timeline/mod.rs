@@ -288,10 +288,14 @@ impl Timeline {
 
     fn change_plan(&mut self, event: PlanEvent) {
         match event.kind {
-            PlanEventKind::RewoundTo(to) => {
-                let cause = format!("An operator rewound the run to step {to}");
-                self.amend_incident(|incident| incident.headline(cause));
-                self.just_rewound = true;
+            PlanEventKind::RewoundTo(to) | PlanEventKind::RolledBackTo(to) => {
+                self.just_rewound = event.kind == PlanEventKind::RewoundTo(to);
+                let who = if self.just_rewound {
+                    "An operator rewound the run"
+                } else {
+                    "The run rolled back"
+                };
+                self.amend_incident(|incident| incident.headline(format!("{who} to step {to}")));
                 // A rewind takes a step number without a commit.
                 if let Some((step, _)) = &mut self.last_commit {
                     *step = event.step;

@@ -157,6 +157,10 @@ pub struct Span {
     pub events: Vec<PlanEvent>,
     /// The batches that were skipped just before `first`. A skip always begins a span.
     pub skipped: Vec<SkippedBatch>,
+    /// Each group's count of batches after `first`, if a rollback has moved those. Otherwise empty.
+    pub batches: Vec<u64>,
+    /// If `first` is a rollback, how many steps it has taken back.
+    pub redone_steps: Option<u64>,
 }
 
 impl Span {
@@ -167,14 +171,17 @@ impl Span {
 }
 
 /// Writes a log as `steps.jsonl` has it: a line for each step, with `step` and `groups`. From the
-/// first skip on, a line also has `batches`, the batch number that each group used. The line
+/// first skip or rollback on, a line also has `batches`, the batch number that each group used. The line
 /// of a skip has `skipped`, the groups whose next batches were passed over before that step.
 pub fn write_steps(log: &[Span], mut out: impl io::Write) -> io::Result<()> {
     let mut has_skips = false;
     let mut used = BTreeMap::<GroupId, u64>::new();
     for span in log {
-        has_skips |= !span.skipped.is_empty();
+        has_skips |= !span.skipped.is_empty() || !span.batches.is_empty();
         span.skipped.iter().for_each(|it| *used.entry(it.group).or_default() += 1);
+        for (group, count) in (0..).map(GroupId).zip(&span.batches) {
+            used.insert(group, count - u64::from(span.groups.contains(&group)));
+        }
         let groups = serde_json::to_string(&span.groups)?;
         for step in span.steps() {
             write!(out, r#"{{"step":{step},"groups":{groups}"#)?;
@@ -194,6 +201,9 @@ pub fn write_steps(log: &[Span], mut out: impl io::Write) -> io::Result<()> {
                 // It is an object with one field, such as `rewound_to`.
                 let object = serde_json::to_string(&event.kind)?;
                 write!(out, ",{}", &object[1..object.len() - 1])?;
+            }
+            if let Some(count) = span.redone_steps.filter(|_| step == span.first) {
+                write!(out, r#","redone_steps":{count}"#)?;
             }
             writeln!(out, "}}")?;
         }
@@ -226,8 +236,12 @@ mod tests {
         let (first, last, reason) = (Step(1), Step(2), SkipReason::NotFinite);
         let skipped = vec![SkippedBatch { step: first, group: GroupId(1), batch: 0, reason }];
         let (groups, mut out) = (vec![GroupId(0)], Vec::new());
-        write_steps(&[Span { first, last, groups, events: Vec::new(), skipped }], &mut out)
-            .unwrap();
+        let (batches, events) = (Vec::new(), Vec::new());
+        write_steps(
+            &[Span { first, last, groups, events, skipped, batches, redone_steps: None }],
+            &mut out,
+        )
+        .unwrap();
         let lines = [
             r#"{"step":1,"groups":[0],"batches":[0],"skipped":[1]}"#,
             r#"{"step":2,"groups":[0],"batches":[1]}"#,

@@ -194,7 +194,8 @@ fn log_reply(run_state: Option<&RunState>) -> Reply {
 fn spans(run_state: &RunState) -> Vec<Span> {
     let (steps, skipped) = (run_state.steps(), run_state.steps().skipped());
     let changes = steps.spans().iter().map(|&(first, _)| first);
-    let skips = skipped.iter().map(|it| it.step).filter(|&step| step <= steps.last());
+    let skips = skipped.iter().map(|it| it.step).chain(steps.jumps().iter().copied());
+    let skips = skips.filter(|&step| step <= steps.last());
     let firsts: std::collections::BTreeSet<_> = changes.chain(skips).collect();
     let lasts = firsts.iter().skip(1).map(|next| next.previous()).chain([steps.last()]);
     let span = |(&first, last)| {
@@ -210,6 +211,14 @@ fn spans(run_state: &RunState) -> Vec<Span> {
                 .copied()
                 .collect(),
             skipped: from.iter().copied().take_while(|it| it.step == first).collect(),
+            batches: steps
+                .jumps()
+                .get(&first)
+                .map_or(Vec::new(), |&it| run_state.batches_after(it)),
+            redone_steps: steps
+                .rollbacks()
+                .find(|it| it.step == first)
+                .map(|it| run_state.redone_by(it)),
         }
     };
     firsts.iter().zip(lasts).map(span).collect()

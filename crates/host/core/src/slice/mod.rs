@@ -398,7 +398,7 @@ impl Slice {
                 self.resyncs_begun += 1;
                 let resync = Resync::new(now, at.step, &layout, spec, turn);
                 *state = State::Resyncing(Box::new(resync));
-            } else if at.step > Step(0) {
+            } else if view.checkpoint() > Step(0) {
                 let checkpoint = view.state_id(slot.rank, view.checkpoint());
                 *state =
                     State::Loading(self.prefetch.take().unwrap_or_else(|| Load::new(checkpoint)));
@@ -545,7 +545,7 @@ impl Slice {
         };
         Ok(match state {
             State::Empty => {
-                let is_first_step = view.round.loading && view.round.step == Step(1);
+                let is_first_step = view.round.loading && view.checkpoint() == Step(0);
                 (is_first_step && !view.is_spare() && may_start).then_some((Job::Seed, Task::Seed))
             }
             State::Seeded => verify,

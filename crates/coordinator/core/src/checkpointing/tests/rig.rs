@@ -133,7 +133,7 @@ impl Rig {
             committed: self.committed,
             loading: self.loading,
             retried_restore: None,
-            would_diverge: false,
+            is_at_impasse: false,
             paused,
             step_time: TICK * TICKS_PER_STEP,
             hosts: &self.hosts,

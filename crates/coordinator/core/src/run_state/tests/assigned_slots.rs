@@ -120,14 +120,14 @@ fn failures_expire_after_two_thousand_steps_without_one() {
 
 #[test]
 fn a_group_starts_over_only_when_the_run_goes_on_without_it() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     assert_eq!(renewed_by(&mut run_state, |run_state| reconfigure(run_state, &[])), set(&[]));
     assert_eq!(renewed_by(&mut run_state, |run_state| reconfigure(run_state, &[0, 1])), set(&[2]));
 }
 
 #[test]
 fn in_a_replay_every_group_starts_over_when_the_parts_are_dealt_out_anew() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     step(&mut run_state, 0);
     reconfigure(&mut run_state, &[0, 1]);
     step(&mut run_state, 1);

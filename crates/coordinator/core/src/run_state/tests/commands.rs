@@ -14,7 +14,7 @@ fn log(run_state: &mut RunState, issued: &IssuedCommand, entry: Entry) -> Option
 
 #[test]
 fn commands_that_wait_together_get_through_unless_they_contradict_each_other() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     step(&mut run_state, 0);
     let drain = |host| (Command::Drain { host: format!("h{host}") }, Entry::Drain(HostId(host)));
     let resize = (Command::Plan(PlanChange::Resize(4)), Entry::Plan(PlanChange::Resize(4)));
@@ -28,7 +28,7 @@ fn commands_that_wait_together_get_through_unless_they_contradict_each_other() {
 
 #[test]
 fn a_late_resume_does_not_undo_an_ending_that_its_sender_had_not_seen() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     let resume = issue(&run_state, Command::Resume);
     append(&mut run_state, Entry::End(Ending::Stopped(Step(0))));
     assert_eq!(log(&mut run_state, &resume, Entry::Resume), Some(RefusalKind::Overtaken));
@@ -42,7 +42,7 @@ fn a_late_command_does_not_discard_what_a_later_one_has_kept() {
         (Command::Plan(rewind), Command::Stop, Entry::Hold { after: Step(2), then_stop: true }),
         (Command::ForgetStore, Command::Plan(pin), Entry::Plan(pin)),
     ] {
-        let mut run_state = training(false);
+        let mut run_state = training();
         step(&mut run_state, 0);
         save(&mut run_state);
         let (earlier, later) = (issue(&run_state, earlier), issue(&run_state, later));
@@ -54,7 +54,7 @@ fn a_late_command_does_not_discard_what_a_later_one_has_kept() {
 
 #[test]
 fn a_rewind_is_made_once_and_not_after_another_that_its_sender_had_not_seen() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     for _ in 0..2 {
         step(&mut run_state, 0);
         save(&mut run_state);
@@ -68,7 +68,7 @@ fn a_rewind_is_made_once_and_not_after_another_that_its_sender_had_not_seen() {
 
 #[test]
 fn a_copy_that_is_older_than_the_commands_that_are_kept_changes_nothing() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     let (stop, entry) = (issue(&run_state, Command::Stop), run_state.hold_entry(None, true));
     assert_eq!(log(&mut run_state, &stop, entry.clone()), None);
     let resume = issue(&run_state, Command::Resume);

@@ -16,7 +16,7 @@ fn stop(run_state: &mut RunState) {
 
 /// Its script has stopped it early, and `h1` is to save the model.
 fn finished() -> RunState {
-    let mut run_state = training(false);
+    let mut run_state = training();
     step(&mut run_state, 0);
     append(&mut run_state, Entry::Finish(Step(1)));
     stop(&mut run_state);
@@ -86,7 +86,7 @@ fn news_of_an_earlier_end_changes_nothing() {
 
 #[test]
 fn a_run_that_an_operator_has_stopped_has_no_epilogue() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     step(&mut run_state, 0);
     stop(&mut run_state);
     assert!(!run_state.run_end().is_finished && !run_state.run_end().is_pending());
@@ -99,7 +99,7 @@ fn an_epilogue_that_has_succeeded_is_due_again_only_if_somebody_asks() {
     let new_script = Entry::Script { script: Default::default(), is_of_new_job: true };
     let cases = [(None, false), (Some(Entry::Resume), true), (Some(new_script), true)];
     for (request, is_due) in cases {
-        let mut run_state = training(false);
+        let mut run_state = training();
         step(&mut run_state, 0);
         let digests = run_state.spec().ranks().map(|_| Digest(1)).collect();
         append(&mut run_state, Entry::LogDigests { step: Step(1), digests });

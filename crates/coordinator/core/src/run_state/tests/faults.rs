@@ -4,7 +4,7 @@ use super::*;
 
 #[test]
 fn the_latest_faults_are_remembered_with_their_numbers() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     let faults = vec![Fault::new(HostId(2), Cause::Closed); 300];
     let membership = Membership { faults, cut_off: set(&[1]), ..Membership::default() };
     let generation = run_state.generation();
@@ -41,7 +41,7 @@ fn a_fault_is_explained_by_its_evidence() {
 
 #[test]
 fn a_wrong_result_counts_again_only_after_the_quarantine_for_the_last_one() {
-    let mut assignments = training(false).assignments().clone();
+    let mut assignments = training().assignments().clone();
     let caught = [5, 5, 6, 7, 3, 4, 6].map(|step| {
         assignments.blame(Fault::new(HostId(2), Cause::NonFinite), Step(step));
         assignments.host(HostId(2)).trust.caught

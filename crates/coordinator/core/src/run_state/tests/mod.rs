@@ -73,8 +73,8 @@ fn step(run_state: &mut RunState, digest: u64) -> Vec<Change> {
 }
 
 /// Three groups of one host, all training, with a quorum of two.
-fn training(accept_divergence: bool) -> RunState {
-    let spec = RunSpec { groups: 3, min_groups: 2, accept_divergence, ..RunSpec::default() };
+fn training() -> RunState {
+    let spec = RunSpec { groups: 3, min_groups: 2, ..RunSpec::default() };
     let mut run_state = RunState::new(RunId(1), spec, LogId::default());
     let hosts = (0..3).map(|host| identity(host, host.into())).collect();
     append(&mut run_state, Entry::Join { hosts, model: None });
@@ -88,7 +88,7 @@ fn training(accept_divergence: bool) -> RunState {
 
 #[test]
 fn a_fence_that_reaches_the_log_first_voids_the_commit() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     let late = commit(&run_state, 0);
     reconfigure(&mut run_state, &[0, 1]);
     assert!(append(&mut run_state, late).is_empty());
@@ -97,7 +97,7 @@ fn a_fence_that_reaches_the_log_first_voids_the_commit() {
 
 #[test]
 fn a_commit_proposed_by_two_leaders_counts_once() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     let entry = commit(&run_state, 0);
     append(&mut run_state, entry.clone());
     assert!(append(&mut run_state, entry).is_empty());
@@ -106,7 +106,7 @@ fn a_commit_proposed_by_two_leaders_counts_once() {
 
 #[test]
 fn nothing_commits_below_quorum() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     reconfigure(&mut run_state, &[2]);
     assert_eq!(run_state.participants(), &set(&[]));
     assert!(step(&mut run_state, 0).is_empty());
@@ -114,7 +114,7 @@ fn nothing_commits_below_quorum() {
 
 #[test]
 fn a_restarted_host_takes_its_group_out() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     append(&mut run_state, Entry::Join { hosts: vec![identity(1, 99)], model: None });
     assert_eq!(run_state.participants(), &set(&[0, 2]));
     assert_eq!(run_state.assignments().by_incarnation(Incarnation(1)), None);
@@ -122,7 +122,7 @@ fn a_restarted_host_takes_its_group_out() {
 
 #[test]
 fn a_replay_uses_the_logged_groups_and_commits_nothing() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     step(&mut run_state, 10);
     reconfigure(&mut run_state, &[0, 2]);
     step(&mut run_state, 11);
@@ -132,28 +132,9 @@ fn a_replay_uses_the_logged_groups_and_commits_nothing() {
     assert_eq!(run_state.round().groups, set(&[0, 1, 2]));
     assert!(step(&mut run_state, 666).is_empty(), "a wrong digest is not replayed");
     assert!(matches!(step(&mut run_state, 10)[..], [Change::Replayed { step: Step(1) }]));
-    assert!(matches!(
-        step(&mut run_state, 11)[..],
-        [
-            Change::RecomputedLastStep { step: Step(2), has_changed: false },
-            Change::Replayed { step: Step(2) }
-        ]
-    ));
+    assert!(matches!(step(&mut run_state, 11)[..], [Change::Replayed { step: Step(2) }]));
 
     let batches: Vec<_> = run_state.round().parts().map(|(part, _)| part.batch).collect();
     assert_eq!(batches, [2, 1], "the group that sat out goes on with its next batch");
     assert!(matches!(step(&mut run_state, 12)[..], [Change::Committed { step: Step(3), .. }]));
-}
-
-#[test]
-fn an_accepted_divergence_is_recorded() {
-    let mut run_state = training(true);
-    (10..13).for_each(|digest| drop(step(&mut run_state, digest)));
-    append(&mut run_state, Entry::Restore { step: Step(0) });
-    reconfigure(&mut run_state, &[0, 1, 2]);
-    [10, 21, 22].into_iter().for_each(|digest| drop(step(&mut run_state, digest)));
-    let steps: Vec<_> = run_state.catalog().divergences().iter().map(|it| it.step).collect();
-    assert_eq!(steps, [Step(1)]);
-    assert_eq!(run_state.catalog().record(), RecordState::Outdated);
-    assert_eq!(run_state.steps().digests(Step(2)), Some(&[Digest(22)][..]));
 }

@@ -13,7 +13,7 @@ fn a_run_trains_pauses_loads_and_replays() {
         (fresh.phase(), fresh.is_starting_up(), fresh.is_loading()),
         (Phase::Starting, true, true)
     );
-    let mut run_state = training(false);
+    let mut run_state = training();
     assert_eq!((run_state.phase(), run_state.is_starting_up()), (Phase::Training, false));
     (0..2).for_each(|digest| drop(step(&mut run_state, digest)));
     reconfigure(&mut run_state, &[]);
@@ -34,7 +34,7 @@ fn a_run_trains_pauses_loads_and_replays() {
 
 #[test]
 fn a_hold_takes_effect_at_its_step_but_not_during_a_replay() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     hold(&mut run_state, 1, false);
     assert_eq!(run_state.hold(), Some(Hold { after: Step(1), then_stop: false }));
     assert_eq!(run_state.phase(), Phase::Training);
@@ -48,7 +48,7 @@ fn a_hold_takes_effect_at_its_step_but_not_during_a_replay() {
 
 #[test]
 fn the_last_step_of_the_script_stops_the_run_until_it_is_resumed() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     let hosts = vec![Identity { last_step: Some(Step(1)), ..identity(3, 3) }];
     append(&mut run_state, Entry::Join { hosts, model: None });
     step(&mut run_state, 0);
@@ -69,7 +69,7 @@ fn the_last_step_of_the_script_stops_the_run_until_it_is_resumed() {
 
 #[test]
 fn a_finish_outlasts_a_restore_and_is_not_repeated_after_a_resume() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     (0..2).for_each(|digest| drop(step(&mut run_state, digest)));
     assert!(run_state.accepts_stop(Step(2)));
     append(&mut run_state, Entry::Finish(Step(2)));
@@ -93,7 +93,7 @@ fn a_finish_outlasts_a_restore_and_is_not_repeated_after_a_resume() {
 
 #[test]
 fn a_request_to_finish_has_its_way_if_an_operator_stops_the_run_in_that_step() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     step(&mut run_state, 0);
     append(&mut run_state, Entry::FinishAsked(Step(2)));
     assert!(!run_state.is_finish_due());
@@ -112,7 +112,7 @@ fn a_request_to_finish_has_its_way_if_an_operator_stops_the_run_in_that_step() {
 
 #[test]
 fn only_the_last_replayed_step_may_ask_to_stop() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     (0..2).for_each(|digest| drop(step(&mut run_state, digest)));
     append(&mut run_state, Entry::Restore { step: Step(0) });
     reconfigure(&mut run_state, &[0, 1]);
@@ -124,7 +124,7 @@ fn only_the_last_replayed_step_may_ask_to_stop() {
 
 #[test]
 fn a_run_that_has_halted_takes_no_participants() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     append(&mut run_state, Entry::End(Ending::Failed(Refusal::new("cause", "hint"))));
     reconfigure(&mut run_state, &[0, 1, 2]);
     assert_eq!(run_state.participants(), &set(&[]));
@@ -132,7 +132,7 @@ fn a_run_that_has_halted_takes_no_participants() {
 
 #[test]
 fn the_first_model_stands_and_an_amendment_changes_the_spec() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     for parameters in [5, 6] {
         let model = Some(Model { parameters, facts: Vec::new() });
         append(&mut run_state, Entry::Join { hosts: Vec::new(), model });

@@ -16,7 +16,7 @@ pub(super) fn save(run_state: &mut RunState) {
 
 #[test]
 fn a_rewind_withdraws_a_finish_that_a_stop_has_overtaken() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     step(&mut run_state, 0);
     save(&mut run_state);
     step(&mut run_state, 0);
@@ -31,7 +31,7 @@ fn a_rewind_withdraws_a_finish_that_a_stop_has_overtaken() {
 /// A run whose g1 has failed on a batch and sits out. The batch is skipped by the second commit
 /// from now, which shows that g0, on which it has failed too, is sound.
 fn with_deferred_skip() -> RunState {
-    let mut run_state = training(false);
+    let mut run_state = training();
     step(&mut run_state, 0);
     let check = Check { of: GroupId(1), by: GroupId(0) };
     let skip = DeferredSkip { step: Step(2), check, reason: SkipReason::NotFinite };
@@ -61,7 +61,7 @@ fn a_resize_waits_for_a_commit_that_skips_no_batch() {
 
 #[test]
 fn an_update_that_fails_again_after_a_restore_halts_the_run_and_takes_new_settings() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     let fail = |run_state: &mut RunState| {
         let (restore, step, why) = (run_state.restore(), run_state.position(), String::new());
         append(run_state, Entry::UpdateFailed(FailedUpdate { restore, step, why }));
@@ -89,7 +89,7 @@ fn an_update_that_fails_again_after_a_restore_halts_the_run_and_takes_new_settin
 /// The hosts die in the update of step 2 and report nothing, so the first new settings begin after it.
 #[test]
 fn settings_for_a_failed_update_replace_those_that_were_to_follow_it() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     (0..2).for_each(|_| drop(step(&mut run_state, 0)));
     reconfigure(&mut run_state, &[]);
     append(&mut run_state, Entry::Plan(PlanChange::NewSettings));
@@ -105,7 +105,7 @@ fn settings_for_a_failed_update_replace_those_that_were_to_follow_it() {
 
 #[test]
 fn the_stores_record_is_out_of_date_until_it_has_the_latest_rewind() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     step(&mut run_state, 0);
     save(&mut run_state);
     append(&mut run_state, Entry::Plan(PlanChange::Rewind { to: Step(1) }));
@@ -117,7 +117,7 @@ fn the_stores_record_is_out_of_date_until_it_has_the_latest_rewind() {
 
 #[test]
 fn a_rewind_is_refused_if_the_end_of_the_script_has_come_first() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     for _ in 0..2 {
         step(&mut run_state, 0);
         save(&mut run_state);
@@ -131,7 +131,7 @@ fn a_rewind_is_refused_if_the_end_of_the_script_has_come_first() {
 
 #[test]
 fn a_resize_is_refused_beyond_the_hosts_or_if_the_data_cannot_be_dealt_anew() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     step(&mut run_state, 0);
     let accepted = |run_state: &RunState| {
         let may_resize = |&groups: &u32| run_state.check_plan_change(PlanChange::Resize(groups));
@@ -146,7 +146,7 @@ fn a_resize_is_refused_beyond_the_hosts_or_if_the_data_cannot_be_dealt_anew() {
 #[test]
 fn a_higher_quorum_cancels_a_resize_to_fewer_groups() {
     for (groups, left) in [(2, None), (3, Some(3)), (5, Some(5))] {
-        let mut run_state = training(false);
+        let mut run_state = training();
         step(&mut run_state, 0);
         append(&mut run_state, Entry::Plan(PlanChange::Resize(4)));
         step(&mut run_state, 0);
@@ -159,7 +159,7 @@ fn a_higher_quorum_cancels_a_resize_to_fewer_groups() {
 
 #[test]
 fn a_version_of_the_settings_that_no_update_has_used_is_replaced() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     let renew = |run_state: &mut RunState| {
         append(run_state, Entry::End(Ending::Stopped(run_state.committed())));
         append(run_state, Entry::Plan(PlanChange::NewSettings));
@@ -177,7 +177,7 @@ fn a_version_of_the_settings_that_no_update_has_used_is_replaced() {
 /// The first commit has logged the digest of a state that includes them.
 #[test]
 fn the_first_settings_stay_even_if_the_first_update_has_failed() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     step(&mut run_state, 0);
     let failed = FailedUpdate { restore: run_state.restore(), step: Step(1), why: String::new() };
     let stop = Entry::End(Ending::Stopped(Step(1)));
@@ -189,7 +189,7 @@ fn the_first_settings_stay_even_if_the_first_update_has_failed() {
 
 #[test]
 fn the_first_report_of_a_rank_decides_its_settings() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     let settings = |sum_bytes| Settings { sum_bytes, ..Settings::default() };
     for (rank, sum_bytes) in [(0, 1), (0, 3), (1, 2), (2, 1)] {
         append(&mut run_state, Entry::Settings(vec![Rank(rank)], settings(sum_bytes)));
@@ -200,7 +200,7 @@ fn the_first_report_of_a_rank_decides_its_settings() {
 
 #[test]
 fn a_shrink_leaves_no_removed_group_among_the_last_participants() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     step(&mut run_state, 0);
     append(&mut run_state, Entry::Plan(PlanChange::Resize(2)));
     step(&mut run_state, 0);
@@ -209,7 +209,7 @@ fn a_shrink_leaves_no_removed_group_among_the_last_participants() {
 
 #[test]
 fn a_resize_deals_out_the_batches_that_an_absent_group_has_left_unread() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     reconfigure(&mut run_state, &[0, 1]);
     (0..2).for_each(|_| drop(step(&mut run_state, 0)));
     assert_eq!(run_state.unread_batches(), 2);

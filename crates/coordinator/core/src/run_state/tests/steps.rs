@@ -2,7 +2,7 @@ use super::*;
 
 #[test]
 fn a_membership_from_an_earlier_generation_is_ignored() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     let stale = Entry::Reconfigure {
         generation: run_state.generation(),
         membership: Membership::default(),
@@ -13,7 +13,7 @@ fn a_membership_from_an_earlier_generation_is_ignored() {
 
 #[test]
 fn digests_are_logged_for_the_present_step_only() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     step(&mut run_state, 10);
     for (step, digest) in [(1, 11), (2, 12)] {
         append(
@@ -27,7 +27,7 @@ fn digests_are_logged_for_the_present_step_only() {
 
 #[test]
 fn a_commit_records_its_loss_and_its_time() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     let Entry::Commit { mut vote_result, membership } = commit(&run_state, 0) else {
         unreachable!()
     };
@@ -38,7 +38,7 @@ fn a_commit_records_its_loss_and_its_time() {
 
 #[test]
 fn a_long_run_keeps_a_bounded_number_of_records_and_digests() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     (0..10_002).for_each(|digest| drop(step(&mut run_state, digest)));
     let since = |step| -> Vec<_> {
         run_state.records_since((RestoreId(0), Step(step))).iter().map(|it| it.step.0).collect()

@@ -21,8 +21,8 @@ fn checksum(run_state: &RunState, step: u64) -> Option<u32> {
 }
 
 /// A run that has stored three steps, and is about to replay the first.
-fn replaying(accept_divergence: bool) -> RunState {
-    let mut run_state = training(accept_divergence);
+fn replaying() -> RunState {
+    let mut run_state = training();
     (1..=3).for_each(|nth| stored_step(&mut run_state, 9 + u64::from(nth), nth));
     append(&mut run_state, Entry::Restore { step: Step(0) });
     reconfigure(&mut run_state, &[0, 1]);
@@ -31,7 +31,7 @@ fn replaying(accept_divergence: bool) -> RunState {
 
 #[test]
 fn a_loaded_step_has_no_parts_and_gets_its_logged_norm() {
-    let mut run_state = replaying(false);
+    let mut run_state = replaying();
     assert_eq!(run_state.round().parts().count(), 0);
     step(&mut run_state, 10);
     let record = run_state.recent_record(Step(1), run_state.generation()).unwrap();
@@ -40,7 +40,7 @@ fn a_loaded_step_has_no_parts_and_gets_its_logged_norm() {
 
 #[test]
 fn a_late_sum_is_listed_only_for_the_round_that_committed() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     let aborted = run_state.generation();
     reconfigure(&mut run_state, &[0, 1]);
     step(&mut run_state, 10);
@@ -51,8 +51,8 @@ fn a_late_sum_is_listed_only_for_the_round_that_committed() {
 }
 
 #[test]
-fn recomputing_replaces_the_sum_of_the_last_step_only() {
-    let mut run_state = replaying(false);
+fn recomputing_keeps_the_listed_sums_and_stores_the_last_one_again() {
+    let mut run_state = replaying();
     let plans = [1, 2, 3].map(|nth| {
         append(&mut run_state, Entry::Recompute(Step(nth)));
         let plan = run_state.sum_handling();
@@ -60,21 +60,12 @@ fn recomputing_replaces_the_sum_of_the_last_step_only() {
         plan
     });
     assert_eq!(plans, [SumHandling::Compute, SumHandling::Compute, SumHandling::Store]);
-    assert_eq!([1, 2, 3].map(|step| checksum(&run_state, step)), [Some(1), Some(2), None]);
-}
-
-#[test]
-fn an_accepted_divergence_voids_the_sums_from_that_step_on() {
-    let mut run_state = replaying(true);
-    [10, 11].into_iter().for_each(|digest| drop(step(&mut run_state, digest)));
-    append(&mut run_state, Entry::Recompute(Step(3)));
-    step(&mut run_state, 666);
-    assert_eq!([1, 2, 3].map(|step| checksum(&run_state, step)), [Some(1), None, None]);
+    assert_eq!([1, 2, 3].map(|step| checksum(&run_state, step)), [Some(1), Some(2), Some(3)]);
 }
 
 #[test]
 fn sums_stay_for_a_replay_from_the_second_newest_checkpoint() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     for nth in 1..=5 {
         stored_step(&mut run_state, 0, nth);
         if nth % 2 == 0 {
@@ -87,7 +78,7 @@ fn sums_stay_for_a_replay_from_the_second_newest_checkpoint() {
 
 #[test]
 fn a_run_that_goes_on_without_a_checkpoint_keeps_its_sums_and_stores_no_more() {
-    let mut run_state = training(false);
+    let mut run_state = training();
     (1..=10_000).for_each(|nth| stored_step(&mut run_state, nth.into(), nth));
     assert_eq!(run_state.sum_handling(), SumHandling::Compute);
     (10_001..=10_005).for_each(|nth| drop(step(&mut run_state, nth)));

@@ -1,0 +1,65 @@
+//! Which batches the groups use after a rollback.
+//!
+//! Each group goes back to the batch that it had reached at the rollback's target. Skips and resizes
+//! stand. So a batch may come up again that must not be trained on, and is then *passed over*.
+
+use spareline_protocol::{Digest, GroupId, Rewind, Step};
+
+use super::RunState;
+
+impl RunState {
+    /// Appends a rollback to the step log.
+    pub(super) fn give_back_batches(&mut self, rollback: Rewind, digests: &[Digest]) {
+        let skipped = self.steps.skipped().iter().rev().take_while(|it| it.step > rollback.to);
+        let spent = Vec::from_iter(skipped.map(|it| self.place_of(it.step, it.group, it.batch)));
+        self.plan.spent_batches.extend(spent);
+        self.steps.roll_back(rollback, digests, self.absences.len());
+        let reached = self.batches_after(rollback.step);
+        let sizes = (self.spec.initial_groups(), self.spec.groups);
+        self.plan.resizes.roll_back(rollback, sizes, reached);
+    }
+
+    /// Call this before an operator's rewind. Its target may have batches that a rollback has given back.
+    pub(super) fn spend_batches_of(&mut self, target: Step) {
+        let mut line = self.steps.rewinds().clone();
+        line.0.push(Rewind { step: self.committed().next(), to: target });
+        let rollbacks = Vec::from_iter(self.steps.rollbacks());
+        let given_back = rollbacks.iter().flat_map(|it| it.to.next().0..it.step.0).map(Step);
+        let is_revived =
+            |&it: &Step| self.steps.rewinds().is_abandoned(it) && !line.is_abandoned(it);
+        let mut spent = Vec::new();
+        for step in given_back.filter(is_revived) {
+            let reached = self.batches_after(step);
+            let groups = self.steps.groups(step).into_iter().flat_map(|it| it.iter());
+            spent.extend(groups.map(|it| self.place_of(step, it, reached[it.index()] - 1)));
+        }
+        self.plan.spent_batches.extend(spent);
+    }
+
+    /// Passes over each group's next batches, as far as they are spent.
+    pub(super) fn pass_over_spent_batches(&mut self) {
+        if self.plan.spent_batches.is_empty() || self.position < self.committed() {
+            return;
+        }
+        let step = self.position.next();
+        for group in self.spec.group_ids() {
+            let next = |it: &Self| it.place_of(step, group, it.next_batch(group));
+            while self.plan.spent_batches.contains(&next(self)) {
+                self.steps.pass_over(group);
+            }
+        }
+    }
+
+    /// For each group, how many of its batches were used or skipped up to this step.
+    pub fn batches_after(&self, step: Step) -> Vec<u64> {
+        let absences = self.steps.absences(step, self.absences.len());
+        let of = |(group, missed)| step.0 - missed + self.steps.skips_until(step, GroupId(group));
+        (0..).zip(absences).map(of).collect()
+    }
+
+    /// See [`spareline_protocol::DealtBatch::position`].
+    fn place_of(&self, step: Step, group: GroupId, batch: u64) -> u64 {
+        let plain = batch * u64::from(self.spec.initial_groups()) + u64::from(group.0);
+        self.plan.resizes.deal(step, group, batch).map_or(plain, |it| it.position)
+    }
+}

@@ -1,0 +1,272 @@
+//! What a replay does at a committed step whose very bits it cannot reach.
+//!
+//! A step without a loadable sum is computed once more. If that gives the logged bits, the replay goes
+//! on. If not, nobody applies it, and the replay is at an [`Impasse`]. The leader then waits for what may
+//! still come, and in the end rolls back: the later steps are abandoned, and their batches are trained
+//! again under new step numbers. So no committed step ever gets other weights.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::{
+    Digest, Ending, GroupId, GroupSet, HostId, PlanEventKind, Reduction, Refusal, Rewind, Step,
+    Summary,
+};
+
+use super::{Change, RunState};
+
+/// A fault that comes back at the same update would otherwise be rolled back without end.
+const ROLLBACKS_FROM_ONE_UPDATE_MAX: usize = 3;
+
+/// What the passes of a committed step came to. A replay that computes it again is compared with this.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LoggedPasses {
+    /// See [`VoteResult::fingerprint`](super::VoteResult::fingerprint).
+    pub fingerprint: Digest,
+    /// The norm of each batch's gradient, in ascending order of group.
+    pub norms: Vec<f64>,
+}
+
+/// The next step of a replay has been computed again, and has come to other bits than at first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Impasse {
+    /// That step.
+    pub step: Step,
+    /// Whether its norms are further from the logged ones than `tolerance` allows.
+    pub has_changed: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Rollbacks {
+    /// Of the steps whose digests the log keeps, and of each step with which a replay can begin.
+    passes: BTreeMap<Step, LoggedPasses>,
+    /// Whether a pass of the latest step was declared noisy.
+    is_noisy: bool,
+    impasse: Option<Impasse>,
+    /// Whether a replay has reached another state than the log has, since the last commit.
+    has_replay_differed: bool,
+    /// Whether the hosts still hold that state.
+    must_restore: bool,
+    /// Whether an operator has ordered a rollback since the last commit.
+    is_ordered: bool,
+    /// The latest step that `checkpoint save` or a stop has confirmed, or at which the run has finished.
+    confirmed: Step,
+    /// How many hosts had joined by the last commit.
+    known_hosts: usize,
+    /// The last committed step when each host last gave up a slot, and when the run last ended.
+    left_slot_at: BTreeMap<HostId, Step>,
+    ended_at: Step,
+}
+
+impl RunState {
+    /// What the passes of a committed step first came to, if that is still kept.
+    pub fn logged_passes(&self, step: Step) -> Option<&LoggedPasses> {
+        self.rollbacks.passes.get(&step)
+    }
+
+    /// The step that the replay can neither load nor compute. The run is paused meanwhile.
+    pub fn impasse(&self) -> Option<Impasse> {
+        let (step, it) = (self.position.next(), &self.rollbacks);
+        if step > self.committed() || self.ending.is_some() || self.is_before_abandoned_steps() {
+            return None;
+        }
+        // A replay has shown that even the stored sums lead to other weights.
+        let distrusted = (it.is_ordered && it.has_replay_differed)
+            .then_some(Impasse { step, has_changed: true });
+        distrusted.or(it.impasse.filter(|it| it.step == step && self.loadable_sum().is_none()))
+    }
+
+    /// Whether the hosts hold a state that a replay has made differ from the logged one.
+    pub fn must_retry_replay(&self) -> bool {
+        self.rollbacks.must_restore
+    }
+
+    /// Whether an operator has said that the next rollback waits for nothing, and has no bounds.
+    pub fn is_rollback_ordered(&self) -> bool {
+        self.rollbacks.is_ordered
+    }
+
+    /// Whether the host had joined by the last commit, and so may bring a disk from before.
+    pub fn is_earlier_host(&self, host: HostId) -> bool {
+        host.index() < self.rollbacks.known_hosts
+    }
+
+    /// Whether the host may have had a slot in this committed step.
+    pub fn may_have_worked_in(&self, host: HostId, step: Step) -> bool {
+        let left_at = self.rollbacks.left_slot_at.get(&host).copied().unwrap_or_default();
+        self.is_earlier_host(host)
+            && (self.assignments.host(host).slot().is_some()
+                || left_at.max(self.rollbacks.ended_at) >= step)
+    }
+
+    /// The steps that a replay from the newest checkpoint goes through.
+    pub(super) fn steps_to_replay(&self) -> impl Iterator<Item = Step> {
+        let after = |step: Step| self.steps.rewinds().resumes_at(step).next();
+        std::iter::successors(Some(after(self.replay_start())), move |&it| Some(after(it)))
+            .take_while(|&it| it <= self.committed())
+    }
+
+    /// The last step whose very bits a restore can reach, from a checkpoint and by stored sums.
+    pub fn durable_step(&self) -> Step {
+        let unstored = self.steps_to_replay().find(|&it| self.stored_sums.get(it).is_none());
+        unstored.map_or(self.committed(), Step::previous)
+    }
+
+    /// Whether a restore would have to roll steps back, even if every disk were there.
+    pub fn would_restore_roll_back(&self) -> bool {
+        (self.rollbacks.is_noisy || self.spec.reduction == Reduction::Backend)
+            && self.durable_step() < self.committed()
+    }
+
+    /// How many updates this rollback has taken back.
+    pub fn redone_by(&self, Rewind { step, to }: Rewind) -> u64 {
+        self.updates_after(step.previous()) - self.updates_after(to)
+    }
+
+    /// Whether a vote can show that the hosts have the logged state. A replay from far back passes steps
+    /// whose digests the log has dropped.
+    pub fn is_position_verified(&self) -> bool {
+        self.steps.digests(self.position).is_some()
+            || self.position == self.steps.rewinds().resumes_at(self.restored_from)
+    }
+
+    /// Why only an operator may roll back to the hosts' present state, if that is so.
+    pub fn rollback_bound(&self) -> Option<String> {
+        #[cfg(feature = "sabotage")]
+        if crate::sabotage::Safeguard::RollbackBounds.is_removed() {
+            return None;
+        }
+        let (to, rewinds) = (self.position, self.steps.rewinds());
+        let later = || self.catalog.restorable().rev().take_while(|it| it.step > to);
+        let mut rewound = self.plan.events.iter().filter(|it| {
+            matches!(it.kind, PlanEventKind::RewoundTo(_))
+                && it.step > to
+                && !rewinds.is_abandoned(it.step)
+        });
+        if self.rollbacks.is_ordered {
+            None
+        } else if let Some(it) = later().find(|it| it.in_store) {
+            Some(format!("checkpoint {}, which is in the store", it.step))
+        } else if let Some(it) = later().find(|it| it.is_pinned) {
+            Some(format!("checkpoint {}, which is pinned", it.step))
+        } else if self.rollbacks.confirmed > to {
+            Some(format!("step {}, which a save or a stop has confirmed", self.rollbacks.confirmed))
+        } else if let Some(it) = rewound.next_back() {
+            Some(format!("the rewind of step {}", it.step))
+        } else if !self.is_position_verified() {
+            Some("every checkpoint of which the log still has the digests".into())
+        } else {
+            (self.updates_after(to) == self.updates_after(Step(0))
+                && self.catalog.has_ever_listed())
+            .then(|| "every step of the run".into())
+        }
+    }
+
+    /// Whether the run has been rolled back from its present count of updates too often.
+    pub fn is_rollback_loop(&self) -> bool {
+        let reached = self.updates_after(self.committed());
+        let same =
+            self.steps.rollbacks().filter(|it| self.updates_after(it.step.previous()) == reached);
+        same.count() >= ROLLBACKS_FROM_ONE_UPDATE_MAX
+    }
+
+    /// Call this when a step commits.
+    pub(super) fn log_passes(&mut self, fingerprint: Digest, passes: &[(GroupId, Summary)]) {
+        let norms = passes.iter().map(|(_, it)| it.norm_squared.sqrt()).collect();
+        let (steps, catalog, it) = (&self.steps, &self.catalog, &mut self.rollbacks);
+        it.passes.insert(steps.last(), LoggedPasses { fingerprint, norms });
+        it.is_noisy = passes.iter().any(|(_, it)| it.may_be_noisy);
+        let begins_replay = |step: Step| {
+            let mut starts = catalog.iter().map(|it| it.step).chain([Step(0)]);
+            starts.any(|it| steps.rewinds().resumes_at(it).next() == step)
+        };
+        it.passes.extract_if(..steps.first_digested(), |&step, _| !begins_replay(step)).count();
+    }
+
+    /// Call this with the consequences of every entry.
+    pub(super) fn follow_for_rollbacks(&mut self, changes: &[Change]) {
+        let (committed, hosts) = (self.committed(), self.assignments.hosts().len());
+        for change in changes {
+            let is_kept = matches!(change, Change::Ended(ending) if ending.is_clean())
+                && (self.is_finished() && self.position == committed || self.is_last_step_saved());
+            let it = &mut self.rollbacks;
+            match *change {
+                Change::Committed { .. } => {
+                    (it.known_hosts, it.is_ordered, it.has_replay_differed) = (hosts, false, false)
+                }
+                Change::Assigned { host, slot: None } | Change::Dismissed(host) => {
+                    it.left_slot_at.insert(host, committed);
+                }
+                Change::Restore { .. } => (it.impasse, it.must_restore) = (None, false),
+                Change::Ended(_) => {
+                    (it.impasse, it.ended_at) = (None, committed);
+                    it.confirmed = if is_kept { committed } else { it.confirmed };
+                }
+                _ => {}
+            }
+        }
+        self.pass_over_spent_batches();
+    }
+
+    fn is_last_step_saved(&self) -> bool {
+        self.replay_start() == self.committed()
+            && self.catalog.restorable().next_back().is_some_and(|it| it.is_complete())
+    }
+
+    pub(super) fn confirm_save(&mut self, step: Step) {
+        self.rollbacks.confirmed = self.rollbacks.confirmed.max(step);
+    }
+
+    pub(super) fn order_rollback(&mut self, out: &mut Vec<Change>) {
+        self.rollbacks.is_ordered = true;
+        out.push(Change::RollbackOrdered);
+        self.set_participants(self.participants.clone(), false, out);
+    }
+
+    pub(super) fn note_impasse(&mut self, impasse: Impasse, out: &mut Vec<Change>) {
+        self.rollbacks.impasse = Some(impasse);
+        out.push(Change::Impasse(impasse));
+        // The hosts must drop these gradients, whatever the replay does next.
+        for group in self.participants.iter() {
+            self.assignments.bump_group_version(group, self.log_id.index);
+        }
+        self.set_participants(GroupSet::default(), true, out);
+    }
+
+    /// Halts the run, unless an operator has ordered a rollback. That then replays nothing.
+    pub(super) fn note_wrong_replay(&mut self, why: Refusal, out: &mut Vec<Change>) {
+        (self.rollbacks.has_replay_differed, self.rollbacks.must_restore) = (true, true);
+        match self.rollbacks.is_ordered {
+            true => self.set_participants(GroupSet::default(), true, out),
+            false => self.end(Ending::Failed(why), out),
+        }
+    }
+
+    /// Abandons the steps after the hosts' state, which has these digests, and keeps their batches.
+    pub(super) fn roll_back(&mut self, digests: &[Digest], out: &mut Vec<Change>) {
+        let (to, last, before) = (self.position, self.committed(), self.steps.rewinds().clone());
+        let rollback = Rewind { step: last.next(), to };
+        let abandoned =
+            self.catalog.restorable().next_back().map(|it| it.step).filter(|&it| it > to);
+        self.give_back_batches(rollback, digests);
+        self.catalog.note_rewind(to, self.steps.rewinds());
+        abandoned.into_iter().for_each(|step| self.catalog.set_pinned(step, true));
+        self.stored_sums.forget_from(to.next());
+        self.note_event(rollback.step, PlanEventKind::RolledBackTo(to), out);
+
+        // What a script has asked for, or has failed at, belongs to an update and not to a step number.
+        let unused = self.steps.rewinds().unused_steps(rollback.step);
+        let again = |step: Step| Step(step.0 - before.unused_steps(step) + unused);
+        let finish = std::mem::take(&mut self.finishing).then_some(last).or(self.finish_asked_in);
+        self.finish_asked_in = finish.map(again);
+        self.failed_update.iter_mut().for_each(|it| it.step = again(it.step));
+
+        let it = &mut self.rollbacks;
+        (it.impasse, it.is_ordered, it.has_replay_differed) = (None, false, false);
+        it.confirmed = it.confirmed.min(to);
+        self.reviews.deferred.clear();
+        // The hosts keep their state, and those that lack it resync.
+        self.loading = false;
+        self.skip_abandoned_steps(out);
+    }
+}
