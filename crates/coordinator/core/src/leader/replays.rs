@@ -32,8 +32,9 @@ pub(super) fn check_recomputed(run_state: &RunState, results: &StepResults) -> O
     let mut norms = logged.iter().flat_map(|it| &it.norms).zip(&passes);
     let are_settings_newer = run_state.settings_versions().iter().any(|it| it.after >= step);
     let has_changed = !are_settings_newer
-        && norms
-            .any(|(&first, (_, it))| apart(it.norm_squared.sqrt(), first) > spec.checks.tolerance);
+        && norms.any(|(&first, (_, it))| {
+            apart(it.norm_squared.sqrt(), first) > spec.checks.tolerance_for(it.may_be_noisy)
+        });
     Some(Entry::Inexact(Impasse { step, has_changed }))
 }
 
