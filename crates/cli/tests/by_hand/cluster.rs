@@ -23,6 +23,8 @@ pub struct Cluster {
     pub dir: TempDir,
     /// Added to every command.
     pub flags: &'static str,
+    /// A library that every command loads first.
+    pub preloaded: Option<PathBuf>,
     nodes: BTreeMap<String, Child>,
 }
 
@@ -31,7 +33,13 @@ impl Cluster {
     pub fn new() -> Self {
         let [a, b, c]: [u8; 3] = rand::random();
         let ip = Ipv4Addr::new(127, a.max(1), b, c.clamp(1, 254));
-        let cluster = Self { ip, dir: TempDir::new().unwrap(), flags: "", nodes: BTreeMap::new() };
+        let cluster = Self {
+            ip,
+            dir: TempDir::new().unwrap(),
+            flags: "",
+            preloaded: None,
+            nodes: BTreeMap::new(),
+        };
         let config = format!(
             "[run]\nname = 'test'\ngroups = 3\nmin_groups = 2\nparameters = 1000\n\
              checkpoint_every_steps = 20\n\n\
@@ -57,6 +65,7 @@ impl Cluster {
     pub fn command(&self, line: &str) -> Command {
         let mut command = spareline(self.dir.path(), &format!("{line} {}", self.flags));
         command.env("SPARELINE_CONFIG", "run.toml");
+        command.envs(self.preloaded.iter().map(|library| ("LD_PRELOAD", library)));
         command
     }
 

@@ -4,6 +4,7 @@ mod audit;
 mod bad_input;
 mod changes;
 mod checkpoints;
+mod clock;
 mod cluster;
 mod command;
 mod drains;

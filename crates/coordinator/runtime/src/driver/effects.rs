@@ -63,6 +63,7 @@ impl Driver {
                 (Effect::Multicast(messages), _) => self.multicast(messages, has_committed).await,
                 (Effect::Changed { log_id, unix_ms, change }, Some(run_state)) => {
                     has_committed |= matches!(change, Change::Committed { .. });
+                    self.log_clock.note_entry(log_id, unix_ms);
                     self.recorder.record(run_state, log_id, unix_ms, &change);
                 }
                 (Effect::Rejected { log_id, from, step, why }, Some(run_state)) => {

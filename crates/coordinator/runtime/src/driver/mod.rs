@@ -7,6 +7,7 @@ mod admin_handler;
 mod departure;
 mod effects;
 mod known_ending;
+mod log_clock;
 mod requests;
 mod run_record;
 mod start;
@@ -28,7 +29,9 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use self::{admin_handler::AdminHandler, departure::Departure, startup::Startup};
+use self::{
+    admin_handler::AdminHandler, departure::Departure, log_clock::LogClock, startup::Startup,
+};
 use crate::{
     disk::{Disk, OpenError, SavedLog},
     first_term,
@@ -63,6 +66,7 @@ pub struct Driver {
     /// The running coordinator, or the disk error that has stopped it.
     instance: Result<Instance, DiskFailure>,
     recorder: Recorder,
+    log_clock: LogClock,
     admin_handler: AdminHandler,
     startup: Startup,
     /// What `update_run_record` last acted on, and when: whether the store's record was right, and
@@ -123,6 +127,7 @@ impl Driver {
             links: OpenLinks::default(),
             instance: Err(DiskFailure { why: String::new(), retry_at: Instant::now() }),
             recorder: Recorder::new(history),
+            log_clock: LogClock::new(0),
             admin_handler: AdminHandler::default(),
             startup: Startup::default(),
             record_task: None,
@@ -301,7 +306,7 @@ impl Driver {
                 self.feed_stored().await;
             }
             Input::TimelineSnapshot(reply) => {
-                drop(reply.send(self.recorder.snapshot(unix_seconds())))
+                drop(reply.send(self.recorder.snapshot(self.log_clock.unix_s())))
             }
             Input::Signal(StopSignal::Interrupt) => self.begin_to_stop().await,
             Input::Signal(StopSignal::Terminate) if self.is_signalled() => {}
@@ -406,6 +411,7 @@ impl Driver {
         }
         tracing::info!(entries = image.last().index, "opened the log");
         self.recorder.begin(image.state.commit);
+        self.log_clock = LogClock::new(image.state.commit);
         // Hosts send `LastSeen` only when they connect, and the new instance needs it. So their
         // connections are closed.
         self.links = OpenLinks::default();

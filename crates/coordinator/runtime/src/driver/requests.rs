@@ -7,7 +7,6 @@
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use spareline_coordinator_core::{machine::Event, run_state::RunState};
-use spareline_node::unix_seconds;
 use spareline_protocol::{Command, EpilogueNews::Running, Refusal};
 use tokio::{sync::oneshot, time::Instant};
 
@@ -177,7 +176,7 @@ impl Driver {
             current,
             earlier_run: self.startup.earlier_run(&self.spec),
             timeline: &self.recorder.timeline,
-            unix_s: unix_seconds(),
+            unix_s: self.log_clock.unix_s(),
         };
         let mut status = contain("status", || builder.status(detail))?;
         status.first_term = self.first_term.unwrap_or(status.term);
