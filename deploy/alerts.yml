@@ -28,12 +28,22 @@ groups:
           runbook: docs/RUNBOOK.md#halted
 
       - alert: SparelineBelowQuorum
-        expr: max by (run) (spareline_state{state="paused"}) == 1
+        expr: >
+          max by (run) (spareline_state{state="paused"}) == 1
+          unless on (run) max by (run) (spareline_awaits_data) == 1
         for: 2m
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.run }} is paused: too few groups are ready"
           runbook: docs/RUNBOOK.md#below-quorum
+
+      - alert: SparelineDataUnavailable
+        expr: max by (run) (spareline_awaits_data) == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.run }} is paused: its training data cannot be loaded"
+          runbook: docs/RUNBOOK.md#the-data-cannot-be-loaded
 
       - alert: SparelineStepStuck
         expr: >

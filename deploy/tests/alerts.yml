@@ -32,6 +32,8 @@ tests:
       - {series: 'spareline_last_commit_age_seconds{run="few"}', values: 0+60x30}
       - {series: 'spareline_step_duration_seconds{run="few"}', values: 5x30}
       - {series: 'spareline_vacant_slots{run="few"}', values: 64x30}
+      - {series: 'spareline_state{run="unfed",state="paused"}', values: 1x30}
+      - {series: 'spareline_awaits_data{run="unfed"}', values: 1x30}
       - {series: 'spareline_state{run="hung",state="training"}', values: 1x30}
       - {series: 'spareline_last_commit_age_seconds{run="hung"}', values: 0+60x30}
       - {series: 'spareline_step_duration_seconds{run="hung"}', values: 5x30}
@@ -55,6 +57,7 @@ tests:
           - {labels: '{alertname="SparelineNoLeader",run="split"}', value: 1}
           - {labels: '{alertname="SparelineHalted",run="nan"}', value: 1}
           - {labels: '{alertname="SparelineBelowQuorum",run="few"}', value: 1}
+          - {labels: '{alertname="SparelineDataUnavailable",run="unfed"}', value: 1}
           - {labels: '{alertname="SparelineStepStuck",run="hung"}', value: 1}
           - {labels: '{alertname="SparelineSlowStart",run="loading"}', value: 1}
           - {labels: '{alertname="SparelineSlotsVacant",run="dry"}', value: 1}

@@ -246,7 +246,10 @@ impl Machine {
             State::Paused | State::Restoring => !hosts().any(|host| host.life.is_warm),
             _ => false,
         };
-        status.current && (hosts().all(keeps_failing) || is_stuck && hosts().any(keeps_failing))
+        // No host can warm up without the data.
+        status.current
+            && !status.awaits_data
+            && (hosts().all(keeps_failing) || is_stuck && hosts().any(keeps_failing))
     }
 
     /// Acts on the run's latest status, and on the exits that came before it.

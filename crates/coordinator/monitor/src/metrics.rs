@@ -66,6 +66,7 @@ impl Metrics {
             "The groups among the participants",
             status.participants.len() as f64,
         );
+        self.gauge("awaits_data", "1 while the training data cannot be loaded", status.awaits_data);
         self.gauge("warnings", "The warnings in the status", status.warnings.len() as f64);
         self.counter("restores", "Restores from a checkpoint", status.restores as f64);
         let optional = [

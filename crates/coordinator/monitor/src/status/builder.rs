@@ -319,8 +319,12 @@ fn data_warnings(status: &Status, run_state: &RunState) -> impl Iterator<Item = 
     let (step, retries) = (run_state.position().next(), run_state.reviews().back_offs);
     let retrying = (retries > 0 && run_state.ending().is_none()).then(|| {
         let is_disputed = !run_state.reviews().opinions.is_empty();
-        let what = if is_disputed { "groups disagree about a" } else { "no group has a sound" };
-        format!("{what} gradient for step {step}, which is in retry {retries}")
+        let what = match is_disputed {
+            _ if status.awaits_data => "the data cannot be loaded",
+            true => "groups disagree about a gradient",
+            false => "no group has a sound gradient",
+        };
+        format!("{what} for step {step}, which is in retry {retries}")
     });
     let skipping = (budget_used * 2 > budget).then(|| {
         format!("{budget_used} batches were skipped lately, and the run halts beyond {budget}")
@@ -361,6 +365,7 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
         unread: run_state.unread_batches(),
     };
     status.retries = run_state.reviews().back_offs;
+    status.awaits_data = run_state.reviews().awaits_data && run_state.phase().is_working();
     status.checks = run_state.reviews().counts;
     status.checkpoints = Checkpoints {
         every_steps: run_state.spec().checkpoint_every_steps,
@@ -426,6 +431,14 @@ fn of_run(status: &Status, run_state: &RunState) -> Diagnosis {
     match run_state.phase() {
         Phase::Starting => (State::Starting, format!("waiting for hosts: {ready}"), vacancy_hint),
         Phase::Loading(_) if status.restores == 0 => (State::Starting, ready, vacancy_hint),
+        _ if status.awaits_data => (
+            State::Paused,
+            format!(
+                "step {} waits, because its data cannot be loaded",
+                run_state.position().next()
+            ),
+            Some("bring the data's storage back, and the run goes on by itself".into()),
+        ),
         Phase::Training if status.participants.len() == groups as usize => (
             State::Training,
             format!("all {groups} groups are at work on step {}", step.next()),

@@ -63,6 +63,8 @@ pub struct Status {
     pub since_commit_s: Option<f64>,
     /// How often the step in flight has been retried, because every group failed on it.
     pub retries: u32,
+    /// Whether those retries wait for the source of the training data.
+    pub awaits_data: bool,
     /// For how long trouble that all hosts share is waited out.
     pub step_retry_s: f64,
     /// An exception that the script keeps raising between steps, as in an evaluation.

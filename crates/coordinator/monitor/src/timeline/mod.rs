@@ -150,10 +150,13 @@ impl Timeline {
             Change::Skipped(skipped) => {
                 self.amend_incident(|incident| incident.add_cause(format!("Skipped {skipped}")))
             }
-            Change::Reviewed { review: Review::Retry, .. }
+            Change::Reviewed { review: review @ (Review::Retry | Review::AwaitData), .. }
                 if run_state.reviews().back_offs == 1 =>
             {
-                let cause = "No group had a sound gradient, so the step was retried";
+                let cause = match review {
+                    Review::AwaitData => "The data could not be loaded, so the run waited for it",
+                    _ => "No group had a sound gradient, so the step was retried",
+                };
                 self.amend_incident(|incident| incident.add_cause(cause.into()))
             }
             Change::Replayed { .. } => self.enter(PhaseKind::Replaying),
