@@ -1,6 +1,6 @@
 # An evaluation dies with its process
 
-Ids: samples-e2, a neighbour of [DATA-8](a-skipped-batch-hides-a-step.md). It stays open for a loop that does not set `run.on_takeover`.
+Ids: samples-e2, a neighbour of [DATA-8](a-skipped-batch-hides-a-step.md). What this entry leaves open was closed by [a later rule](../what-follows-a-step-is-owed.md).
 
 **How it showed.** Lightning's main process ended after the commit of step 4 and before its validation. Step 4 had the best weights, and the run ended with step 2 as its best model.
 
@@ -20,7 +20,7 @@ A second loss during the repeat loses the step too, on purpose: the work may be 
 
 **Tests.** `test_a_kill_at_any_moment_of_a_save` now demands the best model after every kill, where it allowed an older one before the evaluation had begun. The seven tests after it are new, and replace the former expected failure.
 `test_a_process_that_wakes_after_its_evaluation_calls_no_hook_for_it` has a second case, and its first now loses the records in a callback after the batch. The last two tests of `test_struck_loops.py` have real processes.
-`test_a_body_gets_the_step_in_which_the_main_process_has_died` is expected to fail.
+A test of a plain body was expected to fail.
 
 **Cost.** Each change of the main group reads two headers. The others wait for a repeat, and a save that crashes its process now ends two, once. Lightning writes one more file at the end of an epoch without a validation.
 

@@ -25,12 +25,21 @@ class StubRun:
         self.digest: int | None = None
         #: If not, the run ends as an operator's stop would end it.
         self.may_finish = True
+        #: Whether the log counts the step that a host begins at as owed, as after a blackout.
+        self.is_owed = False
+        self.is_at_rewind = False
+        #: Further steps that are owed, and those of them in which another group is the main one.
+        self.owed: set[int] = set()
+        self.not_main_in: set[int] = set()
+        #: The latest step whose work a host has reported as finished.
+        self.followed_up = 0
         #: If this is a list, it gets the sums, and the next host replays them from the start.
         self.sums: list[Bytes] | None = None
 
     def rewind(self, earlier: "StubRun") -> None:
         """`earlier` is a copy of this run."""
         self.unused_steps += self.step + 1 - earlier.step
+        self.is_at_rewind = True
         self.step, self.shards, self.digest = earlier.step, earlier.shards, earlier.digest
 
     def connect(self, parameters, facts, steps, **_) -> SimpleNamespace:
@@ -45,7 +54,7 @@ class StubRun:
 
 class _Host:
     def __init__(self, run: StubRun, steps: int) -> None:
-        self._tasks = self._work(run, steps)
+        self._run, self._tasks = run, self._work(run, steps)
         self._done: Done | None = None
         self._finish_asked_in = math.inf
         self.rosters: SimpleQueue[Roster | None] = SimpleQueue()
@@ -70,6 +79,9 @@ class _Host:
         self._finish_asked_in = min(self._finish_asked_in, step)
         return True
 
+    def report_follow_up(self, step: int, is_urgent: bool) -> None:
+        self._run.followed_up = step
+
     def serve_snapshots(self, view) -> None:
         self._view = view
 
@@ -87,11 +99,19 @@ class _Host:
         assert run.digest in (None, digest), "the state was not put together as it was saved"
         members, is_finished = GroupMembers(0, 0, []), False
         unused = run.unused_steps
+        is_owed = run.is_owed and run.step > 0 and not run.is_at_rewind
         for step in range(run.step + 1 + unused, steps + 1 + unused):
             self.rosters.put(alone(step))
+            compute = Task.Compute(step, 0, step - 1, members, unused_steps=unused)
+            done = yield compute
+            if is_owed:
+                assert isinstance((yield Task.Repeat(step - 1, unused, members)), Done.Repeated)
+            if is_owed or isinstance(done, Done.Deferred):
+                done, is_owed = (yield compute), False
+            assert done.digest == digest
             # An attempt that is thrown away must leave no trace.
-            for _ in range(1 + step % 2):
-                done = yield Task.Compute(step, 0, step - 1, members, unused_steps=unused)
+            if step % 2:
+                done = yield compute
                 assert done.digest == digest
             if (done.stop_asked_in or 0) > run.step + unused or self._finish_asked_in < step:
                 steps, is_finished = step - 1 - unused, True
@@ -99,7 +119,9 @@ class _Host:
             done = yield Task.Exchange(alone(step))
             if run.sums is not None:
                 run.sums.append(Bytes(bytes(memoryview(done.total))))
-            applied = yield Task.Apply(step, Sum([done.total], 1), 0.0, True, True, True, unused)
+            is_main, is_owed = step not in run.not_main_in, step in run.owed | run.not_main_in
+            run.is_at_rewind = False
+            applied = yield Task.Apply(step, Sum([done.total], 1), 0.0, True, True, is_main, unused)
             assert applied.before == digest
             digest = applied.after
         run.step, run.digest = steps, digest
@@ -110,4 +132,5 @@ class _Host:
             True,
             steps if is_finished or run.may_finish else None,
             True,
+            is_owed,
         )

@@ -3,10 +3,9 @@
 import json
 import os
 import shutil
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, nullcontext
 from copy import copy
 from pathlib import Path
-from types import SimpleNamespace
 from typing import NamedTuple
 from unittest.mock import MagicMock
 
@@ -25,7 +24,6 @@ import spareline
 import trainer_faults
 from cluster import Cluster
 from conftest import NEEDS_GPU
-from spareline._native import Task
 from spareline.errors import GroupBroken
 from spareline.integrations import huggingface
 from spareline.integrations.lightning import SparelineStrategy
@@ -38,7 +36,9 @@ PLAIN_SAVE = transformers.Trainer._save_checkpoint
 
 @pytest.fixture
 def stub(monkeypatch, tmp_path):
-    yield trainer_faults.use_stub(monkeypatch, tmp_path)
+    stub = trainer_faults.use_stub(monkeypatch, tmp_path)
+    stub.is_owed = True
+    yield stub
     rank_zero_only.rank = 0
     if torch.distributed.is_initialized():
         torch.distributed.destroy_process_group()
@@ -334,27 +334,15 @@ def test_a_save_without_an_evaluation_is_made_up_for_once(stub, monkeypatch, tmp
     assert saves == [(2, None), (4, None), (6, 1), (8, 1)]
 
 
-@SLOW
 @pytest.mark.parametrize("error", [Dies, OSError])
-def test_a_save_that_always_fails_costs_a_second_process_only_once(
-    stub, monkeypatch, tmp_path, error
-):
-    saves = []
-
+def test_a_save_that_fails_is_still_owed_unless_the_script_is_at_fault(stub, tmp_path, error):
     def fail(step: int, _) -> None:
-        saves.append(step)
-        raise error("no room")
+        if step == 2:
+            raise error("no room")
 
-    for step in 2, 3, 4, 5:
-        left = copy(stub)
-        with trainer_faults.stopping_after(monkeypatch, stub, step):
-            Plain("huggingface", tmp_path / "elsewhere")()
-        after = copy(stub)
-        vars(stub).update(vars(left))
-        with suppress(error), trainer_faults.stopping_after(monkeypatch, stub, step):
-            Plain("huggingface", tmp_path / "out", fail)()
-        vars(stub).update(vars(after))
-    assert saves == ([2, 2, 4] if error is Dies else [2, 4])
+    with pytest.raises(error):
+        Plain("huggingface", tmp_path / "out", fail)()
+    assert stub.followed_up == (1 if error is Dies else 2)
 
 
 @SLOW
@@ -370,17 +358,13 @@ def test_an_epoch_without_a_validation_counts_once_for_an_early_stop(stub, monke
     folder = tmp_path / "out"
     with trainer_faults.stopping_after(monkeypatch, stub, 4), monkeypatch.context() as patch:
         patch.setattr(Records, "write", lambda *_, **__: None)
-        patch.setattr(Records, "_discard", lambda *_: None)
+        patch.setattr(Records, "observing", lambda _: nullcontext())
         train()
     assert train() == 2
 
 
 @pytest.mark.parametrize("hook", ["on_before_backward", "on_train_batch_end"])
-def test_a_repeat_ranks_an_epoch_by_what_its_end_has_logged_the_first_time(
-    stub, monkeypatch, tmp_path, hook: str
-):
-    """By the time of the repeat, the list has only a value of the next epoch, or none."""
-
+def test_a_repeat_ranks_an_epoch_by_that_epochs_own_values(stub, monkeypatch, tmp_path, hook: str):
     class Model(pl.LightningModule):
         def training_step(model, *_):
             return -model.weight
@@ -401,21 +385,45 @@ def test_a_repeat_ranks_an_epoch_by_what_its_end_has_logged_the_first_time(
         trainer.fit(model, DataLoader(torch.ones(2)))
         return {Path(path).stem: float(score) for path, score in best.best_k_models.items()}
 
-    def apply(step: int, total, norm, whole, is_participant, _, unused):
-        """Another group is the main one in step 4, and dies."""
-        return Task.Apply(step, total, norm, whole, is_participant, step != 4, unused)
-
     heights: list[int] = []
     setattr(Model, hook, lambda model, *_: heights.append(model.current_epoch))
     start = copy(stub)
     for step, other in (4, {"step=6": 2}), (6, {"step=4": 1}):
         die_after_commit(monkeypatch, stub, step, train)
-        # A new process has no first time, and so no rank for that epoch.
+        # A new process has no such list, and so no rank for that epoch.
         assert train() == {"step=2": 0, **other}
         vars(stub).update(vars(start))
         shutil.rmtree(tmp_path / "out")
-    monkeypatch.setattr("stub_host.Task", SimpleNamespace(**{**vars(Task), "Apply": apply}))
-    assert train() == {"step=2": 0, "step=4": 1, "step=6": 2}
+    for stub.not_main_in in {4}, {6}, {2, 4, 6}:
+        assert train() == {"step=2": 0, "step=4": 1, "step=6": 2}
+        vars(stub).update(vars(start))
+        shutil.rmtree(tmp_path / "out")
+
+
+@pytest.mark.parametrize("library", ["huggingface", "lightning"])
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_each_epoch_ends_once_in_a_group_that_is_not_the_main_one(
+    stub, monkeypatch, tmp_path, library: str, is_lost: bool
+):
+    class Collect(pl.Callback if library == "lightning" else transformers.TrainerCallback):
+        def on_before_backward(self, trainer, *_):
+            steps.add(trainer.global_step + 1)
+
+        def on_step_begin(self, args, state, control, **_):
+            steps.add(state.global_step + 1)
+
+        def on_train_epoch_end(self, *_, **__):
+            epochs.append(set(steps))
+            steps.clear()
+
+        if library == "huggingface":
+            on_epoch_end = on_train_epoch_end
+
+    steps, epochs, stub.not_main_in = set(), [], {4}
+    if not is_lost:  # The other group finishes that step.
+        monkeypatch.setattr(Records, "_finish_previous_step", lambda it: it._run._follow_up.end())
+    Plain(library, tmp_path / "out", callbacks=(Collect(),))()
+    assert epochs == [{1, 2, 3, 4}, {5, 6, 7, 8}]
 
 
 @pytest.mark.parametrize("step", [4, 8])
@@ -448,7 +456,6 @@ def test_a_loop_can_make_up_for_the_step_before_its_first_as_the_main_one(stub, 
 def test_the_next_main_process_finishes_an_evaluation(
     stub, monkeypatch, tmp_path, train, aim: int, patience: int
 ):
-    """A stop comes one step late if it is due in that evaluation, since that step has committed."""
     folder, left = tmp_path / "out", tmp_path / "left"
 
     def hang(step: int, _) -> None:
@@ -459,7 +466,7 @@ def test_the_next_main_process_finishes_an_evaluation(
         train(20, aim=aim, while_evaluating=hang, patience=9)
     shutil.rmtree(folder)
     left.rename(folder)
-    assert train(20, aim=aim, patience=patience)[:3] == (max(5, aim + 2 * patience), 0, aim)
+    assert train(20, aim=aim, patience=patience)[:3] == (aim + 2 * patience, 0, aim)
 
 
 def test_an_evaluation_is_finished_after_a_replay_that_computes_its_step(
@@ -477,7 +484,7 @@ def test_an_evaluation_is_finished_after_a_replay_that_computes_its_step(
     restored = copy(stub)
     with trainer_faults.stopping_after(monkeypatch, stub, 6):
         climb._replace(while_evaluating=die).huggingface()
-    vars(stub).update(vars(restored))
+    vars(stub).update(vars(restored), owed={6})
     shutil.rmtree(climb.folder)
     left.rename(climb.folder)
     assert climb.huggingface()[:3] == (8, 0, 6)
@@ -577,36 +584,26 @@ def test_an_evaluation_that_raises_is_repeated_unless_the_script_is_at_fault(
 
     with pytest.raises(type(error)):
         train(8, aim=4, while_evaluating=fail)
-    assert any(tmp_path.glob("out/_spareline-*/note")) == is_repeated
+    assert stub.followed_up == (3 if is_repeated else 4)
 
 
-@pytest.mark.parametrize("has_lost_a_rank", [False, True])
-def test_an_evaluation_that_trips_over_a_lost_ranks_garbage_is_repeated(has_lost_a_rank: bool):
-    records = MagicMock()
-    records._run._trainer.sharding.is_caused_by_a_lost_rank.return_value = has_lost_a_rank
-    with pytest.raises(IndexError), Records.observing(records):
-        raise IndexError
-    assert records._discard.called != has_lost_a_rank
-
-
-def test_an_evaluation_that_has_ended_two_processes_is_not_repeated_until_one_gets_through(
-    stub, monkeypatch, tmp_path, train
-):
-    """With two groups, each would otherwise cost a restore."""
-    folder, left, noted = tmp_path / "out", tmp_path / "left", {}
+def test_an_evaluation_that_has_ended_two_processes_counts_once(stub, monkeypatch, tmp_path, train):
+    folder, left, calls = tmp_path / "out", tmp_path / "left", []
 
     def evaluate(step: int, _) -> None:
-        noted[step] = any(folder.glob("_spareline-*/note"))
-        if step == 2:
+        calls.append(step)
+        if step == 4 and not left.exists():
             shutil.copytree(folder, left)
 
-    for last_step in 2, 3:  # The first process ends in that evaluation, the second in its repeat.
+    for last_step in 4, 5:  # The first process ends in that evaluation, the second in its repeat.
         with trainer_faults.stopping_after(monkeypatch, stub, last_step):
-            train(8, aim=4, while_evaluating=evaluate)
+            at_start = copy(stub)
+            train(20, aim=2, patience=2, while_evaluating=evaluate)
         shutil.rmtree(folder)
         left.rename(folder)
-    train(8, aim=4, while_evaluating=evaluate)
-    assert (noted[4], noted[6]) == (False, True)
+    vars(stub).update(vars(at_start))
+    assert train(20, aim=2, patience=2, while_evaluating=evaluate) == (6, 0, 2, [2])
+    assert calls.count(4) == 3
 
 
 @pytest.mark.parametrize(

@@ -112,7 +112,10 @@ def train_step(batch):
     loss.backward()
     before, trace = weights(), torch.zeros(recipe.TRACE, dtype=torch.int64)
     trace[(number * RANKS + RANK) % recipe.TRACE] = 1 + wobble
-    if commit := run.step(loss, stats={"trace": trace}):
+    is_repeat = run.is_warmup_pass
+    if (commit := run.step(loss, stats={"trace": trace})) and is_repeat:
+        note("repeat", **describe(commit), is_main=run.is_main)
+    elif commit:
         note("commit", **describe(commit), batch=number, before=before, is_main=run.is_main)
         may_hang("hang-after-the-step")
         if os.path.exists(f"{FOLDER}/orders/{NAME}.hang-in-an-evaluation"):

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Generation, GroupId, GroupSet, RestoreId, Step, SumHandling, Transfer};
+use crate::{Digest, Generation, GroupId, GroupSet, Owed, RestoreId, Step, SumHandling, Transfer};
 
 /// One attempt at one step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +47,8 @@ pub struct Round {
     pub sum: SumHandling,
     /// Hosts may delete the stored sums of the steps up to this one.
     pub sums_retired: Step,
+    /// Set while what follows the step before is owed. It may be settled during the round.
+    pub owed: Option<Owed>,
     /// The number that the next generation will have, for which trainers may connect in advance.
     /// It rises when a transfer is given up, because that may have aborted the communicator.
     pub next_generation: Generation,

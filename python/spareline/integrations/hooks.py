@@ -134,7 +134,7 @@ class HookChecks:
 
     @contextmanager
     def forgiving(self) -> Iterator[None]:
-        """For the end of an epoch in a repeat. Its hooks may find their lists empty by then.
+        """For the end of an epoch in a process that lacks its last step, and so the hooks' lists.
 
         Other ranks could be left waiting in a collective, so only a lone rank can go on.
         """
@@ -169,14 +169,6 @@ class EpochStarts:
     def __init__(self, checks: HookChecks, begin: Callable[[int], None], *, latest: int) -> None:
         self._checks, self._begin, self._latest = checks, begin, latest
         self.have_changed_the_model = False
-        #: Whether they have changed something that training reads, and that `undone` leaves.
-        self.have_set_variables = False
-        #: The model's attributes that the latest start has set, as they were before.
-        self._earlier: dict[str, Any] = {}
-
-    def undone(self) -> AbstractContextManager[None]:
-        """For an evaluation or a save that belongs to the end of the epoch before."""
-        return self._checks.attributes.put_back(self._earlier)
 
     def reach(self, epoch: int) -> None:
         if epoch < self._latest:
@@ -187,13 +179,9 @@ class EpochStarts:
             self._latest += 1
             self._checks.accept_changes()
             changed: list[str] = []
-            self._earlier = {}
-            noting = self._checks.attributes.noting_replaced(self._earlier)
-            with self._checks.on_every_host(changed), noting:
+            with self._checks.on_every_host(changed):
                 self._begin(self._latest)
             self.have_changed_the_model |= bool(changed or self._checks.changed_attributes())
-            attributes = {name.rpartition(".")[2] for name in self._earlier}
-            self.have_set_variables |= not attributes.issuperset(changed)
             self._checks.accept_changes()
             if self._latest == epoch:
                 self._checks.check("a hook at the start of an epoch", thorough=True)

@@ -14,12 +14,11 @@ The trainer's files change only by a replacement of that file, and only its owne
   to the present weights apply, and the files of the other steps are set aside.
 - They have the digest of their step's state. If `accept-loss` or `accept_divergence` gives that
   step another, it and all later ones count as abandoned too. So do the steps after the run's end.
-- A group that becomes the main one still has the weights of the step before. It finishes that
-  step's evaluation and saves, and is waited for, unless the records say that they are over.
-  It starts from the *note*, if the owner has left one: the records as they were before an
-  evaluation, so that nothing counts twice. Otherwise it starts from the records.
-- What has raised is not repeated, unless a machine was at fault. After a repeat that did not end
-  there is none, until such work has ended once, since it may be what ends the processes.
+- A group that is given a step whose owner was lost finishes its evaluation and saves, unless the
+  records say that they are over. It starts from the *note*, if an owner has left one: the records
+  as they were before an evaluation, so that nothing counts twice. Otherwise from the records.
+- Any other group ends an epoch only once the owner has. So if it is given that step, its hooks have
+  yet to run, and those of the next epoch have changed nothing.
 """
 
 import json
@@ -40,13 +39,13 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from spareline import launcher, tree
-from spareline.errors import GroupBroken, refusal
+from spareline import tree
+from spareline.errors import refusal
 from spareline.integrations.branch import Branch
+from spareline.integrations.hooks import replaced
 from spareline.run import Run
 
 _TAKE_OVERS_MAX = 4
-_EVALUATION, _SAVE = b"evaluation", b"save"
 
 _log = logging.getLogger(__name__)
 
@@ -68,6 +67,8 @@ class Keeper(Protocol):
         """An early stop is in the run's log before the records have what led to it."""
 
     def resign(self) -> None: ...
+
+    def ends_epoch(self, step: int) -> bool: ...
 
     def unfinished(self, *, has_seen: bool) -> dict[str, Any] | None:
         """The place at which a step's work begins, if the step has any. It changes nothing.
@@ -126,9 +127,10 @@ class Records:
         # A process that is left behind loses the records to the next main one, and so its save.
         run.evaluating_s = math.inf
         run.on_takeover = self._finish_previous_step
-        self._has_note = self._is_resuming = False
-        #: The kinds of work that this process has begun in this step.
-        self._begun: set[bytes] = set()
+        run._follow_up.waits_after, run._follow_up.covers_last_step = keeper.ends_epoch, False
+        self._has_note = self._is_resuming = self._is_evaluating = False
+        #: Ends the latest epoch in a process that was not in the main group then.
+        self.postponed: Callable[[], None] | None = None
         #: Whether the latest records are from the middle of their step's work.
         self.is_midway = False
         #: The latest step that this process computed, by its number in the log and by its updates.
@@ -164,6 +166,15 @@ class Records:
         """The ranks of a group must read together, so a new rank makes all of them read again."""
         if self._latest > 0:
             self._latest = -1
+        self.postponed = None
+
+    def end_postponed_epoch(self) -> None:
+        """Call it before a pass and after the loop. The owner of that step has finished by then."""
+        end, self.postponed = self.postponed, None
+        if end is not None:
+            self._keeper.resign()
+            with replaced(self._run._trainer, "is_main_group", False):
+                end()
 
     def catch_up(self, step: int) -> bool:
         """Call it after each commit. Returns whether the step has yet to be logged."""
@@ -175,7 +186,7 @@ class Records:
         if is_main_group:
             self._compare_with_recorded_step()
         if step == self._recorded:  # A replay does none of this step's work, which may not be over.
-            self._run._main_in = 0
+            self._run._follow_up.abandon()
         return step > self._recorded and (self._has_claimed or not is_main_group)
 
     def take_over(self, make_up: Callable[[], None]) -> None:
@@ -205,34 +216,21 @@ class Records:
 
     @contextmanager
     def observing(self) -> Iterator[None]:
-        """For all that follows a commit. The script's own error would end the next main one too."""
+        """For all that follows a commit."""
         try:
             yield
-        except BaseException as error:
-            sharding = self._run._trainer.sharding
-            has_lost_a_rank = sharding is not None and sharding.is_caused_by_a_lost_rank(error)
-            is_fault = isinstance(error, GroupBroken) or launcher.is_fault_of_a_machine(error)
-            if self._begun and not (has_lost_a_rank or is_fault):
-                self._discard(self._note)
-                with suppress(OSError):
-                    if self._claim is not None and self._claim.exists():
-                        self._raised.write_text(str(self._latest))
-            raise
-        else:
-            if self._begun:
-                self._discard(self._note)
-                fatal = _read_if_there(self._repeat)
-                if fatal in self._begun or fatal not in (_EVALUATION, _SAVE):
-                    self._discard(self._repeat)
+            if self._has_note and self._claim is not None:
+                with suppress(FileNotFoundError):  # The note is the next owner's.
+                    self._note.replace(self._claim / "note")
         finally:
-            self._has_note, self._begun = False, set()
+            self._has_note = self._is_evaluating = False
 
-    def note(self, place: dict[str, Any], *, evaluates: bool = True) -> None:
+    def note(self, place: dict[str, Any]) -> None:
         """All ranks call it before what must not count twice. `place` is for `Keeper.resume`."""
 
         def write() -> bytes:
             with suppress(FileNotFoundError):
-                if self._owns() and not self._repeat.exists():
+                if self._owns():
                     values = {"records": self._keeper.save_records(), "place": place}
                     header = {"step": self._latest, "digest": self._digest}
                     self._replace(self._note, values, header)
@@ -240,16 +238,15 @@ class Records:
             return b""
 
         if self._run.is_main_group:
-            self._begin(_EVALUATION if evaluates else b"hooks")
-            self._has_note = not self._is_resuming and bool(self._from_rank_0(write))
+            self._has_note, self._is_evaluating = bool(self._from_rank_0(write)), True
 
     @contextmanager
     def repeatable(self, *, is_declared: bool = False) -> Iterator[None]:
-        """For an evaluation's batches. After a `note`, they are left behind if silent.
+        """For an evaluation's batches. After a `note`, they are left behind once if silent.
 
         `is_declared` says that the script has put a `run.evaluating()` of its own around them.
         """
-        is_watched = self._has_note and not is_declared
+        is_watched = self._has_note and not (is_declared or self._is_resuming)
         with self._run._waited_for_only_at_work() if is_watched else nullcontext():
             yield
             if self._has_note:
@@ -257,7 +254,7 @@ class Records:
                 torch.zeros(1, device=self._device).item()
                 self._wait_for_ranks()
         # The hooks that follow must not log and save in two processes.
-        if _EVALUATION in self._begun and not self._from_rank_0(lambda: b"ours" * self._owns()):
+        if self._is_evaluating and not self._from_rank_0(lambda: b"ours" * self._owns()):
             self._is_superseded = True
             self._keeper.resign()
 
@@ -283,7 +280,6 @@ class Records:
             if is_due := bool(self._from_rank_0(self._flag_unless_passed)):
                 write(path)
             return is_due
-        self._begin(_SAVE)
         scratch = self._from_rank_0(lambda: self._make_scratch(None if in_place else path)).decode()
         if scratch:
             staged = path if in_place else os.path.join(scratch, os.path.basename(path))
@@ -314,9 +310,7 @@ class Records:
 
     def _finish_previous_step(self) -> None:
         """For `Run.on_takeover`."""
-        step, updates = self._run.current_log_step, self._counters["step"]
-        if step - updates != Branch(self._counters.get("rewinds", ())).unused_at(updates):
-            return  # That number is a rewind's.
+        step = self._run.current_log_step
 
         def has_note() -> bool:
             header = self._header(self._note)
@@ -330,8 +324,7 @@ class Records:
             recorded = int(header.get("step", 0))
             # Without any records, the folder is not shared, and nothing is known of that step.
             is_unknown = not header and step > 1
-            has_raised = _read_if_there(self._raised) == str(step).encode()
-            if recorded > step or is_unknown or has_raised or self._repeat.exists():
+            if recorded > step or is_unknown:
                 return b""
             return b"unknown" if recorded < step else b"begun" * (header.get("midway") == "true")
 
@@ -339,11 +332,9 @@ class Records:
             """The former owner may have got further before it lost its claim."""
             if self._claim is None or not find():
                 return b""
-            # A second attempt could cost a third group, if the work ends its process.
-            self._repeat.write_bytes(b"")
             with suppress(FileNotFoundError):
                 if has_note():
-                    return self._note.replace(self._claim / "note").read_bytes()
+                    return self._note.read_bytes()
             return b"no note"
 
         if not (found := self._from_rank_0(find)):
@@ -358,25 +349,14 @@ class Records:
             self._read(warn=False)
             self._compare_with_recorded_step()
             if self._has_claimed and (content := self._from_rank_0(take)):
-                if content != b"no note":
-                    self._keeper.resume(**self._decode(content)[1])
-                elif place is not None:
-                    self._keeper.resume(None, place)
-                if self._begun:
-                    _log.warning("this group has finished the work of step %d", updates)
-                self._discard(self._repeat)
+                with self.observing():
+                    if content != b"no note":
+                        self._has_note = True
+                        self._keeper.resume(**self._decode(content)[1])
+                    elif place is not None:
+                        self._keeper.resume(None, place)
         finally:
-            self._is_resuming, self._begun = False, set()
-
-    def _begin(self, work: bytes) -> None:
-        self._begun.add(work)
-        if self._is_resuming and self._owns():
-            self._repeat.write_bytes(work)
-
-    def _discard(self, note: Path) -> None:
-        if self._claim is not None:
-            with suppress(FileNotFoundError):  # The note is the next owner's.
-                note.replace(self._claim / "note")
+            self._is_resuming = False
 
     def _note_step(self, log_step: int) -> None:
         self._latest, self._updates = log_step, self._counters["step"]
@@ -561,15 +541,6 @@ class Records:
     def _note(self) -> Path:
         return self._own_folder / "note"
 
-    @property
-    def _repeat(self) -> Path:
-        """It is there until a repeat has ended, and names the work that this began last."""
-        return self._own_folder / "repeat"
-
-    @property
-    def _raised(self) -> Path:
-        return self._own_folder / "raised"
-
     def _header(self, path: Path | None = None) -> dict[str, str]:
         with suppress(FileNotFoundError), (path or self._path).open("rb") as file:
             header = json.loads(file.read(int.from_bytes(file.read(8), "little")))
@@ -633,12 +604,6 @@ def _move_objects(source: str, target: str) -> None:
         with suppress(FileNotFoundError):  # Another process has made this move.
             storage.makedirs(os.path.dirname(new), exist_ok=True)
             storage.mv(each, new)
-
-
-def _read_if_there(path: Path) -> bytes:
-    with suppress(FileNotFoundError):
-        return path.read_bytes()
-    return b""
 
 
 def _names_in(folder: str) -> list[str]:

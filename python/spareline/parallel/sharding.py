@@ -182,6 +182,15 @@ class Sharding:
         self.group.router.abort("the ranks were asked for different steps")
         return False
 
+    def any_rank_owes(self, step: int, *, body: bool, hook: bool) -> tuple[bool, bool]:
+        """Whether some rank has yet to run the body after this step as its owner, and `on_step`."""
+        self._begin_task()
+        (agrees, body), (_, hook) = self.group.compare([step], body), self.group.compare([], hook)
+        if not agrees:
+            self.group.router.abort("the ranks were asked for different steps")
+            self.group.router.check()
+        return body, hook
+
     def end_task(self) -> None:
         self.group.router.end_task()
         # The next rendezvous must try every path that a pass needs, or it would miss a dead one.

@@ -39,7 +39,7 @@ mod world;
 pub use self::{
     campaign::{Campaign, Failure, campaign, has_long_steps, simulate},
     record::verdict::{Breach, Counts, Rule},
-    shape::{Determinism, Shape},
+    shape::{Determinism, Script, Shape},
     state::{
         fault::{Disk, Fault, Flaw},
         node::Node,

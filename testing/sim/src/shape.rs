@@ -42,6 +42,18 @@ impl Determinism {
     }
 }
 
+/// What a script does after a step.
+#[derive(Clone, Copy, Debug)]
+pub struct Script {
+    /// Its main group has long work after each step that is a multiple of this.
+    pub every: u64,
+    pub follow_up_time: Duration,
+    /// Whether that work is inside `run.evaluating()`.
+    pub is_declared: bool,
+    /// Whether it is a trainer's end of an epoch, for which the other groups hold back their pass.
+    pub has_barrier: bool,
+}
+
 #[derive(Clone, Debug)]
 pub struct Shape {
     pub spec: RunSpec,
@@ -95,6 +107,7 @@ pub struct Shape {
     /// What a rank of a sharded model cannot do alone. Such hosts join before they build the model.
     pub needs_group: Option<NeedsGroup>,
     pub determinism: Determinism,
+    pub script: Option<Script>,
 }
 
 impl Shape {
@@ -137,6 +150,7 @@ impl Shape {
             has_collectives: false,
             needs_group: None,
             determinism: Determinism::Always,
+            script: None,
         }
     }
 
@@ -193,6 +207,7 @@ impl Shape {
                 10 => Determinism::Changed,
                 _ => Determinism::Always,
             },
+            script: None,
             spec,
         };
         if shape.has_collectives && ranks > 1 {
@@ -222,7 +237,17 @@ impl Shape {
             shape.limit_links(rng);
         }
         shape.draw_machines(&mut SimRng::new(shape.spec.seed));
+        shape.draw_script(&mut SimRng::new(!shape.spec.seed));
         shape
+    }
+
+    fn draw_script(&mut self, rng: &mut SimRng) {
+        self.script = rng.chance(0.35).then(|| Script {
+            every: rng.pick(&[1, 2, 5]),
+            follow_up_time: rng.up_to(self.compute_time / 2),
+            is_declared: true,
+            has_barrier: rng.chance(0.5),
+        });
     }
 
     /// Puts several hosts on each machine in some clusters. Mostly their ranks must stay together.
@@ -303,6 +328,7 @@ impl Shape {
             + ms(exchange_time)
             + self.latency * 10
             + self.sync_time * 3
+            + self.script.map_or(Duration::ZERO, |it| it.follow_up_time)
     }
 
     /// How long a commit waits for a slow disk to sync its sum, even without faults. The leader gives up

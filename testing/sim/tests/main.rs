@@ -13,6 +13,7 @@ mod lateness;
 mod networks;
 mod old_disks;
 mod open_bugs;
+mod owed;
 mod plan;
 mod refusals;
 mod restarts;

@@ -90,6 +90,7 @@ impl Trainer {
         self.apply_flips();
         let done = match task {
             Task::Prepare { slot, spec, .. } => Done::Prepared(self.prepare(slot, *spec)?),
+            Task::Repeat { .. } => Done::Repeated,
             Task::Seed => self.seed()?,
             Task::Install(snapshots) => self.install(&snapshots),
             Task::Digest => Done::Digest(self.state.slice.read().digest()),

@@ -3,7 +3,7 @@
 
 use serde_json::json;
 use spareline_coordinator_core::run_state::{
-    CatalogChange, Change, PlacedShard, Review, RunState, SkippedBatch,
+    CatalogChange, Change, PlacedShard, Review, RunState, Settlement, SkippedBatch,
 };
 use spareline_monitor::timeline::{Timeline, TimelineSnapshot};
 use spareline_node::{Event, History, ShardCopies};
@@ -200,6 +200,15 @@ fn log(run_state: &RunState, change: &Change) {
         Change::Skipped(skipped) => warn!("skipped {skipped}"),
         Change::TransferBegun(to) => info!(?to, "returning groups connect for a state transfer"),
         Change::TransferCancelled(to) => info!(?to, "a state transfer was given up"),
+        Change::Debt { step, how: Settlement::HandedOver(to) } => {
+            info!(
+                "{to} repeats what follows step {step}, which its main group may not have finished"
+            )
+        }
+        Change::Debt { step, how: Settlement::GivenUp } => {
+            warn!("what follows step {step} is given up, since three groups were lost in it")
+        }
+        Change::Debt { .. } => {}
         Change::Resumed => info!("the run resumed"),
         Change::Reopened => info!("a new job has taken up the run"),
         Change::ScriptEdited => info!("the run goes on with an edited script"),

@@ -211,6 +211,7 @@ fn phase_of(job: Job) -> HostPhase {
         Job::Rendezvous(_) => HostPhase::Rendezvous,
         Job::Apply(_) => HostPhase::Update,
         Job::Compute(..) => HostPhase::Compute,
+        Job::Repeat(..) => HostPhase::UserCode,
         Job::Exchange(..) => HostPhase::Reduce,
         Job::Connect(_) | Job::Send(_) | Job::Receive(_) => HostPhase::Transfer,
     }

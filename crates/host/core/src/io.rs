@@ -76,6 +76,18 @@ pub enum Event {
     EarlyBlock(SumFile, u32, Bytes),
     /// The script asks, during this step, that training end. It waits for [`Effect::FinishNoted`].
     Finish(Step),
+    /// The trainer has a script, which may do work after a step. This comes before its first pass.
+    HasScript {
+        /// See [`spareline_protocol::FollowUp::takes_from_late_owner`].
+        takes_from_late_owner: bool,
+    },
+    /// The script has finished what follows a step in its main group.
+    FollowedUp {
+        /// That step.
+        step: Step,
+        /// Whether the leader is to hear of it before the next heartbeat.
+        is_urgent: bool,
+    },
 }
 
 impl Event {
@@ -142,6 +154,8 @@ pub enum Effect {
         is_main_group: bool,
         /// How many updates the state has had, if training has finished with it.
         finished_after: Option<u64>,
+        /// Whether what follows the last step may be unfinished.
+        is_owed: bool,
     },
     /// The host has no more work, and its process should exit.
     End(Ending),

@@ -39,6 +39,7 @@ mod activity;
 mod backpressure;
 mod blocks;
 mod control;
+mod follow_up;
 mod io;
 mod late_ranks;
 mod lifecycle;

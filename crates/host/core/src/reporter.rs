@@ -21,6 +21,8 @@ pub struct Reporter {
     pub settings: Option<Request>,
     /// See [`Report::restarting`].
     pub is_restarting: bool,
+    /// Somebody may be waiting for what the next report says of the script.
+    pub has_urgent_news: bool,
     /// The step of a request to finish, which goes out with every heartbeat until it is answered.
     pub finish_asked_in: Option<Step>,
 }
@@ -81,6 +83,7 @@ impl Reporter {
         };
         let is_awaited = passes.is_some_and(|it| !is_ordinary(it) || !view.round.checks.is_empty());
         !view.is_participant()
+            || self.has_urgent_news
             || self.trouble != self.last_sent.trouble
             || is_awaited && passes != self.last_sent.passes.as_ref()
     }
@@ -92,10 +95,12 @@ impl Reporter {
 
     /// Returns the request that tells the leader of the report, if it is to be sent now.
     pub fn submit(&mut self, report: Report, is_heartbeat: bool) -> Option<Request> {
+        self.has_urgent_news = false;
         let last = &mut self.last_sent;
         let is_news = (report.holding, report.ready_for, &report.trouble, &report.passes)
             != (last.holding, last.ready_for, &last.trouble, &last.passes)
-            || report.reception != last.reception;
+            || report.reception != last.reception
+            || report.follow_up != last.follow_up;
         if !(is_heartbeat || is_news || report.restarting != last.restarting) {
             return None;
         }

@@ -38,11 +38,15 @@ pub enum Task {
     /// that no step has to wait for that. Gives `Rendezvous`, `Unreachable` or `Failed`.
     Rendezvous(GroupMembers),
     /// Run the forward and backward pass on one batch, without changing the state. Gives
-    /// `Computed`, `Raised`, `Unskippable`, `SourceDown` or `Failed`.
+    /// `Computed`, `Raised`, `Unskippable`, `SourceDown`, `Deferred` or `Failed`.
     ///
     /// `step` less `unused_steps` is the number of the update, which differs after a rewind and in a
     /// run that continues another.
     Compute { step: Step, unused_steps: i64, part: Part, purpose: Purpose, members: GroupMembers },
+    /// Give the script this step again, as its main group, because [its owner](spareline_protocol::Owed)
+    /// was lost. The state is that step's, and the gradients so far are dropped. Gives `Repeated` or
+    /// `Failed`.
+    Repeat { step: Step, unused_steps: i64, members: GroupMembers },
     /// Unless the host has an exchange of its own: finish the all-reduce of this round, as the
     /// roster's `reduction` says. Gives `Exchanged`, `Overflowed`, `Unreachable` or `Failed`.
     ///
@@ -124,6 +128,10 @@ pub enum Done {
     Unskippable,
     /// Like `Raised`, but other batches do not load either, so this one is not at fault.
     SourceDown,
+    /// The script begins no pass until the owner of the step before has finished. It then gets the
+    /// task again.
+    Deferred,
+    Repeated,
     Exchanged(Reduced),
     /// The gradients add up to something that is not finite.
     Overflowed,

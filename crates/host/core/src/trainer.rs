@@ -21,6 +21,8 @@ pub enum Job {
     Rendezvous(u64),
     /// Computing the gradient of this group's batch.
     Compute(PassId, GroupId, Purpose),
+    /// What follows this step, in this handover of it.
+    Repeat(Step, u32),
     Exchange(Generation, Step),
     Apply(Step),
     /// The tasks of the transfer that uses the communicator of this generation.

@@ -130,6 +130,17 @@ impl Host {
         self.tell(Local::Event(Event::UpdateFailed(step, why)));
     }
 
+    /// See [`Event::HasScript`].
+    pub fn report_script(&self, takes_from_late_owner: bool) {
+        self.tell(Local::Event(Event::HasScript { takes_from_late_owner }));
+    }
+
+    /// Says that the script has finished what follows this step in its main group. The leader hears of
+    /// that with the next heartbeat, unless it `is_urgent`.
+    pub fn report_follow_up(&self, step: Step, is_urgent: bool) {
+        self.tell(Local::Event(Event::FollowedUp { step, is_urgent }));
+    }
+
     /// Asks that training end with this step, and returns whether the log has the request within
     /// `timeout`. If not, call this again.
     pub fn ask_to_finish(&self, step: Step, timeout: Duration) -> bool {

@@ -25,6 +25,8 @@ pub struct RunResult {
     pub is_main_group: bool,
     /// How many updates it has had, if training has finished with it. `None` after a stop.
     pub finished_after: Option<u64>,
+    /// Whether what follows the last step may be unfinished.
+    pub is_owed: bool,
 }
 
 use crate::early_blocks::EarlyBlocks;
@@ -78,8 +80,8 @@ impl TaskQueue {
         self.has_roster.notify_all();
     }
 
-    pub fn set_result(&self, is_main_group: bool, finished_after: Option<u64>) {
-        self.shared.lock().result = Some(RunResult { is_main_group, finished_after });
+    pub fn set_result(&self, result: RunResult) {
+        self.shared.lock().result = Some(result);
     }
 
     pub fn note_finish(&self, step: Step) {

@@ -179,6 +179,7 @@ impl Host {
             is_finished,
             has_final_state: host.result().is_some(),
             final_updates: host.result().and_then(|it| it.finished_after),
+            is_owed: host.result().is_some_and(|it| it.is_owed),
             is_main_group: host.result().is_some_and(|it| it.is_main_group),
         };
         loop {
@@ -311,6 +312,16 @@ impl Host {
 
     fn report_failed_update(&self, step: u64, why: String) -> PyResult<()> {
         self.running().map(|host| host.report_failed_update(Step(step), why))
+    }
+
+    /// The script may do work after a step, which is then owed.
+    fn report_script(&self, takes_from_late_owner: bool) -> PyResult<()> {
+        self.running().map(|host| host.report_script(takes_from_late_owner))
+    }
+
+    /// The script has finished what follows this step in its main group.
+    fn report_follow_up(&self, step: u64, is_urgent: bool) -> PyResult<()> {
+        self.running().map(|host| host.report_follow_up(Step(step), is_urgent))
     }
 
     /// Returns whether the log has the request. It waits only briefly, and without the GIL.

@@ -47,6 +47,12 @@ pub enum Task {
         unused_steps: i64,
         is_check: bool,
     },
+    /// The script is to do what follows `step` as its main group, whose earlier one was lost.
+    Repeat {
+        step: u64,
+        unused_steps: i64,
+        members: GroupMembers,
+    },
     Exchange {
         roster: Roster,
     },
@@ -72,6 +78,7 @@ pub enum Task {
         unused_steps: i64,
     },
     /// The host has no more work: the run stopped after `step`, or goes on without this host.
+    #[pyo3(constructor = (step, is_finished, has_final_state, final_updates, is_main_group, is_owed = false))]
     End {
         step: Option<u64>,
         /// Whether a script asked for the stop.
@@ -82,6 +89,8 @@ pub enum Task {
         final_updates: Option<u64>,
         /// Whether its group is the one that is to save that state.
         is_main_group: bool,
+        /// Whether what follows `step` may be unfinished.
+        is_owed: bool,
     },
 }
 
@@ -118,6 +127,8 @@ pub enum Done {
         norm_squared: f64,
         is_partial: bool,
     },
+    Deferred {},
+    Repeated {},
     Overflowed {},
     Unreachable {
         incarnations: Vec<u64>,
@@ -293,6 +304,9 @@ impl Task {
                 unused_steps,
                 members: members.into(),
             },
+            host::Task::Repeat { step, unused_steps, members } => {
+                Self::Repeat { step: step.0, unused_steps, members: members.into() }
+            }
             host::Task::Exchange { roster, .. } => {
                 Self::Exchange { roster: Roster::new(&roster, own) }
             }
@@ -369,6 +383,8 @@ impl From<Done> for host::Done {
             Done::Exchanged { total, norm_squared, is_partial } => {
                 Self::Exchanged(host::Reduced { sum: total.0, is_partial, norm_squared })
             }
+            Done::Deferred {} => Self::Deferred,
+            Done::Repeated {} => Self::Repeated,
             Done::Overflowed {} => Self::Overflowed,
             Done::Unreachable { incarnations } => {
                 Self::Unreachable(incarnations.into_iter().map(protocol::Incarnation).collect())

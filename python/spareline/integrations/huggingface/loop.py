@@ -11,7 +11,6 @@ import os
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager, nullcontext
-from copy import copy
 from functools import partial
 from operator import attrgetter
 from typing import Any
@@ -140,8 +139,10 @@ class Loop:
         self.run.train(self._step, source, steps=self._state.max_steps)
         self.is_running = False
         if not self.run.is_main_group:
+            self.records.end_postponed_epoch()
             raise RunExit(ExitReason.NOT_MAIN_GROUP)
         self.records.take_over(self._make_up_for_last_step)
+        self.records.end_postponed_epoch()
         self._seek(self._totals["step"])
         if self._totals["step"] % self._steps_per_epoch:
             self._call_at_commit("on_epoch_end")
@@ -177,21 +178,18 @@ class Loop:
             DefaultFlowCallback().on_step_end(self._args, self._state, usual := TrainerControl())
         requests = _requests(usual) if is_new else self._own_requests[step]
         is_due = requests["should_evaluate"] or requests["should_save"]
-        if is_due or step % self._steps_per_epoch == 0:
+        if is_due or self.ends_epoch(step):
             return requests | {"has_ended_epoch": False, "is_new": is_new}
         return None
 
     def resume(self, records: dict[str, Any] | None, place: dict[str, Any]) -> None:
         trainer, step = self._trainer, self._totals["step"]
-        if self._would_differ(step):
-            return
-        of_next_step = copy(trainer.control)
         if records is not None:
             self.load_records(records)
             self.forget_after(step)  # The former owner may have removed the best one already.
-        self._seek(step)
-        ends_epoch = step % self._steps_per_epoch == 0
-        with self._inputs.unchanged(), self._epochs.undone() if ends_epoch else nullcontext():
+        with self._inputs.unchanged():
+            self._epochs.reach((step - 1) // self._steps_per_epoch)
+            self._seek(step)
             self._elect(self.run.is_main)
             self._checks.accept_changes()
             if place.get("is_new"):
@@ -204,11 +202,9 @@ class Loop:
             commit = Commit(step, groups=0, loss=math.nan, grad_norm=None)
             has_ended_epoch = place["has_ended_epoch"]
             self._record(commit, has_news=True, has_ended_epoch=has_ended_epoch, is_repeat=True)
-        trainer.control = of_next_step
 
-    def _would_differ(self, step: int) -> bool:
-        """The next main group will have run the hooks that begin the next epoch."""
-        return step % self._steps_per_epoch == 0 and self._epochs.have_set_variables
+    def ends_epoch(self, step: int) -> bool:
+        return step % self._steps_per_epoch == 0
 
     def _step(self, batches: list[Any]) -> None:
         with self._inputs.unchanged():
@@ -218,6 +214,7 @@ class Loop:
         run, step = self.run, self.run.current_step
         if run.is_warmup_pass:
             self.records.note_warmup_pass()
+        self.records.end_postponed_epoch()
         if run.is_warmup_pass or not self.records.is_next(run.current_log_step):
             self._set_main(False)
         if not run.is_warmup_pass:
@@ -327,12 +324,12 @@ class Loop:
                 "a callback set should_epoch_stop, but every epoch has the same number of steps",
                 "use should_training_stop, or a smaller dataset",
             )
-        ends_epoch = commit.step % self._steps_per_epoch == 0
-        if (ends_epoch or trainer.control.should_training_stop) and not has_ended_epoch:
-            with self.run.evaluating():
-                with self._checks.forgiving() if is_repeat else nullcontext():
-                    self._call("on_epoch_end")
-                self._checks.check("on_epoch_end", thorough=True)
+        ends_epoch = self.ends_epoch(commit.step) or commit.step == self._state.max_steps
+        if ends_epoch and not self.run.is_main_group:
+            self.records.postponed = partial(self._end_epoch, commit.step)
+        elif (ends_epoch or trainer.control.should_training_stop) and not has_ended_epoch:
+            postponed, self.records.postponed = self.records.postponed, None
+            self._end_epoch(commit.step, lacks_lists=is_repeat and postponed is None)
             self._log_evaluate_save(commit, has_ended_epoch=True)
             has_news = is_milestone = True
         self.stop_if_asked()
@@ -341,6 +338,14 @@ class Loop:
         if has_news:
             with self.run.evaluating():
                 self.records.write(keep=is_milestone)
+
+    def _end_epoch(self, step: int, *, lacks_lists: bool = False) -> None:
+        self._seek(step)
+        self._checks.accept_changes()
+        with self.run.evaluating():
+            with self._checks.forgiving() if lacks_lists else nullcontext():
+                self._call("on_epoch_end")
+            self._checks.check("on_epoch_end", thorough=True)
 
     def _log_evaluate_save(self, commit: Commit, *, has_ended_epoch: bool) -> bool:
         trainer, options, control = self._trainer, self._options, self._trainer.control
@@ -359,13 +364,13 @@ class Loop:
                 self.records.write(is_midway=True)
             return on_log(args, state, control, logs, **options)
 
-        can_repeat = control.should_evaluate and not self._would_differ(commit.step)
+        place = {"has_ended_epoch": has_ended_epoch} if control.should_evaluate else None
         with (
             self.run.evaluating(),
             replaced(self._handler, "on_log", record_and_log),
             self._only_while_in_charge(self._handler, "call_event"),
             self._only_while_in_charge(trainer, "_save_checkpoint"),
-            replaced(self, "_place", {"has_ended_epoch": has_ended_epoch} if can_repeat else None),
+            replaced(self, "_place", place),
         ):
             trainer._maybe_log_save_evaluate(
                 trainer._tr_loss,

@@ -47,22 +47,17 @@ class HeldLogs:
         self._held: list[_Call] = []
         self._of_pass: list[_Call] = []
         self._is_holding = True
-        #: The names that the end of an epoch has logged in the latest step.
-        self.of_epochs_end: set[str] = set()
-        #: In a repeat, those that have their values from this process's first time.
-        self._standing: set[str] | None = None
+        self._ignores_epochs_end = False
 
     def log(self, hook: str, name: str, value: Any, **options: Any) -> None:
         call = _Call(hook, name, value, options, self._results.batch)
         if self._is_holding:
             self._held.append(call._replace(value=_detached(value)))
-        elif hook != "on_train_epoch_end":
-            self._pass_on(call)
-        elif self._standing is None:
-            self.of_epochs_end.add(name)
-            self._pass_on(call)
-        elif name not in self._standing:  # An earlier epoch's value must not stand in for it.
+        elif hook == "on_train_epoch_end" and self._ignores_epochs_end:
+            # An earlier epoch's value must not stand in for it.
             self._connector._callback_metrics.pop(name, None)
+        else:
+            self._pass_on(call)
 
     def discard(self) -> None:
         self._held = []
@@ -108,21 +103,20 @@ class HeldLogs:
         for call in self._held:
             self._pass_on(call)
         self._results.batch, self._of_pass, self._held = batch, [], []
-        with self._passing_on():
+        with self.passing_on():
             yield
 
     @contextmanager
-    def repeating(self, *, has_seen: bool) -> Iterator[None]:
-        """What `on_train_epoch_end` logs now does not count, as its lists are not that epoch's."""
-        self._standing = set(self.of_epochs_end) if has_seen else set()
+    def ignoring_epochs_end(self) -> Iterator[None]:
+        """What `on_train_epoch_end` logs does not count, as its lists are not that epoch's."""
+        self._ignores_epochs_end = True
         try:
-            with self._passing_on():
-                yield
+            yield
         finally:
-            self._standing = None
+            self._ignores_epochs_end = False
 
     @contextmanager
-    def _passing_on(self) -> Iterator[None]:
+    def passing_on(self) -> Iterator[None]:
         self._is_holding = False
         try:
             yield

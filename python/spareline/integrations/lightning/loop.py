@@ -199,8 +199,10 @@ class Loop:
                 self.is_running = False
             step = self._progress["step"]
             if not self.run.is_main_group:
+                self.records.end_postponed_epoch()
                 raise RunExit(ExitReason.NOT_MAIN_GROUP)
             self.records.take_over(lambda: self._make_up_for_last_step(step))
+            self.records.end_postponed_epoch()
             if not self._position.ends_epoch(step):
                 self._position.after_update(step)
                 self._call_at_commit("on_train_epoch_end")
@@ -221,7 +223,7 @@ class Loop:
         self._checks.accept_changes()
         self.is_running = True
         self._remove_replaced()
-        with self._repeating(step):
+        with self._repeating():
             self._save_after_batch(step)
             trainer._logger_connector._callback_metrics.update(self._own_metrics.get(step, {}))
             with self.records.observing():
@@ -249,12 +251,11 @@ class Loop:
         return None
 
     def resume(self, records: dict[str, Any] | None, place: dict[str, Any]) -> None:
-        """It runs in the middle of the next step's last batch."""
         trainer, loop, step = self._trainer, self._fit.epoch_loop, self._progress["step"]
         connector, checkpointers = trainer._logger_connector, self._checkpointers()
         fetcher = _MicroBatches([], ends_epoch=self._position.ends_epoch(step))
-        if self._would_differ(fetcher):
-            return
+        with self._inputs.unchanged():
+            self._epochs.reach(self._position.epoch_of(step))
         if records is not None:
             # The former owner may have got as far as to change the files.
             records["callbacks"] |= {it.state_key: it.state_dict() for it in checkpointers}
@@ -272,8 +273,7 @@ class Loop:
         self._position.after_batch(step)
         with (
             self._inputs.unchanged(),
-            self._epochs.undone() if fetcher.done else nullcontext(),
-            self._repeating(step),
+            self._repeating(),
             replaced(loop, "_should_check_val_fx", lambda _: place.get("validates", True)),
             replaced(connector, "_first_loop_iter", connector._first_loop_iter),
         ):
@@ -291,13 +291,12 @@ class Loop:
         self.stop_if_asked()
 
     @contextmanager
-    def _repeating(self, step: int) -> Iterator[None]:
-        with (
-            self._logs.repeating(has_seen=step in self._own_metrics),
-            self._tolerating_missing_metrics(),
-            self._forgiving("_call_callback_hooks"),
-            self._forgiving("_call_lightning_module_hook"),
-        ):
+    def _repeating(self) -> Iterator[None]:
+        with self._logs.passing_on(), self._tolerating_missing_metrics(), ExitStack() as lenient:
+            if self.records.postponed is None:  # This process lacks the lists of the epoch's hooks.
+                lenient.enter_context(self._logs.ignoring_epochs_end())
+                lenient.enter_context(self._forgiving("_call_callback_hooks"))
+                lenient.enter_context(self._forgiving("_call_lightning_module_hook"))
             yield
 
     def _forgiving(self, caller: str) -> AbstractContextManager[None]:
@@ -318,9 +317,8 @@ class Loop:
 
         return replaced(hook_calls, caller, call)
 
-    def _would_differ(self, fetcher: _MicroBatches) -> bool:
-        """The next main group will have run the hooks that begin the next epoch."""
-        return fetcher.done and self._epochs.have_set_variables
+    def ends_epoch(self, step: int) -> bool:
+        return self._position.ends_epoch(step)
 
     @contextmanager
     def _tolerating_missing_metrics(self) -> Iterator[None]:
@@ -424,6 +422,7 @@ class Loop:
         run, trainer, step = self.run, self._trainer, self.run.current_step
         if run.is_warmup_pass:
             self.records.note_warmup_pass()
+        self.records.end_postponed_epoch()
         if run.is_warmup_pass or not self.records.is_next(run.current_log_step):
             self.resign()
             self._modes.forget()
@@ -462,7 +461,6 @@ class Loop:
     def _observe(self, step: int, fetcher: _MicroBatches) -> None:
         trainer, loop = self._trainer, self._fit.epoch_loop
         self._steps_observed += 1
-        self._logs.of_epochs_end.clear()
         self._checks.check("on_train_batch_end", thorough=self._steps_observed <= _THOROUGH_STEPS)
         has_logged = trainer._logger_connector.should_update_logs
         validates = loop._should_check_val_fx(fetcher)
@@ -472,13 +470,16 @@ class Loop:
             self._may_lack_metrics = False
         else:
             loop.on_advance_end(fetcher)
-        if ends_epoch := fetcher.done or step == self._last_step or self._is_stopping():
-            lenient = self._tolerating_missing_metrics if self._may_lack_metrics else nullcontext
-            with self.run.evaluating(), lenient():
+        is_last = fetcher.done or step == self._last_step
+        ends_epoch = is_last or self._is_stopping()
+        if is_last and not self.run.is_main_group:
+            self.records.postponed = partial(self._end_postponed_epoch, step)
+        elif ends_epoch:
+            self.records.postponed = None
+            with self.run.evaluating():
                 if not validates:
-                    self._note(fetcher, validates=False)
-                self._fit.on_advance_end()
-                self._checks.check("on_train_epoch_end", thorough=True)
+                    self._note(validates=False)
+                self._end_epoch()
         if validates or ends_epoch:
             self._own_metrics = {step: dict(trainer._logger_connector._callback_metrics)}
         if self.run.is_main_group and ends_epoch:
@@ -492,10 +493,21 @@ class Loop:
                     self.records.write(keep=validates or ends_epoch)
             self._recorded = records
 
-    def _note(self, fetcher: _MicroBatches, *, validates: bool) -> None:
-        if not self._would_differ(fetcher):
-            place = {"should_stop": bool(self._trainer.should_stop), "validates": validates}
-            self.records.note(place, evaluates=validates)
+    def _end_epoch(self) -> None:
+        with self._tolerating_missing_metrics() if self._may_lack_metrics else nullcontext():
+            self._fit.on_advance_end()
+        self._checks.check("on_train_epoch_end", thorough=True)
+
+    def _end_postponed_epoch(self, step: int) -> None:
+        self._position.after_batch(step)
+        self._checks.accept_changes()
+        was_running, self.is_running = self.is_running, True
+        with self.run.evaluating(), self._logs.passing_on():
+            self._end_epoch()
+        self.is_running, self._trainer.should_stop = was_running, False
+
+    def _note(self, *, validates: bool) -> None:
+        self.records.note({"should_stop": bool(self._trainer.should_stop), "validates": validates})
 
     def _validate(self, fetcher: _MicroBatches) -> None:
         trainer, loop = self._trainer, self._fit.epoch_loop
@@ -513,7 +525,7 @@ class Loop:
                     return on_run_end()
 
                 marked.enter_context(replaced(loop.val_loop, "on_run_end", end_batches))
-                self._note(fetcher, validates=True)
+                self._note(validates=True)
                 batches.enter_context(self.records.repeatable())
                 loop.on_advance_end(fetcher)
         finally:

@@ -37,6 +37,7 @@ impl Trainer {
                 Some(bytes) => self.set(Digest(u64::from_le_bytes(*bytes))),
                 None => Done::Failed,
             },
+            Task::Repeat { .. } => Done::Repeated,
             Task::Digest => Done::Digest(self.state),
             Task::Rendezvous(_) => Done::Rendezvous { after: Duration::ZERO },
             Task::Compute { .. } => Done::Computed {

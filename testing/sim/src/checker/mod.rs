@@ -6,6 +6,7 @@ mod checkpoints;
 mod conduct;
 mod ledger;
 mod log;
+mod owed;
 mod plan;
 mod restores;
 mod rollbacks;
@@ -130,7 +131,10 @@ impl World {
                 self.check_listing(by, log_id);
                 self.note_stored_sums(by, log_id, Step(step.0.saturating_sub(LATE_SUMS_MAX)));
                 match change {
-                    Change::Committed { .. } => self.check_sum_is_stored(by, step.previous()),
+                    Change::Committed { .. } => {
+                        self.check_sum_is_stored(by, step.previous());
+                        self.check_nothing_is_owed(step.previous());
+                    }
                     _ => self.check_replayed(step, decided_at),
                 }
             }
@@ -140,6 +144,7 @@ impl World {
                     (generation, participants.clone());
                 self.check_participants(log_id, left);
             }
+            Change::Debt { step, how } => self.check_settlement(log_id, step, how),
             Change::Dismissed(host) => self.check_dismissal(by, host, decided_at),
             Change::Reviewed { .. } => self.checker.reviewed_by = log_id,
             Change::Fault { fault, slot, .. } => self.check_blame(by, fault, slot),

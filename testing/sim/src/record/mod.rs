@@ -41,6 +41,16 @@ pub enum Expect {
     NoLoss,
 }
 
+/// What has become of the work after one step.
+#[derive(Default)]
+pub struct FollowUps {
+    pub begun: Vec<spareline_protocol::Slot>,
+    pub finished: Vec<spareline_protocol::Slot>,
+    pub handovers: u32,
+    /// The log has let the run go on without it, for a reason that the rule allows.
+    pub is_waived: bool,
+}
+
 #[derive(Default)]
 pub struct Checker {
     pub expect: Expect,
@@ -72,6 +82,7 @@ pub struct Checker {
     pub stops_outdated_until: Step,
     /// The steps in which some script has called `run.stop()`.
     pub asked_stops: BTreeSet<Step>,
+    pub follow_ups: BTreeMap<Step, FollowUps>,
     /// The step at which the run has finished, until an operator resumes it.
     pub finished_at: Option<Step>,
     /// The last step that may commit, now that such a call has returned.

@@ -38,6 +38,8 @@ pub enum Rule {
     /// No further step commits once `run.stop()` has returned or a vote carries the request, and
     /// nothing else finishes a run.
     Stop,
+    /// No step commits before a group has finished what follows the step before it.
+    Owed,
     /// No restart undoes a hold, a stop, a finish or a halt.
     Restart,
     /// A healed cluster returns to full strength, and saves.

@@ -75,6 +75,7 @@ impl World {
     pub(crate) fn finish_background_work(&mut self, node: Node, background_work: BackgroundWork) {
         match background_work {
             BackgroundWork::Task(number) => self.go_on_with_task(node, number),
+            BackgroundWork::FollowUp => self.go_on_with_follow_up(node),
             BackgroundWork::Snapshot(id, chunk) => {
                 let snapshot = self.take_snapshot(node, chunk);
                 self.tell_host(node, Event::Snapshot(id, snapshot));

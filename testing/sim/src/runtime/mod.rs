@@ -11,6 +11,7 @@ mod monitor;
 mod network;
 mod operator;
 mod process;
+mod script;
 mod shard_store;
 mod sum_store;
 mod trace;

@@ -52,13 +52,16 @@ fn is_same_call(one: &Task, other: &Task) -> bool {
         ) => (step, part, members.version) == (s, p, c.version),
         (Task::Exchange { roster: a, .. }, Task::Exchange { roster: b, .. }) => {
             // Only these fields may change during a round.
-            let Round { next_generation, has_standbys, transfer, .. } = a.round.clone();
-            a.round == Round { next_generation, has_standbys, transfer, ..b.round.clone() }
+            let Round { next_generation, has_standbys, transfer, owed, .. } = a.round.clone();
+            a.round == Round { next_generation, has_standbys, transfer, owed, ..b.round.clone() }
         }
         (
             Task::Send { roster: a, .. } | Task::Receive(a),
             Task::Send { roster: b, .. } | Task::Receive(b),
         ) => a.round.next_generation == b.round.next_generation,
+        (Task::Repeat { step: a, members: m, .. }, Task::Repeat { step: b, members: n, .. }) => {
+            (a, m.version) == (b, n.version)
+        }
         (Task::Apply { step: a, .. }, Task::Apply { step: b, .. }) => a == b,
         _ => false,
     }
@@ -88,9 +91,11 @@ impl World {
     pub(super) fn begin_task(&mut self, node: Node, task: Task) {
         self.trace_message(node, "->", &task);
         self.check_task(node, &task);
+        let is_deferred = self.awaits_owner(node, &task);
         let shape = &self.shape;
         let takes = match &task {
-            Task::Compute { .. } => {
+            _ if is_deferred => Duration::ZERO,
+            Task::Compute { .. } | Task::Repeat { .. } => {
                 shape.compute_time.mul_f64(1.0 + shape.jitter * self.rng.fraction())
             }
             Task::Rendezvous(members) if !members.peers.is_empty() => {
@@ -121,9 +126,12 @@ impl World {
             task,
             done_at,
             is_cancelled: false,
+            is_deferred,
+            is_repeated: false,
             blocked_since: None,
             probed_for: Duration::ZERO,
         });
+        (trainer.task_began_at, trainer.user_code) = (self.now, Duration::ZERO);
         trainer.tasks_begun += 1;
         if overlaps {
             self.breach(
@@ -137,7 +145,7 @@ impl World {
         self.look_again(takes, node);
     }
 
-    fn look_again(&mut self, delay: Duration, node: Node) {
+    pub(super) fn look_again(&mut self, delay: Duration, node: Node) {
         self.after(
             delay,
             node,
@@ -167,7 +175,9 @@ impl World {
     /// The hosts that must all have entered this collective before any of them can leave it.
     fn collective_peers(&self, task: &Task) -> Vec<Peer> {
         match task {
-            Task::Rendezvous(members) | Task::Compute { members, .. }
+            Task::Rendezvous(members)
+            | Task::Compute { members, .. }
+            | Task::Repeat { members, .. }
                 if self.shape.has_collectives =>
             {
                 members.peers.clone()
@@ -193,6 +203,17 @@ impl World {
         else {
             return;
         };
+        if trainer.follow_up.is_some() {
+            return; // Its end looks at the task again.
+        }
+        // The script's work has put the task off, and a later look is due.
+        if self.shape.script.is_some() && self.now < running.done_at && !running.is_cancelled {
+            return;
+        }
+        if running.is_deferred || running.is_repeated {
+            let done = if running.is_deferred { Done::Deferred } else { Done::Repeated };
+            return self.answer(node, done);
+        }
         let is_computing = matches!(running.task, Task::Compute { .. });
         if self.is_hung(node, is_computing && !running.is_cancelled) {
             if self.shape.has_collectives && self.has(|it| *it == Fault::HangInCollective(node)) {
@@ -359,6 +380,7 @@ impl World {
 
     /// Tells the host about the one collective with which the simulated trainer ends a task.
     fn report_collective(&mut self, node: Node, is_blocked: bool) {
+        let user_code = self.hosts[node.0].trainer.user_code;
         let running = self.hosts[node.0].trainer.running.as_mut();
         if let Some(running) = running.filter(|it| {
             !matches!(it.task, Task::Exchange { .. } | Task::Send { .. } | Task::Receive(_))
@@ -369,6 +391,7 @@ impl World {
                 collectives: 1 + running.probed_for.div_duration_f32(POLL) as u32,
                 blocked,
                 is_blocked,
+                user_code,
                 ..TaskProgress::default()
             });
             self.after(Duration::ZERO, node, Local::Host(BackgroundWork::Event(Box::new(event))));
@@ -382,11 +405,28 @@ impl World {
             is_same_call(&theirs.task, &ours.task)
                 && theirs.done_at <= self.now
                 && !theirs.is_cancelled
+                && !(theirs.is_deferred || theirs.is_repeated)
+                && self.hosts[node.0].trainer.follow_up.is_none()
                 && !self.is_hung(node, matches!(theirs.task, Task::Compute { .. }))
         })
     }
 
     fn answer(&mut self, node: Node, done: Done) {
+        if let Some(running) = &mut self.hosts[node.0].trainer.running {
+            match (&running.task, &done) {
+                (
+                    &Task::Apply { step, role: StepRole::FirstParticipant, .. },
+                    Done::Applied { .. },
+                ) => self.begin_follow_up(node, step),
+                // The pass of a repeat is over, and the answer comes after the script's work.
+                (&Task::Repeat { step, .. }, Done::Repeated) if !running.is_repeated => {
+                    running.is_repeated = true;
+                    self.begin_follow_up(node, step);
+                    return;
+                }
+                _ => {}
+            }
+        }
         let trainer = &mut self.hosts[node.0].trainer;
         if let (Some(Task::Send { roster, .. } | Task::Receive(roster)), Done::Failed) =
             (trainer.running.take().map(|it| it.task), &done)
@@ -418,6 +458,12 @@ impl World {
                     node,
                     Local::Host(BackgroundWork::Event(Box::new(event))),
                 );
+                if let Some(script) = self.shape.script {
+                    self.tell_later(
+                        node,
+                        Event::HasScript { takes_from_late_owner: script.has_barrier },
+                    );
+                }
                 Done::Prepared(layout)
             }
             Task::Seed => {
@@ -468,6 +514,7 @@ impl World {
                 trainer.on_device = Some(words);
                 Done::Exchanged(reduced)
             }
+            Task::Repeat { .. } => Done::Repeated,
             Task::Connect(_) => Done::Connected,
             Task::Send { .. } => Done::Sent,
             Task::Receive(_) => self.receive_state(node, collective_peers),

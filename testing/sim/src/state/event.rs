@@ -54,6 +54,8 @@ impl Local {
 pub enum BackgroundWork {
     /// The task with this number.
     Task(u64),
+    /// The script's work after a step.
+    FollowUp,
     Snapshot(SnapshotId, Chunk),
     Save(SnapshotId, ShardId),
     ShardStore(Box<ShardStoreWork>),

@@ -38,6 +38,13 @@ pub struct Trainer {
     /// The generation whose communicator has finished its latest exchange.
     pub working_lane: Option<Generation>,
     pub stop: Stop,
+    /// The script's work after a step, which comes before its next task.
+    pub follow_up: Option<FollowUp>,
+    /// The latest step whose pass it has held back for the owner of the step before.
+    pub deferred: Step,
+    pub task_began_at: Time,
+    /// For how long its task has waited for declared work of the script's.
+    pub user_code: Duration,
     pub running: Option<Running>,
     pub tasks_begun: u64,
     pub snapshots_open: u32,
@@ -75,10 +82,20 @@ impl Stop {
     }
 }
 
+pub struct FollowUp {
+    pub step: Step,
+    pub left: Duration,
+    pub progressed_at: Time,
+}
+
 pub struct Running {
     pub task: Task,
     pub done_at: Time,
     pub is_cancelled: bool,
+    /// The script holds this pass back.
+    pub is_deferred: bool,
+    /// The script has been given the step that this task repeats.
+    pub is_repeated: bool,
     /// When it had done its own part, and began to wait for the rest of its group.
     pub blocked_since: Option<Time>,
     /// For how long it has been looking for a dead path.

@@ -17,7 +17,7 @@ use super::{
         Suspicion, blame_hiccups, detect, is_reduction_stalled, standstill, time_in_exchange,
     },
     last_replay::LastReplay,
-    last_vote, replays,
+    last_vote, owed, replays,
     response::{evict, evict_stragglers, ready_replacements, respond},
     review::{self, Need, StepResults},
     scheduling::Scheduler,
@@ -75,6 +75,9 @@ impl Leader {
             return Some(entry);
         }
         let view = self.sessions.view(now, run_state);
+        if let Some(entry) = owed::decide(view) {
+            return Some(entry);
+        }
         if view.is_paused() {
             if let Some(entry) = review::restart_failed_groups(view) {
                 return Some(entry);

@@ -106,7 +106,9 @@ impl Leader {
         if report.trouble != session.report.trouble {
             session.troubled_at = now;
         }
+        let awaits = |it: &Report| it.follow_up.and_then(|it| it.awaits);
         let is_urgent = awaits_review
+            || awaits(&report) > awaits(&session.report)
             || report.trouble != session.report.trouble
             || report.reception != session.report.reception && self.votes.is_complete();
         session.rejoin.note(now, &session.report, &report);

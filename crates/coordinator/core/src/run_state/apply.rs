@@ -24,6 +24,7 @@ impl RunState {
         self.log_id = log_id;
         let changes = self.changes_of(entry);
         self.follow_for_rollbacks(&changes);
+        self.note_lost_owner();
         changes
     }
 
@@ -49,7 +50,7 @@ impl RunState {
                 let trials = std::mem::take(&mut membership.trials);
                 let is_new = vote_result.step > self.committed();
                 self.advance_transfer(vote_result.transfer, out);
-                self.apply_commit(vote_result, out);
+                self.apply_commit(vote_result, &membership, out);
                 self.change_membership(membership, out);
                 if is_new {
                     self.resize_if_wanted(out);
@@ -168,6 +169,7 @@ impl RunState {
             Entry::Stop { main_group, with_result } => self.stop(main_group, &with_result, out),
             Entry::Epilogue { end, news } => self.note_epilogue(end, news, out),
             Entry::Resume => self.resume(out),
+            Entry::Debt { step, how } => self.settle_debt(step, how, out),
             Entry::NewJob => self.announce_job(),
             Entry::Reopen => self.reopen(out),
             Entry::Script { script, is_of_new_job } => self.note_script(script, is_of_new_job, out),
@@ -202,8 +204,14 @@ impl RunState {
         }
         self.dismiss_all(ending(step), out);
         let finished_after = self.is_finished().then(|| self.updates_after(step));
-        self.final_state =
-            digests.map(|digests| FinalState { step, digests, main_group, finished_after });
+        let is_owed = self.debt().is_some();
+        self.final_state = digests.map(|digests| FinalState {
+            step,
+            digests,
+            main_group,
+            finished_after,
+            is_owed,
+        });
     }
 
     /// A run may stop for another reason in the step in which a script has asked to finish. The
@@ -257,7 +265,7 @@ impl RunState {
         self.failed_update.take_if(|failed| failed.step <= self.position);
     }
 
-    fn apply_commit(&mut self, vote_result: VoteResult, out: &mut Vec<Change>) {
+    fn apply_commit(&mut self, vote_result: VoteResult, next: &Membership, out: &mut Vec<Change>) {
         let is_loaded = self.sum_handling().is_load();
         self.note_digests(&vote_result.digests);
         let VoteResult {
@@ -305,7 +313,10 @@ impl RunState {
             self.recent.pop_front();
         }
         let restore = self.restore;
-        let main_group = contributors.iter().min_by_key(|&it| self.assignments.precedence(it));
+        let main_group = self.first_owner(&contributors, next);
+        if is_new {
+            self.debt = main_group.map(|owner| self.new_debt(step, owner));
+        }
         let record = StepRecord {
             main_group,
             restore,

@@ -178,6 +178,13 @@ pub enum Entry {
     /// Older processes have computed these batches of this step, and the run has paused before its
     /// commit. New processes are compared with them, if no older one is left by then.
     NextPasses(Step, Vec<NextPass>),
+    /// Settles what is owed for a step, or hands it to another group.
+    Debt {
+        /// The last committed step.
+        step: Step,
+        /// What becomes of the debt.
+        how: super::Settlement,
+    },
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.
@@ -292,6 +299,13 @@ pub enum Change {
     TransferBegun(GroupSet),
     /// The state transfer to these groups has been given up.
     TransferCancelled(GroupSet),
+    /// What was owed for a step is settled, or has another owner.
+    Debt {
+        /// The step.
+        step: Step,
+        /// What has become of the debt.
+        how: super::Settlement,
+    },
     /// A host has taken a slot, or has lost it.
     Assigned {
         /// The host whose role changed.

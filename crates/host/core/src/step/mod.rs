@@ -306,9 +306,8 @@ impl CurrentStep {
         self.attempt.iter_mut().for_each(|attempt| attempt.on_loaded(sum));
     }
 
-    /// A round that loads its sum needs no gradient, so the host has counted as having one. The
-    /// next round of the same step may need a real one.
-    pub fn on_load_ended(&mut self) {
+    /// The step's passes must be made again, and its time counts from then.
+    pub fn drop_gradients(&mut self) {
         self.gradients = None;
     }
 

@@ -16,7 +16,7 @@ use super::{
     },
 };
 use crate::{
-    leader::{View, copies::Copies, timing::median},
+    leader::{View, copies::Copies, owed, timing::median},
     run_state::{Cause, Evidence},
 };
 
@@ -103,9 +103,12 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
             true => took.filter(|_| view.passes(host).is_some()),
             false => took,
         };
-        pass.filter(|_| view.has_gradient(host))
+        // A group that waits for the owner of the step before must not keep a late owner in.
+        let waiting = owed::awaits_owner(view, host).then(|| view.timing().slowest.get());
+        pass.filter(|_| view.has_gradient(host)).or(waiting)
     };
-    let finished = working.iter().filter(|&group| view.has_gradients(group));
+    let finished =
+        working.iter().filter(|&it| view.has_gradients(it) || owed::is_waiting(view, it));
     let times: Vec<_> = finished.filter_map(|it| view.members(it).filter_map(time).max()).collect();
     let hosts = || working.iter().flat_map(|group| view.members(group));
     let compute = median(times.iter().copied()).or_else(|| median(hosts().filter_map(time)));
@@ -125,7 +128,9 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
             let margin = margin(view, group, progress);
             let is_pending = |&it: &_| {
                 // A host whose pass has failed waits for the leader's review.
-                !(view.has_gradient(it) || view.passes(it).is_some_and(Passes::has_failed))
+                !(view.has_gradient(it)
+                    || owed::awaits_owner(view, it)
+                    || view.passes(it).is_some_and(Passes::has_failed))
                     || !matches!(
                         view.activity(it).phase,
                         HostPhase::Idle | HostPhase::Reduce | HostPhase::Transfer

@@ -1,0 +1,35 @@
+//! What is [owed](spareline_protocol::Owed) for the latest step. `owed` has the rules.
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::{GroupId, Incarnation, RestoreId, Step};
+
+/// The debt for the last committed step. Each commit replaces it, so it needs no entry of its own
+/// unless its owner is lost or somebody waits for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Debt {
+    /// The step.
+    pub step: Step,
+    /// The group that owes it, or did until it was lost.
+    pub owner: GroupId,
+    /// The processes of that group, which may have lost their slots since.
+    pub processes: Vec<Incarnation>,
+    /// Whether a step can commit without waiting for these processes.
+    pub is_lost: bool,
+    /// See [`spareline_protocol::Owed::handovers`].
+    pub handovers: u32,
+    /// The run's restore and the group's version when it became the owner.
+    pub(super) since: (RestoreId, u64),
+}
+
+/// What becomes of a debt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Settlement {
+    /// The owner has finished.
+    Finished,
+    /// The owner is alive and only late. It finishes by itself, and the run goes on.
+    LeftToOwner,
+    /// So many owners were lost that the work itself is the likely cause.
+    GivenUp,
+    /// This participant is the next owner.
+    HandedOver(GroupId),
+}

@@ -1,0 +1,112 @@
+"""What the script does after a step, as a host sees it: logging, an evaluation or a save.
+
+The run's log counts that work as *owed* until the step's *owner*, its main group, has finished it.
+If the owner is lost before, no further step commits until another group has had the step again.
+"""
+
+from collections.abc import Callable
+from contextlib import closing, suppress
+from functools import partial
+
+import torch
+
+from spareline import launcher
+from spareline._native import Host, Task
+from spareline.errors import GroupBroken
+from spareline.state.initial import InitialState
+from spareline.training.trainer import Trainer
+
+
+class FollowUp:
+    def __init__(self, trainer: Trainer) -> None:
+        self._trainer = trainer
+        self._host: Host | None = None
+        #: The latest step that this process has finished as an owner, by its number in the log.
+        self.finished = 0
+        #: The step that it is at work on as an owner.
+        self._begun: int | None = None
+        #: Whether that work is worth a message of its own, so that a fault cannot cause a repeat.
+        self.is_costly = False
+        #: For a trainer: whether the pass after this many updates waits for that step's owner.
+        self.waits_after: Callable[[int], bool] = lambda _: False
+        self._deferred = 0
+        #: False for a trainer that makes up for the run's last step by itself.
+        self.covers_last_step = True
+        #: The latest step whose `on_step` this process has run in the main group.
+        self._hooked = 0
+        #: Set in a repeat of `on_step`. It undoes what that has changed.
+        self._undo: Callable[[], None] | None = None
+
+    def connect(self, host: Host, *, takes_from_late_owner: bool = False) -> None:
+        self._host = host
+        host.report_script(takes_from_late_owner)
+
+    def defers(self, task: Task.Compute) -> bool:
+        """Whether to hand the task back. The host repeats it once the owner has finished."""
+        updates = task.step - task.unused_steps - 1
+        is_first, self._deferred = task.step != self._deferred, task.step
+        return is_first and updates > 0 and self.waits_after(updates)
+
+    def before_update(self, task: Task.Apply) -> None:
+        if task.is_first_participant:
+            self._hooked = task.step
+            if task.is_participant:
+                self.begin(task.step)
+
+    def note_question(self) -> None:
+        """The script asks whether it is in the main group, so such work may follow."""
+        self._trainer.was_asked_for_main = True
+        if self._undo is not None:
+            self._undo()
+
+    def begin(self, step: int) -> None:
+        self._begun, self.is_costly = step, False
+
+    def abandon(self) -> None:
+        """The work is still owed."""
+        self._begun = None
+
+    def end(self) -> None:
+        step, self._begun = self._begun, None
+        if step is not None and self._host is not None:
+            self.finished = step
+            self._host.report_follow_up(step, self.is_costly)
+
+    def fail(self, error: BaseException | None) -> None:
+        """The script's own error counts as the work's end, since it would end the next owner too.
+
+        A `for` loop does not show its error.
+        """
+        sharding, device = self._trainer.sharding, self._trainer.state.device
+        is_fault = isinstance(error, GroupBroken)
+        is_fault |= sharding is not None and sharding.group.router.failure is not None
+        is_fault |= error is not None and launcher.is_fault_of_a_machine(error)
+        if self._begun is not None and not is_fault:
+            with suppress(RuntimeError):  # A GPU that has failed raises here.
+                if device.type == "cuda":
+                    torch.cuda.current_stream(device).query()
+                self.is_costly = True
+                self.end()
+        self.abandon()
+
+    def may_owe_hook(self, step: int) -> bool:
+        """Whether `on_step` has asked for the main group in that step, and this was another."""
+        has_asked = self._trainer.figures_of(step).get("asked_for_main", False)
+        return has_asked and self._trainer.on_step is not None and self._hooked != step
+
+    def repeat_hook(self, step: int, updates: int) -> None:
+        """Calls `on_step` again. Code that asks who is the main one sees the state of that step."""
+        trainer = self._trainer
+        assert trainer.on_step is not None
+        with closing(InitialState(trainer.state, trainer.folder)) as kept:
+            self._undo = undo = partial(trainer.return_to, kept)
+            try:
+                trainer.on_step(trainer.commit_of(step, updates))
+            finally:
+                self._undo = None
+                undo()
+        self._hooked = step
+
+    def has_counted_twice(self) -> bool:
+        """Whether a repeat of `on_step` has changed the state, so that its verdicts are void."""
+        return self._undo is not None and bool(self._trainer.find_changes())

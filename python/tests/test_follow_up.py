@@ -1,0 +1,181 @@
+"""What follows a step is owed until its main group has finished it."""
+
+import json
+from contextlib import suppress
+from unittest.mock import MagicMock
+
+import pytest
+import torch
+
+import spareline
+from cluster import Cluster
+from spareline.training.follow_up import FollowUp
+from trainer_faults import stopping_after, use_stub
+
+
+@pytest.fixture
+def stub(monkeypatch, tmp_path):
+    return use_stub(monkeypatch, tmp_path)
+
+
+def climbing(**options) -> tuple[torch.nn.Linear, spareline.Run]:
+    """The weight is the number of updates."""
+    torch.nn.init.zeros_((model := torch.nn.Linear(1, 1, bias=False)).weight)
+    return model, spareline.Run(model, torch.optim.SGD(model.parameters(), 1.0), **options)
+
+
+def train_with_a_body(steps: int = 4) -> list:
+    (model, run), seen = climbing(clip_norm=9.0), []
+    for batch in run.batches(lambda _: torch.ones(1), steps=steps):
+        step, loss = run.current_step, -model(batch).sum()
+        loss.backward()
+        commit = run.step(loss, stats={"tokens": 7 * step, "load": torch.full((2,), step / 2)})
+        if commit and run.is_main:
+            stats = commit.stats["tokens"], commit.stats["load"].tolist()
+            figures = commit.step, commit.groups, commit.loss, commit.grad_norm, *stats
+            seen.append((step, model.weight.item(), *figures))
+    return seen
+
+
+def expected(*steps: int) -> list:
+    return [(n, n, n, 1, 1 - n, 1, 7 * n, [n / 2] * 2) for n in steps]
+
+
+@pytest.mark.parametrize("step", [1, 3, 4])
+def test_a_body_gets_the_step_whose_main_group_was_lost(stub, step: int):
+    stub.not_main_in = {step}
+    assert train_with_a_body() == expected(1, 2, 3, 4)
+
+
+@pytest.mark.parametrize("step", [2, 4])
+def test_a_host_that_has_loaded_the_step_has_its_commit(stub, monkeypatch, step: int):
+    with stopping_after(monkeypatch, stub, step):
+        train_with_a_body()
+    stub.is_owed = True
+    assert train_with_a_body() == expected(*range(step, 5))
+
+
+def test_a_process_that_has_finished_a_step_does_not_get_it_again(stub):
+    stub.owed = {2, 4}
+    assert train_with_a_body() == expected(1, 2, 3, 4)
+
+
+@pytest.mark.parametrize("asks_in", [2, 3])
+def test_on_step_is_repeated_on_its_own_state_if_it_has_asked_for_the_main_one(stub, asks_in: int):
+    def on_step(commit: spareline.Commit) -> None:
+        calls.append(commit.step)
+        state["total"] += model.weight.item()
+        if state["total"] > 10:
+            run.stop()
+        if commit.step == asks_in and run.is_main:
+            saved.append((commit.step, state["total"]))
+
+    stub.not_main_in, state, calls, saved = {3}, {"total": 1.5}, [], []
+    model, run = climbing(state={"counts": state}, on_step=on_step)
+    for batch in run.batches(lambda _: torch.ones(1), steps=9):
+        (-model(batch)).sum().backward()
+        run.step()
+    assert saved == [(2, 4.5) if asks_in == 2 else (3, 7.5)]
+    assert (calls.count(3), state["total"], stub.step) == (asks_in - 1, 11.5, 4)
+
+
+@pytest.mark.parametrize("asks", [False, True])
+def test_a_host_that_has_loaded_the_step_knows_whether_on_step_has_asked(stub, monkeypatch, asks):
+    def train() -> list[int]:
+        calls: list[int] = []
+        model, run = climbing(on_step=lambda it: (asks and run.is_main, calls.append(it.step)))
+        for batch in run.batches(lambda _: torch.ones(1), steps=3):
+            (-model(batch)).sum().backward()
+            run.step()
+        return calls
+
+    with stopping_after(monkeypatch, stub, 2):
+        train()
+    stub.is_owed = True
+    assert train() == ([2, 3] if asks else [3])
+
+
+@pytest.mark.parametrize("has_for_loop", [False, True])
+def test_the_scripts_own_error_ends_its_work(stub, has_for_loop: bool):
+    def body(batch) -> None:
+        (-model(batch)).sum().backward()
+        if (commit := run.step()) and commit.step == 2:
+            raise ZeroDivisionError
+
+    model, run = climbing()
+    with suppress(ZeroDivisionError):
+        if has_for_loop:
+            for batch in run.batches(lambda _: torch.ones(1), steps=4):
+                body(batch)
+        run.train(body, lambda _: torch.ones(1), steps=4)
+    assert stub.followed_up == 2
+
+
+@pytest.mark.parametrize("failure", [None, "a rank is gone"])
+def test_work_that_trips_over_a_lost_ranks_garbage_stays_owed(failure: str | None):
+    follow_up = FollowUp(trainer := MagicMock())
+    trainer.sharding.group.router.failure = failure
+    follow_up.connect(MagicMock())
+    follow_up.begin(4)
+    follow_up.fail(IndexError())
+    assert follow_up.finished == (0 if failure else 4)
+
+
+# The first processes that evaluate one of the steps are killed in that.
+SCRIPT = """
+import json, os, signal, sys, torch, spareline
+from pathlib import Path
+from torch.distributed.fsdp import fully_shard
+out, (place, ranks, fatal, deaths) = Path(sys.argv[1]), json.loads(sys.argv[2])
+torch.nn.init.zeros_((model := torch.nn.Linear(1, 2, bias=False)).weight)
+if ranks > 1:
+    spareline.init_process_group()
+    fully_shard(model)
+
+def evaluate(commit):
+    if commit.step % 4 == 0 and run.is_main_group:
+        with run.evaluating(), torch.no_grad():
+            is_last_rank = ranks == 1 or not run.is_main
+            if commit.step == fatal and is_last_rank and len(list(out.glob("died-*"))) < deaths:
+                (out / f"died-{os.getpid()}").touch()
+                signal.raise_signal(signal.SIGKILL)
+            height = model(torch.ones(1))[0].item()
+            if run.is_main:
+                with (out / "evaluated").open("a") as file:
+                    print(commit.step, height, commit.loss, file=file)
+
+def body(batch):
+    (loss := -model(batch).sum()).backward()
+    if (commit := run.step(loss)) and place == "body":
+        evaluate(commit)
+
+hook = {"on_step": evaluate, "collective_update": ranks > 1} if place == "on_step" else {}
+run = spareline.Run(model, torch.optim.SGD(model.parameters(), 1.0), **hook)
+run.train(body, lambda _: torch.ones(1), steps=12)
+"""
+
+
+@pytest.mark.parametrize(
+    ("place", "groups", "ranks", "fatal", "deaths"),
+    [
+        pytest.param("body", 2, 1, 8, 1, id="in the body"),
+        pytest.param("on_step", 2, 1, 8, 1, id="in on_step"),
+        pytest.param("body", 2, 2, 8, 1, id="sharded"),
+        pytest.param("body", 3, 1, 8, 2, id="in the repeat too"),
+        pytest.param("body", 1, 1, 8, 1, id="before a restore"),
+        pytest.param("body", 2, 1, 12, 1, id="in the last step"),
+    ],
+)
+def test_an_evaluation_whose_process_is_killed_is_run_by_the_next(
+    cluster: Cluster, place: str, groups: int, ranks: int, fatal: int, deaths: int
+):
+    (script := cluster.out / "evaluating.py").write_text(SCRIPT)
+    options = f"--groups {groups} --hosts-per-group {ranks} --spares {int(groups == 1)}"
+    arguments = json.dumps([place, ranks, fatal, deaths])
+    options += " --min-groups 1 --coordinators 1 --checkpoint-every 5"
+    cluster.launch(options, script, cluster.out, arguments)
+    cluster.finish()
+    assert len(list(cluster.out.glob("died-*"))) == deaths
+    found = (cluster.out / "evaluated").read_text().splitlines()
+    assert found == [f"{n} {n}.0 {2 - 2 * n}.0" for n in (4, 8, 12)]
+    assert bool(cluster.events("restore")) == (groups == 1) or fatal == 12

@@ -1,0 +1,157 @@
+//! What follows a step is finished by some group before the next step commits.
+
+use std::time::Duration;
+
+use spareline_coordinator_core::run_state::{Change, Settlement};
+use spareline_protocol::{GroupId, Step};
+use spareline_sim::{Disk, Fault, Node, Script, Shape, World};
+
+use crate::staging::{FOR_GOOD, at_step, holder};
+
+const WORK: Duration = Duration::from_secs(3);
+
+/// A run whose main group has just begun to evaluate step 10.
+fn evaluating(groups: u32, ranks: u32, change: impl Fn(&mut Script)) -> World {
+    let mut script =
+        Script { every: 10, follow_up_time: WORK, is_declared: true, has_barrier: false };
+    change(&mut script);
+    let shape = Shape {
+        script: Some(script),
+        has_collectives: ranks > 1,
+        own_exchange: true,
+        ..Shape::plain(groups, ranks)
+    };
+    let mut world = at_step(shape, 0, 10);
+    until_begun(&mut world, 1);
+    world
+}
+
+#[track_caller]
+fn until_begun(world: &mut World, times: usize) {
+    assert_eq!(world.run_until(FOR_GOOD, |it| it.follow_ups(Step(10)).0.len() == times), Ok(true));
+    assert_eq!(world.committed(), Step(10));
+}
+
+fn kill(world: &mut World, slot: &str) {
+    let node = holder(world, slot);
+    crash(world, node);
+}
+
+fn crash(world: &mut World, node: Node) {
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+}
+
+/// Returns the groups that have begun the evaluation, and whether one has finished it.
+#[track_caller]
+fn commit_within(world: &mut World, seconds: u64) -> (Vec<u32>, bool) {
+    let limit = Duration::from_secs(seconds);
+    assert_eq!(world.run_until(limit, |it| it.committed() == Step(11)), Ok(true));
+    world.follow_ups(Step(10))
+}
+
+fn settlements(world: &mut World) -> Vec<Settlement> {
+    let how = |it| if let Change::Debt { how, .. } = it { Some(how) } else { None };
+    world.take_changes().into_iter().filter_map(how).collect()
+}
+
+#[test]
+fn only_a_step_that_is_waited_for_gets_an_entry() {
+    for (has_barrier, entries) in [(false, 0), (true, 1)] {
+        let mut world = evaluating(3, 2, |it| it.has_barrier = has_barrier);
+        assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() == Step(19)), Ok(true));
+        assert_eq!(settlements(&mut world), vec![Settlement::Finished; entries]);
+        assert_eq!(world.follow_ups(Step(10)), (vec![0], true));
+    }
+}
+
+#[test]
+fn the_next_group_repeats_the_work_of_an_owner_that_dies() {
+    for (ranks, slot) in [(1, "g0r0"), (2, "g0r0"), (2, "g0r1")] {
+        for has_barrier in [false, true] {
+            let mut world = evaluating(3, ranks, |it| it.has_barrier = has_barrier);
+            kill(&mut world, slot);
+            assert_eq!(commit_within(&mut world, 7), (vec![0, 1], true));
+        }
+    }
+}
+
+#[test]
+fn finished_work_is_not_repeated() {
+    let mut world = evaluating(3, 2, |_| {});
+    assert_eq!(world.run_for(WORK + Duration::from_millis(50)), Ok(()));
+    kill(&mut world, "g0r1");
+    assert_eq!(commit_within(&mut world, 1), (vec![0], true));
+}
+
+#[test]
+fn a_second_loss_is_made_up_for_and_a_third_is_not() {
+    for losses in [2, 3] {
+        let mut world = evaluating(5, 2, |_| {});
+        for lost in 1..=losses {
+            until_begun(&mut world, lost);
+            let owner = world.follow_ups(Step(10)).0[lost - 1];
+            kill(&mut world, &format!("g{owner}r0"));
+        }
+        let (begun, is_finished) = commit_within(&mut world, 10);
+        assert_eq!((begun.len(), is_finished), (3, losses == 2));
+        assert_eq!(settlements(&mut world).contains(&Settlement::GivenUp), losses == 3);
+    }
+}
+
+#[test]
+fn the_work_is_repeated_after_a_restore() {
+    for has_barrier in [false, true] {
+        let mut world = evaluating(1, 2, |it| it.has_barrier = has_barrier);
+        kill(&mut world, "g0r0");
+        let (begun, is_finished) = commit_within(&mut world, 120);
+        assert!(begun.len() > 1 && is_finished && world.counts().restores > 0);
+    }
+}
+
+#[test]
+fn owners_that_hang_cost_under_30_seconds() {
+    for (hangs, has_barrier) in [(1, false), (1, true), (2, false), (2, true)] {
+        let mut world = evaluating(3, 1, |it| it.has_barrier = has_barrier);
+        let mut hung = 0;
+        for _ in 0..300 {
+            if hung < hangs.min(world.follow_ups(Step(10)).0.len()) {
+                let node = holder(&world, &format!("g{hung}r0"));
+                world.inflict(Fault::Hang { node, is_deaf: false }, FOR_GOOD);
+                hung += 1;
+            }
+            assert_eq!(world.run_for(Duration::from_millis(100)), Ok(()));
+        }
+        assert!(world.committed() > Step(10), "{hangs} hangs");
+        assert_eq!(world.follow_ups(Step(10)), (vec![0, 1], hangs == 1));
+    }
+}
+
+#[test]
+fn an_owner_that_is_late_in_undeclared_code_keeps_its_step() {
+    let mut world = evaluating(3, 1, |it| it.is_declared = false);
+    let node = holder(&world, "g0r0");
+    world.inflict(Fault::Hang { node, is_deaf: false }, WORK * 3);
+    assert_eq!(commit_within(&mut world, 4), (vec![0], false));
+    assert_eq!(settlements(&mut world), [Settlement::LeftToOwner]);
+}
+
+#[test]
+fn a_silent_owner_does_not_cost_the_last_group_unless_the_script_asks() {
+    for is_trainer in [false, true] {
+        let mut world = evaluating(2, 2, |it| it.has_barrier = is_trainer);
+        let node = holder(&world, "g0r0");
+        world.inflict(Fault::Hang { node, is_deaf: false }, FOR_GOOD);
+        let begun = if is_trainer { vec![0, 1] } else { vec![0] };
+        assert_eq!(commit_within(&mut world, 29), (begun, is_trainer));
+    }
+}
+
+#[test]
+fn a_new_leader_hands_the_step_over_too() {
+    let mut world = evaluating(3, 2, |_| {});
+    let leader = world.leader().unwrap();
+    crash(&mut world, leader);
+    kill(&mut world, "g0r0");
+    assert_eq!(commit_within(&mut world, 15), (vec![0, 1], true));
+    assert_eq!(settlements(&mut world), [Settlement::HandedOver(GroupId(1))]);
+}
