@@ -1733,7 +1733,7 @@ fn always_checked_and_noisy(groups: u32, ranks: u32, seed: u64) -> World {
 #[test]
 fn declared_noise_does_not_excuse_a_rank_that_a_majority_shows_to_be_far_too_small() {
     let ended = Duration::from_secs(15);
-    for (seed, lasts) in (0..10).flat_map(|seed| [(seed, ended)]) {
+    for (seed, lasts) in (0..10).flat_map(|seed| [(seed, ended), (seed, FOR_GOOD)]) {
         let mut world = always_checked(3, 6, seed, Some(DECLARED));
         world.host_nodes().for_each(|node| world.inflict(Fault::Noisy(node), lasts));
         assert_eq!(world.run_for(ended), Ok(()));
