@@ -78,6 +78,19 @@ def test_a_job_fails_until_the_code_after_the_loop_has_finished(job):
     assert job(f"{HOST} --steps 5") == 0
 
 
+@pytest.mark.parametrize(("weights_only", "expected"), [("0", [3, 8]), ("1", [8, 8])])
+def test_a_job_begins_from_the_store(job, spareline, tmp_path, weights_only: str, expected: list):
+    assert job(f"{HOST} --steps 5") == 0
+    old = (tmp_path / "run").rename(tmp_path / "old")
+    (tmp_path / "run").mkdir()
+    shutil.copy(old / "run.toml", tmp_path / "run")
+    origin = {"SPARELINE_FROM_STORE": str(old / "store"), "SPARELINE_WEIGHTS_ONLY": weights_only}
+    assert job(f"{HOST} --steps 8", SPARELINE_LOCAL_DIR=str(tmp_path / "new"), **origin) == 0
+    line = [spareline, "checkpoint", "list", "--json", "--store", tmp_path / "run/store"]
+    newest = json.loads(subprocess.check_output(line))[-1]
+    assert [newest["step"], newest["updates"]] == expected
+
+
 def test_a_job_that_cannot_start_does_not_inherit_the_last_ones_success(job):
     assert job(f"{HOST} --steps 5") == 0
     assert job("exit 1") == 1

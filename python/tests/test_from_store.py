@@ -715,6 +715,7 @@ for batch in run.batches(loader, steps=int(sys.argv[2])):
     time.sleep(0.02)
     if commit := run.step():
         print(json.dumps([commit.step, batch]), file=open(f"{sys.argv[1]}/seen", "a"), flush=True)
+assert run.current_step == int(sys.argv[2])
 """
 
 
@@ -755,7 +756,7 @@ def test_real_runs_count_on_after_a_rewind_a_kill_and_in_a_chain(
         new.launch(flags, script, new.out, "2")
         new.finish()
         assert lines(new.out / "seen") == [[1, 0], [2, 1]]
-        assert new.export()["weight"] == origin.export()["weight"] - 3
+        assert new.export()["weight"] == -step * (step + 1) // 2 - 3
 
 
 # Each rank notes the samples of its committed steps. Its arguments are a folder and a step.

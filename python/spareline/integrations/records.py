@@ -12,6 +12,7 @@ The trainer's files change only by a replacement of that file, and only its owne
   place, or that take an old one away. If their owner dies in between, the next one makes them.
 - The records of each step that has evaluated or saved are kept. After a rewind, the latest that led
   to the present weights apply, and the files of the other steps are set aside.
+- A run that continues another in the same folder begins with the records of that checkpoint.
 - They have the digest of their step's state. If `accept-loss` or `accept_divergence` gives that
   step another, it and all later ones count as abandoned too. So do the steps after the run's end.
 - A group that is given a step whose owner was lost finishes its evaluation and saves, unless the
@@ -382,10 +383,13 @@ class Records:
         self._has_claimed = bool(self._from_rank_0(lambda: self._try_to_claim(is_lost=is_lost)))
         content = self._from_rank_0(lambda: self._path.read_bytes() if self._path.exists() else b"")
         if not content:
-            if has_lost_a_save:
-                self._files = []
-                self._keeper.load_records(self._keeper.save_records() | deepcopy(self._initial))
-                self._keeper.forget_after(self._updates - 1)
+            origin = self._counters.get("origin")
+            if has_lost_a_save or origin:
+                values, self._files = self._at_start()
+                self._keeper.load_records(self._keeper.save_records() | values)
+                self._keeper.forget_after(
+                    origin["counters"]["step"] if origin else self._updates - 1
+                )
             if warn:
                 _log.warning(
                     "%s is missing, so the best checkpoint and early stopping may start afresh: "
@@ -407,20 +411,13 @@ class Records:
             left = [it for it in self._files if "://" in it.path or os.path.lexists(it.place(old))]
             return json.dumps(left).encode()
 
-        def find_records() -> bytes:
-            kept.update({_numbers(it): it for it in self._own_folder.glob("step-*")})
-            ours = [it for it in kept if it[0] < end and self._branch.has(it[1], it[0])]
-            return kept[max(ours)].read_bytes() if ours else b""
-
-        kept: dict[tuple[int, ...], Path] = {}
         end = self._latest if is_lost else math.inf
         files = [_File(*it) for it in json.loads(self._from_rank_0(find_files))]
         self._files = [it for it in files if it.log_step < end]
         suffix = f"-lost-{uuid4().hex[:8]}"
         lost = [(it.place(old), it.aside(suffix)) for it in files if it.log_step >= end]
-        content = self._from_rank_0(find_records)
-        earlier = self._decode(content)[1] if content else deepcopy(self._initial)
-        self._keeper.load_records(values | earlier)
+        earlier = self._kept_before(end, self._own_folder, self._branch)
+        self._keeper.load_records(values | (earlier or self._rewindable(self._at_start()[0])))
         shared = [self._updates - 1] if is_lost else []
         if old.rewinds != self._branch.rewinds:
             shared.append(self._branch.last_shared_step(old))
@@ -429,10 +426,44 @@ class Records:
         leaving = [(a, b) for a, b, path in pairs if a == path != b]
         returning = [(a, b) for a, b, path in pairs if a != path == b]
         if self._commit(_Moves(lost + leaving + returning)):
-            for numbers in (it for it in kept if it[0] >= end):
-                kept[numbers].unlink(missing_ok=True)
+            for kept in list(self._own_folder.glob("step-*")):
+                if _numbers(kept)[0] >= end:
+                    kept.unlink(missing_ok=True)
         if is_lost:
             self._recorded = self._latest - 1
+
+    def _kept_before(self, end: float, folder: Path, branch: Branch) -> dict[str, Any]:
+        """The latest kept records of that branch from before this number in the log, if any."""
+
+        def find() -> bytes:
+            kept = {_numbers(it): it for it in folder.glob("step-*")}
+            ours = [it for it in kept if it[0] < end and branch.has(it[1], it[0])]
+            return kept[max(ours)].read_bytes() if ours else b""
+
+        content = self._from_rank_0(find)
+        return self._decode(content)[1] if content else {}
+
+    def _at_start(self) -> tuple[dict[str, Any], list[_File]]:
+        """The records and the files of step 0: those of a continued run, if it had this folder."""
+        initial = deepcopy(self._initial)
+        if (origin := self._counters.get("origin")) is None:
+            return initial, []
+        path, last = self._folder / f"spareline-{origin['run']}.records", origin["log_step"]
+        if not (content := self._from_rank_0(lambda: path.read_bytes() if path.exists() else b"")):
+            return initial, []
+        header, values = self._decode(content)
+        branch, step = Branch.of(origin["counters"], last), int(header["step"])
+        if step > last or not branch.has(int(header.get("updates", step)), step):
+            folder = self._folder / f"_spareline-{origin['run']}"
+            values |= self._kept_before(last + 1, folder, branch) or initial
+        latest = Branch(json.loads(header.get("rewinds", "[]")))
+        files = [
+            # In this run's log they lie at or before step 0.
+            it._replace(log_step=it.step - origin["counters"]["step"])
+            for it in map(_File._make, json.loads(header.get("files", "[]")))
+            if it.log_step <= last and it.place(branch) == it.place(latest) == it.path
+        ]
+        return values, files
 
     def _try_to_claim(self, *, is_lost: bool) -> bytes:
         self._claim = None
@@ -504,8 +535,8 @@ class Records:
         moves.make()
         return True
 
-    def _rewindable(self) -> dict[str, Any]:
-        values = self._keeper.save_records()
+    def _rewindable(self, values: dict[str, Any] | None = None) -> dict[str, Any]:
+        values = self._keeper.save_records() if values is None else values
         return {k: v for k, v in values.items() if k not in self._keeper.NOT_REWOUND}
 
     def _replace(self, path: Path, values: dict[str, Any], header: dict[str, Any]) -> None:

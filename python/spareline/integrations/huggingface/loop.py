@@ -437,7 +437,11 @@ class Loop:
 
     def _sync_loss(self) -> None:
         """The trainer logs the sum of the losses since its last log, over the number of steps."""
-        self._trainer._tr_loss.fill_(self._totals["loss"] - self._trainer._total_loss_scalar)
+        trainer = self._trainer
+        if (origin := self._totals.get("origin")) and not self._logged_totals:
+            trainer._globalstep_last_logged = origin["counters"]["step"]
+            trainer._total_loss_scalar = origin["counters"]["loss"]
+        trainer._tr_loss.fill_(self._totals["loss"] - trainer._total_loss_scalar)
 
     def _call(self, hook: str, callbacks: list[Any] | None = None, **extra: Any) -> None:
         trainer, handler = self._trainer, self._handler
