@@ -4,7 +4,9 @@
 //! every heartbeat, and at once if the leader may be waiting for its news. If only the host's
 //! progress has changed, only that is sent.
 
-use spareline_protocol::{Inventory, Passes, Report, Request, Step, Trouble, TroubleKind};
+use spareline_protocol::{
+    FailedLoads, Inventory, Passes, Rank, Report, Request, Step, Trouble, TroubleKind,
+};
 
 use super::view::{ClusterView, Role};
 
@@ -19,6 +21,8 @@ pub struct Reporter {
     pub inventory: Option<Inventory>,
     /// The trainer's settings, as a request, which every new leader is sent too.
     pub settings: Option<Request>,
+    /// See [`Report::failed_loads`].
+    pub failed_loads: Option<FailedLoads>,
     /// See [`Report::restarting`].
     pub is_restarting: bool,
     /// Somebody may be waiting for what the next report says of the script.
@@ -44,6 +48,17 @@ impl Reporter {
     pub fn raise(&mut self, view: &ClusterView, kind: TroubleKind) {
         let group_version = view.group_version().unwrap_or_default();
         self.trouble = Some(Trouble { generation: view.round.generation, group_version, kind });
+    }
+
+    /// A host that keeps failing may be at fault, so it makes way for a spare.
+    pub fn on_failed_load(&mut self, view: &ClusterView, rank: Rank) {
+        let restore = view.round.restore;
+        self.failed_loads.take_if(|it| (it.restore, it.rank) != (restore, rank));
+        let failed = self.failed_loads.get_or_insert(FailedLoads { restore, rank, count: 0 });
+        failed.count += u8::from(!failed.is_lasting());
+        if failed.is_lasting() {
+            self.raise(view, TroubleKind::Corrupt);
+        }
     }
 
     /// Replaces what was last found about the links to the other participants.

@@ -16,6 +16,7 @@ use super::{
     detector::{
         Suspicion, blame_hiccups, detect, is_reduction_stalled, standstill, time_in_exchange,
     },
+    failed_loads,
     last_replay::LastReplay,
     last_vote, owed, replays,
     response::{evict, evict_stragglers, ready_replacements, respond},
@@ -79,7 +80,9 @@ impl Leader {
             return Some(entry);
         }
         if view.is_paused() {
-            if let Some(entry) = review::restart_failed_groups(view) {
+            if let Some(entry) =
+                failed_loads::halt(view).or_else(|| review::restart_failed_groups(view))
+            {
                 return Some(entry);
             }
         } else if let Some(results) = StepResults::gather(view) {
