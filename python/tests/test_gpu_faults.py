@@ -193,7 +193,7 @@ def test_a_slow_gpu_is_replaced_although_every_loop_waits_for_its_whole_device(c
 
 
 @QUEUES
-def test_nccls_own_all_reduce_on_gpus_is_restored_from_its_sums_or_halts(cluster: Cluster):
+def test_nccls_own_all_reduce_on_gpus_is_restored_from_its_sums_or_rolled_back(cluster: Cluster):
     options = "--checkpoint-every 0 --stored-sums sync --set reduction=backend"
     start_unsharded(cluster, options)
     with costing_only(cluster, 1), fault(cluster, "nic", cluster.holder(1)):
@@ -208,8 +208,9 @@ def test_nccls_own_all_reduce_on_gpus_is_restored_from_its_sums_or_halts(cluster
         shutil.rmtree(folder)
     assert all(len(found) == 1 for found in digests(cluster).values())
     cluster.start(f"--groups 3 --spares 1 {OPTIONS} {options}", "--device cuda --own-gpu")
-    cluster.finish(3)
-    assert "stored sum" in cluster.output()
+    cluster.train(groups=3)
+    assert {it["rolled_back_to"] for it in cluster.events("plan")} == {0}
+    assert all(len(found) == 1 for found in digests(cluster).values())
 
 
 def in_every_layout(*, always: tuple[str, int]):

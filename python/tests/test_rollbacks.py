@@ -3,6 +3,7 @@
 import shutil
 from collections import defaultdict
 from pathlib import Path
+from signal import SIGKILL
 
 import pytest
 
@@ -155,3 +156,33 @@ def test_a_changed_script_halts_the_run_unless_the_rollback_is_ordered(cluster: 
     cluster.train(groups=2)
     cluster.stop()
     assert cluster.events("plan")[0]["rolled_back_to"] == 0
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_the_seed_is_copied_and_saved_under_a_rollbacks_number(cluster: Cluster, ranks: int):
+    """AdamW has no state before its first update, whatever the number of the step."""
+    options = f"--groups 2 --hosts-per-group {ranks} --checkpoint-every 0 --coordinators 1"
+    script_options = "--noisy" + " --fsdp" * (ranks > 1)
+    cluster.start(options, script_options)
+    cluster.train(groups=2)
+    cluster.command("hold", "--wait")
+    lose_disks(cluster)
+    cluster.start(options, script_options)
+    wait_for_impasse(cluster, "an operator holds the run")
+    cluster.command("roll-back", "--wait")
+    for names in ([cluster.holder(1)], [cluster.holder(it) for it in (0, 1)]):
+        known = len(cluster.events("resynced") + cluster.events("restored"))
+        cluster.send(SIGKILL, *names)
+        cluster.until(
+            "they had the state again",
+            lambda at=known + len(names): (
+                len(cluster.events("resynced") + cluster.events("restored")) >= at
+            ),
+        )
+    assert int(cluster.command("checkpoint", "save", "--durable")) == cluster.status()["step"]
+    lose_disks(cluster)
+    cluster.start(f"{options} --resume", script_options)
+    cluster.train(groups=2)
+    cluster.stop()
+    assert [it["rolled_back_to"] for it in cluster.events("plan")][-1] == 0
+    cluster.command("audit", cluster.dir)

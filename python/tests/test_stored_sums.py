@@ -42,8 +42,8 @@ def test_a_noisy_model_resumes_with_its_weights_even_after_an_edit(cluster: Clus
     assert min(batches_computed(cluster)) >= last, "the loop has run for a replayed step"
 
 
-def test_one_copy_is_enough_and_a_sum_without_any_is_named(cluster: Cluster):
-    options = f"{OPTIONS} --checkpoint-every 0"
+def test_one_copy_is_enough_and_a_step_without_any_is_redone(cluster: Cluster):
+    options = f"{OPTIONS} --checkpoint-every 0 --set timeouts.sum_holder_s=5"
     cluster.start(options, "--noisy")
     cluster.train(groups=2, steps=8)
     cluster.black_out()
@@ -57,9 +57,9 @@ def test_one_copy_is_enough_and_a_sum_without_any_is_named(cluster: Cluster):
     sound = damaged.read_bytes()
     damaged.write_bytes(sound[:-108] + bytes(range(100)) + sound[-8:])
     cluster.start(options, "--noisy")
-    cluster.finish(3)
-    assert "replaying step 3" in cluster.output()
-    assert "stored sum could not be read" in cluster.output()
+    cluster.train(groups=2)
+    assert {it["rolled_back_to"] for it in cluster.events("plan")} == {2}
+    assert all(len(found) == 1 for found in digests(cluster).values())
 
 
 SWAPPING = """
@@ -79,7 +79,7 @@ for _ in run.batches(lambda batch_id: batch_id.batch, steps=2):
 """
 
 
-def test_a_last_step_with_the_same_norm_and_sum_but_other_bits_halts_the_run(cluster: Cluster):
+def test_a_last_step_with_the_same_norm_and_sum_but_other_bits_is_redone(cluster: Cluster):
     options = "--groups 1 --coordinators 1 --checkpoint-every 0 --stored-sums off"
     (cluster.out / "swapping.py").write_text(SWAPPING)
     script = cluster.out / "swapping.py", cluster.out, "cpu"
@@ -90,10 +90,6 @@ def test_a_last_step_with_the_same_norm_and_sum_but_other_bits_halts_the_run(clu
 
     (cluster.out / "waits").rename(cluster.out / "swapped")
     cluster.launch(options, *script)
-    cluster.finish(3)
-    assert "replaying step 1 gave other gradients" in cluster.output()
-
-    (cluster.out / "swapped").unlink()
-    cluster.launch(f"{options} --resume", *script)
     cluster.finish()
+    assert cluster.log() == [[0], [], [0], [0]]
     assert all(len(found) == 1 for found in digests(cluster).values())

@@ -709,7 +709,7 @@ def test_a_process_that_wakes_in_the_last_step_does_not_cost_its_save(
 
 @pytest.mark.parametrize("steps", [8, 12], ids=["within them", "beyond them"])
 def test_steps_that_were_lost_or_have_diverged_no_longer_count(stub, train, tmp_path, steps: int):
-    """After `accept-loss` or `accept_divergence`, the same steps of the log get other weights."""
+    """After `accept-loss`, the same steps of the log get other weights."""
     train(4, aim=8, keep=9)
     left = copy(stub)
     assert train(10, aim=8, keep=9) == (10, 0, 8, [2, 4, 6, 8, 10])

@@ -13,7 +13,7 @@ The trainer's files change only by a replacement of that file, and only its owne
 - The records of each step that has evaluated or saved are kept. After a rewind, the latest that led
   to the present weights apply, and the files of the other steps are set aside.
 - A run that continues another in the same folder begins with the records of that checkpoint.
-- They have the digest of their step's state. If `accept-loss` or `accept_divergence` gives that
+- They have the digest of their step's state. If `accept-loss` gives that
   step another, it and all later ones count as abandoned too. So do the steps after the run's end.
 - A group that is given a step whose owner was lost finishes its evaluation and saves, unless the
   records say that they are over. It starts from the *note*, if an owner has left one: the records

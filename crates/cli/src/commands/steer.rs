@@ -170,10 +170,10 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
             Command::RollBack(options) => {
                 let state = options.cluster.client()?.current_status(Detail::Summary).await?.state;
                 let message = match state {
-                    State::Training | State::Reduced => {
+                    State::Training | State::Reduced | State::Held => {
                         let hint = "`spareline rewind` goes back to a checkpoint";
                         return Err(Refusal::new(
-                            "the run is training, and waits for no replay",
+                            "the run has its state, and waits for no replay",
                             hint,
                         )
                         .into());

@@ -51,8 +51,8 @@ impl World {
             return Some(format!("its replay is at step {}", checker.position));
         }
         // An order goes back to the checkpoint if the log cannot check the state that a replay has reached.
-        let step = if is_ordered { self.committed() } else { to.next() };
-        (!self.may_differ(step) && checker.bad_updates.is_empty())
+        let is_waived = is_ordered && self.shape.determinism != Determinism::Always;
+        (!self.may_differ(to.next()) && !is_waived && checker.bad_updates.is_empty())
             .then(|| "the next step can be computed exactly".into())
     }
 

@@ -19,6 +19,14 @@ impl World {
             self.checker.store.rewinds = record.rewinds.0.len();
             self.checker.store.loss = record.divergences.iter().rfind(|it| it.is_loss).cloned();
         }
+        // A run from the store goes on with these batches.
+        if let Job::Publish { manifest, .. } = job
+            && let Some(due) = self.checker.replay.batches_after(manifest.step)
+            && manifest.next_batches().get(..due.len()) != Some(due)
+        {
+            let (step, batches) = (manifest.step, manifest.next_batches());
+            self.breach_promise(format!("the manifest of step {step} goes on with {batches:?}"));
+        }
         let (record, log) = (&mut self.checker.store, &self.checker.log);
         let heard = self.hosts[node.0].disk.log_id().unwrap_or_default();
         let is_on_other_branch =

@@ -30,6 +30,11 @@ impl Deck {
         self.deal.as_ref().map_or(self.initial_groups, |it| it.groups)
     }
 
+    /// Each group's next batch, unless the run has been resized.
+    pub fn counts(&self) -> Option<&[u64]> {
+        self.deal.is_none().then_some(&self.counts)
+    }
+
     /// The batch that the group uses after this many others from now on.
     pub fn part(&self, group: GroupId, ahead: usize) -> Part {
         let parts = (self.counts[group.index()]..).map(|batch| self.nth(group, batch));

@@ -118,8 +118,8 @@ impl Ledger {
     /// Releases the sums that a replay from the second newest checkpoint does not need.
     /// `resumes_at` gives the last step that has a checkpoint's state.
     pub fn release_sums(&mut self, resumes_at: impl Fn(Step) -> Step) {
-        let second_newest = self.ancestors().nth(1).map(|it| resumes_at(it.step));
-        self.sums_released = self.sums_released.max(second_newest.unwrap_or_default());
+        let second_newest = self.ancestors().nth(1).map_or(Step(0), |it| it.step);
+        self.sums_released = self.sums_released.max(resumes_at(second_newest));
     }
 
     /// A checkpoint is complete. It takes the place of an earlier one of its step.

@@ -50,6 +50,11 @@ impl Replay {
         self.log.get((step.0 as usize).checked_sub(1)?)
     }
 
+    /// Each group's next batch after this step, unless the run had been resized by then.
+    pub fn batches_after(&self, step: Step) -> Option<&[u64]> {
+        self.decks.get(step.0 as usize)?.counts()
+    }
+
     pub fn next_batch(&self, group: GroupId) -> u64 {
         self.part(group, 0).batch
     }

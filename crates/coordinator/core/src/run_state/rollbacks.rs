@@ -114,7 +114,8 @@ impl RunState {
 
     /// Whether a restore would have to roll steps back, even if every disk were there.
     pub fn would_restore_roll_back(&self) -> bool {
-        (self.rollbacks.is_noisy || self.spec.reduction == Reduction::Backend)
+        let has_rolled_back = self.steps.rollbacks().next().is_some();
+        (self.rollbacks.is_noisy || has_rolled_back || self.spec.reduction == Reduction::Backend)
             && self.durable_step() < self.committed()
     }
 
@@ -249,7 +250,8 @@ impl RunState {
         let abandoned =
             self.catalog.restorable().next_back().map(|it| it.step).filter(|&it| it > to);
         self.give_back_batches(rollback, digests);
-        self.catalog.note_rewind(to, self.steps.rewinds());
+        let kept = self.catalog.restorable().map(|it| it.step).rfind(|&it| it <= to);
+        self.catalog.note_rewind(kept.unwrap_or_default(), self.steps.rewinds());
         abandoned.into_iter().for_each(|step| self.catalog.set_pinned(step, true));
         self.stored_sums.forget_from(to.next());
         self.note_event(rollback.step, PlanEventKind::RolledBackTo(to), out);

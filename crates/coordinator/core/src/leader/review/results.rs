@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use spareline_protocol::{Check, Digest, GroupId, GroupSet, Part, PassOutcome, Passes, Summary};
 
 use super::compare::{GroupResult, Limits};
-use crate::{leader::View, run_state::ROUNDED_BITS};
+use crate::leader::View;
 
 /// Multiplying by an odd number loses no bit of a hash.
 const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -145,10 +145,11 @@ impl StepResults {
         let ranks = self.batches.iter().flat_map(|batch| &batch.own().ranks);
         let summaries = ranks.filter_map(|it| it.summary());
         let mix = |hash: u64, it: u64| (hash ^ it).wrapping_mul(ODD).rotate_left(29);
-        let figures = summaries.clone().flat_map(|it| [it.norm_squared, it.sum]);
-        let rounded = figures.map(f64::to_bits).fold(0, mix);
-        let exact = summaries.map(|it| it.hash).fold(rounded, mix);
-        Digest(rounded & ROUNDED_BITS | (exact ^ exact >> 32) & !ROUNDED_BITS)
+        Digest(
+            summaries
+                .flat_map(|it| [it.norm_squared.to_bits(), it.sum.to_bits(), it.hash])
+                .fold(0, mix),
+        )
     }
 
     /// See [`VoteResult::passes`](crate::run_state::VoteResult::passes).
