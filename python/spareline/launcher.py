@@ -39,7 +39,8 @@ DEVICE_ASSERT = "device-side assert"
 #: These ruin a process's GPU too, but are as often the fault of its machine.
 DEVICE_CRASH = re.compile(r"illegal (memory access|address|instruction)|misaligned address")
 CRASHED = "crashed"
-_FAULTED = "faulted"
+#: A device, a disk or the source of the data has failed, which halts no run.
+FAULTED = "faulted"
 _MESSAGE_CHARACTERS_MAX = 300
 # A trainer may enter a block in every step.
 _EVALUATED_EVERY_S = 10.0
@@ -120,7 +121,7 @@ def report_error(
     if follows_assert and during != CRASHED and DEVICE_ASSERT not in message:
         message += f" (after a {DEVICE_ASSERT})"
     if _is_not_the_scripts(error) and not follows_assert:
-        during = _FAULTED if during and any(map(_is_from_hardware, _causes(error))) else None
+        during = FAULTED if during and any(map(_is_from_hardware, _causes(error))) else None
     fields = {
         "origin": origin,
         "message": message,

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Cause, Change};
-use spareline_protocol::{GroupId, Step};
-use spareline_sim::{Detail, Fault, Node, Shape, World};
+use spareline_protocol::{Command, GroupId, Step};
+use spareline_sim::{Detail, Fault, Flaw, Node, Shape, World};
 
 use crate::staging::{FOR_GOOD, at_step, holder};
 
@@ -211,4 +211,40 @@ fn batches_of_every_length_make_no_host_a_straggler() {
     }
     train(&mut world, 140);
     assert!(!has_moves(&world.take_changes()) && failures(&world) == 0);
+}
+
+#[test]
+fn an_outage_of_the_data_costs_no_batch_and_blames_nobody() {
+    for groups in [1, 2, 4] {
+        let mut world = at_step(Shape::plain(groups, 1), 0, 10);
+        world.inflict(Fault::DataOutage, secs(1800));
+        assert_eq!(world.run_for(secs(1799)), Ok(()));
+        assert!(world.run_state().unwrap().reviews().awaits_data);
+        assert_eq!(causes(&world.take_changes()), []);
+        assert_eq!(world.run_until(secs(8), |it| it.committed() > Step(11)), Ok(true));
+        let run_state = world.run_state().unwrap();
+        assert!(run_state.steps().skipped().is_empty() && !run_state.reviews().awaits_data);
+    }
+}
+
+#[test]
+fn a_bad_batch_is_skipped_after_an_outage() {
+    let mut world = at_step(Shape::plain(1, 1), 0, 10);
+    world.inflict(Fault::BadBatch(GroupId(0), Flaw::Raises), Duration::ZERO);
+    train(&mut world, 1);
+    world.inflict(Fault::DataOutage, secs(200));
+    assert_eq!(world.run_for(secs(250)), Ok(()));
+    assert!(world.run_state().unwrap().steps().skipped().is_empty(), "it gets its own retries");
+    train(&mut world, 3);
+    assert_eq!(world.run_state().unwrap().steps().skipped().len(), 1);
+}
+
+#[test]
+fn a_stop_does_not_wait_for_the_data() {
+    let mut world = at_step(Shape::plain(2, 1), 0, 10);
+    world.inflict(Fault::DataOutage, FOR_GOOD);
+    assert_eq!(world.run_for(secs(10)), Ok(()));
+    world.command(Command::Stop);
+    let has_ended = |it: &World| it.run_state().unwrap().ending().is_some_and(|it| it.is_clean());
+    assert_eq!(world.run_until(secs(30), has_ended), Ok(true));
 }

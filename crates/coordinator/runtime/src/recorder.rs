@@ -193,6 +193,9 @@ fn log(run_state: &RunState, change: &Change) {
         Change::Reviewed { step, review: Review::Retry } => {
             warn!(step = step.0, "no group has a sound result, so the step is retried")
         }
+        Change::Reviewed { step, review: Review::AwaitData } => {
+            warn!(step = step.0, "the data cannot be loaded, so the step is retried")
+        }
         Change::Reviewed { step, review: Review::Dispute(_) } => {
             warn!(step = step.0, "groups disagree about a gradient, so the step is retried")
         }

@@ -122,6 +122,7 @@ pub enum Done {
     Raised {
         can_skip: bool,
     },
+    SourceDown {},
     Exchanged {
         total: Bytes,
         norm_squared: f64,
@@ -380,6 +381,7 @@ impl From<Done> for host::Done {
             }
             Done::Raised { can_skip: true } => Self::Raised,
             Done::Raised { can_skip: false } => Self::Unskippable,
+            Done::SourceDown {} => Self::SourceDown,
             Done::Exchanged { total, norm_squared, is_partial } => {
                 Self::Exchanged(host::Reduced { sum: total.0, is_partial, norm_squared })
             }

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use spareline_host_core::{Done, Event, Reduced, StepRole, Task, TaskProgress};
+use spareline_host_core::{Done, Event, Purpose, Reduced, StepRole, Task, TaskProgress};
 use spareline_protocol::{
     Chunk, Digest, Incarnation, Part, Peer, Round, Settings, Snapshot, Step, Summary,
 };
@@ -485,7 +485,7 @@ impl World {
                     (Some(members).filter(|_| !is_alone), Step(0));
                 Done::Rendezvous { after: self.rng.up_to(shape.warm_time * u32::from(is_alone)) }
             }
-            Task::Compute { step, part, .. } => {
+            Task::Compute { step, part, purpose, .. } => {
                 let is_asking = matches!(trainer.stop, Stop::Due);
                 let stop_asked_in = trainer.stop.on_pass(step);
                 if is_asking {
@@ -500,7 +500,11 @@ impl World {
                 // A sound check of another's batch does not undo the host's own pass.
                 let last = &mut self.hosts[node.0].trainer.miscomputed_in;
                 *last = Some(step).filter(|&step| is_wrong || *last == Some(step));
-                self.compute(node, part, error, stop_asked_in)
+                match (self.has(|it| *it == Fault::DataOutage), purpose) {
+                    (true, Purpose::Train) => Done::SourceDown,
+                    (true, Purpose::Check) => Done::Raised,
+                    (false, _) => self.compute(node, part, error, stop_asked_in),
+                }
             }
             Task::Exchange { .. } => {
                 let words = self.exchanged(node, collective_peers);
