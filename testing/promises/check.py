@@ -98,7 +98,7 @@ def table(verdicts):
 
 def self_test(folder):
     """Doctors a record in several ways. Each must give a finding that the true record does not have."""
-    events = judge.load(folder)
+    events = judge.Judge(judge.load(folder)).events  # An epilogue has checks of its own.
     true = judge.Judge(events).run()["broken"]
 
     def last(record, kind, **fields):

@@ -564,7 +564,7 @@ class Cluster:
     def steps_with_sums(self):
         """The steps of which the hosts' disks have every stripe of every rank's sum, in its last generation."""
         files = {}
-        for path in (self.dir / "data").glob("h*/sums/*/step-*.sum"):
+        for path in (self.dir / "data").glob("h*/**/sums/*/step-*.sum"):
             step, generation, *stripe = map(int, re.findall(r"\d+", path.name))
             files.setdefault(step, {}).setdefault(generation, set()).add(tuple(stripe))
 
@@ -574,6 +574,12 @@ class Cluster:
             return len(ranks) == self.plan["run"]["hosts_per_group"]
 
         return sorted(step for step, rounds in files.items() if is_whole(rounds[max(rounds)]))
+
+    def lose_sums(self, names):
+        folders = [path for name in names for path in self.disk(name).glob("**/sums")]
+        assert folders, f"{names} keep no sums where this looks for them"
+        for folder in folders:
+            shutil.rmtree(folder)
 
     def note_blackout(self, wiped):
         """With what is left to restore from, while all hosts are down."""

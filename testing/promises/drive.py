@@ -764,8 +764,7 @@ class Driver:
             lanes = c.latest["ranks"]
             victims = [name for name in lanes if lanes[name] == lanes[victims[0]]]
         c.kill(*c.hosts, *(c.coordinators if rng.random() < 0.5 else []))
-        for name in victims:
-            shutil.rmtree(c.disk(name) / "sums", ignore_errors=True)
+        c.lose_sums(victims)
         c.note_blackout(victims)
         if self.settle():
             # The next loss must not meet the sums that have just lost copies.
@@ -773,7 +772,7 @@ class Driver:
                 c.ask("checkpoint", "save")
                 time.sleep(1)
 
-    def every_disk_is_lost(self, folder="."):
+    def every_disk_is_lost(self, only_sums=False):
         """A blackout that leaves only the store, some steps after the last save that an operator was told of."""
         c, rng = self.c, self.rng
         if not self.settle() or c.ask("checkpoint", "save", "--durable")["code"] != 0:
@@ -782,11 +781,10 @@ class Driver:
             c.ask("resize", "--groups", rng.randint(2, self.plan["run"]["groups"]), "--wait")
         time.sleep(rng.uniform(1, 4))
         c.kill(*c.hosts, *(c.coordinators if rng.random() < 0.5 else []))
-        for name in c.hosts:
-            if folder == ".":
-                c.swap_disk(name, "empty")
-            else:
-                shutil.rmtree(c.disk(name) / folder, ignore_errors=True)
+        if only_sums:
+            c.lose_sums(c.hosts)
+        for name in [] if only_sums else c.hosts:
+            c.swap_disk(name, "empty")
         c.note_blackout(c.hosts)
         if rng.random() < 0.4:
             c.heal()
@@ -796,7 +794,7 @@ class Driver:
         self.settle()
 
     def every_sum_is_lost(self):
-        self.every_disk_is_lost("sums")
+        self.every_disk_is_lost(only_sums=True)
 
     def machines_boot_late(self):
         """A blackout that loses no disk. A quorum is back long before the others."""
