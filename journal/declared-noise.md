@@ -63,6 +63,8 @@ These are from 150 steps of that test's model, which is smaller and keeps its re
 The test's first model had no attention, and one order of additions for all tokens. So all spaces in the text had one hidden state and changed their expert together, and the noise *grew* with the batch. No real model is like that, and the test's model now has attention.
 But that one reaches 1% too. So the default for kernels that are not exact is 5%: fifty times the median, and over four times the worst. Exact kernels keep 1% and their comparison rank by rank.
 
+Outliers keep 1% too. With 5%, two machines with gross errors of nearly one size confirmed each other in the simulator's seed 14889. A real outlier whose noise is above 1% costs a retry.
+
 The price is that a dense model on a GPU misses errors between 1% and 5% unless it sets `tolerance`. Before, it caught those until it had learnt some noise. A model like the last two rows halts, and is told what to set.
 
 ## A majority among noisy hosts

@@ -235,12 +235,17 @@ fn lopsided(view: View, batches: &[Batch]) -> GroupSet {
 pub fn limits(view: View, batches: &[Batch]) -> (Limits, bool) {
     let policy = view.run_state.spec().checks;
     let may_be_noisy = batches.iter().flat_map(|it| &it.results).any(GroupResult::may_be_noisy);
-    let (factor, tolerance) = (policy.outlier_factor, policy.tolerance_for(may_be_noisy));
-    let none = Limits { norm_min: 0.0, norm_max: f64::INFINITY, tolerance };
+    let none = Limits {
+        norm_min: 0.0,
+        norm_max: f64::INFINITY,
+        tolerance: policy.tolerance_for(may_be_noisy),
+        outlier_tolerance: policy.tolerance_for(false),
+    };
+    let factor = policy.outlier_factor;
     let around = |(low, high): (f64, f64)| Limits {
         norm_min: low / factor,
         norm_max: high * factor,
-        tolerance,
+        ..none
     };
     if factor == 0.0 {
         return (none, false);
