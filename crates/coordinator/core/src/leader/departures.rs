@@ -5,14 +5,35 @@
 //! needless. A machine that must go now goes anyway, and the status says what it took along. But
 //! the checkpoint that is being loaded is the run's state, and no host takes that away.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use spareline_protocol::{HostId, NeedsGroup, Now, Refusal, Timeouts};
 
-use super::{Leader, Presence, leavers::DiskUse};
+use super::{Leader, Presence, last_replay::time_after_signals, leavers::DiskUse};
 use crate::run_state::{Role, RunState};
 
 impl Leader {
+    /// Whether a live host has had a SIGTERM, or a stop is under way.
+    pub fn is_seeing_hosts_off(&self, now: Now, run_state: &RunState) -> bool {
+        let view = self.view(now, run_state);
+        let is_signalled = |(host, _)| {
+            view.is_alive(host) && !view.is_dismissed(host) && view.session(host).report.leaving
+        };
+        view.is_asked_to_stop() || run_state.assignments().hosts().any(is_signalled)
+    }
+
+    /// For a stop that is under way, the longest that one leader takes from the signals to the last
+    /// save, and the longest that it lets that save stand still.
+    pub fn stop_limits(&self, now: Now, run_state: &RunState) -> Option<(Duration, Duration)> {
+        let view = self.view(now, run_state);
+        let steps = view.timing().step.get() * 2;
+        view.is_asked_to_stop()
+            .then(|| (time_after_signals(run_state) + steps, view.timeouts().final_save + steps))
+    }
+
     /// Whether a scheduler is ending the job, so that the run should stop cleanly. Every live host with
     /// a slot must have asked to leave, and the spares that stay must be too few to carry on.
     ///

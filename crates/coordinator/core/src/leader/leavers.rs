@@ -7,7 +7,7 @@ use std::{
 
 use spareline_protocol::{Blocker, HostId, HostPhase, Now, Slot, Step};
 
-use super::{Leader, View, last_replay::time_after_signals};
+use super::View;
 use crate::run_state::{HostRecord, RunState};
 
 const LOSS_SHOWN_FOR: Duration = Duration::from_secs(300);
@@ -88,26 +88,6 @@ impl Leavers {
             format!("{} had to go at once, and took {what}", name(host))
         });
         unfinished.take(WARNINGS_MAX).chain(waiting.take(WARNINGS_MAX)).collect()
-    }
-}
-
-impl Leader {
-    /// Whether a live host has had a SIGTERM, or a stop is under way.
-    pub fn is_seeing_hosts_off(&self, now: Now, run_state: &RunState) -> bool {
-        let view = self.view(now, run_state);
-        let is_signalled = |(host, _)| {
-            view.is_alive(host) && !view.is_dismissed(host) && view.session(host).report.leaving
-        };
-        view.is_asked_to_stop() || run_state.assignments().hosts().any(is_signalled)
-    }
-
-    /// For a stop that is under way, the longest that one leader takes from the signals to the last
-    /// save, and the longest that it lets that save stand still.
-    pub fn stop_limits(&self, now: Now, run_state: &RunState) -> Option<(Duration, Duration)> {
-        let view = self.view(now, run_state);
-        let steps = view.timing().step.get() * 2;
-        view.is_asked_to_stop()
-            .then(|| (time_after_signals(run_state) + steps, view.timeouts().final_save + steps))
     }
 }
 
