@@ -158,7 +158,8 @@ def body(indices):
     other = run.batch_id.indices(12 // run.batch_id.groups, 10**5)
     model(torch.tensor(indices + other)[:, None] % 5.0).sum().backward()
     time.sleep(0.02)
-    if run.step():
+    is_trained_on = not run.is_warmup_pass
+    if run.step() and is_trained_on:
         print(indices, file=open(f"{sys.argv[1]}/seen", "a"), flush=True)
 
 run.train(body, lambda it: it.indices(SIZE, 10**6, shuffle=False), steps=30)

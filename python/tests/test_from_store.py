@@ -713,6 +713,7 @@ loader = torch.utils.data.DataLoader(range(10**6), collate_fn=sum)
 for batch in run.batches(loader, steps=int(sys.argv[2])):
     model(torch.ones(1)).backward()
     time.sleep(0.02)
+    batch = None if run.is_warmup_pass else batch  # Such a pass may repeat a lost owner's Commit.
     if commit := run.step():
         print(json.dumps([commit.step, batch]), file=open(f"{sys.argv[1]}/seen", "a"), flush=True)
 assert run.current_step == int(sys.argv[2])
@@ -731,7 +732,7 @@ def test_real_runs_count_on_after_a_rewind_a_kill_and_in_a_chain(
     cluster.command("rewind", "--to", target, "--wait")
     cluster.train(groups=1, steps=3)
     cluster.stop()
-    (step, batch), origin = lines(cluster.out / "seen")[-1], cluster
+    (step, batch), origin = [it for it in lines(cluster.out / "seen") if it[1]][-1], cluster
     assert step < len(cluster.log()) - 5
 
     for more in 60, 3:
@@ -746,7 +747,8 @@ def test_real_runs_count_on_after_a_rewind_a_kill_and_in_a_chain(
                 new.black_out()
                 new.launch(flags, script, new.out, str(step + more))
             (origin := new).finish()
-            seen = dict(lines(new.out / "seen"))
+            assert min(at for at, _ in lines(new.out / "seen")) == step + 1
+            seen = {at: it for at, it in lines(new.out / "seen") if it is not None}
             assert len(seen) >= more - 1 and all(at - step == it - batch for at, it in seen.items())
             step, batch = step + more, batch + more
             assert max(seen) == step and new.export()["weight"] == -step * (step + 1) // 2
