@@ -160,6 +160,11 @@ def self_test(folder):
             lambda r: last(r, "one-fault").update(gap=31.5 + r[0]["step_s"]),
         ),
         ("B3", "a host has other weights", lambda r: last(r, "applied").update(weights="0")),
+        (
+            "D85",
+            "nobody runs the code after a step",
+            lambda r: [e.update(is_main=False) for e in r if e["kind"] in ("commit", "repeat")],
+        ),
         ("B9", "a zombie's gradient is taken", lambda r: last(r, "commit").update(before="0")),
         (
             "D48" if events[0]["stream"] else "D47",

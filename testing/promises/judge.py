@@ -698,6 +698,7 @@ class Judge:
                 self.plan,
                 f"step {step} had the main processes {who}",
             )
+        self.follow_ups(first, slices)
         epochs, size = defaultdict(list), self.plan["samples"] // (recipe.BATCH * ranks)
         survivors = [step for step in dealt if not replay.is_rolled_back(self.log, step)]
         for batch in (b for step in survivors for b in dealt[step]):
@@ -736,6 +737,46 @@ class Judge:
             )
         self.updates, self.slices = updates[len(self.log)], slices
         return hashes
+
+    def follow_ups(self, values, slices):
+        """Code after `run.step` runs in a main process for every step that survives."""
+        for e in (e for e in self.kinds["repeat"] if e["step"] in values):
+            self.check(
+                "D85 D49",
+                (e["loss"], e["trace"]) == values[e["step"]]
+                and e["weights"] == slices.get((e["step"], e["rank"])),
+                e,
+                f"the repeat of step {e['step']} has other values or weights than the step",
+            )
+        # The work is given up after three losses, which only a job's repeated strikes can cause.
+        if not self.kinds["commit"] or self.kinds["job"]:
+            return
+        done = {e["step"] for e in self.kinds["commit"] + self.kinds["repeat"] if e["is_main"]}
+        for entry, following in itertools.pairwise(self.log):
+            step = entry["step"]
+            if (
+                entry["groups"]
+                and following["groups"]
+                and not self.is_abandoned(step, len(self.log))
+            ):
+                self.check(
+                    "D85",
+                    step in done or self.was_left_behind(step),
+                    self.plan,
+                    f"no main process has run the code after step {step}",
+                )
+
+    def was_left_behind(self, step):
+        """Whether a host was silent, but not dead, after that step. It may yet finish, so nobody need repeat it."""
+        told = zip(self.committed.times, self.committed.values, strict=True)
+        until = next((t for t, highest in told if highest > step), math.inf)
+        since = max((e["t"] for e in self.kinds["healed"] if e["t"] < until - 30), default=0)
+        return any(
+            since < f["t"] < until
+            and f["do"] not in ("kill", "terminate", "disk", "store")
+            and any(node[0] == "h" for node in f["nodes"])
+            for f in self.faults
+        )
 
     # Time, and what each round saw
 
@@ -1241,7 +1282,7 @@ class Judge:
                 taken = [x for x in self.beyond if x["kind"] == "commit" and x["pid"] in odd]
                 if odd:
                     self.check(
-                        "D62",
+                        "D62 D86",
                         not taken,
                         e,
                         lambda: f"step {taken[0]['step']} has a new process's other gradient",

@@ -114,7 +114,7 @@ def train_step(batch):
     trace[(number * RANKS + RANK) % recipe.TRACE] = 1 + wobble
     is_repeat = run.is_warmup_pass
     if (commit := run.step(loss, stats={"trace": trace})) and is_repeat:
-        note("repeat", **describe(commit), is_main=run.is_main)
+        note("repeat", **describe(commit), weights=weights(), is_main=run.is_main)
     elif commit:
         note("commit", **describe(commit), batch=number, before=before, is_main=run.is_main)
         may_hang("hang-after-the-step")
