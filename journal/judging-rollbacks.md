@@ -40,4 +40,3 @@ Before the fixes it failed twice: the pre-emption saved nothing, and then the re
 | A replay in plain PyTorch of the integers that the old commit's passes saw, also in ten steps past the stop | Chosen. |
 
 The model uses elementwise operations and powers of two, so every CPU gives the same bits. AdamW's square root may round differently, so its tensor feeds no gradient and is compared within a tolerance.
-Our first record noted the batch of the pass that returned a `Commit`, and its replay did not match the old commit's own export. It now follows the log's groups, skips and rewinds.
