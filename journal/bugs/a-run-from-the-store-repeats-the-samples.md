@@ -53,8 +53,10 @@ That reader found and mended four holes, each with a test in `test_from_store.py
 - A function that ignores its `BatchId`, as one that reads `run.current_step` does, repeated silently. It now warns.
 
 A third reader found that [another shape passed over samples](a-run-from-the-store-passes-over-samples.md), and that a function which samples by `run.current_step` only warned, and not even that if it added noise.
-Such a function is now refused. It is asked for its batch with fixed noise, under two numbers and in two steps (`test_a_function_that_samples_by_the_step_is_refused`, and the test after it for curricula).
+Such a function is now refused. It is asked for its batch with fixed noise, under two numbers and in two steps.
 That costs up to six more calls, and refuses a function that draws at random and whose values, but not shapes, follow the step. Nothing tells that from a sample with noise on it, so the refusal names another `--seed` as its remedy.
 It was run only in the stub, where a fourth reader found [a false refusal](a-run-from-the-store-passes-over-samples.md). No example's or trainer's batch function reads the step.
 
 A loop that picks samples by `run.current_step` in its body, beside a source that does vary, has [a file of its own](scripts-that-choose-their-own-samples.md).
+
+**Since then** a run from the store [continues the step](../continuing-from-the-store.md), so samples that follow it go on, and their check is gone. `test_a_chain_of_runs_trains_what_plain_restarts_do` has taken the place of its tests.
