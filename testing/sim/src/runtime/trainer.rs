@@ -595,8 +595,8 @@ impl World {
             // The worst that a rank of a mixture of experts has shown in bfloat16.
             let wobble = |draw: u64| draw as f64 / 500.0 - 1.0;
             summary.sum +=
-                summary.norm_squared.sqrt() * 0.02 * wobble(crate::model::mix(draw) % 1000);
-            summary.norm_squared *= (1.0 + 0.0015 * wobble(draw)).powi(2);
+                summary.norm_squared.sqrt() * 0.03 * wobble(crate::model::mix(draw) % 1000);
+            summary.norm_squared *= (1.0 + 0.005 * wobble(draw)).powi(2);
         }
         if !is_finite {
             // A slice may have no floats that could show it.
