@@ -170,15 +170,14 @@ def test_the_seed_is_copied_and_saved_under_a_rollbacks_number(cluster: Cluster,
     cluster.start(options, script_options)
     wait_for_impasse(cluster, "an operator holds the run")
     cluster.command("roll-back", "--wait")
+
+    def count_copies() -> int:
+        return len(cluster.events("resynced") + cluster.events("restored"))
+
     for names in ([cluster.holder(1)], [cluster.holder(it) for it in (0, 1)]):
-        known = len(cluster.events("resynced") + cluster.events("restored"))
+        wanted = count_copies() + len(names)
         cluster.send(SIGKILL, *names)
-        cluster.until(
-            "they had the state again",
-            lambda at=known + len(names): (
-                len(cluster.events("resynced") + cluster.events("restored")) >= at
-            ),
-        )
+        cluster.until("they had the state again", lambda wanted=wanted: count_copies() >= wanted)
     assert int(cluster.command("checkpoint", "save", "--durable")) == cluster.status()["step"]
     lose_disks(cluster)
     cluster.start(f"{options} --resume", script_options)

@@ -5,58 +5,15 @@
 //! still come, and in the end rolls back: the later steps are abandoned, and their batches are trained
 //! again under new step numbers. So no committed step ever gets other weights.
 
-use std::collections::BTreeMap;
-
-use serde::{Deserialize, Serialize};
 use spareline_protocol::{
     Digest, Ending, GroupId, GroupSet, HostId, PlanEventKind, Reduction, Refusal, Rewind, Step,
     Summary,
 };
 
-use super::{Change, RunState};
+use super::{Change, Impasse, LoggedPasses, RunState};
 
 /// A fault that comes back at the same update would otherwise be rolled back without end.
 const ROLLBACKS_FROM_ONE_UPDATE_MAX: usize = 3;
-
-/// What the passes of a committed step came to. A replay that computes it again is compared with this.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LoggedPasses {
-    /// See [`VoteResult::fingerprint`](super::VoteResult::fingerprint).
-    pub fingerprint: Digest,
-    /// The norm of each batch's gradient, in ascending order of group.
-    pub norms: Vec<f64>,
-}
-
-/// The next step of a replay has been computed again, and has come to other bits than at first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Impasse {
-    /// That step.
-    pub step: Step,
-    /// Whether its norms are further from the logged ones than `tolerance` allows.
-    pub has_changed: bool,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Rollbacks {
-    /// Of the steps whose digests the log keeps, and of each step with which a replay can begin.
-    passes: BTreeMap<Step, LoggedPasses>,
-    /// Whether a pass of the latest step was declared noisy.
-    is_noisy: bool,
-    impasse: Option<Impasse>,
-    /// Whether a replay has reached another state than the log has, since the last commit.
-    has_replay_differed: bool,
-    /// Whether the hosts still hold that state.
-    must_restore: bool,
-    /// Whether an operator has ordered a rollback since the last commit.
-    is_ordered: bool,
-    /// The latest step that `checkpoint save` or a stop has confirmed, or at which the run has finished.
-    confirmed: Step,
-    /// How many hosts had joined by the last commit.
-    known_hosts: usize,
-    /// The last committed step when each host last gave up a slot, and when the run last ended.
-    left_slot_at: BTreeMap<HostId, Step>,
-    ended_at: Step,
-}
 
 impl RunState {
     /// What the passes of a committed step first came to, if that is still kept.

@@ -1,0 +1,46 @@
+//! What the run state remembers in order to decide on a rollback. `rollbacks` has the rules.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::{Digest, HostId, Step};
+
+/// What the passes of a committed step came to. A replay that computes it again is compared with this.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LoggedPasses {
+    /// See [`VoteResult::fingerprint`](super::VoteResult::fingerprint).
+    pub fingerprint: Digest,
+    /// The norm of each batch's gradient, in ascending order of group.
+    pub norms: Vec<f64>,
+}
+
+/// The next step of a replay has been computed again, and has come to other bits than at first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Impasse {
+    /// That step.
+    pub step: Step,
+    /// Whether its norms are further from the logged ones than `tolerance` allows.
+    pub has_changed: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Rollbacks {
+    /// Of the steps whose digests the log keeps, and of each step with which a replay can begin.
+    pub passes: BTreeMap<Step, LoggedPasses>,
+    /// Whether a pass of the latest step was declared noisy.
+    pub is_noisy: bool,
+    pub impasse: Option<Impasse>,
+    /// Whether a replay has reached another state than the log has, since the last commit.
+    pub has_replay_differed: bool,
+    /// Whether the hosts still hold that state.
+    pub must_restore: bool,
+    /// Whether an operator has ordered a rollback since the last commit.
+    pub is_ordered: bool,
+    /// The latest step that `checkpoint save` or a stop has confirmed, or at which the run has finished.
+    pub confirmed: Step,
+    /// How many hosts had joined by the last commit.
+    pub known_hosts: usize,
+    /// The last committed step when each host last gave up a slot, and when the run last ended.
+    pub left_slot_at: BTreeMap<HostId, Step>,
+    pub ended_at: Step,
+}
