@@ -248,3 +248,16 @@ fn a_stop_does_not_wait_for_the_data() {
     let has_ended = |it: &World| it.run_state().unwrap().ending().is_some_and(|it| it.is_clean());
     assert_eq!(world.run_until(secs(30), has_ended), Ok(true));
 }
+
+#[test]
+fn a_check_gets_the_time_that_the_batchs_owner_took() {
+    let mut shape = Shape::plain(4, 1);
+    (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 1.0);
+    let mut world = at_step(shape, 0, 10);
+    // Lateness that several groups share is waited for. Their checkers would be late too.
+    for group in [0, 1] {
+        world.lengthen(GroupId(group), 1, secs(3));
+    }
+    train(&mut world, 10);
+    assert_eq!(causes(&world.take_changes()), []);
+}

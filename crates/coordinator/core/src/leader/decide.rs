@@ -14,7 +14,8 @@ use super::{
     Leader, View,
     copies::Copies,
     detector::{
-        Suspicion, blame_hiccups, detect, is_reduction_stalled, standstill, time_in_exchange,
+        Suspicion, blame_hiccups, detect, is_reduction_stalled, own_passes, standstill,
+        time_in_exchange,
     },
     failed_loads,
     last_replay::LastReplay,
@@ -43,6 +44,10 @@ const LOST_VOTES_MAX: u32 = 4;
 impl Leader {
     pub(super) fn decide(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
         let entry = self.most_urgent(now, run_state)?;
+        if matches!(entry, Entry::Review { .. }) && self.sessions.timing.own_passes.is_empty() {
+            self.sessions.timing.own_passes =
+                own_passes(self.sessions.view(now, run_state), &self.votes);
+        }
         // A stop ends like this only if it gives up its replay.
         if matches!(entry, Entry::End(Ending::Stopped(_))) {
             self.checkpoint_manager.stop_without_a_look();

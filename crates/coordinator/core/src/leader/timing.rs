@@ -2,7 +2,10 @@
 //!
 //! The detector derives its deadlines from these measurements, within the run's [`Timeouts`].
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use spareline_protocol::{GroupId, GroupSet, Now, RunSpec, Timeouts};
 
@@ -95,6 +98,8 @@ pub(super) struct TimingStats {
     pub redos: u32,
     /// How often groups were admitted in the middle of that step.
     pub admissions: u32,
+    /// How long each group took over its own batch of that step, noted before the first check.
+    pub own_passes: BTreeMap<GroupId, Duration>,
     pub hangs: Hangs,
     grace: Duration,
     heartbeat_interval: Duration,
@@ -147,6 +152,7 @@ impl TimingStats {
     pub fn begin_step(&mut self, now: Now) {
         (self.step_began_at, self.round_began_at, self.redos, self.admissions) = (now, now, 0, 0);
         (self.standstill, self.exchange) = (Duration::ZERO, Duration::ZERO);
+        self.own_passes.clear();
     }
 
     /// Records that the exchange has gone on for this long after the last pass.

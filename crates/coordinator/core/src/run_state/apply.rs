@@ -514,7 +514,7 @@ impl RunState {
             let slot = self.assignments.host(fault.host).slot();
             let group = slot.map(|slot| slot.group);
             let batches = group.map(|it| self.batches_in_hand(it)).unwrap_or_default();
-            if self.reviews.late_batches.excuse(fault, &batches) {
+            if self.reviews.late_batches.excuse(fault, group, &batches) {
                 self.assignments.excuse(fault, self.position);
             } else {
                 self.assignments.blame(fault, self.position);

@@ -117,8 +117,9 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
     let progress = StepProgress { finished: times.len(), total: working.len(), pass: compute };
 
     for group in run_state.participants().iter() {
-        // At the quorum, a spare may have taken the slot of one rank that was in a long pass.
-        let is_late = view.has_late_batch(group);
+        // A long pass may be called off because a spare has taken a slot of the group at the quorum,
+        // or because a replay deals its batches anew.
+        let is_late = view.has_late_batch(group) || run_state.position() < run_state.committed();
         out.extend(view.members(group).filter_map(|host| {
             let may_be_long = is_late && view.is_at_own_pace(host);
             let limit = view.timeouts().late_max * u32::from(may_be_long);

@@ -1,7 +1,7 @@
 //! Tells a long batch from a slow machine. [`LateBatches`](crate::run_state::LateBatches) is what
 //! the log remembers for that, and its module has the rule.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{Activity, GroupId, HostId, HostPhase};
 
@@ -28,12 +28,13 @@ impl View<'_> {
 
     /// Whether a host that is overdue in this phase has shown that it is the cause.
     pub(super) fn is_late_again(&self, host: HostId, phase: HostPhase) -> bool {
-        let was_late = self.run_state.late_batches().batch_of(host).is_some();
+        let was_late = self.run_state.late_batches().has_been_late(host);
         match phase {
             HostPhase::Compute => {
-                // On trial, the batch's owner shows how long it takes.
+                // In a check, the batch's owner shows how long it takes.
+                let is_checker = self.owners_time(host).is_some();
                 let has_failed = self.is_on_trial(host) && self.failures(host) > 0;
-                (was_late || has_failed || self.is_known_slow(host))
+                (was_late && is_checker || has_failed || self.is_known_slow(host))
                     && !self.group(host).is_some_and(|it| self.has_late_batch(it))
             }
             _ => was_late || self.failures(host) > 0,
@@ -44,13 +45,21 @@ impl View<'_> {
     pub(super) fn owners_time(&self, host: HostId) -> Option<Duration> {
         let checks = &self.run_state.reviews().checks;
         let check = checks.iter().find(|it| Some(it.by) == self.group(host) && it.of != it.by)?;
-        let time = |owner| match self.activity(owner) {
-            it if self.has_gradient(owner) => it.times.get(HostPhase::Compute),
+        let noted = self.timing().own_passes.get(&check.of).copied();
+        // The owner may have been late itself when the checks began.
+        let is_checking = checks.iter().any(|it| it.by == check.of);
+        noted.max(self.latest_pass(check.of).filter(|_| noted.is_none() || !is_checking))
+    }
+
+    /// How long a participant's latest pass has taken, so far.
+    fn latest_pass(&self, group: GroupId) -> Option<Duration> {
+        let time = |host| match self.activity(host) {
+            it if self.has_gradient(host) => it.times.get(HostPhase::Compute),
             it => (it.phase == HostPhase::Compute).then_some(it.elapsed),
         };
         // A replay may check the batch of a group that the run no longer has.
-        let is_at_work = self.run_state.participants().contains(check.of);
-        is_at_work.then(|| self.members(check.of).filter_map(time).max())?
+        let is_at_work = self.run_state.participants().contains(group);
+        is_at_work.then(|| self.members(group).filter_map(time).max())?
     }
 
     /// Whether the host is in a pass, and waits for nobody.
@@ -75,6 +84,14 @@ impl View<'_> {
             || self.run_state.late_batches().passes(group).iter().any(has_overrun_elsewhere);
         Some(if has_overrun { self.timeouts().load_batch } else { self.timeouts().late_max })
     }
+}
+
+/// How long each participant's pass has taken. A host reports only its latest, which may soon be a check.
+pub fn own_passes(view: View, votes: &Votes) -> BTreeMap<GroupId, Duration> {
+    let groups = view.run_state.participants().iter();
+    // A vote may come before the report on its pass.
+    let time = |group| votes.slowest(group).map(|it| it.1).or(view.latest_pass(group));
+    groups.filter_map(|it| Some((it, time(it)?))).collect()
 }
 
 /// Blames the hosts that were late with a batch which this step has got through in the usual time.

@@ -18,7 +18,7 @@ use spareline_protocol::{HostId, TroubleKind};
 pub(super) use self::{
     deadlines::{check_last_copy, is_busy},
     failing_passes::hosts_to_try_elsewhere,
-    lateness::blame_hiccups,
+    lateness::{blame_hiccups, own_passes},
     limits::time_alone,
     links::{
         cut_off_warning, is_reduction_stalled, standstill, time_in_exchange, witnesses,

@@ -45,23 +45,31 @@ impl LateBatches {
         self.0.get(&of).map_or(&[], Vec::as_slice)
     }
 
-    /// The group with whose next batch the host has been late.
-    pub fn batch_of(&self, host: HostId) -> Option<GroupId> {
-        let mut batches = self.0.iter();
-        batches.find(|(_, passes)| passes.iter().any(|it| it.fault.host == host)).map(|it| *it.0)
+    /// Whether the host has been late with a batch that is yet to be used.
+    pub fn has_been_late(&self, host: HostId) -> bool {
+        self.0.values().flatten().any(|it| it.fault.host == host)
     }
 
-    /// Takes in a fault of a host that was working on the batches of these groups. Returns whether it
-    /// is put down to them. A host gets that excuse only once, until they have been used or skipped.
-    pub(crate) fn excuse(&mut self, fault: Fault, batches: &[GroupId]) -> bool {
-        if self.batch_of(fault.host).is_some() {
+    /// Takes in a fault of a host of `group`, which was working on these groups' batches. Returns
+    /// whether it is put down to them. A host that has been late already is excused only for its own.
+    pub(crate) fn excuse(
+        &mut self,
+        fault: Fault,
+        group: Option<GroupId>,
+        batches: &[GroupId],
+    ) -> bool {
+        let is_new = |of| self.passes(of).iter().all(|it| it.fault.host != fault.host);
+        let is_own = group.is_some_and(|it| batches == [it] && is_new(it));
+        let is_excused = fault.is_late_pass()
+            && !batches.is_empty()
+            && (is_own || !self.has_been_late(fault.host));
+        if is_excused {
+            for &of in batches {
+                self.0.entry(of).or_default().push(LatePass { fault, later_faults: 0 });
+            }
+        } else {
             let passes = self.0.values_mut().flatten().filter(|it| it.fault.host == fault.host);
             passes.for_each(|it| it.later_faults += 1);
-            return false;
-        }
-        let is_excused = fault.is_late_pass() && !batches.is_empty();
-        for &of in batches.iter().filter(|_| is_excused) {
-            self.0.entry(of).or_default().push(LatePass { fault, later_faults: 0 });
         }
         is_excused
     }
