@@ -21,7 +21,8 @@ use spareline_protocol::{
 
 use super::{
     compare::{GroupResult, apart, tolerance_advice},
-    dispute::{self, DISPUTES_LOGGED_MAX},
+    dispute::DISPUTES_LOGGED_MAX,
+    opinions,
     repeats::BACK_OFFS_TO_LAST,
     results::{self, Batch, StepResults, checked, own_pass},
     sampling::is_new,
@@ -170,7 +171,7 @@ impl Comparison {
             // The data of a committed step may be gone, so a pass that fails shows nothing.
             let Some(norm) = comparable_norm(view, &result) else { continue };
             let batch = Batch { part: run_state.next_part(result.by), results: vec![result] };
-            let now = dispute::opinion(view, &batch, batch.own());
+            let now = opinions::opinion(view, &batch, batch.own());
             let error = apart(norm, logged);
             if error <= run_state.spec().checks.tolerance_for(batch.own().may_be_noisy()) {
                 comparison.tried.extend([now.by]);

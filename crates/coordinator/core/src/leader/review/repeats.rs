@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use super::{
     compare::{GroupResult, MARGIN},
-    dispute::{earlier, is_refuted, opinions},
+    opinions::{earlier, is_refuted, opinions},
     results::{Batch, StepResults},
 };
 use crate::leader::View;
