@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{GroupId, GroupSet, HostId, HostPhase};
 
-use crate::run_state::{Cause, Evidence, Fault, RunState};
+use crate::run_state::{Cause, Evidence, Fault};
 
 /// By the group whose next batch it is, the hosts that have been late with it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -77,24 +77,6 @@ impl LateBatches {
     /// Forgets the batches of the groups that pass the test, and returns their passes.
     pub(crate) fn settle(&mut self, is_over: impl Fn(GroupId) -> bool) -> Vec<LatePass> {
         self.0.extract_if(.., |&group, _| is_over(group)).flat_map(|it| it.1).collect()
-    }
-}
-
-impl RunState {
-    /// The groups' next batches that have missed a deadline.
-    pub fn late_batches(&self) -> &LateBatches {
-        &self.reviews.late_batches
-    }
-
-    /// The groups whose batches this one computes in the round in flight.
-    pub fn batches_in_hand(&self, group: GroupId) -> Vec<GroupId> {
-        if let Some(check) = self.reviews.checks.iter().find(|it| it.by == group) {
-            vec![check.of]
-        } else if self.position < self.committed() {
-            self.round().parts().filter(|it| it.1 == group).map(|it| it.0.group).collect()
-        } else {
-            Vec::from_iter(self.participants.contains(group).then_some(group))
-        }
     }
 }
 
