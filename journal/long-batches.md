@@ -1,0 +1,76 @@
+# Long batches
+
+2027-01-08
+
+**Problem.** With no fault at all, a run in which 1% of the batches took twice as long wore down to one group. The group that met such a batch was evicted,
+came back to the same batch and the same deadline, and was evicted again. So were the groups that checked it. The second lateness made the host "slow",
+and since a PyTorch pass cannot be interrupted, it had mostly lost its slot 0.7 s after the first. `late_min_s` was no remedy, because a quarter of a step capped it.
+
+One late pass cannot tell a long batch from a slow machine. It takes a second pass that changes one of the two.
+
+| Option | Verdict |
+|---|---|
+| Give `late_max_s` to every group that returns, and to every checker | A prototype of 14 lines: 930 batches in place of 705. But a slow or hung host returns too, and then holds up every group for 20 s. The host is still blamed. |
+| Give it only to a batch that has been late | Not built. The same, since that is the batch that a slow host returns to. |
+| Wait until the host is late with two batches in a row | Not built. A straggler is waited for once, and with 2% of long batches one in fifty is blamed anyway. |
+| Change the machine: another group computes the batch beside its owner | Not built. It needs a new kind of round, and a batch that hangs would take a second group with it. |
+| **Change the batch: the group returns by a trial, and then its batch gets `late_max_s`** | Chosen. Trials existed. A slow host fails its trial exactly when it used to fail its second try, and the trial replaces the check, so the long pass is made once. |
+
+The log remembers the late batch, so a new leader does. The first lateness counts against nobody. If the batch later takes the usual time, it counts after all,
+so a machine that hiccups twice is still replaced.
+
+## What it gains
+
+Batches trained in 600 s in the simulator, with passes of 1 s and a quorum of half. None of these loads was used to choose a constant. *DDP* waits for every batch.
+
+| Load | Groups | Before | After | DDP | Failures counted against hosts |
+|---|--:|--:|--:|--:|--:|
+| 1% take twice as long | 4 | 1,755 | 2,169 | 2,248 | 46, now 0 |
+| | 16 | 5,554 | 7,977 | 8,160 | 156, now 0 |
+| 0.3% take eight times as long | 4 | 923 | 2,062 | 2,136 | 104, now 0 |
+| | 16 | 4,141 | 6,597 | 6,928 | 365, now 0 |
+| 5% take 1.6 times as long | 4 | 1,971 | 2,065 | 2,136 | 22, now 0 |
+| | 16 | 6,955 | 6,986 | 6,992 | 3, now 0 |
+| Log-normal, sigma 0.25 | 4 | 888 | 902 | 908 | 4, now 0 |
+| | 16 | 2,983 | 3,061 | 3,056 | 8, now 0 |
+| Log-normal, sigma 0.5 | 4 | 637 | 666 | 672 | 14, now 0 |
+| | 16 | 1,820 | 1,890 | 1,968 | 18, now 5 |
+
+Those five were the rule for stragglers: a third of the batches were over its limit, so some group had five in a row every 15 steps or so. The limit now allows twice the median
+change of the groups' own times from one step to the next, which is about zero with even batches, however unequal the machines are.
+
+With real processes on a crowded machine, four groups, passes of 1 s and one run of 200 s each:
+
+| Load | Batches before | After | Longest absence of a group, in steps |
+|---|--:|--:|--:|
+| 2% take 2.5 times as long | 498 | 666 | 75, now 3 |
+| Log-normal, sigma 0.5 | 338 | 425 | 36, now 4 |
+
+## What it costs
+
+Seconds from the fault, with 4 and with 16 groups:
+
+| Fault | Group evicted, before and after | Host replaced, before | After |
+|---|--:|--:|--:|
+| Twice as slow | 2.25, 1.95 | 5.15, 4.70 | 5.15, 4.70 |
+| Ten times as slow | 2.25, 1.95 | 5.25, 4.70 | 5.35, 4.70 |
+| A hang that can be called off | 1.20, 0.85 | 3.95, 3.65 | 4.05, 3.65 |
+| A hang that cannot | 1.20, 0.85 | 2.00, 1.65 | **21.1, 20.75** |
+
+The last row is the price of letting a host keep its slot: until the pass ends, it looks exactly like that hang. The other groups train meanwhile, so one of 48 loses 0.4 s of the run's time.
+A host that waits in a collective, or hangs outside its pass, is replaced as soon as before.
+
+At the quorum nobody is evicted, and a spare that is ready still takes over from a late host, unblamed. To wait there would make every hang cost 20 s for all groups.
+
+A batch beyond `late_max_s` stalls the run three or four times for 20 s before it is skipped. Each host gets a second try, because its first may have compiled a new shape.
+To train on it would take a wait of up to `load_batch_s` for all, which a hang would get too.
+
+## What went wrong on the way
+
+- A spare that was late in its trial was excused each time, because the trial's batch committed and took the record with it: 272 evictions in ten minutes, where 12 are allowed.
+- Another new group's check ended the late group's trial. Its own batch then had the deadline of the check, and the run went round in that circle. All new groups of such a step now get a trial.
+- A trade of slots moved a host that was still in its long pass into a healthy group.
+- A long batch that had been waited for made its checker late. A check now gets the time that the owner took.
+- Random seeds found that the other ranks of a late group were given up at the quorum, and a panic in the replay of a run that had shrunk.
+
+    cargo test -p spareline-sim --test suite lateness
