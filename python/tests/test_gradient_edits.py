@@ -11,7 +11,7 @@ from torch.distributed._functional_collectives import AsyncCollectiveTensor
 import gradient_edits_script
 import spareline
 from cluster import Cluster
-from trainer_faults import use_stub
+from trainer_faults import add_warmup_pass, use_stub
 
 TROUBLES = Path(__file__).with_name("open_bugs_script.py")
 REFUSAL = "changes the gradient of `weight`"
@@ -228,18 +228,12 @@ def test_a_block_may_leave_the_result_of_a_functional_collective(is_clipped: boo
 
 def test_damage_in_a_later_warmup_pass_ends_nothing(stub, monkeypatch):
     """That gradient is thrown away, and a refusal would halt the run."""
-    run_pass = spareline.Run._run_pass
-
-    def after_a_warm_up(run, load, task):
-        if task.step == 4:
-            yield from run._trainer.probes.offer()
-        yield from run_pass(run, load, task)
 
     def damage(run, model, inputs):
         if run.is_warmup_pass and run.current_step == 3:
             model.weight.grad.data.mul_(8)
 
-    monkeypatch.setattr(spareline.Run, "_run_pass", after_a_warm_up)
+    add_warmup_pass(monkeypatch, before_step=4)
     model = zeros()
     assert train(damage, model) == [1, 1, 2, 3, 3, 3, 4]
     torch.testing.assert_close(model.weight, torch.full([1, 2], -1.0))

@@ -17,8 +17,10 @@ import spareline
 from cluster import PATIENCE_S, Cluster
 from conftest import NEEDS_GPU
 from spareline import SparelineError
-from spareline.training.trainer import Trainer
+from spareline._native import Done
+from stub_host import _Host
 from test_plain_pytorch import STEPS, Script, stub_run  # noqa: F401
+from trainer_faults import add_warmup_pass
 
 SUPPORTED: list[type["Stepped"]] = []
 REFUSED: dict[type["Stepped"], str] = {}
@@ -528,15 +530,8 @@ class CopyOfTheWeightsForMeasuringTheUpdate(Stepped):
 
 
 def test_a_later_warm_up_pass_leaves_the_modes_alone(monkeypatch):
-    run_pass = spareline.Run._run_pass
-
-    def after_a_warm_up(run, load, task):
-        """As when a rank of its group is replaced. That pass takes itself for step 3's."""
-        if task.step == 4:
-            yield from run._trainer.probes.offer()
-        yield from run_pass(run, load, task)
-
-    monkeypatch.setattr(spareline.Run, "_run_pass", after_a_warm_up)
+    """That pass takes itself for step 3's."""
+    add_warmup_pass(monkeypatch, before_step=4)
 
     class Switching(Stepped):
         def set_up(self):
@@ -589,19 +584,19 @@ def test_the_verdict_is_the_same_on_a_gpu(script):
 )
 def test_a_gpu_claims_exact_kernels_only_in_deterministic_mode(case: str, monkeypatch):
     """A custom kernel ignores that mode, and a script that skips these checks promises nothing."""
-    finish, may_be_noisy, rounding = Trainer.finish, [], itertools.cycle([1, 1 + 2**-10])
+    answer, may_be_noisy, rounding = _Host.answer, [], itertools.cycle([1, 1 + 2**-10])
     spareline.host_local("may_be_noisy", "rounding")
 
-    def note_claim(*args, **options):
-        done = finish(*args, **options)
-        may_be_noisy.append(done.summary[-1])
-        return done
+    def note_claim(host, done):
+        if isinstance(done, Done.Computed):
+            may_be_noisy.append(done.summary[-1])
+        answer(host, done)
 
     class OnGpu(Stepped):
         def loss(self, batch):
             return super().loss(batch) * (next(rounding) if case == "custom-kernel" else 1)
 
-    monkeypatch.setattr(Trainer, "finish", note_claim)
+    monkeypatch.setattr(_Host, "answer", note_claim)
     if case in ("hidden-state", "repeatable-data"):
         spareline.skip_checks(case)
     torch.use_deterministic_algorithms(case != "off", warn_only=case == "warn-only")

@@ -9,7 +9,7 @@ import pytest
 import torch
 
 from spareline import BadInputError, host_local
-from spareline.training.checks import LoopChecks
+from spareline.checks.body import LoopChecks
 from test_plain_pytorch import stub_run  # noqa: F401
 
 SCRIPT = """

@@ -1,6 +1,7 @@
 """The shape of the package."""
 
 import ast
+import re
 import subprocess
 import sys
 from graphlib import TopologicalSorter
@@ -37,6 +38,27 @@ def test_no_modules_import_each_other_in_a_circle():
 
 def test_every_public_name_exists_and_is_documented():
     assert all(getattr(spareline, name).__doc__ for name in spareline.__all__)
+
+
+def test_the_integrations_use_only_what_a_run_makes_public():
+    """Those of other libraries can then be written outside this package."""
+    found = []
+    for file in (ROOT / "integrations").rglob("*.py"):
+        for node in ast.walk(ast.parse(file.read_text())):
+            if isinstance(node, ast.Attribute) and node.attr.startswith("_"):
+                is_private = re.search(r"(\b|_)(run|adapter)$", ast.unparse(node.value))
+            else:
+                is_import = isinstance(node, ast.Import | ast.ImportFrom)
+                is_private = is_import and "training" in re.split(r"[ .,]", ast.unparse(node))
+                is_private = is_private and "spareline" in ast.unparse(node)
+            if is_private:
+                found.append(f"{file.name}: {ast.unparse(node)}")
+    assert found == []
+
+
+@pytest.mark.parametrize("kind", [spareline.Run, spareline.Adapter])
+def test_every_public_member_is_documented(kind: type):
+    assert [k for k, it in vars(kind).items() if not k.startswith("_") and not it.__doc__] == []
 
 
 def test_the_command_starts_without_importing_torch():

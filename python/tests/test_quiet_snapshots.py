@@ -33,7 +33,7 @@ class Reader:
 
     def __init__(self, host: Host) -> None:
         self.host, self.digests = host, []
-        self.snapshots = QuietSnapshots(host.state, lambda: host.trainer.digest)
+        self.snapshots = QuietSnapshots(host.state, lambda: host.trainer.known.digest)
 
     def read(self) -> None:
         self.digests.append(self.snapshots.view(0, 1).snapshot().digest)
@@ -72,7 +72,7 @@ def test_after_one_has_differed_a_snapshot_waits_for_the_script(reader: Reader):
         thread.join(0.3)
     with reader.snapshots.script_waiting(nullcontext):
         thread.join(PATIENCE_S)
-    assert [it == reader.host.trainer.digest for it in reader.digests] == [False, True]
+    assert [it == reader.host.trainer.known.digest for it in reader.digests] == [False, True]
 
 
 def test_the_script_then_waits_for_a_snapshot_that_has_begun(reader: Reader):

@@ -347,7 +347,7 @@ def test_an_edit_that_is_loaded_later_is_not_taken_for_a_bad_batch_or_kept(
         if way == "new worker" and run.current_step == 2:
             workers.append(worker)
             raise ZeroDivisionError
-        if way == "spare's worker" and run._connection:
+        if way == "spare's worker" and run._loop.link.connection:
             file.write_text("")
         return torch.ones(2) * batch_id.batch
 
@@ -429,7 +429,7 @@ def test_an_edited_import_that_raises_in_a_for_loop_is_not_laid_to_the_batch(
     monkeypatch.setattr(launcher, "is_present", lambda: True)
     monkeypatch.setattr(launcher, "report", reports.append)
     monkeypatch.setattr(sys, "last_value", crash.value, raising=False)
-    run._crashes._report()  # As the process does when it exits.
+    run._loop.crashes._report()  # As the process does when it exits.
     assert "pass" not in (reports[-1]["error"]["during"] or ())
 
 

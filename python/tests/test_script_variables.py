@@ -21,7 +21,7 @@ from tqdm import tqdm
 import spareline
 from cluster import PATIENCE_S, Cluster
 from spareline import BadInputError
-from spareline.training.variables import Search
+from spareline.checks.variables import Search
 from test_plain_pytorch import stub_run  # noqa: F401
 
 HOST_DATA = Path(__file__).with_name("host_data_script.py")
@@ -916,9 +916,9 @@ def test_a_host_starts_over_if_the_run_goes_back_past_a_change(is_named: bool):
             weight = 2.0
         (model(batch).square().mean() * weight).backward()
         run.step()
-    run._trainer.checks.before_step(10, 12)
+    run._loop.checks._body.before_step(10, 12)
     with pytest.raises(spareline.RestartRequired, match="went back to step 9"):
-        run._trainer.checks.before_step(9, 12)
+        run._loop.checks._body.before_step(9, 12)
 
 
 def build_run_beside(line: str, folder, monkeypatch) -> None:

@@ -23,7 +23,8 @@ from spareline.data.batch import seed_everything
 from spareline.state import digest
 from spareline.state.state import State
 from spareline.training.metrics import Metrics, MetricsFormat
-from spareline.training.trainer import Setup, Trainer
+from spareline.training.setup import Setup
+from spareline.training.trainer import Trainer
 
 OPTIMIZERS = {
     "adamw": lambda p: torch.optim.AdamW(p, lr=0.01),
@@ -191,7 +192,7 @@ def test_the_digest_after_an_update_follows_what_has_moved(tmp_path, device, mon
 
     if wrapped != "nothing":
         monkeypatch.setattr(owner, "step", step_and_move)
-    assert host.trainer._update.is_in_place == (wrapped == "nothing")
+    assert host.trainer.update.is_in_place == (wrapped == "nothing")
     for step in range(1, 16):  # Some parameters get their optimizer state only on the way.
         assert host.apply(step, host.compute(step)) == host.state.digest().wait()
 

@@ -421,7 +421,9 @@ def test_each_epoch_ends_once_in_a_group_that_is_not_the_main_one(
 
     steps, epochs, stub.not_main_in = set(), [], {4}
     if not is_lost:  # The other group finishes that step.
-        monkeypatch.setattr(Records, "_finish_previous_step", lambda it: it._run._follow_up.end())
+        monkeypatch.setattr(
+            Records, "_finish_previous_step", lambda it: it._run._loop.follow_up.end()
+        )
     Plain(library, tmp_path / "out", callbacks=(Collect(),))()
     assert epochs == [{1, 2, 3, 4}, {5, 6, 7, 8}]
 
@@ -530,7 +532,7 @@ def test_a_block_around_an_evaluation_keeps_what_it_has_declared(
 
         trainer.evaluate = evaluate
 
-    monkeypatch.setattr(spareline.Run, "_waited_for_only_at_work", takes_back := MagicMock())
+    monkeypatch.setattr(spareline.Adapter, "waited_for_only_at_work", takes_back := MagicMock())
     Climb(tmp_path / "out", 4, aim=4).huggingface(prepare=prepare)
     assert takes_back.called != is_declared
 
@@ -538,7 +540,7 @@ def test_a_block_around_an_evaluation_keeps_what_it_has_declared(
 def test_a_rank_that_has_evaluated_declares_no_time_until_all_have(monkeypatch, train):
     """A group is late only once all of its ranks are."""
     calls = MagicMock()
-    monkeypatch.setattr(spareline.Run, "_waited_for_only_at_work", calls.watch)
+    monkeypatch.setattr(spareline.Adapter, "waited_for_only_at_work", calls.watch)
     monkeypatch.setattr(Records, "_wait_for_ranks", calls.meet)
     train(2, aim=2)
     assert [it[0] for it in calls.mock_calls[1:4]] == [
@@ -562,7 +564,7 @@ def test_an_evaluation_declares_no_time_until_its_gpu_is_done(stub, monkeypatch,
         is_done.append(torch.cuda.current_stream().query())
 
     monkeypatch.setattr(pl.LightningModule, "on_validation_batch_end", queue_a_long_kernel)
-    monkeypatch.setattr(spareline.Run, "_waited_for_only_at_work", watch)
+    monkeypatch.setattr(spareline.Adapter, "waited_for_only_at_work", watch)
     Climb(tmp_path / "out", 2, aim=2).lightning(accelerator="cuda", devices=1)
     assert is_done == [True]
 

@@ -14,8 +14,10 @@ from torch import Tensor
 import spareline
 from cluster import Cluster, lines
 from reference import parts_of
+from spareline._native import Task
 from spareline.connection import host_name
 from spareline.state.settings import SettingsHistory
+from spareline.training.loop import Loop
 from stub_host import StubRun
 
 
@@ -148,3 +150,17 @@ def change_settings(monkeypatch, run: spareline.Run, after: int) -> None:
     earlier = [(after, run._trainer.own_settings.encode())]
     history = "spareline.training.trainer.SettingsHistory"
     monkeypatch.setattr(history, lambda own, _=(): SettingsHistory(own, earlier))
+
+
+def add_warmup_pass(monkeypatch, before_step: int) -> None:
+    """As when a rank of this host's group is replaced."""
+    begin_task, steps = Loop._begin_task, {before_step}
+
+    def after_a_warm_up(loop: Loop, task: Task):
+        if not (isinstance(task, Task.Compute) and task.step in steps):
+            return begin_task(loop, task)
+        steps.clear()
+        loop._task = None
+        return loop._feed.warmup_pass()
+
+    monkeypatch.setattr(Loop, "_begin_task", after_a_warm_up)

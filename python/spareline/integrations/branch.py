@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import Any
 
-from spareline.training.update import Commit
+from spareline import Commit
 
 
 def note_rewind(counters: dict[str, Any], commit: Commit) -> None:

@@ -14,9 +14,9 @@ from typing import Any, ParamSpec, TypeVar
 
 from torch import Tensor, nn
 
+from spareline import Run
 from spareline._native import SparelineError
 from spareline.errors import RestartRequired, refusal
-from spareline.run import Run
 from spareline.state.attributes import Attributes, differences
 
 _P = ParamSpec("_P")
@@ -110,11 +110,11 @@ class HookChecks:
 
     def watch_variables(self, owners: Iterable[object], hooks: Iterable[str]) -> None:
         """Names the methods through which a pass reaches the script's own code."""
-        self._run._trainer.checks.watch_hooks(owners, hooks, _TRAINERS_OWN)
+        self._run.adapter.watch_hooks(owners, hooks, _TRAINERS_OWN)
 
     def on_every_host(self, changed: list[str]) -> AbstractContextManager[None]:
         """For changes that a host which joins later makes too. It notes their names."""
-        return self._run._trainer.checks.on_every_host(changed)
+        return self._run.adapter.on_every_host(changed)
 
     def changed_attributes(self) -> list[str]:
         changed = differences(self._expected, self.attributes.read())
@@ -123,7 +123,7 @@ class HookChecks:
     def check(self, hooks: str, *, thorough: bool = False) -> None:
         """A thorough check reads all of the state, which is too slow for every step."""
         changed = self.changed_attributes() + (self._run.find_changes() if thorough else [])
-        with self._run._trainer.checks.halting():
+        with self._run.adapter.halting():
             if changed:
                 raise refusal(
                     f"{hooks} changed `{changed[0]}`, which a host that joins later would miss",
@@ -141,7 +141,7 @@ class HookChecks:
         try:
             yield
         except Exception as error:
-            is_fatal = isinstance(error, SparelineError) or self._run._trainer.sharding is not None
+            is_fatal = isinstance(error, SparelineError) or self._run.adapter.is_sharded
             if is_fatal or self.changed_attributes() or self._run.find_changes():
                 raise
             _log.exception("a hook has failed in the repeat of an epoch's end, which goes on")

@@ -16,14 +16,13 @@ from typing import Any
 import numpy as np
 from torch import Tensor, nn
 
-from spareline import heuristics
+from spareline import Run, heuristics
+from spareline.checks.variables import MISSING, SCALARS, Mark, is_same
 from spareline.errors import refusal
 from spareline.heuristics import Check, unless_unreadable
 from spareline.integrations.batches import TrainingData
-from spareline.run import Run
 from spareline.script import is_scripts_own
 from spareline.state.attributes import SET_BY_SAVING
-from spareline.training.variables import MISSING, SCALARS, Mark, is_same
 
 _DEPTH = 6
 _ITEMS_MAX = 32
@@ -80,7 +79,7 @@ class Inputs:
         return was_loading
 
     def _compare(self, values: dict[str, object]) -> None:
-        with self._run._trainer.checks.halting():
+        with self._run.adapter.halting():
             for name, now in _differences(self._expected, values).items():
                 if name in self._settings:
                     raise refusal(

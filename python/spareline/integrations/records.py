@@ -40,11 +40,9 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from spareline import tree
+from spareline import Run, tree
 from spareline.errors import refusal
 from spareline.integrations.branch import Branch
-from spareline.integrations.hooks import replaced
-from spareline.run import Run
 
 _TAKE_OVERS_MAX = 4
 
@@ -128,7 +126,7 @@ class Records:
         # A process that is left behind loses the records to the next main one, and so its save.
         run.evaluating_s = math.inf
         run.on_takeover = self._finish_previous_step
-        run._follow_up.waits_after, run._follow_up.covers_last_step = keeper.ends_epoch, False
+        run.adapter.manage_follow_up(waits_after=keeper.ends_epoch)
         self._has_note = self._is_resuming = self._is_evaluating = False
         #: Ends the latest epoch in a process that was not in the main group then.
         self.postponed: Callable[[], None] | None = None
@@ -174,7 +172,7 @@ class Records:
         end, self.postponed = self.postponed, None
         if end is not None:
             self._keeper.resign()
-            with replaced(self._run._trainer, "is_main_group", False):
+            with self._run.adapter.outside_main_group():
                 end()
 
     def catch_up(self, step: int) -> bool:
@@ -187,7 +185,7 @@ class Records:
         if is_main_group:
             self._compare_with_recorded_step()
         if step == self._recorded:  # A replay does none of this step's work, which may not be over.
-            self._run._follow_up.abandon()
+            self._run.adapter.leave_step_owed()
         return step > self._recorded and (self._has_claimed or not is_main_group)
 
     def take_over(self, make_up: Callable[[], None]) -> None:
@@ -248,7 +246,7 @@ class Records:
         `is_declared` says that the script has put a `run.evaluating()` of its own around them.
         """
         is_watched = self._has_note and not (is_declared or self._is_resuming)
-        with self._run._waited_for_only_at_work() if is_watched else nullcontext():
+        with self._run.adapter.waited_for_only_at_work() if is_watched else nullcontext():
             yield
             if self._has_note:
                 # The time that is declared from here on would cover a GPU or a rank that hangs.
@@ -315,7 +313,7 @@ class Records:
 
         def has_note() -> bool:
             header = self._header(self._note)
-            ours = json.dumps(step), json.dumps(self._run._trainer.digest)
+            ours = json.dumps(step), json.dumps(self._run.adapter.state_digest)
             return (header.get("step"), header.get("digest")) == ours
 
         def find() -> bytes:
@@ -362,7 +360,10 @@ class Records:
     def _note_step(self, log_step: int) -> None:
         self._latest, self._updates = log_step, self._counters["step"]
         self._committed[self._path] = max(self._committed.get(self._path, 0), log_step)
-        self._branch, self._digest = Branch.of(self._counters, log_step), self._run._trainer.digest
+        self._branch, self._digest = (
+            Branch.of(self._counters, log_step),
+            self._run.adapter.state_digest,
+        )
 
     def _drop(self, path: str) -> None:
         self._files = [it for it in self._files if it.place(self._branch) != path]

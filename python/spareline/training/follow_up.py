@@ -14,6 +14,7 @@ from spareline import launcher
 from spareline._native import Host, Task
 from spareline.errors import GroupBroken
 from spareline.state.initial import InitialState
+from spareline.state.known import KnownState
 from spareline.training.trainer import Trainer
 
 
@@ -21,6 +22,8 @@ class FollowUp:
     def __init__(self, trainer: Trainer) -> None:
         self._trainer = trainer
         self._host: Host | None = None
+        #: `Run.on_takeover`.
+        self.on_takeover: Callable[[], object] | None = None
         #: The latest step that this process has finished as an owner, by its number in the log.
         self.finished = 0
         #: The step that it is at work on as an owner.
@@ -37,8 +40,9 @@ class FollowUp:
         #: Set in a repeat of `on_step`. It undoes what that has changed.
         self._undo: Callable[[], None] | None = None
 
-    def connect(self, host: Host, *, takes_from_late_owner: bool = False) -> None:
+    def connect(self, host: Host) -> None:
         self._host = host
+        takes_from_late_owner = self.on_takeover is not None
         host.report_script(takes_from_late_owner)
 
     def defers(self, task: Task.Compute) -> bool:
@@ -53,11 +57,12 @@ class FollowUp:
             if task.is_participant:
                 self.begin(task.step)
 
-    def note_question(self) -> None:
-        """The script asks whether it is in the main group, so such work may follow."""
+    def is_main_group(self) -> bool:
+        """The script asks this, so such work may follow."""
         self._trainer.was_asked_for_main = True
         if self._undo is not None:
             self._undo()
+        return self._trainer.is_main_group
 
     def begin(self, step: int) -> None:
         self._begun, self.is_costly = step, False
@@ -92,16 +97,16 @@ class FollowUp:
     def may_owe_hook(self, step: int) -> bool:
         """Whether `on_step` has asked for the main group in that step, and this was another."""
         has_asked = self._trainer.figures_of(step).get("asked_for_main", False)
-        return has_asked and self._trainer.on_step is not None and self._hooked != step
+        return has_asked and self._trainer.setup.on_step is not None and self._hooked != step
 
     def repeat_hook(self, step: int, updates: int) -> None:
         """Calls `on_step` again. Code that asks who is the main one sees the state of that step."""
         trainer = self._trainer
-        assert trainer.on_step is not None
-        with closing(InitialState(trainer.state, trainer.folder)) as kept:
-            self._undo = undo = partial(trainer.return_to, kept)
+        assert trainer.setup.on_step is not None
+        with closing(InitialState(trainer.state, trainer.seed.folder)) as kept:
+            self._undo = undo = partial(_return_to, kept, trainer.known)
             try:
-                trainer.on_step(trainer.commit_of(step, updates))
+                trainer.setup.on_step(trainer.commit_of(step, updates))
             finally:
                 self._undo = None
                 undo()
@@ -109,4 +114,11 @@ class FollowUp:
 
     def has_counted_twice(self) -> bool:
         """Whether a repeat of `on_step` has changed the state, so that its verdicts are void."""
-        return self._undo is not None and bool(self._trainer.find_changes())
+        return self._undo is not None and bool(self._trainer.known.find_changes())
+
+
+def _return_to(kept: InitialState, known: KnownState) -> None:
+    """Undoes all changes since the latest commit, whose state is `kept`."""
+    if known.find_changes():
+        kept.install()
+        known.refresh()

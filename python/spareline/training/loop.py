@@ -1,93 +1,536 @@
-"""The iterable that `Run.batches` returns, which refuses a `break`.
+"""The loop that runs every pass, and answers the host's tasks in between.
 
-A `break` ends the loop on one host only. That host would run the code after the loop on weights
-that are still being trained, while the others go on.
+One step, from the top of `Loop.passes`:
 
-Python tells an iterator nothing about a `break`. It only closes the generator, as it also does for
-an exception, and it ignores whatever the generator raises then. So the generator sets a trace
-function on the loop's frame, as a debugger does. That sees which of the two it was, and can raise.
+    _next_pass     takes a `Compute` task, and loads its batch
+    _begin_pass    resets the model, and seeds the generators
+                   ... the script's forward and backward pass ...
+    step           is `run.step`
+      _hand_in       gives the host the gradient and the state's digest
+      _serve         answers `Exchange`, waits for the commit, and answers `Apply`
+                   ... the script logs, evaluates or saves ...
+    _end_pass      tells the host that this work is done
+
+Every other pass goes the same way. Its `Stage` decides what `step` does, and what comes next.
 """
 
-import atexit
-import inspect
-import os
-import sys
-from collections.abc import Callable, Generator, Iterator
-from dis import opname
-from types import FrameType
+import logging
+from collections.abc import Callable, Generator
+from contextlib import ExitStack
+from enum import Enum, auto
+from functools import partial
 from typing import Any
 
-from spareline import launcher
-from spareline.errors import refusal
-from spareline.training.syntax import Loop, find_loop
+from spareline import launcher, signals, world
+from spareline._native import Done, SparelineError, Task
+from spareline.checks.observer import Observer
+from spareline.connection import ask_to_finish
+from spareline.data.batch import BatchId, seed_everything
+from spareline.errors import ExitReason, GroupBroken, RunExit, refusal
+from spareline.training.crashes import Crashes, report_bad_batch
+from spareline.training.evaluation import Evaluations
+from spareline.training.feed import Data, Feed
+from spareline.training.follow_up import FollowUp
+from spareline.training.link import Connect, Link
+from spareline.training.meeting import Meeting
+from spareline.training.metrics import Metrics
+from spareline.training.position import Pass, Position
+from spareline.training.takeover import Takeover
+from spareline.training.trainer import Trainer
+from spareline.training.update import Commit
+from spareline.training.warmup import WarmUp
+
+_ERROR_LENGTH_MAX = 300
+
+_log = logging.getLogger(__name__)
 
 
-class Batches:
-    """Iterate over it once. Call `close` to take this host out of the run on purpose."""
+class Stage(Enum):
+    """The loop goes from `IDLE` into the stage of a task, and back."""
 
-    def __init__(
-        self, loop: Generator[Any, None, None], watch: Callable[[Loop | None], None]
-    ) -> None:
-        """`watch` is given the script's loop, before the first batch."""
-        self._loop, self._watch = loop, watch
+    #: The script has not begun its loop.
+    NEW = auto()
+    #: The host has not joined. It runs its first pass, and those that the checks ask for.
+    WARM_UP = auto()
+    #: It answers tasks, until one needs the loop.
+    IDLE = auto()
+    #: A pass whose gradient is handed in.
+    COMPUTE = auto()
+    #: A check has turned that gradient down, so the task's batch is computed again.
+    RECOMPUTE = auto()
+    #: The step has this host's gradient, but a check has raised since, so no `step` is waiting.
+    #: Only the body logs, evaluates and saves. It gets its batch once more, and then the `Commit`.
+    DELIVER_COMMIT = auto()
+    #: The ranks of a sharded model meet.
+    MEET = auto()
+    #: This group does what follows a step whose owner was lost.
+    TAKE_OVER = auto()
+    ENDED = auto()
 
-    def __iter__(self) -> Iterator[Any]:
-        # Only the `for` statement refers to this generator, so it is closed as soon as that ends.
-        handled = sys.exception()
-        self._find_script()
+
+class Loop:
+    def __init__(self, trainer: Trainer) -> None:
+        self.trainer, setup = trainer, trainer.setup
+        self.position = position = Position()
+        self.link = link = Link(trainer, position)
+        self.checks = Observer(
+            setup.model,
+            trainer.known,
+            trainer.gradients,
+            setup.group,
+            saved=[*setup.state.values(), *setup.optimizers],
+            on_step=setup.on_step,
+            restore=trainer.seed.restore,
+            taking_long=link.in_user_code,
+        )
+        self._feed = Feed(trainer, position, link)
+        self.crashes = Crashes(trainer, position, self._feed.later_loads.refuse_edits)
+        self.follow_up = FollowUp(trainer)
+        self.evaluations = Evaluations(trainer, link, self.follow_up, self.crashes)
+        self._warmup = WarmUp(trainer, position, self._feed, self.checks.warmup)
+        self._meeting = None if trainer.sharding is None else Meeting(trainer.sharding)
+        self._takeover = Takeover(trainer, position, link, self.follow_up, self.evaluations)
+        self._stage = Stage.NEW
+        #: The task that has led to this stage.
+        self._task: Task | None = None
+        #: What lasts until that task is answered or the stage ends, such as the others' wait.
+        self._held = ExitStack()
+        #: A task that has been taken from the host, and is to be dealt with next.
+        self._waiting: Task | None = None
+        #: The step in which this host's latest pass has raised, and so has not reached `step`.
+        self._raised_in: int | None = None
+
+    def passes(
+        self, data: Data, steps: int | None, epochs: int | None, connect: Connect
+    ) -> Generator[Any, None, None]:
+        """Yields the batch of each pass to the script's body."""
+        if self._stage is not Stage.NEW:
+            raise refusal("the run has one loop, but a second was begun", "pass epochs= to one")
+        for name, number in ("steps", steps), ("epochs", epochs):
+            if number is not None and number < 1:
+                raise refusal(f"{name} is {number}", "ask for one or more, or leave it out")
+        self._stage, self.position.is_endless = Stage.WARM_UP, steps is None and epochs is None
         try:
-            yield from self._loop
-        except GeneratorExit:
-            _refuse_unless_raising(sys._getframe(), handled)
+            self._feed.open(data, steps, epochs)
+            with self._held:
+                self._held.enter_context(self._warmup)
+                while self._stage is not Stage.ENDED:
+                    try:
+                        if (this := self._next_pass(connect)) is not None:
+                            self._begin_pass(this)
+                            with self.trainer.state.resume_points.sizes.in_body():
+                                yield this.batch
+                            self._end_pass()
+                    except (GroupBroken, Exception) as error:
+                        if not self._survives_in_stage(error):
+                            raise
+                    this = None  # Its batch must not take up memory beside the next.
+        except Exception as error:
+            self.follow_up.fail(error)
             raise
+        except GeneratorExit:
+            self.follow_up.fail(None)
+            self.trainer.is_main_group = False
+            step = self.position.step
+            _log.warning("the script left its loop at step %d, before the run ended", step)
+            raise
+        finally:
+            self._close()
 
-    def __next__(self) -> Any:
-        if inspect.getgeneratorstate(self._loop) == inspect.GEN_CREATED and launcher.is_present():
-            # Nothing else closes a loop that the script abandons, and its threads delay the exit.
-            atexit.register(self._close_at_exit, os.getpid())
-        self._find_script()
-        return next(self._loop)
+    # From one pass to the next.
 
-    def close(self) -> None:
-        launcher.report("released")
-        self._loop.close()
+    def _next_pass(self, connect: Connect) -> Pass | None:
+        """Goes on with the stage, or ends it. `None` if that takes no pass."""
+        match self._stage:
+            case Stage.IDLE | Stage.COMPUTE:
+                self._stage = Stage.IDLE
+                return self._begin_task(self._serve())
+            case Stage.DELIVER_COMMIT:
+                self._end_stage()
+            case Stage.RECOMPUTE:
+                assert isinstance(self._task, Task.Compute)
+                self._held.enter_context(self.link.in_user_code())
+                return self._compute(self._task)
+            case Stage.WARM_UP:
+                if (this := self._warmup.next_pass()) is not None:
+                    return this
+                self._end_stage()
+                self._join(connect)
+            case Stage.MEET:
+                self._end_meeting()
+            case Stage.TAKE_OVER:
+                self._end_takeover()
+        return None
 
-    def _close_at_exit(self, pid: int) -> None:
-        if os.getpid() == pid:
-            self._loop.close()
+    def _begin_task(self, task: Task) -> Pass | None:
+        self._task, self._waiting = task, None
+        match task:
+            case Task.Compute() if self.follow_up.defers(task):
+                self.link.host.answer(Done.Deferred())
+            case Task.Compute():
+                return self._compute(task)
+            case Task.Apply():
+                return self._deliver_commit(task)
+            case Task.Rendezvous():
+                return self._meet(task)
+            case Task.Repeat():
+                return self._take_over(task.step, task.unused_steps)
+            case Task.End():
+                return self._end_run(task)
+        return None
 
-    def _find_script(self) -> None:
-        if inspect.getgeneratorstate(self._loop) == inspect.GEN_CREATED:
-            self._watch(find_loop(sys._getframe()))
+    def _compute(self, task: Task.Compute) -> Pass | None:
+        self._stage, position, sharding = Stage.COMPUTE, self.position, self.trainer.sharding
+        position.group = position.assigned_group = task.members.group
+        self.checks.before_step(task, self.trainer.last_step)
+        if sharding is not None and not sharding.agrees_on(task):
+            self._answer(Done.Failed())
+            return None
+        position.log_step = position.script_step = task.step
+        position.step, position.unused_steps = task.step - task.unused_steps, task.unused_steps
+        if (this := self._feed.pass_for(task)) is None:
+            assert self._feed.failure is not None
+            self._answer(self._feed.failure)
+        return this
 
+    def _begin_pass(self, this: Pass) -> None:
+        position, link = self.position, self.link
+        task = self._task if isinstance(self._task, Task.Compute) else None
+        self.trainer.begin_pass(task)
+        self.follow_up.abandon()
+        step = None if this.in_log is None else position.step
+        self.checks.before_pass(step, has_joined=link.connection is not None)
+        seed_everything(this.batch_id.seed if this.seed is None else this.seed)
+        position.open_pass, position.may_hold_garbage = this, True
+        self.crashes.failed_block = None
+        self.crashes.on_device = None if task is None else this.in_log
+        if link.whereabouts is not None and link.connection is not None:
+            link.whereabouts.note_batch()
 
-def _refuse_unless_raising(frame: FrameType | None, handled: BaseException | None) -> None:
-    """Raises in the script as soon as it goes on, unless an exception has ended its loop.
+    def _end_pass(self) -> None:
+        with self.checks.halting():
+            if self.position.open_pass is not None:
+                raise refusal(
+                    "the loop went on to the next batch without calling run.step()",
+                    "call it once for each batch; to accumulate, split the batch inside the loop",
+                )
+            self.checks.after_body()
+        self.follow_up.end()
 
-    `handled` is the exception that the script was handling when the loop began, if any.
-    """
-    # The generators of wrappers such as tqdm are being closed too.
-    while frame is not None and frame.f_code.co_flags & inspect.CO_GENERATOR:
-        frame = frame.f_back
-    if frame is None:
-        return
-    earlier, earlier_of_frame = sys.gettrace(), frame.f_trace
+    def _end_stage(self) -> None:
+        self._stage = Stage.IDLE
+        self._held.close()
 
-    def on_event(frame: FrameType, event: str, _: object) -> Any:
-        sys.settrace(earlier)
-        frame.f_trace = earlier_of_frame
-        instruction = opname[frame.f_code.co_code[frame.f_lasti]]
-        goes_on = instruction.startswith("RETURN") if event == "return" else event == "line"
-        if goes_on and instruction != "PUSH_EXC_INFO" and sys.exception() is handled:
-            raise refusal(
-                "the script left its loop over run.batches() before the run had ended, as by "
-                "`break`, so the code after the loop would use half-trained weights on this host",
-                "call run.stop() in place of `break`: the loop then ends by itself on every host",
-            )
+    # Inside `run.step`.
 
-    frame.f_trace = on_event
-    sys.settrace(earlier or _trace_nothing)
+    def step(self, metrics: Metrics) -> Commit | None:
+        trainer, position = self.trainer, self.position
+        # Only the body holds on to the batch from here on.
+        batch_id, position.open_pass = position.computed_pass().in_log, None
+        if self.link.whereabouts is not None:
+            self.link.whereabouts.note_step()
+        commit, has_committed = None, False
+        try:
+            trainer.overlap.end_pass()
+            self._feed.source.private.warn_of_writes()
+            self.checks.after_pass(position.step)
+            trainer.state.resume_points.sizes.end_pass(is_warmup=batch_id is None)
+            match self._stage:
+                case Stage.COMPUTE:
+                    assert batch_id is not None
+                    has_committed = self._hand_in(batch_id, metrics) and self._await_commit()
+                case Stage.DELIVER_COMMIT:
+                    trainer.drop_gradient()
+                    has_committed = self._await_commit()
+                case Stage.WARM_UP:
+                    self._warmup.end_pass(metrics)
+                case Stage.TAKE_OVER:
+                    commit = self._takeover.end_pass()
+                case _:
+                    trainer.drop_gradient()
+        finally:
+            trainer.return_to_loop()
+        self.checks.after_step(is_warmup=batch_id is None, has_committed=has_committed)
+        return trainer.commit if has_committed else commit
 
+    def _hand_in(self, batch_id: BatchId, metrics: Metrics) -> bool:
+        """Answers the `Compute` task, unless a check asks for the pass again."""
+        feed, checks = self._feed, self.checks
+        feed.later_loads.refuse_edits()
+        for_stream = feed.floats_for_stream(batch_id)
+        with checks.halting():
+            result = self.trainer.finish(metrics, for_stream, checks.may_ask_again)
+            try:
+                request = None if result is None else checks.after_gradient(result)
+            except GroupBroken:
+                result = request = None
+        self.crashes.on_device = None
+        if result is None or result.summary is None:
+            self.position.may_hold_garbage = True
+            self._answer(Done.Failed())
+            return True
+        # A stream that has ended gives a stand-in, where a job with more epochs would have a batch.
+        may_differ = checks.may_be_noisy or feed.ended_in == self.position.log_step
+        summary = *result.summary, may_differ
+        done = Done.Computed(summary, result.digest, result.loss, feed.ended_in)
+        checks.before_answer(done, self.position.step)
+        self.position.may_hold_garbage = False
+        if request is not None:
+            self._stage = Stage.RECOMPUTE
+            return False
+        self._answer(feed.failure or done)
+        return True
 
-def _trace_nothing(*_: object) -> None:
-    """Python calls a frame's trace function only while the thread has one too."""
+    def _await_commit(self) -> bool:
+        """Returns whether a step with this group's batch has been applied."""
+        task = self._serve(until_applied=True)
+        if isinstance(task, Task.Compute):
+            self.trainer.gradients.set_aside(task.step)
+        elif isinstance(task, Task.Repeat):
+            self.trainer.gradients.set_aside(task.step + 1)
+        return isinstance(task, Task.Apply) and task.is_participant
+
+    def _answer(self, done: Done) -> None:
+        """For the task that has led to this stage."""
+        self._held.close()
+        if self.trainer.sharding is not None:
+            self.trainer.sharding.end_task()
+        else:
+            has_raised = isinstance(done, Done.Raised | Done.SourceDown)
+            self._raised_in = self.position.log_step if has_raised else None
+        self.link.host.answer(done)
+
+    # The tasks that need no pass.
+
+    def _serve(self, *, until_applied: bool = False) -> Task:
+        """Answers tasks until one needs the loop. That one is kept waiting."""
+        link, group = self.link, self.trainer.setup.group
+        host, check = link.host, None if group is None else group.setup.check
+        with link.snapshots.script_waiting(partial(link.reporting, "user_code")):
+            while True:
+                if check is not None:
+                    check()
+                task = self._waiting or host.next_task(check)
+                if isinstance(task, Task.End):
+                    self._leave_unless_finished(task)
+                if self._needs_loop(task):
+                    self._waiting = task
+                    return task
+                self._waiting = None
+                host.answer(self._apply(task) if isinstance(task, Task.Apply) else self._do(task))
+                if until_applied and isinstance(task, Task.Apply) and task.whole:
+                    return task
+
+    def _needs_loop(self, task: Task) -> bool:
+        if isinstance(task, Task.Apply):
+            return task.is_participant and task.step == self._raised_in
+        if isinstance(task, Task.Rendezvous):
+            return self._meeting is not None and bool(task.members.peers)
+        return isinstance(task, Task.Compute | Task.Repeat | Task.End)
+
+    def _apply(self, task: Task.Apply) -> Done:
+        position, sharding = self.position, self.trainer.sharding
+        computing, outer, in_body = position.step, position.script_step, position.may_hold_garbage
+        try:
+            self.link.snapshots.check()
+            # The script's hooks see this step, also on a host that did not compute it.
+            position.step, position.unused_steps = task.step - task.unused_steps, task.unused_steps
+            position.script_step = task.step if task.whole else None
+            position.may_hold_garbage = sharding is not None and sharding.collective_update
+            self.follow_up.before_update(task)
+            done = self.trainer.serve(task)
+            if not isinstance(done, Done.Applied):
+                self.follow_up.abandon()
+            position.step, position.script_step = computing, position.script_step or outer
+            position.may_hold_garbage = in_body or not isinstance(done, Done.Applied)
+            if self._feed.stream is not None:
+                self._feed.stream.end_step(position.assigned_group)
+        except Exception as error:
+            # The step has committed, so the run must know if no host can ever apply it.
+            if launcher.may_be_a_bug_in_an_update(error):
+                self.checks.after_failed_update(error)
+                why = f"{type(error).__name__}: {error}".splitlines()[0]
+                self.link.host.report_failed_update(task.step, why[:_ERROR_LENGTH_MAX])
+            raise
+        return done
+
+    def _do(self, task: Task) -> Done:
+        """The exchange, and the tasks by which a host gets or gives the state."""
+        match task:
+            case Task.Exchange():
+                is_first_step = self.position.log_step == 1 and not self.trainer.commit
+                self.checks.before_exchange(task.roster, is_first_step=is_first_step)
+            case Task.Prepare():
+                world.check_told_size(task.groups, self._feed.warmup_id.ranks)
+            case Task.Rendezvous():
+                if not task.members.peers:
+                    self._check_health()
+                self.position.assigned_group = task.members.group
+                self._feed.prepare_stream()
+            case Task.Digest():
+                self._feed.prepare_stream()
+        if self._feed.stream is not None and not self._feed.pass_on_resume_point(task):
+            return Done.Failed()
+        self.checks.before_answer(done := self.trainer.serve(task), self.position.step)
+        return done
+
+    def _check_health(self) -> None:
+        if (health_check := self.trainer.setup.health_check) is not None:
+            self.crashes.is_at_work = False
+            with self.evaluations.block("health_check"):
+                health_check()
+            self.crashes.is_at_work = True
+
+    # The stages that are no part of a usual step.
+
+    def _join(self, connect: Connect) -> None:
+        source = self._feed.source
+        connection, self._waiting = self.link.connect(connect, self._warmup.facts)
+        is_usual = not source.has_replaced_warmup_batch
+        self.checks.after_joining(connection.store.store, has_usual_warmup_batch=is_usual)
+        self.trainer.connect(connection.host)
+        self.follow_up.connect(connection.host)
+        self.link.open(connection, source, self._warmup.optimizer_state)
+        self.crashes.is_at_work = True
+        # A spare's workers keep an edit that is taken back before it gets a slot.
+        self._feed.later_loads.refuse_edits()
+        launcher.report("warm")
+
+    def _deliver_commit(self, task: Task.Apply) -> Pass | None:
+        self._stage, self._waiting, self._raised_in = Stage.DELIVER_COMMIT, task, None
+        if (batch_id := self._feed.own_batch(task.step)) is None:
+            return None
+        self._held.enter_context(self.link.in_user_code())
+        return self._feed.load_again(batch_id)
+
+    def _meet(self, task: Task.Rendezvous) -> Pass | None:
+        assert self._meeting is not None
+        self._stage, self.position.script_step = Stage.MEET, None
+        return self._feed.warmup_pass() if self._meeting.begin(task.members, self._held) else None
+
+    def _end_meeting(self) -> None:
+        assert self._meeting is not None and isinstance(self._task, Task.Rendezvous)
+        self._meeting.end()
+        self._stage, self.position.assigned_group = Stage.IDLE, self._task.members.group
+        self._feed.prepare_stream()
+        self._answer(Done.Rendezvous())
+
+    def _take_over(self, step: int, unused_steps: int) -> Pass | None:
+        self._stage = Stage.TAKE_OVER
+        takes_pass = self._takeover.begin(step, unused_steps, self._held)
+        return self._feed.warmup_pass() if takes_pass else None
+
+    def _end_takeover(self) -> None:
+        self._end_stage()
+        is_finished = self._takeover.end()
+        if not isinstance(self._task, Task.End):
+            return self._answer(Done.Repeated() if is_finished else Done.Failed())
+        if not is_finished:
+            raise RunExit(ExitReason.NO_FINAL_WEIGHTS)
+        if self.trainer.sharding is not None:
+            self.trainer.sharding.end_task()
+        self._finish(self._task)
+
+    def _end_run(self, end: Task.End) -> Pass | None:
+        assert end.step is not None
+        sharding, unused = self.trainer.sharding, self.position.unused_steps
+        if sharding is not None and not sharding.group.all_finished(end.step):
+            raise RunExit(ExitReason.NO_FINAL_WEIGHTS)
+        if end.is_owed and end.is_main_group and self.follow_up.covers_last_step:
+            unused = unused if end.final_updates is None else end.step - end.final_updates
+            return self._take_over(end.step, unused)
+        self._finish(end)
+        return None
+
+    def _finish(self, end: Task.End) -> None:
+        self._feed.report_unread(end.step or 0)
+        self._stage, self.crashes.is_at_work = Stage.ENDED, False
+        launcher.report({"finished": self.position.assigned_group or 0})
+        signals.watch_code_after_loop(is_finished=end.final_updates is not None)
+
+    def stop(self) -> None:
+        """`Run.stop`."""
+        step, group = self.position.script_step, self.trainer.setup.group
+        if step is None or self.link.connection is None or self.follow_up.has_counted_twice():
+            return
+        signals.note_stop()
+        if self.position.may_hold_garbage and group is not None:
+            group.router.check()
+        with self.link.in_user_code():
+            if end := ask_to_finish(self.link.host, step):
+                self._leave_unless_finished(end)
+
+    def _leave_unless_finished(self, end: Task.End) -> None:
+        self.trainer.is_main_group = end.is_main_group
+        self.position.leave_unless_finished(end, self.trainer.last_step)
+
+    def _close(self) -> None:
+        self._stage = Stage.ENDED
+        self.crashes.has_tripped_assert()
+        self.link.stop_watching()
+        # Workers that were forked after this host joined have copies of its sockets.
+        self._feed.close()
+        self.link.close()
+        self.checks.close()
+        self.trainer.close()
+
+    # Exceptions.
+
+    def recovery_from(self, error: BaseException) -> Callable[[], None] | None:
+        """For an exception of the body's. `None` if it must end the process.
+
+        Call the result once the exception has been let go of, since its frames hold activations.
+        """
+        this, sharding = self.position.open_pass, self.trainer.sharding
+        self.follow_up.fail(error)
+        # Other ranks would be left waiting in a collective, so only a lone rank can go on.
+        is_ours = isinstance(error, SparelineError | GroupBroken)
+        blamed = this if sharding is None and not is_ours else None
+        if self.crashes.has_tripped_assert():
+            pass  # A group that checked the batch would die too.
+        elif self.checks.expects(error):
+            return self._drop_pass
+        elif self._stage is Stage.WARM_UP:
+            # This is a part of set-up, which only new processes repeat after a rank is lost.
+            if blamed is not None and self._warmup.tries_again_after(error):
+                return self._drop_pass
+        elif sharding is not None and sharding.is_caused_by_a_lost_rank(error):
+            return partial(self._discard_pass, Done.Failed())
+        elif blamed is not None and blamed.in_log is not None:
+            report_bad_batch("the step", blamed.in_log, error)
+            return partial(self._discard_pass, Done.Raised())
+        self.crashes.escaping = error
+        return None
+
+    def _survives_in_stage(self, error: BaseException) -> bool:
+        """For an exception outside the body. The task fails if a lost rank has caused it."""
+        sharding = self.trainer.sharding
+        if self._stage is Stage.MEET and isinstance(error, GroupBroken):
+            assert self._meeting is not None
+            self._stage = Stage.IDLE
+            self._answer(self._meeting.explain_failure())
+            return True
+        if self._stage is Stage.TAKE_OVER:
+            self._held.close()
+            self.follow_up.fail(error)
+            if sharding is not None and sharding.is_caused_by_a_lost_rank(error):
+                self._discard_pass(Done.Failed())
+                return True
+        return False
+
+    def _drop_pass(self) -> None:
+        self.position.open_pass = None
+        self.checks.close()
+        self.trainer.clear()
+
+    def _discard_pass(self, answer: Done) -> None:
+        """The task gets this answer, unless its gradient has been handed in or is not needed."""
+        is_unanswered = self._stage is Stage.COMPUTE and self.position.open_pass is not None
+        self.position.open_pass = None
+        self.checks.close()
+        if self.trainer.sharding is not None:
+            self.trainer.sharding.discard_pass()
+        self.trainer.clear()
+        if is_unanswered:
+            self._feed.later_loads.refuse_edits()
+            self._answer(answer)

@@ -14,7 +14,7 @@ from types import CodeType, FrameType
 from typing import NamedTuple
 
 from spareline import launcher, script
-from spareline.training.syntax import lines_of_loops
+from spareline.checks.syntax import lines_of_loops
 
 # Much less than a launcher gives a host that lacks the last step.
 _POLL_S = 0.25

@@ -21,6 +21,7 @@ from transformers import DefaultFlowCallback, TrainerCallback, TrainerControl
 from transformers.trainer_callback import ExportableState
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
 
+from spareline import Commit, Run
 from spareline.errors import ExitReason, RunExit, refusal
 from spareline.integrations.batches import TrainingData
 from spareline.integrations.branch import note_rewind
@@ -36,9 +37,7 @@ from spareline.integrations.hooks import (
 from spareline.integrations.huggingface.arguments import check_prepared
 from spareline.integrations.inputs import Inputs
 from spareline.integrations.records import Records
-from spareline.run import Run
 from spareline.state.extras import Counters
-from spareline.training.update import Commit
 
 _MAY_RUN_AT_COMMIT = ("on_step_end", "on_epoch_end", "on_epoch_begin")
 # These need the averaged gradient, which exists only inside the commit.
@@ -161,7 +160,7 @@ class Loop:
     @contextmanager
     def evaluating(self) -> Iterator[None]:
         self._checks.check("the code before an evaluation", thorough=True)
-        is_declared = self.run._open_blocks > 1  # One is that of `_log_evaluate_save`.
+        is_declared = self.run.adapter.evaluating_depth > 1  # One is that of `_log_evaluate_save`.
         with self.run.evaluating(), self._inputs.loading():
             place, self._place = self._place, None
             if place is not None:

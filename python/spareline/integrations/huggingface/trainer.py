@@ -9,6 +9,7 @@ from typing import Any
 
 import transformers
 
+from spareline import Run
 from spareline.errors import refusal
 from spareline.integrations.batches import TrainingData
 from spareline.integrations.hooks import deferring, replaced
@@ -16,7 +17,6 @@ from spareline.integrations.huggingface.arguments import check_arguments, check_
 from spareline.integrations.huggingface.checkpoints import saving_through
 from spareline.integrations.huggingface.loop import Loop
 from spareline.integrations.records import has_records
-from spareline.run import Run
 from spareline.world import data_parallel_size
 
 _log = logging.getLogger(__name__)

@@ -23,6 +23,7 @@ from lightning.pytorch.trainer import call as hook_calls
 from torch import Tensor
 from torchmetrics import Metric
 
+from spareline import Commit, Run
 from spareline.errors import ExitReason, RunExit, refusal
 from spareline.integrations.batches import TrainingData
 from spareline.integrations.branch import note_rewind
@@ -42,10 +43,8 @@ from spareline.integrations.lightning.modes import Modes
 from spareline.integrations.lightning.position import Position
 from spareline.integrations.lightning.support import check_prepared
 from spareline.integrations.records import Records
-from spareline.run import Run
 from spareline.state.extras import Counters
 from spareline.state.model import exclude_from_state
-from spareline.training.update import Commit
 
 _MAY_RUN_AT_COMMIT = ("on_train_batch_end", "on_train_epoch_end", "on_train_epoch_start")
 # The script's code in these can reach the gradient, so the variables that it reads are watched.

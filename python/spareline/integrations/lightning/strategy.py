@@ -17,6 +17,7 @@ from lightning.pytorch.utilities import rank_zero_only
 from lightning.pytorch.utilities.model_helpers import is_overridden
 from torch import Tensor
 
+from spareline import Run, init_process_group
 from spareline._native import own_folder
 from spareline.connection import host_folder
 from spareline.errors import refusal
@@ -25,8 +26,6 @@ from spareline.integrations.hooks import replaced
 from spareline.integrations.lightning.loop import Loop
 from spareline.integrations.lightning.support import can_rename, check_trainer, in_foreground
 from spareline.parallel import replica_group
-from spareline.run import Run
-from spareline.training.joining import init_process_group
 
 
 class _Strategy(Strategy):

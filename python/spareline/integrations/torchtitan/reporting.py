@@ -10,9 +10,8 @@ from torchtitan.observability.profiler import Profiler
 from torchtitan.trainer import Trainer
 from torchtitan.training_engine import TrainingEngine
 
+from spareline import Commit, Run
 from spareline.integrations.hooks import overrides
-from spareline.run import Run
-from spareline.training.update import Commit
 
 
 def without_writers(config: MetricsProcessor.Config) -> MetricsProcessor.Config:

@@ -23,6 +23,7 @@ from torchtitan.observability.logging import init_logger
 from torchtitan.tools import utils
 from torchtitan.trainer import Trainer
 
+from spareline import Commit, Run, init_process_group
 from spareline.errors import refusal
 from spareline.integrations.hooks import overrides
 from spareline.integrations.torchtitan import bypassed
@@ -33,11 +34,8 @@ from spareline.integrations.torchtitan.export import Export
 from spareline.integrations.torchtitan.reporting import Reporter, without_writers
 from spareline.integrations.torchtitan.schedule import Schedule
 from spareline.parallel import replica_group
-from spareline.run import Run
+from spareline.run import Transport
 from spareline.state.extras import Counters
-from spareline.training.joining import init_process_group
-from spareline.training.trainer import Transport
-from spareline.training.update import Commit
 
 _log = logging.getLogger(__name__)
 

@@ -18,7 +18,10 @@ import torch.distributed as dist
 from torch import Tensor, nn
 from torch.utils.module_tracker import ModuleTracker
 
-from spareline.data.batch import BatchId, seed_everything
+from spareline.checks.fake_process_group import fake_process_group
+from spareline.checks.probes import TOLERANCE, Probes
+from spareline.checks.requests import Batch, Passes, PassRequest
+from spareline.data.batch import BatchId
 from spareline.data.fingerprint import Leaf, fingerprint
 from spareline.heuristics import Check
 from spareline.parallel.process_group import (
@@ -29,8 +32,6 @@ from spareline.parallel.process_group import (
     tensors_in,
 )
 from spareline.tensors import local, spread, storage_address
-from spareline.training.fake_process_group import fake_process_group
-from spareline.training.probes import TOLERANCE, Passes, Probes
 
 if TYPE_CHECKING:
     from spareline.parallel.sharding import Sharding
@@ -55,11 +56,7 @@ _SPAN_ALL_GROUPS = (
 
 
 def check_data_differs(
-    probes: Probes,
-    model: nn.Module,
-    load: Callable[[BatchId], Any],
-    offer: Callable[[BatchId], Iterator[Any]],
-    first: BatchId,
+    probes: Probes, model: nn.Module, load: Callable[[BatchId], Any], first: BatchId
 ) -> Passes[None]:
     """Refuses data that changes from step to step, but not from group to group.
 
@@ -72,16 +69,16 @@ def check_data_differs(
     is_shared = any(probes.gather(_tensors_of(load, of_next_step) not in (ours, None)))
     if not is_shared:
         # The batches are all alike, so the body may choose the data itself.
-        sample = yield from probes.sample_of(offer(first))
-        if probes.distance(sample, (yield from probes.sample_of(offer(of_other_group)))) <= _SAME:
-            following = yield from probes.sample_of(offer(of_next_step))
+        sample = yield from probes.run_pass(first)
+        if probes.distance(sample, (yield from probes.run_pass(of_other_group))) <= _SAME:
+            following = yield from probes.run_pass(of_next_step)
             is_shared = probes.distance(sample, following) > _SAME
         else:
             # The groups may differ only by dropout or noise, which one seed for all takes away.
-            inputs = yield from _inputs_of(model, offer(first), first.seed)
-            theirs = yield from _inputs_of(model, offer(of_other_group), first.seed)
+            inputs = yield from _inputs_of(model, first, first.seed)
+            theirs = yield from _inputs_of(model, of_other_group, first.seed)
             if all(probes.gather(inputs == theirs)):
-                later = yield from _inputs_of(model, offer(of_next_step), first.seed)
+                later = yield from _inputs_of(model, of_next_step, first.seed)
                 is_shared = any(probes.gather(inputs != later))
     if is_shared:
         Check.SAME_DATA.refuse(
@@ -92,7 +89,7 @@ def check_data_differs(
         )
 
 
-def _inputs_of(model: nn.Module, warmup_pass: Iterator[Any], seed: int) -> Passes[dict[str, Leaf]]:
+def _inputs_of(model: nn.Module, batch_id: BatchId, seed: int) -> Passes[dict[str, Leaf]]:
     """The tensors of the pass's first call into the model, if it begins with this seed."""
     inputs: dict[str, Leaf] = {}
 
@@ -104,9 +101,7 @@ def _inputs_of(model: nn.Module, warmup_pass: Iterator[Any], seed: int) -> Passe
         for module in model.modules():
             if not isinstance(module, torch.jit.ScriptModule):
                 hooks.enter_context(module.register_forward_pre_hook(note, with_kwargs=True))
-        for batch in warmup_pass:
-            seed_everything(seed)
-            yield batch
+        yield PassRequest(batch_id, seed)
     return inputs
 
 
@@ -206,8 +201,8 @@ def _check_batches_apart(probes: Probes, model: nn.Module, sharding: "Sharding")
     Negatives and batch statistics do not, so the first rank sees it when the others change theirs.
     """
     is_first = sharding.data.rank == 0
-    plain = yield from _outputs_of(model, probes.offer())
-    other = yield from _outputs_of(model, probes.offer(is_other_batch=not is_first))
+    plain = yield from _outputs_of(model, Batch.WARMUP)
+    other = yield from _outputs_of(model, Batch.WARMUP if is_first else Batch.OTHER)
     if not is_first or plain.shape != other.shape:
         plain = other = torch.zeros(0, device="cpu")
     if probes.distance(plain, other) > TOLERANCE:
@@ -218,7 +213,7 @@ def _check_batches_apart(probes: Probes, model: nn.Module, sharding: "Sharding")
         )
 
 
-def _outputs_of(model: nn.Module, warmup_pass: Iterator[Any]) -> Passes[Tensor]:
+def _outputs_of(model: nn.Module, batch: Batch) -> Passes[Tensor]:
     """A sample of what the model, or each of a list of models, returns in the pass."""
     samples = [torch.zeros(0, device="cpu")]
 
@@ -231,7 +226,7 @@ def _outputs_of(model: nn.Module, warmup_pass: Iterator[Any]) -> Passes[Tensor]:
     with ExitStack() as hooks:
         for module in model.children() if isinstance(model, nn.ModuleList) else [model]:
             hooks.enter_context(module.register_forward_hook(note))
-        yield from warmup_pass
+        yield PassRequest(batch)
     return torch.cat([each.double() for each in samples]).nan_to_num(0, 0, 0)
 
 

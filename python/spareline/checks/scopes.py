@@ -16,7 +16,7 @@ from types import CodeType, FunctionType, MethodType
 
 from torch import nn
 
-from spareline.training.syntax import (
+from spareline.checks.syntax import (
     Loop,
     Position,
     body_of,
@@ -28,7 +28,7 @@ from spareline.training.syntax import (
     names_run_stop,
     opened_by,
 )
-from spareline.training.variables import (
+from spareline.checks.variables import (
     ANY_ATTRIBUTE,
     CONTENTS,
     OF_DICT,

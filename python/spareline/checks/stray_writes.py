@@ -14,12 +14,12 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 from spareline import script, timeouts
+from spareline.checks.witness import Witness
 from spareline.connection import host_file
 from spareline.errors import RestartRequired
 from spareline.heuristics import Check
 from spareline.state.digest import is_one_bit
 from spareline.state.state import State
-from spareline.training.witness import Witness
 
 _CHANGES_MAX = 3
 _WITHIN_DIGESTS = 16

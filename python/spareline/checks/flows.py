@@ -14,9 +14,9 @@ from types import SimpleNamespace
 import numpy as np
 from torch import Tensor, nn
 
-from spareline.training.scopes import ADDS_TO, Scope, Scopes, by_key, contents, is_self
-from spareline.training.syntax import blocks_of, head_of, is_run_step
-from spareline.training.variables import COLLECTIONS, OF_DICT, OF_MODULE, OF_OBJECT
+from spareline.checks.scopes import ADDS_TO, Scope, Scopes, by_key, contents, is_self
+from spareline.checks.syntax import blocks_of, head_of, is_run_step
+from spareline.checks.variables import COLLECTIONS, OF_DICT, OF_MODULE, OF_OBJECT
 
 #: What a statement that may do anything assigns.
 _TRAINING = frozenset(["<training>"])

@@ -13,10 +13,10 @@ from dataclasses import dataclass, field
 
 from torch import nn
 
-from spareline.training.flows import Flows, figures_of, only_computes
-from spareline.training.scopes import Scope, by_key, contents, is_self
-from spareline.training.syntax import blocks_of, head_of, is_run_step, name_of
-from spareline.training.variables import local_symbol
+from spareline.checks.flows import Flows, figures_of, only_computes
+from spareline.checks.scopes import Scope, by_key, contents, is_self
+from spareline.checks.syntax import blocks_of, head_of, is_run_step, name_of
+from spareline.checks.variables import local_symbol
 
 _CLOCKS = ("current_step", "global_step", "current_epoch", "step", "epoch")
 _SWITCHES = ("train", "eval", "requires_grad_", "requires_grad", "training")

@@ -33,11 +33,7 @@ import torch
 from torch import Tensor, nn
 
 from spareline import torch_compat
-from spareline.heuristics import unless_unreadable
-from spareline.script import is_scripts_own
-from spareline.state.attributes import OF_EVERY_MODULE
-from spareline.state.model import is_excluded
-from spareline.training.syntax import (
+from spareline.checks.syntax import (
     Loop,
     Names,
     definitions,
@@ -45,6 +41,10 @@ from spareline.training.syntax import (
     names_in_loop,
     written_in,
 )
+from spareline.heuristics import unless_unreadable
+from spareline.script import is_scripts_own
+from spareline.state.attributes import OF_EVERY_MODULE
+from spareline.state.model import is_excluded
 
 SCALARS = (int, float, str, type(None))
 COLLECTIONS = (list, dict, set, deque)

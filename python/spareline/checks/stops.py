@@ -7,12 +7,12 @@ zero. Such code usually follows `run.step`, so this reads the whole of the loop'
 import ast
 from collections.abc import Iterator
 
-from spareline.training.flows import STOP, Flows
-from spareline.training.order import Order
-from spareline.training.saved_values import SavedValues
-from spareline.training.scopes import Scope, Scopes, contents, is_self
-from spareline.training.syntax import blocks_of
-from spareline.training.variables import MISSING, Variable
+from spareline.checks.flows import STOP, Flows
+from spareline.checks.order import Order
+from spareline.checks.saved_values import SavedValues
+from spareline.checks.scopes import Scope, Scopes, contents, is_self
+from spareline.checks.syntax import blocks_of
+from spareline.checks.variables import MISSING, Variable
 
 # Scripts write this or more for an infinite loss.
 _FAR = 1e9

@@ -10,10 +10,10 @@ from torch import Tensor
 
 from spareline import timeouts
 from spareline.background import in_background
+from spareline.checks.local_rank import reads_local_rank
+from spareline.checks.probes import SAMPLED_ELEMENTS, TOLERANCE
+from spareline.checks.witness import Witness
 from spareline.heuristics import Check
-from spareline.training.local_rank import reads_local_rank
-from spareline.training.probes import SAMPLED_ELEMENTS, TOLERANCE
-from spareline.training.witness import Witness
 
 _KEY = "warm-up gradient"
 _CAUSE = (

@@ -9,11 +9,11 @@ import numpy as np
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from spareline.checks.variables import COLLECTIONS, SCALARS, Variable
 from spareline.heuristics import unless_unreadable
 from spareline.script import is_scripts_own
 from spareline.state.state import State
 from spareline.tensors import storage_address
-from spareline.training.variables import COLLECTIONS, SCALARS, Variable
 
 # Deep enough for a wrapper around a list of objects that it saves.
 _DEPTH = 4

@@ -12,10 +12,10 @@ from inspect import CO_VARARGS
 from itertools import repeat
 from types import CodeType
 
+from spareline.checks.flows import results_of
+from spareline.checks.scopes import Scope, Scopes, contents, is_self
+from spareline.checks.variables import MISSING, Search, Variable, is_same
 from spareline.heuristics import unless_unreadable
-from spareline.training.flows import results_of
-from spareline.training.scopes import Scope, Scopes, contents, is_self
-from spareline.training.variables import MISSING, Search, Variable, is_same
 
 # These take only a tensor's form, or make a tensor from plain numbers.
 _OF_THE_FORM = re.compile(

@@ -16,18 +16,18 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from spareline import launcher, torch_compat
 from spareline._native import BadInputError, SparelineError
+from spareline.checks.first_batch import FirstPass
+from spareline.checks.kept_zeros import KeptZeros
+from spareline.checks.late_switches import LateSwitches
+from spareline.checks.probes import Probes
+from spareline.checks.stray_writes import restart_if_flipped
+from spareline.checks.unsaved_tensors import SAVE_IT, UnsavedTensors, find_instances
+from spareline.checks.unsaved_variables import Finding, Script, UnsavedVariables
 from spareline.errors import RestartRequired, refusal
 from spareline.heuristics import Check
 from spareline.state.attributes import Value, differences, is_progression
 from spareline.state.model import Place
 from spareline.state.state import State
-from spareline.training.first_batch import FirstPass
-from spareline.training.kept_zeros import KeptZeros
-from spareline.training.late_switches import LateSwitches
-from spareline.training.probes import Probes
-from spareline.training.stray_writes import restart_if_flipped
-from spareline.training.unsaved_tensors import SAVE_IT, UnsavedTensors, find_instances
-from spareline.training.unsaved_variables import Finding, Script, UnsavedVariables
 
 # Sampling other modules takes a millisecond or more, so after a host's first steps it is done only
 # this often, or on a sign of a change. Searching the heap takes a tenth of a second.
@@ -83,6 +83,7 @@ class LoopChecks:
         #: Holds the hooks into torch while the body runs.
         self._hooks = ExitStack()
         self._other_optimizers: WeakSet[Optimizer] = WeakSet()
+        self._halting = _OnRefusal(self._halt)
 
     def watch_loop(self, loop: object) -> None:
         """`loop` is the step function, or the loop over `run.batches` if it was found."""
@@ -114,16 +115,14 @@ class LoopChecks:
             raise RestartRequired(f"the run went back to step {step}, but its variables cannot")
         self._step, self._is_next_to_last = step, step + 1 == last_step
 
-    @contextmanager
-    def halting(self) -> Iterator[None]:
+    def halting(self) -> AbstractContextManager[None]:
         """Once this host trains, a refusal halts the run. A spare would train something else."""
-        try:
-            yield
-        except BadInputError as error:
-            if self._step is not None:
-                restart_if_flipped(self._state, self._probes.witness)
-                launcher.halt_run(error)
-            raise
+        return self._halting
+
+    def _halt(self, refused: BadInputError) -> None:
+        if self._step is not None:
+            restart_if_flipped(self._state, self._probes.witness)
+            launcher.halt_run(refused)
 
     def begin_body(self, step: int | None, *, has_joined: bool) -> None:
         """A warm-up pass has no step."""
@@ -382,6 +381,20 @@ def _refuse_tensors(names: Sequence[str]) -> None:
             "training may read that, so a host that joins later would compute something else",
             SAVE_IT,
         )
+
+
+class _OnRefusal(AbstractContextManager[None]):
+    """A step enters it four times, and a generator would take twice the calls."""
+
+    def __init__(self, react: Callable[[BadInputError], None]) -> None:
+        self._react = react
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
+        if isinstance(error, BadInputError):
+            self._react(error)
 
 
 class _Counters:

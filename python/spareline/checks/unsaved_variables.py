@@ -20,14 +20,13 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from spareline import heuristics, torch_compat
-from spareline.state.state import State
-from spareline.training.first_batch import FirstPass
-from spareline.training.flows import Flows, results_of
-from spareline.training.order import Order, assigned_in_time
-from spareline.training.saved_values import SavedValues, names_in_methods, within
-from spareline.training.scopes import Scopes
-from spareline.training.stops import kept_for_a_stop
-from spareline.training.variables import (
+from spareline.checks.first_batch import FirstPass
+from spareline.checks.flows import Flows, results_of
+from spareline.checks.order import Order, assigned_in_time
+from spareline.checks.saved_values import SavedValues, names_in_methods, within
+from spareline.checks.scopes import Scopes
+from spareline.checks.stops import kept_for_a_stop
+from spareline.checks.variables import (
     ANY_ATTRIBUTE,
     COLLECTIONS,
     MISSING,
@@ -39,6 +38,7 @@ from spareline.training.variables import (
     hook_tables,
     is_same,
 )
+from spareline.state.state import State
 
 
 class Finding(NamedTuple):

@@ -7,23 +7,21 @@ All ranks of a group run these passes together, so each decision rests on what `
 """
 
 import math
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from itertools import pairwise
-from typing import Any, Protocol, TypeAlias, TypeVar
+from typing import Any
 
 import torch
 from torch import Tensor
 
+from spareline.checks.gradient_edits import EditWatch
+from spareline.checks.requests import Batch, Passes, PassRequest
+from spareline.checks.witness import Witness
+from spareline.data.batch import BatchId
 from spareline.heuristics import Check
 from spareline.state.state import State
 from spareline.tensors import local, spread
-from spareline.training.gradient_edits import EditWatch
-from spareline.training.witness import Witness
-
-_T = TypeVar("_T")
-#: Yields batches to the loop's body, and then returns a result.
-Passes: TypeAlias = Generator[Any, None, _T]
 
 #: Kernels that are not deterministic may change a gradient by this share of its norm.
 TOLERANCE = 0.03
@@ -39,17 +37,10 @@ _KEEP_IT_IN_THE_RUN = (
 )
 
 
-class Offer(Protocol):
-    def __call__(self, *, is_other_batch: bool = False) -> Iterator[Any]:
-        """Has the loop's body run on a copy of the warm-up batch, or on another batch."""
-
-
 class Probes:
     def __init__(self, state: State, gather: Callable[[Any], list[Any]]) -> None:
         self._state, self.gather = state, gather
         self.witness = Witness()
-        #: `Run` sets this when the loop begins.
-        self.offer: Offer
         self._trained = {k: p for k, p in state.parameters.items() if k not in state.frozen}
         self.edits = EditWatch(self._trained)
         self._has_trained = False
@@ -59,7 +50,7 @@ class Probes:
         self._latest = self.first = torch.empty(0, device="cpu")
         #: The same for what the latest warm-up pass has added to each buffer.
         self.buffer_changes = self.first
-        #: A list during a pass that may well make the body raise. `Run.train` puts the error there.
+        #: A list during a pass that may well make the body raise. The observer adds the error.
         self.provoked_errors: list[Exception] | None = None
 
     @contextmanager
@@ -103,12 +94,9 @@ class Probes:
         is_promised = Check.HIDDEN_STATE.is_on and Check.REPEATABLE_DATA.is_on
         return not (self._has_repeated and is_promised and (is_on_cpu or is_enforced))
 
-    def run_pass(self, *, is_other_batch: bool = False) -> Passes[Tensor]:
-        """Runs one more warm-up pass, and returns a sample of its gradient."""
-        return self.sample_of(self.offer(is_other_batch=is_other_batch))
-
-    def sample_of(self, warmup_pass: Iterator[Any]) -> Passes[Tensor]:
-        yield from warmup_pass
+    def run_pass(self, batch: Batch | BatchId = Batch.WARMUP) -> Passes[Tensor]:
+        """Asks for one more warm-up pass, and returns a sample of its gradient."""
+        yield PassRequest(batch)
         return self._latest
 
     def distance(self, sample: Tensor, other: Tensor) -> float:
@@ -125,7 +113,7 @@ class Probes:
             return 0.0
         if change > TOLERANCE:
             # That may be set-up, which every host does in its first pass. Later ones must agree.
-            yield from self.run_pass(is_other_batch=True)
+            yield from self.run_pass(Batch.OTHER)
             change = self.distance(samples[1], (yield from self.run_pass()))
             self._has_repeated = not change
             return change if change > TOLERANCE else 0.0

@@ -1,0 +1,158 @@
+"""All checks of a script, as the loop sees them.
+
+    warmup             before the host joins. It may ask for passes.
+    before_step        the host has been given a batch to compute
+    before_pass        the body is about to get a batch
+    after_pass         the body has called `run.step`
+    after_gradient     the gradient is ready. It may ask for a pass.
+    before_answer      the host is about to be told a digest
+    before_exchange    the other groups are known
+    after_step         `run.step` returns, with or without a commit
+    after_body         the body has ended
+    close              the pass is dropped, or the loop ends
+
+Any of them may raise. Once this host trains, a refusal of what the body has done halts the run.
+"""
+
+from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager
+from typing import TYPE_CHECKING
+
+import torch.distributed as dist
+from torch import Tensor, nn
+
+from spareline._native import BadInputError, Done, Roster, Task
+from spareline.checks.body import LoopChecks
+from spareline.checks.probes import Probes
+from spareline.checks.requests import Batch, PassRequest
+from spareline.checks.stray_writes import StrayWrites, restart_if_flipped
+from spareline.checks.untouched import check_untouched
+from spareline.checks.warmup import WarmupChecks
+from spareline.checks.warmup_comparison import WarmupComparison
+from spareline.gradients.averaging import Gradients
+from spareline.gradients.result import PassResult
+from spareline.heuristics import Check
+from spareline.state.known import KnownState
+
+if TYPE_CHECKING:
+    from spareline.parallel.replica_group import ReplicaGroup
+
+
+class Observer:
+    def __init__(
+        self,
+        model: nn.Module,
+        known: KnownState,
+        gradients: Gradients,
+        group: "ReplicaGroup | None",
+        *,
+        saved: Sequence[object],
+        on_step: object,
+        restore: Callable[[], None],
+        taking_long: Callable[[], AbstractContextManager[None]],
+    ) -> None:
+        """`saved` has the optimizers and the entries of the state, and `restore` undoes a warm-up.
+
+        The other groups wait for this one inside `taking_long`.
+        """
+        self._known, self._group, self._taking_long = known, group, taking_long
+        gather = (lambda ours: [ours]) if group is None else group.gather
+        self._probes = probes = Probes(known.state, gather)
+        self._body = body = LoopChecks(
+            model, known.state, saved, probes, gradients.storages, on_step
+        )
+        self._stray_writes = StrayWrites(known.state, probes.witness)
+        self.warmup = WarmupChecks(model, known, body, probes, restore)
+        #: It is made once, in this host's first exchange.
+        self._comparison: WarmupComparison | None = None
+        #: The latest task with a batch, and whether its first pass is the one in progress.
+        self._task: Task.Compute | None = None
+        self._may_repeat = False
+        gradients.on_backward = body.switches.note_backward
+        if group is not None:
+            group.router.before_sum = probes.edits.begin_sum
+
+        # What the script and its trainer declare.
+        self.watch_loop, self.watch_hooks = body.watch_loop, body.watch_hooks
+        self.on_every_host, self.halting = body.on_every_host, body.halting
+        self.linear_edits = probes.edits.declared
+
+    def after_joining(self, store: dist.Store, *, has_usual_warmup_batch: bool) -> None:
+        """Ends the warm-up. `store` is this host's own."""
+        probes, are_on = self._probes, Check.HIDDEN_STATE.is_on and Check.SAME_ON_ALL_HOSTS.is_on
+        if has_usual_warmup_batch and len(probes.first) and are_on:
+            self._comparison = WarmupComparison(probes.witness, store, probes.first)
+
+    def before_step(self, task: Task.Compute, last_step: int | None) -> None:
+        self._may_repeat, self._task = task is not self._task, task
+        self._body.before_step(task.step - task.unused_steps, last_step)
+
+    def before_pass(self, step: int | None, *, has_joined: bool) -> None:
+        """A warm-up pass has no step."""
+        self._body.begin_body(step, has_joined=has_joined)
+
+    def after_pass(self, step: int) -> None:
+        with self.halting():
+            self._body.end_body(step)
+
+    def may_ask_again(self) -> Tensor | bool:
+        """Whether `after_gradient` may ask for a pass. This does not wait for the device."""
+        return self._probes.edits.may_have_doubts()
+
+    def after_gradient(self, result: PassResult) -> PassRequest | None:
+        """Call it inside `halting`. It may raise `GroupBroken`, which makes the pass void.
+
+        A pass whose gradient may have been damaged after `backward` is repeated once.
+        """
+        check_untouched(self._known, result.digest, result.changed_extras)
+        if result.summary is None:
+            return None
+        self._known.state.constants.check()
+        has_doubts = self._probes.edits.has_doubts(may_repeat=self._may_repeat)
+        # A NaN cannot commit, and a second pass would hide its machine's fault from the leader.
+        is_finite = result.is_finite
+        if self._group is not None and result.flags:
+            are_all_alike, has_doubts = self._group.compare([int(is_finite)], has_doubts)
+            is_finite &= are_all_alike
+        return PassRequest(Batch.AGAIN) if has_doubts and is_finite else None
+
+    @property
+    def may_be_noisy(self) -> bool:
+        """Whether this host may get two gradients from one batch, without being at fault."""
+        return self._probes.may_be_noisy
+
+    def before_answer(self, done: Done, step: int) -> None:
+        """The host would blame the machine for any digest but that of the latest commit."""
+        if isinstance(done, Done.Computed | Done.Digest) and self._known.digest is not None:
+            self._stray_writes.check(self._known.digest, done.digest, step)
+
+    def before_exchange(self, roster: Roster, *, is_first_step: bool) -> None:
+        self._probes.witness.roster = roster
+        if self._comparison is not None and len(self._probes.witness.peers) > 1:
+            comparison, self._comparison = self._comparison, None
+            comparison.run(is_first_step=is_first_step)
+
+    def after_step(self, *, is_warmup: bool, has_committed: bool) -> None:
+        if has_committed:
+            self._body.after_commit(self._taking_long)
+        self._body.after_step(is_warmup=is_warmup)
+
+    def after_body(self) -> None:
+        """Call it inside `halting`."""
+        self._body.before_next_batch()
+
+    def expects(self, error: BaseException) -> bool:
+        """Hands an error of the body's to the probe that has provoked it, if there is one."""
+        errors = self._probes.provoked_errors
+        if errors is None or not isinstance(error, Exception):
+            return False
+        errors.append(error)
+        return True
+
+    def after_failed_update(self, error: Exception) -> None:
+        if isinstance(error, BadInputError):
+            restart_if_flipped(self._known.state, self._probes.witness)
+
+    def close(self) -> None:
+        """Removes the hooks of the pass in progress."""
+        self._body.close()

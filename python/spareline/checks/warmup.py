@@ -1,0 +1,79 @@
+"""The checks of a host's warm-up, in the order in which that reaches them."""
+
+from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager
+from dataclasses import replace
+from typing import TYPE_CHECKING
+
+from torch import nn
+
+from spareline import world
+from spareline.checks import world_probes
+from spareline.checks.body import LoopChecks
+from spareline.checks.probes import Probes
+from spareline.checks.requests import Passes
+from spareline.checks.untouched import check_unchanged, check_untouched
+from spareline.data.batch import BatchId
+from spareline.data.loader import BatchFunction
+from spareline.data.source import Source
+from spareline.heuristics import Check
+from spareline.state.attributes import Value, differences
+from spareline.state.known import KnownState
+from spareline.state.model import Place
+
+if TYPE_CHECKING:
+    from spareline.parallel.sharding import Sharding
+
+
+class WarmupChecks:
+    def __init__(
+        self,
+        model: nn.Module,
+        known: KnownState,
+        body: LoopChecks,
+        probes: Probes,
+        restore: Callable[[], None],
+    ) -> None:
+        self._model, self._known, self._state = model, known, known.state
+        self._body, self._probes, self._restore = body, probes, restore
+        self._attributes_before: dict[str, Value] = {}
+        self._changed_attributes: dict[str, Value] = {}
+
+    def before_first_pass(self) -> None:
+        state = self._state
+        check_untouched(self._known, state.digest().wait(), state.changed_extras())
+        self._body.before_next_batch()
+        state.constants.check()
+        self._attributes_before = state.attributes.read()
+
+    def after_first_pass(self) -> None:
+        """The body has called `run.step`."""
+        self._body.end_warmup()
+        check_unchanged(self._known, self._restore)
+        now = self._state.attributes.read()
+        self._changed_attributes = differences(self._attributes_before, now)
+
+    def trying_update(self) -> AbstractContextManager[None]:
+        return self._body.trying_update()
+
+    def after_undoing(self, changed_buffers: Sequence[Place]) -> None:
+        """The first pass had changed these."""
+        self._body.check_no_lazy_init(changed_buffers, self._changed_attributes)
+
+    def probes(
+        self, source: Source, first: BatchId, sharding: "Sharding | None", *, has_divisor: bool
+    ) -> Passes[None]:
+        """Asks for all further passes. `first` names the batch of the first one."""
+        probes, model = self._probes, self._model
+        check_unchanged(self._known, self._restore)
+        yield from probes.check_warmup()
+        if (groups := world.known_groups()) is not None and groups != 1:
+            if Check.SAME_DATA.is_on and isinstance(source, BatchFunction):
+                with self._state.resume_points.sizes.loading(is_warmup=True):
+                    of_run = replace(first, groups=groups)
+                    yield from world_probes.check_data_differs(probes, model, source, of_run)
+            if Check.COLLECTIVES.is_on:
+                yield from world_probes.check_collectives(
+                    probes, model, sharding, groups, has_divisor=has_divisor
+                )
+        check_unchanged(self._known, self._restore)

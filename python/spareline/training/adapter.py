@@ -1,0 +1,91 @@
+"""What a library's trainer needs from a `Run`, beyond what a script does."""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager
+
+from spareline.training.loop import Loop
+
+
+class Adapter:
+    """For code that drives another library's trainer with a `Run`. Get it from `run.adapter`.
+
+    A script needs none of this. The integrations use nothing else of a run but its public members.
+    """
+
+    def __init__(self, loop: Loop) -> None:
+        self._loop = loop
+
+    @property
+    def is_sharded(self) -> bool:
+        """Whether other ranks may wait in a collective, so that no exception can be passed over."""
+        return self._loop.trainer.sharding is not None
+
+    @property
+    def state_digest(self) -> int | None:
+        """A checksum of this rank's state as of the latest commit. `None` during a resync."""
+        return self._loop.trainer.known.digest
+
+    @property
+    def evaluating_depth(self) -> int:
+        """How many `run.evaluating()` blocks are open."""
+        return self._loop.evaluations.depth
+
+    def watch_hooks(
+        self, owners: Iterable[object], names: Iterable[str], ignored: Sequence[str] = ()
+    ) -> None:
+        """Names the methods through which a pass reaches the script. Call it before the loop.
+
+        Their variables are then checked like those of a step function.
+
+        Args:
+            owners: The objects that have such methods, such as the model and the callbacks.
+            names: The methods' names.
+            ignored: The attributes of the model that the trainer sets for itself.
+        """
+        self._loop.checks.watch_hooks(owners, names, ignored)
+
+    def on_every_host(self, changed: list[str]) -> AbstractContextManager[None]:
+        """For hooks that the trainer also runs on a host that has missed their step.
+
+        They may change the script's variables, whose names are added to `changed`.
+        """
+        return self._loop.checks.on_every_host(changed)
+
+    def halting(self) -> AbstractContextManager[None]:
+        """For the trainer's own checks. Once this host trains, a `BadInputError` halts the run.
+
+        Outside the block it only ends this process, and a spare would go on without the change.
+        """
+        return self._loop.checks.halting()
+
+    def manage_follow_up(self, waits_after: Callable[[int], bool]) -> None:
+        """For a trainer that evaluates and saves the run's last step by itself, after the loop.
+
+        For all other steps whose main group is lost, it sets `run.on_takeover`.
+
+        Args:
+            waits_after: Given a number of updates, whether no group may begin its next pass until
+                the main group has finished what follows that step, as at the end of an epoch.
+        """
+        self._loop.follow_up.waits_after, self._loop.follow_up.covers_last_step = waits_after, False
+
+    def leave_step_owed(self) -> None:
+        """The body skips what follows the latest step, so its end must not count as that work."""
+        self._loop.follow_up.abandon()
+
+    @contextmanager
+    def outside_main_group(self) -> Iterator[None]:
+        """Makes `run.is_main_group` false, for hooks whose step another group has recorded."""
+        trainer = self._loop.trainer
+        usual, trainer.is_main_group = trainer.is_main_group, False
+        try:
+            yield
+        finally:
+            trainer.is_main_group = usual
+
+    def waited_for_only_at_work(self) -> AbstractContextManager[None]:
+        """For work that another group can repeat, inside a `run.evaluating(math.inf)`.
+
+        The other groups go on once it has been silent for `late_max_s`.
+        """
+        return self._loop.link.waited_for_only_at_work()

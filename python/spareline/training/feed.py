@@ -1,0 +1,235 @@
+"""Loads the batch of each pass from the script's source, and tells a stream where the run is."""
+
+import logging
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext, suppress
+from copy import deepcopy
+from dataclasses import replace
+from functools import partial
+from typing import Any
+
+from torch import Tensor
+from torch.utils.data import DataLoader, IterableDataset
+
+from spareline import job, launcher, world
+from spareline._native import Done, SparelineError, Task
+from spareline.data import lending, outage, resume_points, returning
+from spareline.data.batch import BatchId
+from spareline.data.loader import BatchFunction, open_source, without_batch_sampler
+from spareline.data.source import EndOfStream, Source
+from spareline.data.stream import Stream
+from spareline.data.stream_source import StreamSource
+from spareline.data.timeout import LoaderTimeout, time_limit
+from spareline.training import from_store
+from spareline.training.crashes import report_bad_batch
+from spareline.training.link import Link
+from spareline.training.position import Pass, Position
+from spareline.training.trainer import Trainer
+
+Data = DataLoader[Any] | IterableDataset[Any] | Stream | Callable[[BatchId], Any]
+
+# The log has facts about this batch, so its seeds must stay as they are for the runs that exist.
+_WARMUP_BATCH = BatchId(0, 0, 0, groups=1, ranks=1, run_seed=0, has_distinct_seeds=False)
+
+_log = logging.getLogger(__name__)
+
+
+class Feed:
+    #: `open` sets it, when the loop begins.
+    source: Source
+
+    def __init__(self, trainer: Trainer, position: Position, link: Link) -> None:
+        self._trainer, self._position, self._link = trainer, position, link
+        self.later_loads = job.LaterLoads()
+        self.warmup_id = _WARMUP_BATCH
+        #: The warm-up's batch, unless it cannot be copied. Its source may be away later.
+        self._warmup_copy: Any = None
+        self._is_open = self._has_announced = False
+        #: The same as `source`, if that is a stream.
+        self.stream: StreamSource | None = None
+        #: How the latest load has failed. A rank then runs its pass only for the other ranks' sake.
+        self.failure: Done | None = None
+        #: The step for which a stream had no batch. The vote for it ends the run.
+        self.ended_in: int | None = None
+        #: A batch that loaded too late for its step, or how loading it has failed.
+        self._late: tuple[BatchId, Any, Done | None] | None = None
+        #: The latest step for which this host loaded its own group's batch, and that batch.
+        self._own: tuple[int, BatchId] | None = None
+
+    def open(self, data: Data, steps: int | None, epochs: int | None) -> None:
+        """Also finds the run's last step. A stream finds the end of its epochs by reading."""
+        trainer, data = self._trainer, without_batch_sampler(data)
+        source = open_source(data, trainer.state.resume_points, epochs)
+        self.source, trainer.seed.source, self._is_open = source, source, True
+        if isinstance(source, StreamSource):
+            self.stream = source
+            summed_bytes = trainer.gradients.layout.summed_bytes
+            trainer.floats.of_stream = resume_points.floats_for(summed_bytes)
+        elif isinstance(source, BatchFunction):
+            source.in_step = self._position.in_step
+        source.private.buffers = trainer.setup.model.buffers
+        if trainer.sharding is not None:
+            trainer.sharding.assign_data(world.sampler_of_group(data))
+            rank, ranks = trainer.sharding.data
+            self.warmup_id = replace(_WARMUP_BATCH, rank=rank, ranks=ranks)
+        ranks = self.warmup_id.ranks
+        if (groups := world.known_groups()) is not None:
+            world.check_told_size(groups, ranks)
+        world.check_sampler(data, ranks, steps, epochs)
+        if epochs is not None and self.stream is None:
+            per_epoch = source.steps_in_epoch(world.data_parallel_size((0, ranks)))
+            assert per_epoch is not None
+            steps = min(epochs * per_epoch, steps or epochs * per_epoch)
+        trainer.last_step = steps
+
+    def keep_for_warmups(self, batch: Any) -> None:
+        self._warmup_copy = None
+        with suppress(Exception):
+            self._warmup_copy = deepcopy(batch)
+
+    def warmup_pass(self) -> Pass:
+        """The body gets a copy of the batch, because it may write into it."""
+        kept = self._warmup_copy
+        batch = self.source.warmup_batch(self.warmup_id) if kept is None else deepcopy(kept)
+        return Pass(batch, self.warmup_id)
+
+    def pass_for(self, task: Task.Compute) -> Pass | None:
+        """`None` if loading has failed, and no other rank waits for the pass."""
+        batch_id, group = self._batch_of(task), task.members.group
+        if task.group == group:
+            self._own = task.step, batch_id
+        late, self._late = self._late, None
+        if late is not None and late[0] == batch_id:
+            _, batch, self.failure = late
+        else:
+            batch = self._load(batch_id, is_check=task.is_check and task.group != group)
+            # What an edit makes raise, here or in the body, would be taken for a bad batch.
+            self.later_loads.refuse_edits()
+        if not self._has_announced and group == self._trainer.setup.rank == 0:
+            self._announce(batch, batch_id)
+        if self.source.has_random_access and self._link.host.cancelled():
+            # Loading it again would make the group late again. A stream keeps its own copy.
+            with suppress(RuntimeError, TypeError):  # Not every batch can be copied.
+                self._late = batch_id, deepcopy(batch), self.failure
+        if self.failure is not None and self._trainer.sharding is None:
+            return None
+        return Pass(batch, self.source.show(batch_id), batch_id)
+
+    def own_batch(self, log_step: int) -> BatchId | None:
+        """That of this host's group, if this host has loaded it for that step."""
+        return self._own[1] if self._own is not None and self._own[0] == log_step else None
+
+    def load_again(self, batch_id: BatchId) -> Pass | None:
+        batch = self._load(batch_id)
+        return Pass(batch, self.source.show(batch_id), batch_id) if self.failure is None else None
+
+    def floats_for_stream(self, batch_id: BatchId) -> Tensor | None:
+        """The resume points that travel with this batch's gradient."""
+        if self.stream is None:
+            return None
+        room = self._trainer.floats.of_stream
+        return self.stream.floats_to_send(batch_id, self._position.step, room)
+
+    def prepare_stream(self) -> None:
+        """Seeks while this host gets ready to join, so that no other group waits for that."""
+        if self.stream is not None and (group := self._position.assigned_group) is not None:
+            with self._link.reporting("load_batch"):
+                self.stream.prepare(self._trainer.batch_id(group, 0))
+
+    def pass_on_resume_point(self, task: Task) -> bool:
+        """Lets a returning group seek in its stream before it gets the state. It may fail."""
+        connection, points = self._link.connection, self._trainer.state.resume_points
+        assert connection is not None
+        if isinstance(task, Task.Exchange) and task.roster.receivers:
+            returning.offer_points(task.roster, points, connection.store)
+        elif isinstance(task, Task.Connect):
+            seal = connection.store.seal
+            if not returning.fetch_point(task.roster, points, seal, connection.host.cancelled):
+                return False
+            self.prepare_stream()
+        return True
+
+    def report_unread(self, last_step: int) -> None:
+        if self.stream is not None and self._own is not None:
+            step, batch_id = self._own
+            if step >= last_step:
+                self.stream.report_unread(batch_id if step > last_step else batch_id.following())
+
+    def close(self) -> None:
+        if self._is_open:
+            self.source.close()
+
+    def _batch_of(self, task: Task.Compute) -> BatchId:
+        batch_id = self._trainer.batch_id(task.group, task.batch)
+        if task.dealt is None:
+            return batch_id
+        position, groups = task.dealt
+        batch, group = divmod(position, batch_id.groups)
+        return replace(batch_id, group=group, batch=batch, resized_groups=groups)
+
+    def _load(self, batch_id: BatchId, *, is_check: bool = False) -> Any:
+        """The batch, or else one with which the pass can run for the other ranks' sake."""
+        trainer, source, stream = self._trainer, self.source, self.stream
+        self.failure = None
+        self.later_loads.begin_batch()
+        placed = source.place(batch_id)
+        limit = partial(self._loading, is_timed=source.has_random_access or is_check)
+
+        def read() -> Any:
+            with trainer.state.resume_points.sizes.loading(is_warmup=False):
+                return source(placed)
+
+        try:
+            if not is_check:
+                return outage.load_or_blame(read, partial(self._load_ahead, placed), limit)
+            # The batch's own group finds out whether its source is up.
+            with limit():
+                if stream is not None:
+                    return stream.for_check(batch_id, partial(self._borrow, batch_id))
+                return read()
+        except EndOfStream:
+            from_store.check_stream_goes_on(trainer.earlier_updates, self._position.step)
+            # The step will not commit.
+            self.ended_in = self._position.log_step
+        except SparelineError:
+            raise
+        except outage.SourceDown as down:
+            launcher.report_error(down.__cause__ or down, launcher.FAULTED, is_caught=True)
+            _log.warning("no batch can be loaded, and the run waits for that: %r", down.__cause__)
+            self.failure = Done.SourceDown()
+        except (LoaderTimeout, Exception) as error:
+            report_bad_batch("loading", batch_id, error)
+            self.failure = Done.Raised(can_skip=stream is None)
+        is_needed = self.failure is None or trainer.sharding is not None
+        return self.warmup_pass().batch if is_needed else None
+
+    @contextmanager
+    def _loading(self, *, is_timed: bool) -> Iterator[None]:
+        assert self._trainer.slot is not None
+        limit = time_limit(self._trainer.slot.load_batch_s) if is_timed else nullcontext()
+        with self._link.reporting("load_batch"), limit:
+            yield
+
+    def _load_ahead(self, batch_id: BatchId, ahead: int) -> None:
+        """The data may end with the run's last step, so that one looks back instead."""
+        last = self._trainer.last_step
+        left = ahead if last is None else last - self._position.step
+        offset = min(ahead, left) if left > 0 else -min(ahead, batch_id.batch)
+        self.source.load_elsewhere(batch_id, offset)
+
+    def _borrow(self, batch_id: BatchId) -> bytes:
+        assert self._link.connection is not None
+        lender = self._trainer.gradients.computed_by(self._position.log_step, batch_id.group)
+        return lending.borrow(self._link.connection, lender, batch_id.group, batch_id.batch)
+
+    def _announce(self, batch: Any, batch_id: BatchId) -> None:
+        """Prints the figures that arithmetic on one group's size would have got wrong."""
+        self._has_announced = True
+        size = (batch_id.resized_groups or batch_id.groups) * batch_id.ranks
+        line, steps = self.source.describe(batch, size), self._trainer.last_step
+        if steps is not None:
+            per_epoch = self.source.steps_in_epoch(size)
+            epochs = "" if per_epoch is None else f" ({steps / per_epoch:.2f} epochs)"
+            line += f", {steps} steps in all{epochs}"
+        with suppress(OSError):  # The log's disk may be full.
+            print(f"{line}\n", end="", flush=True)

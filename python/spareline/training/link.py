@@ -1,0 +1,142 @@
+"""This process's connection to its host, and what the failure detector hears of the script."""
+
+import gc
+import math
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext
+from functools import partial
+from typing import Literal
+
+import torch
+
+from spareline import job, signals
+from spareline._native import Host, Task
+from spareline.connection import Connection
+from spareline.data import lending
+from spareline.data.source import Source
+from spareline.data.stream_source import StreamSource
+from spareline.gradients import ports, witness
+from spareline.state.model import facts
+from spareline.state.settings import Facts
+from spareline.training.position import Position
+from spareline.training.quiet_snapshots import QuietSnapshots
+from spareline.training.signs_of_life import watching
+from spareline.training.slow_work import SlowWork
+from spareline.training.trainer import Trainer
+from spareline.training.whereabouts import Whereabouts
+
+#: Joins the run, given the number of parameters, the facts that all hosts share, and the last step.
+Connect = Callable[[int, Facts, int | None], Connection]
+
+
+class Link:
+    #: `open` sets it.
+    host: Host
+
+    def __init__(self, trainer: Trainer, position: Position) -> None:
+        self._trainer, self._position = trainer, position
+        #: `None` before the host has joined, and after the loop.
+        self.connection: Connection | None = None
+        self.snapshots = QuietSnapshots(trainer.state, lambda: trainer.known.digest)
+        #: Only for a script that iterates over the batches itself.
+        self.whereabouts: Whereabouts | None = None
+        self._slow_work: SlowWork | None = None
+        self._phase: str | None = None
+
+    def connect(self, connect: Connect, shared: Facts) -> tuple[Connection, Task | None]:
+        """A sharded model's host has joined already, and has got its first task."""
+        model, group = self._trainer.setup.model, self._trainer.setup.group
+        if gc.isenabled():
+            # The set-up has made so many objects that a full collection would soon stall a step.
+            gc.collect()
+        if group is not None:
+            return group.connection, group.slot
+        parameters = sum(parameter.numel() for parameter in model.parameters())
+        return connect(parameters, facts(model) + shared, self._trainer.last_step), None
+
+    def open(
+        self, connection: Connection, source: Source, optimizer_state: list[tuple[str, list[str]]]
+    ) -> None:
+        """Begins to serve the host and its peers, on other threads."""
+        trainer, host = self._trainer, connection.host
+        ports.serve(connection, torch.device("cpu"))
+        if trainer.state.device.type == "cuda":
+            witness.serve(connection, trainer.state.device)
+            ports.serve(connection, trainer.state.device)
+        if isinstance(source, StreamSource):
+            lending.serve(connection, source.latest, source.is_to_come)
+        host.report_settings(
+            trainer.setup.rank,
+            trainer.own_settings.encode(),
+            None if source.can_be_resharded else "a stream (an IterableDataset or a Stream)",
+            trainer.gradients.layout.summed_bytes,
+            optimizer_state,
+        )
+        host.after_each_snapshot(self.snapshots.end)
+        host.serve_snapshots(self.snapshots.view)
+        self.connection, self.host = connection, host
+        self._slow_work = SlowWork(lambda: self._position.script_step, host.note_work)
+        signals.watch_loop()
+        job.note_warm()
+
+    @contextmanager
+    def reporting(self, phase: Literal["user_code", "load_batch"]) -> Iterator[None]:
+        """Tells the failure detector what this host is doing, so that the right limit applies."""
+        connection, outer = self.connection, self._phase
+        if connection is None or outer is not None:
+            yield
+            return
+        self._phase = phase
+        connection.host.set_script_phase(phase)
+        try:
+            yield
+        finally:
+            self._phase = None
+            connection.host.set_script_phase(None)
+
+    @contextmanager
+    def in_user_code(self, seconds: float = math.inf) -> Iterator[None]:
+        """The other groups wait for `seconds`, and then for as long as there are signs of life."""
+        if self.connection is None:
+            yield
+            return
+        note, limit_s = self.connection.host.note_script_progress, self._user_code_s()
+        seconds = limit_s if seconds == math.inf else seconds
+        is_watched = self._phase is None and seconds < limit_s
+        with self.reporting("user_code"):
+            note(seconds)
+            with watching(partial(note, 0.0), limit_s) if is_watched else nullcontext():
+                yield
+
+    @contextmanager
+    def waited_for_only_at_work(self) -> Iterator[None]:
+        """For a part of a block that has declared all of `user_code_s`."""
+        if self.connection is None:
+            yield
+            return
+        host, limit_s = self.connection.host, self._user_code_s()
+        host.set_script_phase("user_code")  # This takes back what has been declared.
+        try:
+            with watching(partial(host.note_script_progress, 0.0), limit_s):
+                yield
+        finally:
+            host.note_script_progress(limit_s)
+
+    def stop_watching(self) -> None:
+        self.snapshots.close()
+        if self._slow_work is not None:
+            self._slow_work.close()
+            self._slow_work = None
+        if self.whereabouts is not None:
+            self.whereabouts.close()
+
+    def close(self) -> None:
+        if (group := self._trainer.setup.group) is not None:
+            group.close()
+        if self.connection is not None:
+            self.connection.close()
+            self.connection = None
+
+    def _user_code_s(self) -> float:
+        """How long the run waits for an evaluation. A host without a slot keeps nobody waiting."""
+        return 0.0 if self._trainer.slot is None else self._trainer.slot.user_code_s

@@ -1,0 +1,73 @@
+"""The run's step 0: the state that the script has built, or the checkpoint of another run."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from torch.optim import Optimizer
+
+from spareline._native import Origin, Task
+from spareline.data.batch import BatchId
+from spareline.data.source import Source
+from spareline.state.inheritance import Heir
+from spareline.state.initial import InitialState
+from spareline.state.settings import SettingsHistory
+from spareline.state.state import State
+from spareline.training.from_store import start_from
+
+if TYPE_CHECKING:
+    from spareline.parallel.sharding import Sharding
+
+
+class Seed:
+    def __init__(
+        self,
+        state: State,
+        folder: Path,
+        optimizers: Sequence[Optimizer],
+        schedulers: Sequence[str],
+        sharding: "Sharding | None",
+    ) -> None:
+        self._state, self.folder, self._sharding = state, folder, sharding
+        self._optimizers, self._schedulers = optimizers, schedulers
+        self._initial = InitialState(state, folder)
+        #: What the warm-up has shown each optimizer to keep for each parameter.
+        self.optimizer_keys: list[list[list[str]]] = []
+        self.source: Source | None = None
+
+    def restore(self) -> None:
+        """Returns to the state that the script has built."""
+        self._initial.install()
+
+    def retake(self) -> None:
+        """The state has gained tensors since."""
+        self._initial.close()
+        self._initial = InitialState(self._state, self.folder)
+
+    def install(self, slot: Task.Prepare | None, history: SettingsHistory) -> None:
+        """With the batch size and the settings that the run began with."""
+        self.restore()
+        if size := slot and slot.first_batch_size:
+            self._state.take_first_batch_size(size)
+        if len(history.versions) > 1:
+            self._state.follow(history.versions[0])
+            self._state.extras.reset(self._state.settings.initial)
+
+    def inherit(
+        self, origin: Origin, slot: Task.Prepare, first_batch: BatchId, last_step: int | None
+    ) -> None:
+        topology = None if self._sharding is None else self._sharding.topology
+        heir = Heir(
+            slot.rank,
+            slot.ranks,
+            self._optimizers,
+            self.optimizer_keys,
+            self._schedulers,
+            () if topology is None else topology.elsewhere,
+            () if topology is None else topology.saved_elsewhere,
+            last_step,
+        )
+        start_from(origin, self._state, heir, self.source, first_batch)
+
+    def close(self) -> None:
+        self._initial.close()
