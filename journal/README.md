@@ -25,6 +25,10 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Borrow spares by default](spare-policy.md) | What decides six weeks. |
 | [What the planner lacked](what-the-planner-lacked.md) | Why it was up to 8 points off a drill. |
 | [The planner answers the user's question](the-share-of-plain.md) | From 99.93% to the share of plain PyTorch, with a range. |
+| [Noise is declared](declared-noise.md) | Why the run learns no noise, which comparison healthy kernels pass, and what none can decide. |
+| [Long batches](long-batches.md) | A trial on another batch tells a slow machine from a long batch. |
+| [An outage of the data](an-outage-of-the-data.md) | Where an error strikes, and not its class, tells a source from a sample. |
+| [What follows a step is owed](what-follows-a-step-is-owed.md) | No step commits until a group has evaluated and saved the one before, and why not exactly once. |
 | **The log** | |
 | [The Raft library](raft-library.md) | One without I/O, so that it can be simulated. |
 | [A run begins only when an operator says so](beginning-a-run.md) | `spareline init`, and the store's veto. |
@@ -45,6 +49,10 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [A replayed step is an ordinary round](replay-is-a-round.md) | No second protocol. |
 | [Only retention deletes, and a restore can change its mind](only-retention-deletes.md) | Labels in place of four deletions, no ceiling on a restore, and a rewind that is checked first. |
 | [Replaying from stored sums](stored-sums.md) | A restore without deterministic kernels, and what a vote can afford to wait for. |
+| [Rolling back what cannot be replayed](rolling-back.md) | Why a step is tried and not predicted, and what replaced `accept_divergence`. |
+| [Pre-emption](pre-emption.md) | When a coordinator with a SIGTERM may go, and who keeps a stop's deadline. |
+| [A run from the store continues](continuing-from-the-store.md) | Why the operator says whether it does, and what is refused. |
+| [Loads that are not exact](loads-that-are-not-exact.md) | Naming such a `load_state_dict`, and ending a loop of failed loads. |
 | **PyTorch** | |
 | [The user's loop pulls batches](the-loop-pulls.md) | The five lines. |
 | [Revoke a communicator, and free it later](revoking-communicators.md) | How NCCL calls end when a peer is lost, on two versions of PyTorch. |
@@ -68,6 +76,10 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Crews that are slow to meet](crews-that-are-slow-to-meet.md) | Two livelocks that a fast process group hides. |
 | [A hung loader and an abort at exit](a-fork-and-an-exit.md) | A mutex that workers inherit, and threads that wake during shutdown. |
 | [Private names, patches, and the oldest PyTorch](what-we-ask-of-pytorch.md) | Which tricks could not go, and what 2.11 showed. |
+| [The body gets a private batch](a-private-batch.md) | A storage's use count shows what the source keeps, and only that is copied. |
+| [The body declares its changes of `grad`](declared-gradient-edits.md) | One block in place of enlarged passes. |
+| [A batch size changes only by a schedule](a-schedule-of-batch-sizes.md) | Ramps in `indices`, and how any other change is caught. |
+| [One flat loop](one-flat-loop.md) | Named stages in place of nested generators, and the checks behind one observer. |
 | **Proof** | |
 | [The simulator, and what it found](simulation.md) | Some fifty bugs, each with its seed. |
 | [Random faults that reach the lost commits](random-faults.md) | A judge without excuses, shown on the old rule. |
@@ -102,6 +114,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [The fixes on a real GPU](the-fixes-on-a-real-gpu.md) | Which cases, audits and tests have run there, and at which commit. |
 | [Fresh seeds after the fixes](seeds-after-the-fixes.md) | Each campaign of the simulator, and the cause of each failure. |
 | [Three limits that stay](limits-that-stay.md) | A stop without a launcher, a disk that stays full and a lone machine that crashes, and why no rule is right for each. |
+| [Judging rollbacks and stored runs](judging-rollbacks.md) | What the outside judges accept, and how they were tested. |
 | **Speed** | |
 | [The baseline, and where the time went](baseline.md) | From the first whole version to this one. |
 | [Buckets during the backward pass](buckets-during-backward.md) | Early buckets as checked guesses, over NCCL or Gloo. |
