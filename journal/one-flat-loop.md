@@ -32,13 +32,13 @@ The checks moved to `checks/` with their logic unchanged. The loop sees an `Obse
 | | Before | After |
 |---|--:|--:|
 | Lines of `run.py`, with its docstrings | 1,206 | 318 |
-| Lines of `trainer.py` | 717 | 398 |
-| Fields of `Run`; of `Trainer`; of `Loop` | 44; 34; none | 4; 18; 16 |
+| Lines of `trainer.py` | 717 | 389 |
+| Fields of `Run`; of `Trainer`; of `Loop` | 44; 34; none | 4; 16; 16 |
 | Private members of `Run` in the integrations | 12 | 0 |
-| Python calls in one step (8 tensors, AdamW, a stub for the host) | 1,629 | 1,620 |
+| Python calls in one step (8 tensors, AdamW, a stub for the host) | 1,629 | 1,622 |
 
 None of this makes a step faster. The first version made 7 calls more than the old loop, because the observer is a layer. A property
-that became a field, and going straight from a step to the next task, left 3 more. `halting` as a class in place of a generator saved 12.
+that became a field, and going straight from a step to the next task, left 3 more. `halting` as a class in place of a generator saved 12, and an owner for the settings cost 2.
 
 ## What did not go as planned
 

@@ -147,8 +147,8 @@ def start_from_store(monkeypatch, stub: StubRun, seed: int = 0, takes: str = "ev
 
 def change_settings(monkeypatch, run: spareline.Run, after: int) -> None:
     """The next host finds the settings of `run` in the log, for the steps up to `after`."""
-    earlier = [(after, run._trainer.own_settings.encode())]
-    history = "spareline.training.trainer.SettingsHistory"
+    earlier = [(after, run._trainer.settings.own.encode())]
+    history = "spareline.training.settings.SettingsHistory"
     monkeypatch.setattr(history, lambda own, _=(): SettingsHistory(own, earlier))
 
 

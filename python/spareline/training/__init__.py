@@ -2,7 +2,7 @@
 
 - `loop` runs every pass, and is the place to start. `position` says where it is.
 - `feed` loads the batches, and `link` talks to the host.
-- `trainer` does the arithmetic, with `update`, `schedulers`, `metrics`, `floats` and `seed`.
+- `trainer` does the arithmetic, with `update`, `settings`, `metrics`, `floats` and `seed`.
 - `warmup`, `meeting` and `takeover` are the stages that are no part of a usual step.
 - `follow_up`, `evaluation` and `crashes` report on what the script does between two passes.
 - `batches` and `adapter` are handed to a script's `for` loop, and to a library's trainer.

@@ -67,7 +67,7 @@ class Link:
             lending.serve(connection, source.latest, source.is_to_come)
         host.report_settings(
             trainer.setup.rank,
-            trainer.own_settings.encode(),
+            trainer.settings.own.encode(),
             None if source.can_be_resharded else "a stream (an IterableDataset or a Stream)",
             trainer.gradients.layout.summed_bytes,
             optimizer_state,

@@ -269,9 +269,7 @@ class Loop:
             self.position.may_hold_garbage = True
             self._answer(Done.Failed())
             return True
-        # A stream that has ended gives a stand-in, where a job with more epochs would have a batch.
-        may_differ = checks.may_be_noisy or feed.ended_in == self.position.log_step
-        summary = *result.summary, may_differ
+        summary = *result.summary, checks.may_be_noisy
         done = Done.Computed(summary, result.digest, result.loss, feed.ended_in)
         checks.before_answer(done, self.position.step)
         self.position.may_hold_garbage = False

@@ -1,0 +1,41 @@
+"""Which settings hold in a step, if the run has been resumed with new ones."""
+
+from collections.abc import Sequence
+from contextlib import ExitStack
+
+from spareline._native import Task
+from spareline.state.digest import Pending
+from spareline.state.settings import Facts, SettingsHistory
+from spareline.state.state import State
+from spareline.training.update import Update
+
+
+class StepSettings:
+    def __init__(self, state: State, update: Update) -> None:
+        self._state, self._update = state, update
+        #: Those of this script. The state follows them from the step that the log names.
+        self.own = state.settings
+        self.history = SettingsHistory(self.own)
+        #: Holds the values of new settings, in a pass of the first step that has them.
+        self.lent = ExitStack()
+
+    def note_own(self) -> None:
+        """The state has just recorded them."""
+        self.own = self._state.settings
+        self.note_earlier(())
+
+    def note_earlier(self, earlier: Sequence[tuple[int, Facts]]) -> None:
+        """Each version that the log has, with its last step."""
+        self.history = SettingsHistory(self.own, earlier)
+
+    def lend_to_pass(self, task: Task.Compute) -> None:
+        """The state takes on new settings in the update, but they are the pass's too."""
+        if (new := self.history.of_step(task.step)).version != self._state.settings.version:
+            updates = task.step - task.unused_steps - 1
+            self.lent.enter_context(self._update.lending_settings(new, updates))
+
+    def before_update(self, task: Task.Apply, digest: Pending) -> None:
+        """`digest` may still be reading the state."""
+        if (new := self.history.of_step(task.step)).version != self._state.settings.version:
+            digest.wait_until_writable()
+            self._update.change_settings(new, task.step - task.unused_steps - 1)
