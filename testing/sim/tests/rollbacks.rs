@@ -372,3 +372,136 @@ fn a_fault_that_comes_back_at_one_update_is_not_rolled_back_for_ever() {
     assert!(!trains(&mut world, 1, MINUTE));
     assert!(halt(&world).contains("keeps losing its state"), "{}", halt(&world));
 }
+
+#[test]
+fn a_holder_that_comes_back_for_a_moment_is_heard_when_it_comes_to_stay() {
+    let mut world = at_step(noisy(), 1, 10);
+    let holders = ["g1r0", "g2r0", "g2r1"].map(|slot| holder(&world, slot));
+    black_out_holders(&mut world, [MINUTE; 3]);
+    assert_waits(&mut world, SECOND * 50, &["rolls back"]);
+    assert_eq!(world.run_until(MINUTE, |it| run(it).impasse().is_none()), Ok(true));
+    for node in holders {
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, MINUTE * 5);
+    }
+    assert!(trains(&mut world, 2, MINUTE * 6));
+    assert_eq!(rollbacks(&world), []);
+}
+
+#[test]
+fn a_second_blackout_gets_a_wait_of_its_own() {
+    // The first wait is cut short by the blackout, or has ended well in a run that is held.
+    for is_held in [false, true] {
+        let mut world = at_step(noisy(), 1, 10);
+        let holders = ["g1r0", "g2r0", "g2r1"].map(|slot| holder(&world, slot));
+        black_out_holders(&mut world, [MINUTE * 2; 3]);
+        assert_waits(&mut world, MINUTE, &["rolls back"]);
+        if is_held {
+            give(&mut world, Command::Hold { after: None });
+            world.run_for(MINUTE * 31).unwrap();
+            world.command(Command::Resume);
+        }
+        let dark = if is_held { SECOND } else { MINUTE * 31 };
+        if !is_held {
+            let crash = |node| Fault::Crash { node, disk: Disk::Kept, loses_power: true };
+            let others = Vec::from_iter(world.host_nodes().filter(|it| !holders.contains(it)));
+            others.into_iter().for_each(|node| world.inflict(crash(node), dark));
+            world.run_for(MINUTE + SECOND).unwrap();
+            holders.into_iter().for_each(|node| world.inflict(crash(node), dark + MINUTE * 3));
+        } else {
+            black_out(&mut world, |it| {
+                (Disk::Kept, if holders.contains(&it) { MINUTE * 3 } else { dark })
+            });
+        }
+        assert!(trains(&mut world, 2, dark + MINUTE * 5), "{is_held}");
+        assert_eq!(rollbacks(&world), [], "{is_held}");
+    }
+}
+
+#[test]
+fn an_order_that_was_not_needed_gives_up_nothing_that_is_confirmed_later() {
+    for confirm in [Command::Stop, Command::Plan(PlanChange::ConfirmSave(Step(10)))] {
+        let mut world = at_step(noisy(), 1, 1);
+        give(&mut world, Command::Hold { after: Some(Step(10)) });
+        assert_eq!(world.run_until(MINUTE, |it| it.committed() == Step(10)), Ok(true));
+        black_out(&mut world, |_| (Disk::Kept, SECOND));
+        order_rollback(&mut world);
+        world.run_for(MINUTE).unwrap();
+        for command in [Command::Save, Command::Save, confirm] {
+            give(&mut world, command);
+        }
+        world.run_for(MINUTE).unwrap();
+        wipe(&mut world);
+        world.command(Command::Resume);
+        assert_waits(&mut world, MINUTE * 5, &["a save or a stop has confirmed"]);
+    }
+}
+
+#[test]
+fn an_operator_who_would_end_the_wait_is_told_that_the_script_has_changed() {
+    let mut world = at_step(Shape { determinism: Determinism::Changed, ..noisy() }, 1, 10);
+    black_out_holders(&mut world, [NEVER; 3]);
+    assert_waits(&mut world, MINUTE, &["script or its data has changed", "the run halts"]);
+    give(&mut world, Command::Hold { after: None });
+    assert_waits(&mut world, MINUTE, &["script or its data has changed", "an operator holds"]);
+}
+
+#[test]
+fn a_redone_step_is_not_measured_against_the_abandoned_ones() {
+    let mut world = saved_at_10(with_store(), 13);
+    assert!(run(&world).reviews().baseline.loss.is_some());
+    wipe(&mut world);
+    assert_eq!(world.run_until(MINUTE, |it| it.committed() > Step(13)), Ok(true));
+    let baseline = run(&world).reviews().baseline;
+    assert_eq!((baseline.loss, baseline.grad_norm), (None, None));
+}
+
+#[test]
+fn a_lost_checkpoint_that_a_rollback_has_pinned_holds_up_no_save_drain_or_stop() {
+    let mut world = with_a_lagging_store();
+    wipe(&mut world);
+    assert!(trains(&mut world, 4, MINUTE));
+    assert!(run(&world).catalog().get(Step(10)).unwrap().is_pinned);
+    let node = holder(&world, "g0r0");
+    let host = run(&world).assignments().named(world.name(node)).unwrap();
+    world.inflict(Fault::Drain(node), Duration::ZERO);
+    let is_gone = |it: &World| run(it).assignments().host(host).slot().is_none();
+    assert_eq!(world.run_until(SECOND * 20, is_gone), Ok(true));
+    world.command(Command::Stop);
+    assert_eq!(world.run_until(SECOND * 20, |it| run(it).ending().is_some()), Ok(true));
+    assert_eq!(run(&world).catalog().newest_in(Tier::Store), Some(world.committed()));
+}
+
+#[test]
+fn signals_end_a_wait_without_a_rollback_and_the_next_job_brings_the_sums() {
+    let mut world = at_step(noisy(), 1, 10);
+    black_out_holders(&mut world, [MINUTE * 5; 3]);
+    assert_waits(&mut world, MINUTE, &["rolls back"]);
+    Vec::from_iter(world.host_nodes())
+        .into_iter()
+        .for_each(|it| world.inflict(Fault::Terminate(it), MINUTE * 5));
+    assert_eq!(world.run_until(MINUTE * 2, |it| run(it).ending().is_some()), Ok(true));
+    world.run_for(MINUTE * 6).unwrap();
+    world.command(Command::Resume);
+    assert!(trains(&mut world, 2, MINUTE));
+    assert_eq!(rollbacks(&world), []);
+}
+
+#[test]
+fn two_rollbacks_and_resizes_in_any_order_lose_and_repeat_no_batch() {
+    for sizes in [[3, 4], [2, 3], [3, 2], [4, 3]] {
+        let mut world = saved_at_10(with_store(), 23);
+        world.inflict(Fault::StoreDown, Duration::ZERO);
+        for groups in sizes {
+            let node = holder(&world, "g0r1");
+            world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, SECOND * 4);
+            world.inflict(Fault::BadBatch(GroupId(1), Flaw::NotFinite), Duration::ZERO);
+            assert!(trains(&mut world, 7, MINUTE));
+            world.command(Command::Plan(PlanChange::Resize(groups)));
+            assert!(trains(&mut world, 9, MINUTE));
+            wipe(&mut world);
+            assert!(trains(&mut world, 3, MINUTE));
+        }
+        assert!(trains(&mut world, 40, MINUTE * 2));
+        assert_eq!(rollbacks(&world).len(), 2);
+    }
+}

@@ -99,7 +99,7 @@ fn rebuild(
     hooks: &Hooks,
 ) -> Result<(), OpenError> {
     let StoppedRun { label, image: Image { state, mut snapshot, entries }, state: applied } = run;
-    snapshot.data = postcard::to_stdvec(&applied).expect("the run state always encodes");
+    snapshot.data = postcard::to_stdvec(&applied.upgraded()).expect("the run state always encodes");
     let (scratch, log) = (folder.join(SCRATCH_FOLDER), folder.join(disk::FILE));
     if scratch.try_exists()? {
         fs::remove_dir_all(&scratch)?;
@@ -117,6 +117,9 @@ fn rebuild(
 
 #[cfg(test)]
 mod tests {
+    use spareline_coordinator_core::run_state::Entry;
+    use spareline_protocol::{HostId, LogId, PlanChange, Step};
+
     use super::*;
 
     /// Each release adds a file there, and none is ever changed. If this fails, give the new field a
@@ -140,5 +143,24 @@ mod tests {
         let (_, SavedLog { image, .. }) = open(folder.path(), &Hooks::default()).unwrap();
         let state = postcard::from_bytes::<ReplicatedState>(&image.snapshot.data).unwrap();
         assert!(!state.run_state().unwrap().has_distinct_seeds());
+    }
+
+    #[test]
+    fn no_rollback_passes_the_stop_of_the_first_release_or_forgets_its_hosts() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::copy("golden/stopped/0.1.0.cbor", folder.path().join(FILE)).unwrap();
+        let (_, SavedLog { image, .. }) = open(folder.path(), &Hooks::default()).unwrap();
+        let state = postcard::from_bytes::<ReplicatedState>(&image.snapshot.data).unwrap();
+        let mut run = state.run_state().unwrap().clone();
+        assert!(run.may_have_worked_in(HostId(0), run.committed()));
+
+        let steps = Vec::from_iter(run.catalog().iter().map(|it| it.step));
+        let unpin = steps.into_iter().map(|it| Entry::Plan(PlanChange::Unpin(it)));
+        for entry in
+            unpin.chain([Entry::ForgetStore, Entry::Resume, Entry::Restore { step: Step(0) }])
+        {
+            run.apply(LogId { index: run.log_id().index + 1, ..run.log_id() }, entry);
+        }
+        assert!(run.rollback_bound().unwrap().contains("confirmed"));
     }
 }

@@ -5,7 +5,7 @@
 
 use spareline_protocol::{Ending, Now, Refusal, Step};
 
-use super::{Leader, View, impasse_wait::Holders, replays, votes::DigestCheck};
+use super::{Leader, View, impasse_wait::Holders, last_vote, replays, votes::DigestCheck};
 use crate::run_state::{Entry, Impasse, RunState};
 
 const HOSTS_NAMED_MAX: usize = 8;
@@ -13,6 +13,9 @@ const HOSTS_NAMED_MAX: usize = 8;
 impl Leader {
     pub(super) fn leave_impasse(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
         self.impasse_wait.shown = None;
+        if self.impasse_wait.has_begun() && !last_vote::has_voters(self.view(now, run_state)) {
+            self.impasse_wait = Default::default();
+        }
         let impasse @ Impasse { step, .. } = run_state.impasse()?;
         let holders = self.holders(now, run_state, step);
         let (view, wait) = (self.sessions.view(now, run_state), &mut self.impasse_wait);
@@ -20,9 +23,9 @@ impl Leader {
         if run_state.is_rollback_ordered() {
             return self.roll_back(now, run_state);
         }
-        if self.sums.is_at_hand(view, step)
-            && now < *wait.at_hand_since.get_or_insert(now) + timeouts.sum_holder
-        {
+        if !self.sums.is_at_hand(view, step) {
+            wait.at_hand_since = None;
+        } else if now < *wait.at_hand_since.get_or_insert(now) + timeouts.sum_holder {
             return Some(Entry::RetrySum(step));
         }
         let mut end = wait.end(view, since, &holders);
@@ -46,7 +49,7 @@ impl Leader {
         let is_held = run_state.hold().is_some_and(|it| it.after <= run_state.committed());
         let bound = run_state.rollback_bound();
         if now < end || is_held || bound.is_some() {
-            wait.shown = Some(describe(view, &holders, bound, (!is_held).then_some(end)));
+            wait.shown = Some(describe(view, impasse, &holders, bound, (!is_held).then_some(end)));
             return None;
         }
         halt(run_state, impasse).or_else(|| self.roll_back(now, run_state))
@@ -116,7 +119,13 @@ fn halt(run_state: &RunState, Impasse { step, has_changed }: Impasse) -> Option<
 }
 
 /// `end` is `None` while an operator holds the run.
-fn describe(view: View, holders: &Holders, bound: Option<String>, end: Option<Now>) -> Refusal {
+fn describe(
+    view: View,
+    impasse: Impasse,
+    holders: &Holders,
+    bound: Option<String>,
+    end: Option<Now>,
+) -> Refusal {
     let (run_state, count) = (view.run_state, holders.booting.len() + holders.others.len());
     let hosts = holders.booting.iter().chain(&holders.others).take(HOSTS_NAMED_MAX);
     let names = Vec::from_iter(hosts.map(|&it| run_state.assignments().host(it).name.as_str()));
@@ -140,6 +149,10 @@ fn describe(view: View, holders: &Holders, bound: Option<String>, end: Option<No
                 "{hint}; `spareline resume` lets the wait run out, and `spareline roll-back` ends it"
             ),
         ),
+        (None, Some(end)) if halt(run_state, impasse).is_some() => (
+            format!("in {} s the run halts", end.saturating_sub(view.now).as_secs()),
+            format!("{hint}; `spareline roll-back` goes on regardless"),
+        ),
         (None, Some(end)) => (
             format!(
                 "in {} s the run rolls back to step {to}",
@@ -150,5 +163,11 @@ fn describe(view: View, holders: &Holders, bound: Option<String>, end: Option<No
             ),
         ),
     };
-    Refusal::new(format!("step {} cannot be replayed exactly{absent}; {outlook}", to.next()), hint)
+    // An order to roll back overrides the halt, so the operator must know of the change before.
+    let change = match impasse.has_changed {
+        true => ", and its gradients show that the script or its data has changed",
+        false => "",
+    };
+    let step = impasse.step;
+    Refusal::new(format!("step {step} cannot be replayed exactly{change}{absent}; {outlook}"), hint)
 }

@@ -6,8 +6,8 @@ use spareline_protocol::{HostId, Now, Refusal, Step};
 
 use super::View;
 
-/// The clocks of the wait. They run from the first impasse until the run trains again, so that one
-/// outage is waited for once. A new leader begins anew.
+/// The clocks of the wait. They begin anew when the run trains again, when the hosts lose the state
+/// of their replay, as in a second blackout, and with a new leader.
 #[derive(Debug, Default)]
 pub(super) struct ImpasseWait {
     began: Option<Now>,
@@ -33,6 +33,10 @@ pub(super) struct Holders {
 }
 
 impl ImpasseWait {
+    pub fn has_begun(&self) -> bool {
+        self.began.is_some()
+    }
+
     /// Returns since when this step has been waited for.
     pub fn observe(&mut self, view: View, step: Step, holders: &Holders) -> Now {
         self.began.get_or_insert(view.now);

@@ -52,6 +52,12 @@ impl ReplicatedState {
     pub fn run_state(&self) -> Option<&RunState> {
         self.run_state.as_ref()
     }
+
+    /// Fills in what an earlier release has not stored, where no default would be safe.
+    pub fn upgraded(mut self) -> Self {
+        self.run_state.iter_mut().for_each(RunState::bound_rollbacks_of_earlier_release);
+        self
+    }
 }
 
 /// The store that a saved log names last, whether or not that entry has committed.

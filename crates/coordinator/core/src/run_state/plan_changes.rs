@@ -167,12 +167,16 @@ impl RunState {
         self.catalog.note_rewind(to, self.steps.rewinds());
         self.note_event(step, PlanEventKind::RewoundTo(to), out);
         self.restore_from(to, out);
-        // Spikes must not be measured against the steps of the abandoned weights.
-        (self.reviews.baseline.loss, self.reviews.baseline.grad_norm) = (None, None);
+        self.forget_usual_steps();
         // A request to stop was made by a script that saw the abandoned weights.
         self.outdate_stops(step);
         self.finishing = false;
         self.failed_update = None;
+    }
+
+    /// Spikes must not be measured against the steps of abandoned weights.
+    pub(super) fn forget_usual_steps(&mut self) {
+        (self.reviews.baseline.loss, self.reviews.baseline.grad_norm) = (None, None);
     }
 
     /// The hosts keep the state that they have, under the number of the rewind that leads back to it.

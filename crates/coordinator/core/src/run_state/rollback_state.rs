@@ -34,7 +34,7 @@ pub(super) struct Rollbacks {
     pub has_replay_differed: bool,
     /// Whether the hosts still hold that state.
     pub must_restore: bool,
-    /// Whether an operator has ordered a rollback since the last commit.
+    /// Whether an operator has ordered a rollback since the last commit or confirmation.
     pub is_ordered: bool,
     /// The latest step that `checkpoint save` or a stop has confirmed, or at which the run has finished.
     pub confirmed: Step,

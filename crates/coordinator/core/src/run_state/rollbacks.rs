@@ -158,7 +158,9 @@ impl RunState {
                 Change::Restore { .. } => (it.impasse, it.must_restore) = (None, false),
                 Change::Ended(_) => {
                     (it.impasse, it.ended_at) = (None, committed);
-                    it.confirmed = if is_kept { committed } else { it.confirmed };
+                    if is_kept {
+                        self.confirm_save(committed);
+                    }
                 }
                 _ => {}
             }
@@ -171,8 +173,23 @@ impl RunState {
             && self.catalog.restorable().next_back().is_some_and(|it| it.is_complete())
     }
 
+    /// An earlier order to roll back cannot have meant this step, and lapses.
     pub(super) fn confirm_save(&mut self, step: Step) {
         self.rollbacks.confirmed = self.rollbacks.confirmed.max(step);
+        self.rollbacks.is_ordered = false;
+    }
+
+    /// Releases without rollbacks have not recorded what was confirmed, nor who has worked in a step.
+    /// So their newest checkpoint counts as confirmed, and every host as a holder.
+    pub(crate) fn bound_rollbacks_of_earlier_release(&mut self) {
+        if self.rollbacks.known_hosts > 0 || self.committed() == Step(0) {
+            return;
+        }
+        let saved = self.catalog.restorable().rfind(|it| it.is_complete()).map(|it| it.step);
+        let finished = self.is_finished().then(|| self.committed());
+        self.confirm_save(finished.or(saved).unwrap_or_default());
+        self.rollbacks.known_hosts = self.assignments.hosts().len();
+        self.rollbacks.ended_at = self.committed();
     }
 
     pub(super) fn order_rollback(&mut self, out: &mut Vec<Change>) {
@@ -224,6 +241,7 @@ impl RunState {
         (it.impasse, it.is_ordered, it.has_replay_differed) = (None, false, false);
         it.confirmed = it.confirmed.min(to);
         self.reviews.deferred.clear();
+        self.forget_usual_steps();
         // The hosts keep their state, and those that lack it resync.
         self.loading = false;
         self.skip_abandoned_steps(out);
