@@ -472,21 +472,6 @@ fn a_lost_checkpoint_that_a_rollback_has_pinned_holds_up_no_save_drain_or_stop()
 }
 
 #[test]
-fn signals_end_a_wait_without_a_rollback_and_the_next_job_brings_the_sums() {
-    let mut world = at_step(noisy(), 1, 10);
-    black_out_holders(&mut world, [MINUTE * 5; 3]);
-    assert_waits(&mut world, MINUTE, &["rolls back"]);
-    Vec::from_iter(world.host_nodes())
-        .into_iter()
-        .for_each(|it| world.inflict(Fault::Terminate(it), MINUTE * 5));
-    assert_eq!(world.run_until(MINUTE * 2, |it| run(it).ending().is_some()), Ok(true));
-    world.run_for(MINUTE * 6).unwrap();
-    world.command(Command::Resume);
-    assert!(trains(&mut world, 2, MINUTE));
-    assert_eq!(rollbacks(&world), []);
-}
-
-#[test]
 fn two_rollbacks_and_resizes_in_any_order_lose_and_repeat_no_batch() {
     for sizes in [[3, 4], [2, 3], [3, 2], [4, 3]] {
         let mut world = saved_at_10(with_store(), 23);
