@@ -39,8 +39,11 @@ def deal(log, groups):
         return take(group) if batch in skipped else batch
 
     for entry in log:
+        skips = entry.get("skipped", [])
         if "rolled_back_to" in entry:
-            # The batches come back. Skips and resizes stand.
+            # The batches come back. Skips and resizes stand, also a skip just before the rollback.
+            skipped.update(map(take, skips))
+            skips = []
             left_over, fresh, taken = copy.deepcopy(after[entry["rolled_back_to"]])
             if len(taken) != groups:
                 left_over, fresh, taken = deal_anew()
@@ -53,7 +56,7 @@ def deal(log, groups):
         if "resized_to" in entry:
             groups = entry["resized_to"]
             left_over, fresh, taken = deal_anew()
-        for group in entry.get("skipped", []):
+        for group in skips:
             skipped.add(take(group))
         dealt[entry["step"]] = [take(group) for group in entry["groups"]]
         after[entry["step"]] = left_over, fresh, [*taken]

@@ -25,6 +25,12 @@ def check(judge):
             judge.plan,
             f"{entry} redoes {updates[step - 1] - updates[target]} updates",
         )
+    if judge.rollbacks and not any("resized_to" in it for it in judge.log):
+        groups = judge.plan["run"]["groups"]
+        for step, dealt in replay.deal(judge.log, groups).items():
+            entry, due = judge.log[step - 1], [batch // groups for batch in dealt]
+            listed = entry.get("batches", due if step < min(judge.rollbacks) else None)
+            judge.check("D78 D11", listed == due, judge.plan, f"{entry} has the batches {due}")
     for e in judge.statuses if judge.rollbacks else []:
         if (step := e["value"]["step"] or 0) <= len(judge.log):
             redone = sum(
