@@ -67,8 +67,10 @@ def train_step(batch: spareline.BatchId) -> None:
     uses = torch.zeros(POSITIONS_MAX, dtype=torch.int64)
     uses[position] = 1
     computed.append(position)
+    # A warm-up pass gets a commit if the main group was lost before it had finished that step.
+    event = "repeated" if run.is_warmup_pass else "stepped"
     if commit := run.step(loss, stats={"uses": uses}):
-        note("stepped", step=commit.log_step, computed=computed, before=before, after=fingerprint())
+        note(event, step=commit.log_step, computed=computed, before=before, after=fingerprint())
         computed.clear()
 
 

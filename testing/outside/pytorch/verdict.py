@@ -93,7 +93,11 @@ def steps_commit_once(record: Record) -> Iterator[str]:
 def weights_equal_a_replay(record: Record) -> Iterator[str]:
     """A gradient that went into a step came from the state before it, which is promise 4."""
     for it in record.valid:
-        if it["event"] != "stepped" or (step := it["step"]) > len(record.log):
+        if it["event"] == "applied" or (step := it["step"]) > len(record.log):
+            continue
+        if it["event"] == "repeated":
+            if not it["before"] == it["after"] == record.fingerprint(step, it["rank"]):
+                yield f"a step was repeated on another state than its own: {it}"
             continue
         if not set(it["computed"]) & set(record.batches[step]):
             yield f"a script got the commit of a step that has none of its batches: {it}"
