@@ -8,7 +8,7 @@ Ids: samples-e3.
 
 **Fix.** The ranks also exchange the names of their buffers and entries in the first warm-up pass, and the exceptions for pipelines are gone.
 
-**Tests.** `test_a_pipeline_is_refused_for_a_lost_buffer_or_samples_by_the_step`.
+**Tests.** `test_a_pipeline_is_refused_for_a_lost_buffer`.
 
 **Cost.** Those names are in a group's record of its set-up.
 

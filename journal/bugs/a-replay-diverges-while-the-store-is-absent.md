@@ -8,7 +8,7 @@ Ids: known-32.
 
 **Fix.** A replay that differs from the log is dropped if the store has a checkpoint at or after that step. The run restores again, and from then on waits for an absent store without limit. `forget-store` ends the wait.
 
-**Tests.** `an_absent_store_is_waited_for_before_a_replay_diverges`, which was expected to fail, and `a_store_that_an_operator_has_given_up_is_not_waited_for`.
+**Tests.** A [rollback](../rolling-back.md) has since replaced the divergence, and `a_checkpoint_in_an_absent_store_is_waited_for_without_limit` holds the wait.
 
 **Cost.** Such a run stands still until the store is back or an operator gives it up. A run whose replay is exact waits no longer than before.
 

@@ -8,7 +8,7 @@ Ids: known-48.
 
 **Fix.** If no later step is coming, the new weights take the place of a diverged checkpoint that is not pinned. The store sets the old manifest aside and keeps its shards, as after `accept-loss`. With a pin, the stop fails and says to unpin it.
 
-**Tests.** `a_run_that_stops_at_the_step_of_a_diverged_checkpoint_saves_its_weights`, which was expected to fail, and the store's `exercise`. The simulator's checker now lets a diverged checkpoint without a pin give way.
+**Tests.** The store's `exercise`. The simulator's test went when a [rollback](../rolling-back.md) replaced the divergence. The simulator's checker now lets a diverged checkpoint without a pin give way.
 
 **Cost.** `export --step` gives the new weights for that step.
 

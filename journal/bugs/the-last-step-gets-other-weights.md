@@ -9,7 +9,7 @@ Ids: known-11.
 **Fix.** A step commits only once its sum is synced. A host reports a stripe after the sync, and votes after that or after `sum_write_s`. In the second case it says that it is still writing, and the leader waits up to 20 s more unless the
 stripe's other host has it. The moving averages of `"auto"` are gone. If the sum is lost all the same, the run waits for absent holders and then halts if the gradients differ, as for any other step. That comparison now includes a hash of all bits.
 
-**Tests.** `a_step_commits_only_once_a_slow_disk_has_its_sum`, `a_last_step_that_comes_out_otherwise_waits_for_its_holders_and_then_halts_the_run`, `test_a_last_step_with_the_same_norm_and_sum_but_other_bits_halts_the_run`, and the case `known/last-step-changes`.
+**Tests.** `a_step_commits_only_once_a_slow_disk_has_its_sum`, `a_last_step_that_comes_out_otherwise_waits_for_its_holders_and_is_then_redone`, `test_a_last_step_with_the_same_norm_and_sum_but_other_bits_is_redone`, and the case `known/last-step-changes`.
 The simulator's checker no longer excuses a changed last step without `accept_divergence`, and the audit from outside counts a last step that is computed needlessly as a breach again.
 The tests that expected a vote not to wait, or the changed step to stand, now expect the opposite.
 
