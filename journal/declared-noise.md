@@ -11,7 +11,7 @@ No inference can work. For each such fault there is a healthy script whose kerne
 ## The rule
 
 `tolerance` is the only bound. A larger difference that no majority settles halts the run, and the halt prints the value that would have passed.
-How far hosts differ from themselves is still computed, in `leader/review/repeats.rs`, but only to withhold blame and to distrust an agreement by chance. It lets nothing commit.
+How far hosts differ from themselves is still computed, in `leader/verification/review/repeats.rs`, but only to withhold blame and to distrust an agreement by chance. It lets nothing commit.
 
 A halt for healthy noise is then a real cost, so the comparison had to change first.
 

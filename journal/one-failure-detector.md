@@ -60,8 +60,8 @@ such exchange doubles the margins, so a slow group eventually finishes the step.
 The first version passed the staged tests at once, and failed about one seed in 3,400, nearly all for lack of
 full strength. The one that we traced had a standby that could not hear the leader, which no rule judged.
 The simulator then gained links of finite bandwidth, and further campaigns found the rest. Seeds are numbered
-as they were at the time. Each case is now a row in a table of `leader/detector/tests.rs` or
-`leader/response.rs`, or a test beside the host's code, or a staged run in `testing/sim/tests/`.
+as they were at the time. Each case is now a row in a table of `leader/faults/detector/tests.rs` or
+`leader/faults/response.rs`, or a test beside the host's code, or a staged run in `testing/sim/tests/`.
 
 | Seed | What happened | Now |
 |---|---|---|

@@ -14,7 +14,7 @@ all hosts at once evicted half of the groups. The leader asked whether a host wa
 | Benchmark the spares | A warm-up pass mostly measures the compiler's cache, and a rank of a sharded model cannot compute alone. |
 | **Remember in the log who was slow, and ask what an eviction gains** | Chosen. |
 
-**The rules** are at the top of `leader/slowness.rs`. Three choices in them were not obvious.
+**The rules** are at the top of `leader/hosts/slowness.rs`. Three choices in them were not obvious.
 
 - *Host or machine.* Our first version marked the whole machine at once. One throttled accelerator could then never be swapped for
   a spare beside it. Now a machine counts as slow from its second slow host on, which costs one more trial for each machine.

@@ -23,7 +23,7 @@ the run moves on, and serves whoever asks. The joiners only had to be told, whic
 with every beat for as long as no seated host has the slice.
 
 That leaves two ways to lose a copy, taking another rank and going home, and one rule for both, in
-`crates/coordinator/core/src/leader/copies.rs`: *some other live host must have applied the step*. Each yes counts the copy
+`crates/coordinator/core/src/leader/hosts/copies.rs`: *some other live host must have applied the step*. Each yes counts the copy
 as gone, so two hosts cannot leave on each other's word. Placement stays ignorant. A move that the rule
 refuses waits, with the rest of its block, while the others go ahead and seat the joiner that will
 free it. Refusing the whole plan, as the old guard did, would now wait for ever.

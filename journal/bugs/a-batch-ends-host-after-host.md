@@ -8,7 +8,7 @@ was out for the rest of the run. An `IndexError` in a `for` loop did the same on
 **Cause.** A batch was skipped only after a check, which needs a process that survives it. Nothing counted the processes that one batch had ended.
 
 **Fix.** When a pass fails, the process asks its GPU for a pending assert, since the error may come from a later call and in cuBLAS's words. It then names the batch to its launcher, and exits
-without asking for a check. The leader keeps the machines that were in the group at every such failure (`leader/fatal_batches.rs`), has spares replace them, and skips the batch when none is left.
+without asking for a check. The leader keeps the machines that were in the group at every such failure (`leader/verification/fatal_batches.rs`), has spares replace them, and skips the batch when none is left.
 [The guide](../../docs/BAD-DATA.md#batches-that-end-their-process) has the further conditions for other exceptions.
 
 **Tests.** `test_a_batch_that_ends_its_process_is_skipped` in `python/tests/test_bad_data.py`, the case `gpu/token-batch` in `testing/bugs`, and

@@ -6,7 +6,7 @@ Ids: known-10, CONTROL-6.
 
 **Cause.** Without a majority a check was "inconclusive". Any plausible norm then committed, and that counted as a pass. The reason was that noise must not convict a machine, and nothing told noise from a fault.
 
-**Fix.** The step is retried, and the log keeps each result with its hosts (`leader/review/dispute.rs`). Two groups that each fail to repeat themselves show noise; one alone does not, since a faulty machine may err at random.
+**Fix.** The step is retried, and the log keeps each result with its hosts (`leader/verification/review/dispute.rs`). Two groups that each fail to repeat themselves show noise; one alone does not, since a faulty machine may err at random.
 The noise is remembered, and halves with each round of checks that agree. Otherwise a caught host loses against one that was not caught, or a spare takes one side's slot and gives the third opinion. A host is convicted by its logged result once
 its successor agrees with the other side, so a script whose gradient depends on its group convicts nobody. Two new processes do not convict an older one, which may hold a value that they lack: the run halts. It also halts if no spare comes. A caught host passes only a check that agrees with it, up to noise.
 

@@ -6,7 +6,7 @@ Ids: checks-a1, promises-c2. A part of it is open.
 
 **Cause.** The new process computed its own batch and exchanged it. Only then was it checked, by a second pass, a second exchange and a second sync.
 
-**Fix.** With steps of 10 s or more, the commit that admits the group also orders its *trial* (`leader/review/trial.rs`). It takes part without a batch, as a group may in a replay, and computes an older group's batch while that one does.
+**Fix.** With steps of 10 s or more, the commit that admits the group also orders its *trial* (`leader/verification/review/trial.rs`). It takes part without a batch, as a group may in a replay, and computes an older group's batch while that one does.
 The exchange follows the comparison, and the log lists the step without the group. A trial can only pass, or end: if the results differ, or if the quorum comes to need the group, it computes its own batch and the earlier rules apply.
 A stream's owner now tells a borrower that it has yet to load the batch. The borrower would otherwise have read the whole epoch.
 

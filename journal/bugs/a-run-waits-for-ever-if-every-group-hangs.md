@@ -8,7 +8,7 @@ Ids: known-15, known-39, and the host that hangs in the idle check of a paused r
 of a slice kept its slot, and nothing ever ended a hung process.
 
 **Fix.** `check_standstill` gives each of a trainer's tasks a limit that needs no peer, also in a paused run. The host is given up but lives on,
-so a spare can copy its state, or it can finish after all. `leader/hangs.rs` has the rest: the process is killed if the pause lasts, each further try
+so a spare can copy its state, or it can finish after all. `leader/faults/hangs.rs` has the rest: the process is killed if the pause lasts, each further try
 gets four times as long, and the fourth hang in a row halts the run. The limit of a lone group's update grows too. It was fixed, so by our reading an update that
 always took longer was restored in a loop.
 

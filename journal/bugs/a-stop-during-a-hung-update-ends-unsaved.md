@@ -7,7 +7,7 @@ Ids: hangs-a2, stops2-d1, stops2-d2, stops2-d3.
 **Cause.** No host has the state after that step, so only a restore and a replay could make it. A stop ended the run as soon as it found it paused behind its last commit.
 The same happened after a tie in the last vote, after the death of a rank's only copy, and to a stop that came during a restore.
 
-**Fix.** A stop waits for the restore and the replay if enough hosts for a quorum are alive (`leader/last_replay.rs`), and no host is dismissed meanwhile. An operator's stop gives up when no try has got further
+**Fix.** A stop waits for the restore and the replay if enough hosts for a quorum are alive (`leader/job/last_replay.rs`), and no host is dismissed meanwhile. An operator's stop gives up when no try has got further
 for `final_save_s`, in steps or in loaded state. A job that is ending has that long in all, also if an operator had stopped it before.
 
 **Tests.** In `hangs.rs`: `a_stop_saves_the_last_step_although_its_update_hangs_everywhere`, `a_stop_saves_the_last_step_although_the_only_copy_of_its_state_dies`, `a_stop_ends_although_its_replay_hangs_too`

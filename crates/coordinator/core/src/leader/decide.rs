@@ -12,18 +12,22 @@ use spareline_protocol::{Digest, Ending, GroupId, GroupSet, HostId, HostPhase, N
 
 use super::{
     Leader, View,
-    copies::Copies,
-    detector::{
-        Suspicion, blame_hiccups, detect, is_reduction_stalled, own_passes, standstill,
-        time_in_exchange,
+    faults::{
+        detector::{
+            Suspicion, blame_hiccups, detect, is_reduction_stalled, own_passes, standstill,
+            time_in_exchange,
+        },
+        response::{evict, evict_stragglers, ready_replacements, respond},
     },
-    failed_loads,
-    last_replay::LastReplay,
-    last_vote, owed, replays,
-    response::{evict, evict_stragglers, ready_replacements, respond},
-    review::{self, Need, StepResults},
-    scheduling::Scheduler,
-    votes::DigestCheck,
+    hosts::{copies::Copies, votes::DigestCheck},
+    job::last_replay::LastReplay,
+    membership::scheduling::Scheduler,
+    owed,
+    recovery::failed_loads,
+    verification::{
+        last_vote, replays,
+        review::{self, Need, StepResults},
+    },
 };
 use crate::run_state::{
     Baseline, Cause, DeferredSkip, Entry, Evidence, Fault, Membership, Phase, Review, RunState,

@@ -6,7 +6,9 @@ use spareline_protocol::{
     Passes, PlanChange, Refusal, RefusalKind, Report, Request, ScriptActivity, Vote,
 };
 
-use super::{Action, CommandId, Leader, LinkId, PendingRewind, settings::check_new_settings};
+use super::{
+    Action, CommandId, Leader, LinkId, PendingRewind, admission::settings::check_new_settings,
+};
 use crate::{
     checkpointing::CheckpointManager,
     run_state::{Entry, FailedUpdate, Role, RunState, Tier},

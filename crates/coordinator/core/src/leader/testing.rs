@@ -9,8 +9,8 @@ use spareline_protocol::{
 
 use super::{
     Leader, LinkId, Session,
-    detector::{Suspicion, detect},
-    timing::TimingStats,
+    faults::detector::{Suspicion, detect},
+    hosts::timing::TimingStats,
 };
 use crate::{
     placement::Move,

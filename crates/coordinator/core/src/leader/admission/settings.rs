@@ -1,0 +1,79 @@
+//! Logs the script's settings, and refuses a host whose settings differ from the logged ones or
+//! do not fit the run's state.
+
+use spareline_protocol::{HostId, Model, Notice, Rank, Refusal, RefusalKind, Settings};
+
+use crate::{
+    leader::{Leader, Presence, View},
+    run_state::{Entry, RunState},
+};
+
+impl Leader {
+    pub(crate) fn on_settings(
+        &mut self,
+        run_state: &RunState,
+        host: HostId,
+        rank: Rank,
+        settings: Settings,
+    ) {
+        let logged = run_state.settings(rank);
+        let verdict = match logged {
+            Some(logged) => check_equal(&settings, logged),
+            None => check_fit(run_state, rank, &settings),
+        };
+        if let Err(refusal) = verdict {
+            self.tell(run_state, host, Notice::Refused(refusal));
+        } else if logged.is_none() && rank.0 < run_state.spec().hosts_per_group {
+            self.unlogged_settings.insert(host, (rank, settings));
+        }
+    }
+
+    /// The entry that must be in the log before a step is computed with these settings.
+    pub(crate) fn log_settings(&mut self, run_state: &RunState) -> Option<Entry> {
+        for (host, (rank, settings)) in std::mem::take(&mut self.unlogged_settings) {
+            self.on_settings(run_state, host, rank, settings);
+        }
+        let (_, first) = self.unlogged_settings.values().next()?;
+        let alike = self.unlogged_settings.values().filter(|(_, settings)| settings == first);
+        let mut ranks: Vec<_> = alike.map(|(rank, _)| *rank).collect();
+        ranks.sort_unstable();
+        ranks.dedup();
+        Some(Entry::Settings(ranks, first.clone()))
+    }
+}
+
+fn check_equal(own: &Settings, logged: &Settings) -> Result<(), Refusal> {
+    let model = |it: &Settings| {
+        let name = "the bytes of the gradient, its metrics and its buffers".into();
+        let facts = it.values.iter().cloned().chain([(name, it.sum_bytes.to_string())]);
+        Model { parameters: 0, facts: facts.collect() }
+    };
+    let hint = "set it as it was; or, to change it from the next step on, stop the run and \
+                resume it with --new-settings";
+    model(own).difference(&model(logged)).map_or(Ok(()), |cause| Err(Refusal::new(cause, hint)))
+}
+
+/// Refuses new settings under which an update would fail, which would be after its commit. They
+/// must fit the state of every earlier version, because a rewind may bring any of those back.
+fn check_fit(run_state: &RunState, rank: Rank, own: &Settings) -> Result<(), Refusal> {
+    let mut earlier = run_state.settings_versions().iter().filter_map(|version| version.of(rank));
+    let Some((group, entry)) = earlier.find_map(|it| own.entry_missing_from(it)) else {
+        return Ok(());
+    };
+    Err(Refusal::new(
+        format!("with this script's settings, {group} needs {entry}, which the run's state lacks"),
+        "set the optimizer's flag as it was, and start the hosts again; the run has not taken \
+         these settings",
+    ))
+}
+
+/// Refuses new settings while hosts are at work, and puts them off while that is not known.
+pub(crate) fn check_new_settings(view: View) -> Result<(), Refusal> {
+    let run_state = view.run_state;
+    let is_any =
+        |presence| run_state.assignments().hosts().any(|(it, _)| view.presence(it) == presence);
+    run_state.check_new_settings(is_any(Presence::Alive))?;
+    let is_unsure = is_any(Presence::Awaited) || !run_state.participants().is_empty();
+    // A client repeats a command that is refused in this way.
+    run_state.check_new_settings(is_unsure).map_err(|why| why.of_kind(RefusalKind::NotLeader))
+}

@@ -1,0 +1,127 @@
+//! Tells a long batch from a slow machine. [`LateBatches`](crate::run_state::LateBatches) is what
+//! the log remembers for that, and its module has the rule.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use spareline_protocol::{Activity, GroupId, HostId, HostPhase};
+
+use crate::{
+    leader::{View, hosts::votes::Votes},
+    run_state::{Cause, Evidence, Fault, HostRecord, LatePass, Membership},
+};
+
+impl View<'_> {
+    /// Whether the group works on a batch that has been late, as its own or in a check.
+    pub(super) fn has_late_batch(&self, group: GroupId) -> bool {
+        let late = self.run_state.late_batches();
+        let is_late = |of| !late.passes(of).is_empty();
+        // A group whose trial has ended in a round of checks computes its own batch first.
+        let owes_own = || {
+            self.run_state.position() == self.run_state.committed()
+                && self.run_state.contributors().contains(group)
+                && !self.has_gradients(group)
+        };
+        !late.is_empty()
+            && (self.run_state.batches_in_hand(group).into_iter().any(is_late)
+                || is_late(group) && owes_own())
+    }
+
+    /// Whether a host that is overdue in this phase has shown that it is the cause.
+    pub(super) fn is_late_again(&self, host: HostId, phase: HostPhase) -> bool {
+        let was_late = self.run_state.late_batches().has_been_late(host);
+        match phase {
+            HostPhase::Compute => {
+                // In a check, the batch's owner shows how long it takes.
+                let is_checker = self.owners_time(host).is_some();
+                let has_failed = self.is_on_trial(host) && self.failures(host) > 0;
+                (was_late && is_checker || has_failed || self.is_known_slow(host))
+                    && !self.group(host).is_some_and(|it| self.has_late_batch(it))
+            }
+            _ => was_late || self.failures(host) > 0,
+        }
+    }
+
+    /// How long the owner of the batch that this host checks has taken over it, so far.
+    pub(super) fn owners_time(&self, host: HostId) -> Option<Duration> {
+        let checks = &self.run_state.reviews().checks;
+        let check = checks.iter().find(|it| Some(it.by) == self.group(host) && it.of != it.by)?;
+        let noted = self.timing().own_passes.get(&check.of).copied();
+        // The owner may have been late itself when the checks began.
+        let is_checking = checks.iter().any(|it| it.by == check.of);
+        noted.max(self.latest_pass(check.of).filter(|_| noted.is_none() || !is_checking))
+    }
+
+    /// How long a participant's latest pass has taken, so far.
+    fn latest_pass(&self, group: GroupId) -> Option<Duration> {
+        let time = |host| match self.activity(host) {
+            it if self.has_gradient(host) => it.times.get(HostPhase::Compute),
+            it => (it.phase == HostPhase::Compute).then_some(it.elapsed),
+        };
+        // A replay may check the batch of a group that the run no longer has.
+        let is_at_work = self.run_state.participants().contains(group);
+        is_at_work.then(|| self.members(group).filter_map(time).max())?
+    }
+
+    /// Whether the host is in a pass, and waits for nobody.
+    pub(super) fn is_at_own_pace(&self, host: HostId) -> bool {
+        let Activity { phase, waits_for, .. } = self.activity(host);
+        phase == HostPhase::Compute && waits_for.is_none()
+    }
+
+    /// How long an evicted host may stay in a pass that may only be long, and keep its slot. Most
+    /// passes cannot be interrupted. After a batch's first overrun, `fatal_batches` moves the slots.
+    pub(super) fn time_to_end_late_pass(&self, host: HostId) -> Option<Duration> {
+        let (assignments, group) = (self.run_state.assignments(), self.group(host)?);
+        let late = self.members(group).find(|&host| {
+            let HostRecord { blamed, evidence, .. } = *assignments.host(host);
+            blamed.is_some_and(|cause| Fault { host, cause, evidence }.is_late_pass())
+        });
+        let late = late.filter(|_| self.is_at_own_pace(host))?;
+        let record = assignments.host(late);
+        let has_overrun_elsewhere =
+            |it: &LatePass| it.later_faults > 0 && self.group(it.fault.host) != Some(group);
+        let has_overrun = record.blamed == Some(Cause::Late) && !record.is_excused
+            || self.run_state.late_batches().passes(group).iter().any(has_overrun_elsewhere);
+        Some(if has_overrun { self.timeouts().load_batch } else { self.timeouts().late_max })
+    }
+}
+
+/// How long each participant's pass has taken. A host reports only its latest, which may soon be a check.
+pub fn own_passes(view: View, votes: &Votes) -> BTreeMap<GroupId, Duration> {
+    let groups = view.run_state.participants().iter();
+    // A vote may come before the report on its pass.
+    let time = |group| votes.slowest(group).map(|it| it.1).or(view.latest_pass(group));
+    groups.filter_map(|it| Some((it, time(it)?))).collect()
+}
+
+/// Blames the hosts that were late with a batch which this step has got through in the usual time.
+/// Returns the faults of those that have failed before, and should go.
+pub fn blame_hiccups(view: View, votes: &Votes, membership: &mut Membership) -> Vec<Fault> {
+    let (run_state, mut repeated) = (view.run_state, Vec::new());
+    // In a replay, the votes do not say how long each batch took.
+    if run_state.late_batches().is_empty() || run_state.position() < run_state.committed() {
+        return repeated;
+    }
+    for group in run_state.contributors().iter() {
+        let Some((slot, took)) = votes.slowest(group) else { continue };
+        let slowest = run_state.assignments().holder(slot);
+        let update = slowest.and_then(|it| view.activity(it).times.get(HostPhase::Update));
+        let took = took.saturating_sub(update.unwrap_or_default());
+        for &LatePass { fault, later_faults } in run_state.late_batches().passes(group) {
+            let Evidence::Overdue { limit, peers_took, .. } = fault.evidence else { continue };
+            if later_faults > 0 || took > (limit + peers_took.unwrap_or(limit).min(limit)) / 2 {
+                continue;
+            }
+            let can_go = view.group(fault.host).is_some_and(|it| {
+                !membership.participants.contains(it)
+                    || membership.participants.len() > view.groups_to_keep() + repeated.len()
+            });
+            if fault.cause == Cause::Late && view.failures(fault.host) > 0 && can_go {
+                repeated.push(Fault { cause: Cause::Hung, ..fault });
+            } else {
+                membership.hiccups.push(fault.host);
+            }
+        }
+    }
+    repeated
+}

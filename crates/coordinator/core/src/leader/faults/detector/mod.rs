@@ -1,0 +1,117 @@
+//! The failure detector: a pure function from the hosts' reports to suspicions with evidence.
+//!
+//! This file checks connections, heartbeats and what hosts say about themselves. The detector
+//! decides nothing: `response` weighs its suspicions against outages and the quorum.
+
+mod deadlines;
+mod failing_passes;
+mod lateness;
+mod limits;
+mod links;
+mod stragglers;
+mod suspicion;
+#[cfg(test)]
+mod tests;
+
+use spareline_protocol::{HostId, TroubleKind};
+
+pub(crate) use self::{
+    deadlines::{check_last_copy, is_busy},
+    failing_passes::hosts_to_try_elsewhere,
+    lateness::{blame_hiccups, own_passes},
+    limits::time_alone,
+    links::{
+        cut_off_warning, is_reduction_stalled, standstill, time_in_exchange, witnesses,
+        would_leave_cut_off_group,
+    },
+    stragglers::Stragglers,
+    suspicion::{Severity, Suspicion},
+};
+use crate::{
+    leader::{Presence, View},
+    run_state::{Cause, Evidence},
+};
+
+pub(crate) fn detect(view: View, stragglers: &Stragglers) -> Vec<Suspicion> {
+    let mut suspicions = Vec::new();
+    for group in view.run_state.spec().group_ids() {
+        let mut found: Vec<_> = view.members(group).filter_map(|it| check_host(view, it)).collect();
+        // When a host dies, the collectives of its group break, and hosts that it relayed fall
+        // silent. Those hosts are not at fault.
+        if found.iter().any(|it| it.fault.cause == Cause::Closed) {
+            found.retain(|it| matches!(it.fault.cause, Cause::Closed | Cause::Corrupt));
+        }
+        suspicions.append(&mut found);
+    }
+    deadlines::check_participants(view, &mut suspicions);
+    deadlines::check_standbys(view, &mut suspicions);
+    deadlines::check_standstill(view, &mut suspicions);
+    links::check(view, &mut suspicions);
+    suspicions.extend(stragglers.suspicions(view));
+    suspicions.extend(failing_passes::suspicions(view));
+    suspicions
+}
+
+fn check_host(view: View, host: HostId) -> Option<Suspicion> {
+    let (session, timing, participates) =
+        (view.session(host), view.timing(), view.participates(host));
+    let fact = match (view.presence(host), view.trouble(host)) {
+        (Presence::Closed, _) if participates => Some(Cause::Closed),
+        (Presence::Alive, Some(TroubleKind::Corrupt)) => Some(Cause::Corrupt),
+        (Presence::Alive, Some(TroubleKind::Failed)) if !may_have_lost_a_rank(view, host) => {
+            Some(Cause::TrainerFailed)
+        }
+        (Presence::Alive, _) if participates && view.holding(host).is_none() => {
+            Some(Cause::FellBehind)
+        }
+        _ => None,
+    };
+    if let Some(cause) = fact {
+        return Some(Suspicion::new(Severity::Failed, host, cause, Evidence::Reported));
+    }
+
+    // Waiting for a silent participant costs nothing until the step is about to end, so it gets
+    // longer. Evicting it just before then spares the others a second exchange.
+    let is_due =
+        view.now + view.run_state.spec().heartbeat() >= timing.step_began_at + timing.step.get();
+    let limits = match (is_due, view.presence(host)) {
+        (false, _) => [view.heartbeat_timeout * 2; 2],
+        // The host may still be on its way from the previous leader.
+        (true, Presence::Awaited) => [view.heartbeat_timeout; 2],
+        (true, _) => [view.heartbeat_timeout, timing.blocking_timeout],
+    };
+    let observed = session.silent_for(view.now);
+    for (severity, limit) in [Severity::Failed, Severity::Blocking].into_iter().zip(limits) {
+        let limit = limit.max(view.start_up_allowance());
+        if participates && observed > limit {
+            return Some(Suspicion::new(
+                severity,
+                host,
+                Cause::Silent,
+                Evidence::Silent { observed, limit },
+            ));
+        }
+    }
+
+    let (severity, limit) = match participates {
+        true => (Severity::Blocking, view.heartbeat_timeout),
+        false => (Severity::Failed, view.timeouts().stall),
+    };
+    let observed = session.heard_at.saturating_sub(session.hearing_at);
+    (session.report.deaf && view.is_alive(host) && observed > limit)
+        .then(|| Suspicion::new(severity, host, Cause::Deaf, Evidence::Deaf { observed, limit }))
+}
+
+/// Whether the host's trainer may have failed only because another rank of its group is gone.
+///
+/// A machine that loses power closes no connection, but can break a collective at once. So a failure
+/// counts only when the other ranks have been heard after it, or have had the time to be evicted.
+fn may_have_lost_a_rank(view: View, host: HostId) -> bool {
+    let failed_at = view.session(host).troubled_at;
+    // The last heartbeat of a dead host may still be on its way.
+    let since = failed_at + view.run_state.spec().heartbeat() / 2;
+    let group = view.group(host).into_iter().flat_map(|it| view.members(it));
+    let is_in_doubt = |it| !view.is_alive(it) || view.session(it).heard_at < since;
+    group.filter(|&it| it != host).any(is_in_doubt)
+        && !(view.participates(host) && view.now > failed_at + view.heartbeat_timeout * 3)
+}

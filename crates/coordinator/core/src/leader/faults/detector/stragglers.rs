@@ -1,0 +1,127 @@
+//! Groups that meet every deadline, but slow each step by more than they contribute to it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use spareline_protocol::{GroupId, GroupSet, Slot, Timeouts};
+
+use super::{Severity, Suspicion};
+use crate::{
+    leader::{
+        View,
+        hosts::{
+            timing::{TimingStats, median},
+            votes::Votes,
+        },
+    },
+    run_state::{Cause, Evidence, RunState},
+};
+
+/// A straggler is slow in this many steps in a row.
+const SLOW_STEPS_MIN: u32 = 5;
+
+#[derive(Debug, Default)]
+pub struct Stragglers {
+    /// The groups that were slow in the latest step.
+    streaks: BTreeMap<GroupId, Streak>,
+    /// For each group of that step, how long the step would have been if no other were slower.
+    step_times: BTreeMap<GroupId, Duration>,
+    /// How long each group of that step took for its gradient.
+    passes: BTreeMap<GroupId, Duration>,
+}
+
+#[derive(Debug)]
+struct Streak {
+    /// The streak ends when the group is evicted, or any of its hosts is replaced.
+    group_version: u64,
+    steps: u32,
+    slowest: Slot,
+    evidence: Evidence,
+}
+
+impl Stragglers {
+    /// Records the times in a round's complete votes, here and in `timing`.
+    pub fn record(&mut self, run_state: &RunState, votes: &Votes, timing: &mut TimingStats) {
+        // A replay distributes work unevenly, so its times are not comparable.
+        if run_state.position() < run_state.committed() {
+            return;
+        }
+        let groups: Vec<_> =
+            run_state.contributors().iter().filter_map(|it| votes.slowest(it)).collect();
+        let times = groups.iter().map(|&(_, took)| took);
+        let peers_took = median(times.clone()).unwrap_or_default();
+        let longest = times.max().unwrap_or_default();
+        timing.slowest.push(longest);
+        timing.spread.push(longest - peers_took);
+
+        // Leaving out one of n groups pays once it stretches the step by more than 1/(n-1).
+        let step = timing.step.get().saturating_sub(timing.spread.get()).max(peers_took);
+        let pays_from = step / (groups.len() as u32 - 1).max(1);
+        // Machines keep their pace from one step to the next, so what changes is the batches' length.
+        let change =
+            |&(slot, took): &(Slot, Duration)| Some(self.passes.get(&slot.group)?.abs_diff(took));
+        let unevenness = median(groups.iter().filter_map(change)).unwrap_or_default() * 2;
+        let least = Timeouts::STRAGGLER_MIN.max(run_state.spec().timeouts.late_min).max(unevenness);
+        let limit = peers_took + pays_from.max(peers_took / 4).max(least);
+        let senders: Vec<_> = run_state.spec().ranks().filter_map(|it| votes.laggard(it)).collect();
+        let earlier = std::mem::take(self).streaks;
+        for (slot, computed) in groups {
+            self.passes.insert(slot.group, computed);
+            // A slow link delays the step as a slow processor does, but only receivers can see it.
+            let sent = senders.iter().filter(|(sender, _)| sender.group == slot.group);
+            let sent = sent.map(|&(sender, lag)| (sender, peers_took + lag));
+            let last_sent = sent.max_by_key(|&(_, took)| took).unwrap_or((slot, computed));
+            // Where ranks wait for each other, the slowest rank makes them all send late.
+            let slowest = if computed > limit { slot } else { last_sent.0 };
+            let took = computed.max(last_sent.1);
+            self.step_times.insert(slot.group, step + took.saturating_sub(peers_took));
+            let group_version = run_state.assignments().group_version(slot.group);
+            let streak = earlier.get(&slot.group).filter(|it| it.group_version == group_version);
+            let steps = 1 + streak.map_or(0, |streak| streak.steps);
+            if took > limit {
+                let evidence = Evidence::Straggler { steps, took, limit, peers_took };
+                self.streaks.insert(slot.group, Streak { group_version, steps, slowest, evidence });
+            }
+        }
+    }
+
+    /// Follows an eviction. Once every straggler has gone, the steps that they have slowed down must
+    /// not widen the deadlines for the next fault.
+    pub fn forget_slow_steps(&mut self, run_state: &RunState, timing: &mut TimingStats) {
+        let version = |it: &Streak| run_state.assignments().group_version(it.slowest.group);
+        if self.streaks.values().all(|it| it.group_version != version(it))
+            && let Some(longest) =
+                std::mem::take(&mut self.streaks).values().max_by_key(|it| it.steps)
+            && let Evidence::Straggler { steps, peers_took, .. } = longest.evidence
+        {
+            timing.step.forget(steps as usize, peers_took);
+            timing.slowest.forget(steps as usize, peers_took);
+            timing.spread.forget(steps as usize, Duration::ZERO);
+        }
+    }
+
+    /// Those of `suspects`, at most `most`, without which the run commits batches fastest. Leaving
+    /// a slow group out gains nothing while another as slow stays.
+    pub fn worth_leaving_out(&self, suspects: &GroupSet, most: usize) -> GroupSet {
+        let mut groups = Vec::from_iter(self.step_times.iter().map(|(&it, &time)| (time, it)));
+        groups.sort_unstable_by(|a, b| b.cmp(a));
+        let eligible =
+            groups.iter().take(most).take_while(|(_, it)| suspects.contains(*it)).count();
+        let time_per_batch = |&out: &usize| groups[out].0 / (groups.len() - out) as u32;
+        let best = (0..groups.len()).take(eligible + 1).min_by_key(time_per_batch);
+        groups.iter().take(best.unwrap_or(0)).map(|&(_, group)| group).collect()
+    }
+
+    pub fn suspicions(&self, view: View) -> Vec<Suspicion> {
+        let assignments = view.run_state.assignments();
+        let is_current =
+            |it: &&Streak| it.group_version == assignments.group_version(it.slowest.group);
+        let streaks =
+            self.streaks.values().filter(is_current).filter(|it| it.steps >= SLOW_STEPS_MIN);
+        let suspect = |streak: &Streak| {
+            let host =
+                assignments.holder(streak.slowest).filter(|&host| view.participates(host))?;
+            Some(Suspicion::new(Severity::Slow, host, Cause::Slow, streak.evidence))
+        };
+        streaks.filter_map(suspect).collect()
+    }
+}

@@ -1,0 +1,114 @@
+//! Hangs that stop the whole run, because no quorum of other groups can go on.
+//!
+//! With no peer to compare with, a hang looks like work that is slow for once, such as a compilation.
+//! So each step is taken only if the one before has not helped:
+//!
+//! 1. The detector gives the host up, and the run pauses. The host keeps its process and its state.
+//!    It goes on if it finishes after all, and a spare may fetch the state and take over.
+//! 2. If the pause lasts, the host's process is ended. That may cost a restore.
+//! 3. Each further try gets more time, so that work which is only slow gets done in the end.
+//! 4. The run halts if the same step hangs every time.
+//!
+//! A new leader begins with the shortest limits, which costs further tries at worst.
+
+use std::time::Duration;
+
+use spareline_protocol::{Activity, Ending, HostId, HostPhase, Notice, Now, Refusal};
+
+use super::detector::time_alone;
+use crate::{
+    leader::{Leader, View},
+    run_state::{Entry, Phase, Role, RunState},
+};
+
+const TRIES_MAX: u32 = 4;
+/// Each try gets this many times as long as the one before.
+const RETRY_FACTOR: u32 = 4;
+/// For this long after a hang, every step gets the time of a second try. Slow work tends to recur.
+const MEMORY: Duration = Duration::from_secs(24 * 3600);
+
+impl View<'_> {
+    /// What this try gets of a time after which the first would be given up.
+    pub(crate) fn after_hangs(&self, time: Duration) -> Duration {
+        let hangs = &self.timing().hangs;
+        let is_recent = hangs.retried_at.is_some_and(|at| self.now < at + MEMORY);
+        time * RETRY_FACTOR.pow(hangs.retries.max(is_recent.into()).min(TRIES_MAX - 1))
+    }
+
+    /// A script that is at work is only slow, so it gets the time of an evaluation if that is more.
+    /// To give it up could cost a save that it is writing, or a restore.
+    pub(crate) fn unless_at_work(&self, activity: Activity, limit: Duration) -> Duration {
+        if activity.is_at_work { limit.max(self.timeouts().user_code) } else { limit }
+    }
+
+    /// Whether it is still in a pass that was called off long ago. One that compiles would have ended.
+    pub(crate) fn hangs_in_a_pass(&self, host: HostId) -> bool {
+        let activity = self.session(host).report.activity;
+        let limit = self.unless_at_work(activity, self.timeouts().load_batch);
+        matches!(activity.phase, HostPhase::Compute | HostPhase::LoadBatch)
+            && activity.cancelled_for.is_some_and(|it| it > limit)
+            && self.is_alive(host)
+    }
+
+    /// Whether a paused run has waited long enough for a host that it has given up.
+    fn must_restart(&self, host: HostId) -> bool {
+        let (timeouts, activity) = (self.timeouts(), self.session(host).report.activity);
+        let is_blamed = self.run_state.assignments().host(host).blamed.is_some();
+        let wait = match activity.phase {
+            // The script has declared this, so it may still be saving something.
+            HostPhase::UserCode => timeouts.user_code,
+            // A restore has made its work useless.
+            HostPhase::Update if self.holding(host).is_none() => timeouts.outage,
+            _ => self.after_hangs(timeouts.no_peers) * RETRY_FACTOR,
+        };
+        let is_stuck = match activity.phase {
+            HostPhase::Update | HostPhase::Checksum | HostPhase::UserCode => true,
+            HostPhase::Compute => activity.cancelled_for.is_some(),
+            _ => time_alone(*self, activity).is_some_and(|limit| activity.elapsed > limit),
+        };
+        is_blamed
+            && is_stuck
+            && self.is_alive(host)
+            && activity.elapsed > self.unless_at_work(activity, wait)
+            && self.now > self.timing().round_began_at + wait
+    }
+}
+
+impl Leader {
+    /// Ends the processes that hang in a run which cannot go on without them, and those left behind that
+    /// still hang in a pass. A batch that hangs every host would otherwise use those up.
+    pub(crate) fn restart_hung_hosts(&mut self, now: Now, run_state: &RunState) {
+        let view = self.sessions.view(now, run_state);
+        let waits = view.is_paused() && !matches!(run_state.phase(), Phase::Held | Phase::Ended(_));
+        let hosts = run_state.assignments().hosts().map(|(host, _)| host);
+        let is_spare = |host| run_state.assignments().host(host).role == Role::Spare;
+        // A load may be a stream's long way to its position, which a new process would begin again.
+        let is_left_out = |host| {
+            !view.is_paused()
+                && !view.participates(host)
+                && view.session(host).report.activity.phase == HostPhase::Compute
+        };
+        let hung = hosts.filter(|&it| {
+            waits && view.must_restart(it)
+                || view.hangs_in_a_pass(it) && (is_spare(it) || is_left_out(it))
+        });
+        self.fatal_batches.note_hangs(view);
+        for host in Vec::from_iter(hung) {
+            self.tell(run_state, host, Notice::Hung);
+        }
+    }
+
+    /// Halts a run whose last try at a step has hung too.
+    pub(crate) fn halt_after_hangs(&self, run_state: &RunState) -> Option<Entry> {
+        let hangs = &self.sessions.timing.hangs;
+        (hangs.is_open && hangs.retries + 1 >= TRIES_MAX).then(|| {
+            let step = run_state.committed();
+            Entry::End(Ending::Failed(Refusal::bad_script(
+                format!("the run has hung {TRIES_MAX} times after step {step}, with more time for each try"),
+                "`spareline status` lists the hosts that were given up, and what they were doing. Fix \
+                 the cause, or raise timeouts.no_peers_s and timeouts.outage_s if a pass or an update \
+                 really takes that long. Then run `spareline resume`",
+            )))
+        })
+    }
+}

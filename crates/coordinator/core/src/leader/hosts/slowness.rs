@@ -1,0 +1,133 @@
+//! What the leader does about machines that work, but slowly.
+//!
+//! - The log remembers a slow host, and counts its whole machine as slow once a second host of it
+//!   has been. Such hosts do not replace another slow host, and are the last choice for a failed one.
+//! - If no faster spare is at hand, a slow host keeps its slot and its group sits out, for twice as
+//!   long each time. The group follows the run meanwhile, so it can return at once.
+//! - No group sits out for slowness if one fault could then pause the run. All wait for it instead.
+//! - Lateness on several machines at once is waited for, because it seldom is their fault.
+
+use std::{
+    cell::{LazyCell, OnceCell},
+    time::Duration,
+};
+
+use spareline_protocol::{Blocker, GroupId, GroupSet, HostId, HostPhase};
+
+use crate::{
+    leader::{View, faults::detector::would_leave_cut_off_group},
+    run_state::{Evidence, Fault},
+};
+
+/// A group sits out for at most two to the power of this many steps.
+const DOUBLINGS_MAX: u32 = 10;
+/// A machine counts as slow for this many times as long as its group would sit out.
+const MEMORY_FACTOR: u32 = 16;
+/// A host that is waited for counts as hung once it has taken this many times its limit.
+const PATIENCE_FACTOR: u32 = 4;
+
+impl View<'_> {
+    /// Whether the host is expected to be slow.
+    pub(crate) fn is_known_slow(&self, host: HostId) -> bool {
+        self.was_slow_within(host, MEMORY_FACTOR)
+    }
+
+    /// Whether the host's group stays out of the run because of the host's slowness.
+    pub(crate) fn sits_out(&self, host: HostId) -> bool {
+        let record = self.run_state.assignments().host(host);
+        record.is_blamed_for_slowness()
+            && record.slot().is_some()
+            && self.was_slow_within(host, 1)
+            && (self.run_state.participants().len() >= self.groups_to_keep()
+                || self.has_exhausted_patience(record.evidence))
+    }
+
+    fn was_slow_within(&self, host: HostId, factor: u32) -> bool {
+        self.run_state.assignments().slowness(host).is_some_and(|slowness| {
+            let step = self.timing().step.get();
+            let steps_since = self.run_state.committed().0 - slowness.after.0;
+            let unit = step.max(self.timeouts().quarantine_min);
+            step.mul_f64(steps_since as f64) < unit * (factor << slowness.count.min(DOUBLINGS_MAX))
+        })
+    }
+
+    /// The quorum, and as many groups as the death of one machine can take out. A machine without
+    /// which even a run at full strength would pause does not count.
+    pub(crate) fn groups_to_keep(&self) -> usize {
+        let spec = self.run_state.spec();
+        let members = |group| self.members(group).map(move |host| (group, host));
+        let losses = self.groups_by_machine(spec.group_ids().flat_map(members));
+        let slack = spec.groups as usize - self.quorum();
+        self.quorum() + losses.filter(|lost| (1..=slack).contains(lost)).max().unwrap_or(1)
+    }
+
+    /// In how many groups each machine has one of these hosts, which must be ordered by group.
+    fn groups_by_machine(
+        &self,
+        hosts: impl Iterator<Item = (GroupId, HostId)>,
+    ) -> impl Iterator<Item = usize> {
+        let assignments = self.run_state.assignments();
+        let mut machines = vec![(None, 0); assignments.machine_count()];
+        for (group, host) in hosts {
+            let (latest, count) = &mut machines[assignments.host(host).machine.index()];
+            *count += usize::from(latest.replace(group) != Some(group));
+        }
+        machines.into_iter().map(|(_, count)| count)
+    }
+
+    /// A test of whether the step should go on waiting for a participant that has missed its
+    /// deadline. It looks at the whole run at most once, however many hosts are late.
+    pub(crate) fn patience(&self) -> impl Fn(Fault) -> bool {
+        let is_shared = OnceCell::new();
+        let has_no_slack =
+            LazyCell::new(|| self.run_state.participants().len() <= self.groups_to_keep());
+        move |Fault { host, evidence, .. }| {
+            use HostPhase::{Compute, Update};
+            matches!(evidence, Evidence::Overdue { phase: Compute | Update, .. })
+                && !self.has_exhausted_patience(evidence)
+                && (self.is_known_slow(host) && *has_no_slack
+                    || would_leave_cut_off_group(*self, host)
+                    || *is_shared.get_or_init(|| self.is_lateness_shared(evidence)))
+        }
+    }
+
+    fn has_exhausted_patience(&self, evidence: Evidence) -> bool {
+        let Evidence::Overdue { observed, limit, peers_took, .. } = evidence else { return false };
+        // A pass that was waited for lengthens the next deadlines, to which `late_max` may be added.
+        // Together they must stay below 30 s, or a later hang would stall the run for longer.
+        let most = peers_took.unwrap_or(Duration::ZERO) + self.timeouts().late_max / 2;
+        observed > most.min(limit * PATIENCE_FACTOR)
+    }
+
+    /// Whether over a quarter of the groups are as late as this, and no one machine explains that.
+    ///
+    /// Those that have only just finished count too. Otherwise the last to finish a pass that was
+    /// slow for many would be late alone, and be evicted.
+    fn is_lateness_shared(&self, evidence: Evidence) -> bool {
+        let Evidence::Overdue { observed, limit, peers_took, .. } = evidence else { return false };
+        let margin = limit.saturating_sub(peers_took.unwrap_or(limit));
+        let lately = self.now.saturating_sub(observed.saturating_sub(limit).min(margin));
+        let computing = self.workers().filter(|&(_, host)| {
+            let activity = self.activity(host);
+            let is_computing = matches!(activity.phase, HostPhase::Compute | HostPhase::Update)
+                && activity.waits_for != Some(Blocker::Peers)
+                && !self.has_gradient(host);
+            (is_computing || self.session(host).finished_at > lately) && self.is_alive(host)
+        });
+        self.groups_beyond_one_machine(computing) * 4 > self.run_state.participants().len()
+    }
+
+    /// The number of groups that these participants are in, or 0 if one machine explains them: it
+    /// has one of them in each of those groups, and some other participant does without it.
+    pub(crate) fn groups_beyond_one_machine(
+        &self,
+        workers: impl Iterator<Item = (GroupId, HostId)>,
+    ) -> usize {
+        let workers: Vec<_> = workers.collect();
+        let groups = workers.iter().map(|&(group, _)| group).collect::<GroupSet>().len();
+        let everyone = self.run_state.participants().len();
+        let mut machines =
+            self.groups_by_machine(workers.into_iter()).zip(self.groups_by_machine(self.workers()));
+        if machines.any(|(struck, all)| struck == groups && all < everyone) { 0 } else { groups }
+    }
+}

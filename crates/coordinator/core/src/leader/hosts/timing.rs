@@ -1,0 +1,324 @@
+//! Timing statistics: how long steps take here, and how far apart healthy heartbeats are.
+//!
+//! The detector derives its deadlines from these measurements, within the run's [`Timeouts`].
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use spareline_protocol::{GroupId, GroupSet, Now, RunSpec, Timeouts};
+
+use super::hang_count::Hangs;
+use crate::run_state::Timings;
+
+/// The short timeouts apply only once some leader has seen this many rounds of heartbeats.
+const HEARTBEATS_TO_LEARN: u32 = 30;
+/// Keeps the leader's own heartbeats to a small fraction of a core when it has many connections.
+const HEARTBEAT_GAP_PER_LINK: Duration = Duration::from_micros(75);
+const SAMPLES_MAX: usize = 9;
+const SAMPLES_TO_RELY_ON: usize = 5;
+
+pub(crate) fn median(values: impl IntoIterator<Item = Duration>) -> Option<Duration> {
+    let mut values: Vec<_> = values.into_iter().collect();
+    let middle = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable(middle).1)
+}
+
+/// The median of the last few samples, which one fault does not move.
+#[derive(Debug, Default)]
+pub(crate) struct MovingMedian {
+    samples: VecDeque<Duration>,
+    value: Duration,
+}
+
+impl MovingMedian {
+    pub fn push(&mut self, sample: Duration) {
+        if self.samples.len() == SAMPLES_MAX {
+            self.samples.pop_front();
+        }
+        self.samples.push_back(sample);
+        self.value = median(self.samples.iter().copied()).unwrap_or_default();
+    }
+
+    pub fn get(&self) -> Duration {
+        self.value
+    }
+
+    /// Drops the newest samples. If none is left, the median is `otherwise` until the next one.
+    pub fn forget(&mut self, newest: usize, otherwise: Duration) {
+        self.samples.truncate(self.samples.len().saturating_sub(newest));
+        self.value = median(self.samples.iter().copied()).unwrap_or(otherwise);
+    }
+
+    /// The smallest recent sample, or zero if there is none.
+    pub fn smallest(&self) -> Duration {
+        self.samples.iter().min().copied().unwrap_or_default()
+    }
+
+    /// The largest recent sample, or `None` until there are enough samples to rely on.
+    pub fn largest(&self) -> Option<Duration> {
+        self.samples.iter().max().copied().filter(|_| self.samples.len() >= SAMPLES_TO_RELY_ON)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct TimingStats {
+    /// The time from one commit to the next.
+    pub step: MovingMedian,
+    /// The same for the steps that took one round, and so had no check and no redo.
+    pub undisturbed_step: MovingMedian,
+    /// How long the exchange went on after the last pass, in the steps of several groups.
+    exchanges: MovingMedian,
+    /// The same for the step in flight, so far.
+    exchange: Duration,
+    /// How long the last step waited for a standby to fetch a sum, if it had only one group.
+    held_back: Duration,
+    /// The previous leader's usual step.
+    inherited_step: Duration,
+    /// The longest time without progress in the exchange of each round that committed.
+    pub standstills: MovingMedian,
+    /// The same for the round in flight, so far.
+    standstill: Duration,
+    /// How long the slowest group takes for its gradient.
+    pub slowest: MovingMedian,
+    /// How much longer the slowest group takes than the median group.
+    pub spread: MovingMedian,
+    /// A host that sends no heartbeat for this long counts as silent.
+    pub heartbeat_timeout: Duration,
+    /// The shorter heartbeat timeout for a participant once its step is about to end.
+    pub blocking_timeout: Duration,
+    /// When the step in flight was announced, or when a paused run resumed it.
+    pub step_began_at: Now,
+    /// When the current round of that step began.
+    pub round_began_at: Now,
+    /// When some rank was last seen to have no live copy of its state, or one whose update is put off.
+    pub lacked_copy_at: Now,
+    /// How often the step in flight was started again with the same groups, other than by a review.
+    pub redos: u32,
+    /// How often groups were admitted in the middle of that step.
+    pub admissions: u32,
+    /// How long each group took over its own batch of that step, noted before the first check.
+    pub own_passes: BTreeMap<GroupId, Duration>,
+    pub hangs: Hangs,
+    grace: Duration,
+    heartbeat_interval: Duration,
+    began: Now,
+    /// By group, the longest gap between heartbeats in this window and in the previous one.
+    gaps: Vec<[Duration; 2]>,
+    window_began: Now,
+    /// [`Timings::heartbeat_gaps`] of the previous leader, which count during the first window.
+    inherited_gaps: Option<(Duration, Duration)>,
+    /// The same, as the timeouts were last derived from them.
+    known_gaps: Option<(Duration, Duration)>,
+}
+
+impl TimingStats {
+    pub fn new(now: Now, spec: &RunSpec, inherited: Timings) -> Self {
+        let (heartbeat_interval, gaps) =
+            (spec.heartbeat(), vec![Default::default(); spec.groups as usize]);
+        let mut stats =
+            Self { heartbeat_interval, gaps, began: now, window_began: now, ..Self::default() };
+        stats.begin_step(now);
+        if !inherited.step.is_zero() {
+            stats.step.push(inherited.step);
+            stats.undisturbed_step.push(inherited.step);
+        }
+        if let Some((usual, largest)) = inherited.spread {
+            stats.slowest.push(inherited.slowest);
+            (1..SAMPLES_TO_RELY_ON).for_each(|_| stats.spread.push(usual));
+            stats.spread.push(largest);
+        }
+        (stats.inherited_gaps, stats.inherited_step) = (inherited.heartbeat_gaps, inherited.step);
+        stats.update(now, &spec.timeouts, 0);
+        stats
+    }
+
+    /// What a commit records for the next leader.
+    pub fn summary(&self) -> Timings {
+        Timings {
+            step: self.step.get(),
+            slowest: self.slowest.get(),
+            spread: self.spread.largest().map(|largest| (self.spread.get(), largest)),
+            heartbeat_gaps: self.known_gaps,
+        }
+    }
+
+    /// The run now has this many groups.
+    pub(crate) fn resize(&mut self, groups: u32) {
+        self.gaps.resize(groups as usize, Default::default());
+    }
+
+    pub fn begin_step(&mut self, now: Now) {
+        (self.step_began_at, self.round_began_at, self.redos, self.admissions) = (now, now, 0, 0);
+        (self.standstill, self.exchange) = (Duration::ZERO, Duration::ZERO);
+        self.own_passes.clear();
+    }
+
+    /// Records that the exchange has gone on for this long after the last pass.
+    pub fn note_exchange(&mut self, time: Duration) {
+        self.exchange = time.max(self.exchange);
+    }
+
+    /// How long an exchange usually goes on after a pass of this length. Until this leader has seen
+    /// one, it may be all the rest of a step.
+    pub fn usual_exchange(&self, pass: Duration) -> Duration {
+        self.held_back.max(match self.exchanges.samples.is_empty() {
+            true => self.inherited_step.saturating_sub(pass),
+            false => self.exchanges.get(),
+        })
+    }
+
+    /// Records that no participant's exchange has made progress for this long.
+    pub fn note_standstill(&mut self, time: Duration) {
+        self.standstill = time.max(self.standstill);
+    }
+
+    /// Records the exchange of the step that is about to commit. A lone group has none.
+    pub fn end_exchange(&mut self, participants: &GroupSet) {
+        if participants.len() > 1 {
+            self.standstills.push(self.standstill);
+            self.exchanges.push(self.exchange);
+        }
+        self.held_back = if participants.len() > 1 { Duration::ZERO } else { self.exchange };
+    }
+
+    /// Records the step that is about to commit. The first after a pause has no known length.
+    pub fn end_step(&mut self, took: Option<Duration>) {
+        let Some(took) = took else { return };
+        self.step.push(took);
+        if self.round_began_at == self.step_began_at {
+            self.undisturbed_step.push(took);
+        }
+    }
+
+    /// Records another round of the same step, whose participants were `before` and are `after`.
+    pub fn begin_round(&mut self, now: Now, before: &GroupSet, after: &GroupSet, is_review: bool) {
+        self.round_began_at = now;
+        // The round of a check may exchange nothing, and the step then commits the earlier sum.
+        // The check may also have cut that exchange short, so the step counts as no less than usual.
+        self.standstill = match is_review {
+            true => self.standstill.max(self.standstills.smallest()),
+            false => Duration::ZERO,
+        };
+        if !after.is_empty() {
+            self.hangs.note_work(now);
+        }
+        if before.is_empty() {
+            self.step_began_at = now;
+        } else {
+            self.redos += u32::from(before == after && !is_review);
+            self.admissions += u32::from(!after.without(before).is_empty());
+        }
+    }
+
+    /// The shortest margin for a late host of this group. Whatever has recently delayed heartbeats,
+    /// in this group or in two others, may delay a trainer too.
+    pub fn grace(&self, group: GroupId) -> Duration {
+        let [recent, earlier] = self.gaps[group.index()];
+        self.grace.max(self.noise(recent.max(earlier)))
+    }
+
+    /// The delay to expect on a cluster whose heartbeats have been this far apart.
+    fn noise(&self, gap: Duration) -> Duration {
+        gap.saturating_sub(self.heartbeat_interval) * 4
+    }
+
+    /// The time between the leader's own heartbeats, when it has this many connections.
+    pub fn heartbeat_gap(&self, link_count: usize) -> Duration {
+        self.heartbeat_interval.max(HEARTBEAT_GAP_PER_LINK * link_count as u32)
+    }
+
+    /// Records the time between two heartbeats of a host. A very long gap was an outage, and
+    /// says nothing about the usual noise.
+    pub fn record_gap(&mut self, group: GroupId, gap: Duration) {
+        if gap < self.heartbeat_timeout * 2 {
+            let longest = &mut self.gaps[group.index()][0];
+            *longest = gap.max(*longest);
+        }
+    }
+
+    /// Derives the timeouts from the recent gaps. The worst group is ignored, so that one failing
+    /// group does not slow the detection of the next fault.
+    pub fn update(&mut self, now: Now, timeouts: &Timeouts, link_count: usize) {
+        if now > self.window_began + Timeouts::NOISE_WINDOW {
+            (self.window_began, self.inherited_gaps) = (now, None);
+            self.gaps.iter_mut().for_each(|gaps| *gaps = [Duration::ZERO, gaps[0]]);
+        }
+        let mut gaps: Vec<_> = self.gaps.iter().map(|gaps| gaps[0].max(gaps[1])).collect();
+        gaps.sort_unstable();
+        let (usual, second_worst) = self.inherited_gaps.unwrap_or_default();
+        let usual = usual.max(gaps[(gaps.len() - 1) / 2]);
+        let second_worst = second_worst.max(gaps[gaps.len().saturating_sub(2)]);
+        let (noise, interval) = (self.noise(second_worst), self.heartbeat_interval);
+        let heartbeat = (usual * 5 / 2).max(self.heartbeat_gap(link_count) * 4);
+        let heartbeat = heartbeat.max(timeouts.heartbeat_min).min(timeouts.heartbeat_max);
+        let blocking = (interval + noise).max(interval * 3).max(timeouts.blocking_min);
+        let has_learnt =
+            self.inherited_gaps.is_some() || now >= self.began + interval * HEARTBEATS_TO_LEARN;
+        self.known_gaps = has_learnt.then_some((usual, second_worst));
+        self.heartbeat_timeout = heartbeat;
+        self.blocking_timeout = if has_learnt { blocking.min(heartbeat) } else { heartbeat };
+        self.grace = if has_learnt { noise } else { heartbeat };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_leader_goes_on_with_the_measurements_of_the_last_and_then_replaces_them() {
+        let (spec, ms) = (RunSpec { groups: 4, ..RunSpec::default() }, Duration::from_millis);
+        let inherit = |heartbeat_gaps| {
+            let spread = Some((ms(5), ms(40)));
+            let timings = Timings { step: ms(1100), slowest: ms(1000), spread, heartbeat_gaps };
+            let stats = TimingStats::new(Now::ZERO, &spec, timings);
+            assert_eq!(stats.summary(), timings);
+            stats
+        };
+        assert_eq!(inherit(None).blocking_timeout, ms(700));
+        assert_eq!(inherit(Some((ms(100), ms(110)))).blocking_timeout, ms(350));
+        let mut noisy = inherit(Some((ms(600), ms(600))));
+        assert_eq!(noisy.blocking_timeout, ms(1500));
+        noisy.update(Now::from_secs(16), &spec.timeouts, 0);
+        assert_eq!(noisy.blocking_timeout, ms(350));
+    }
+
+    /// A host whose first exchange after a check failed would otherwise be blamed without a redo.
+    #[test]
+    fn the_rounds_of_a_review_are_no_redos() {
+        let mut stats = TimingStats::new(Now::ZERO, &RunSpec::default(), Timings::default());
+        let groups = GroupSet::from_iter([GroupId(0)]);
+        for is_review in [true, true, false] {
+            stats.begin_round(Now::ZERO, &groups, &groups, is_review);
+        }
+        assert_eq!(stats.redos, 1);
+    }
+
+    #[test]
+    fn noise_in_several_groups_raises_the_timeouts_but_one_failing_group_does_not() {
+        // The gaps of four groups; then the blocking timeout, the heartbeat timeout, and the grace
+        // of g0 and g1.
+        for (gaps_ms, expected_ms) in [
+            ([600, 600, 100, 600], [1500, 1500, 2000, 2000]),
+            ([100, 200, 100, 220], [500, 700, 400, 400]),
+            ([100, 1300, 100, 100], [350, 700, 0, 4800]),
+            ([100, 200, 100, 100], [350, 700, 0, 400]),
+        ] {
+            let spec = RunSpec { groups: 4, ..RunSpec::default() };
+            let mut it = TimingStats::new(Now::ZERO, &spec, Timings::default());
+            for (group, gap) in spec.group_ids().zip(gaps_ms) {
+                it.record_gap(group, Duration::from_millis(gap));
+            }
+            it.update(Now::from_secs(3), &spec.timeouts, 0);
+            let found = [
+                it.blocking_timeout,
+                it.heartbeat_timeout,
+                it.grace(GroupId(0)),
+                it.grace(GroupId(1)),
+            ];
+            assert_eq!(found.map(|it| it.as_millis()), expected_ms);
+        }
+    }
+}

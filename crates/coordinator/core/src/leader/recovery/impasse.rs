@@ -1,0 +1,180 @@
+//! How a replay leaves an [`Impasse`]: with the sum, with a newer checkpoint, or by a rollback.
+//!
+//! The run first waits for the machines that may bring one of the two. A pause loses no commit, and
+//! after a blackout machines boot minutes apart. The newer checkpoint is `restores`' to take.
+
+use spareline_protocol::{Ending, Now, Refusal, Step};
+
+use super::impasse_wait::Holders;
+use crate::{
+    leader::{
+        Leader, View,
+        hosts::votes::DigestCheck,
+        verification::{last_vote, replays},
+    },
+    run_state::{Entry, Impasse, RunState},
+};
+
+const HOSTS_NAMED_MAX: usize = 8;
+
+impl Leader {
+    pub(crate) fn leave_impasse(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
+        self.impasse_wait.shown = None;
+        if self.impasse_wait.has_begun() && !last_vote::has_voters(self.view(now, run_state)) {
+            self.impasse_wait = Default::default();
+        }
+        let impasse @ Impasse { step, .. } = run_state.impasse()?;
+        let holders = self.holders(now, run_state, step);
+        let (view, wait) = (self.sessions.view(now, run_state), &mut self.impasse_wait);
+        let (since, timeouts) = (wait.observe(view, step, &holders), view.timeouts());
+        if run_state.is_rollback_ordered() {
+            return self.roll_back(now, run_state);
+        }
+        if !self.sums.is_at_hand(view, step) {
+            wait.at_hand_since = None;
+        } else if now < *wait.at_hand_since.get_or_insert(now) + timeouts.sum_holder {
+            return Some(Entry::RetrySum(step));
+        }
+        let mut end = wait.end(view, since, &holders);
+        // A new host may bring an earlier one's disk, and a checkpoint may be on its way.
+        if self.recovery.has_arrivals(now) {
+            end = end.max(since + timeouts.sum_holder);
+        }
+        if self.may_choose_again {
+            end = end.max(since + timeouts.boot_wait * 2);
+        }
+        #[cfg(feature = "sabotage")]
+        if crate::sabotage::Safeguard::WaitForHolders.is_removed() {
+            end = now;
+        }
+        // A stop rolls nothing back, because the next job may bring what this one lacks.
+        if view.is_asked_to_stop() {
+            let is_over = now >= end.min(since + timeouts.sum_holder)
+                && !self.starting_hosts.are_awaited(view);
+            return is_over.then(|| Entry::End(Ending::Stopped(run_state.committed())));
+        }
+        let is_held = run_state.hold().is_some_and(|it| it.after <= run_state.committed());
+        let bound = run_state.rollback_bound();
+        if now < end || is_held || bound.is_some() {
+            wait.shown = Some(describe(view, impasse, &holders, bound, (!is_held).then_some(end)));
+            return None;
+        }
+        halt(run_state, impasse).or_else(|| self.roll_back(now, run_state))
+    }
+
+    fn holders(&mut self, now: Now, run_state: &RunState, step: Step) -> Holders {
+        let of_shards =
+            self.with_cluster(now, run_state, |it, cluster| it.unheard_holders(cluster));
+        let (view, mut holders) = (self.sessions.view(now, run_state), Holders::default());
+        let has_sum = run_state.stored_sums().get(step).is_some();
+        for (host, _) in run_state.assignments().hosts() {
+            let may_have_sum = has_sum && !self.sums.has_reported(view, host);
+            let has_shard = of_shards.contains(&host);
+            if !view.is_alive(host)
+                && (has_shard || may_have_sum && run_state.may_have_worked_in(host, step))
+            {
+                holders.booting.insert(host);
+            } else if has_shard || may_have_sum {
+                holders.others.insert(host);
+            }
+        }
+        holders
+    }
+
+    /// The rollback, once every lane has the logged state.
+    fn roll_back(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
+        if self.rewind.is_some() {
+            return None;
+        }
+        match self.last_vote(now, run_state)? {
+            DigestCheck::Agreed(digests) if run_state.is_position_verified() => {
+                Some(Entry::RollBack { to: run_state.position(), digests })
+            }
+            DigestCheck::Agreed(_) => Some(replays::wrong_replay(run_state, "an unchecked state")),
+            vote => self.settle(now, run_state, vote),
+        }
+    }
+}
+
+/// A rollback must hide neither a change of the script nor a fault that keeps coming back.
+fn halt(run_state: &RunState, Impasse { step, has_changed }: Impasse) -> Option<Entry> {
+    let (cause, hint) = if has_changed {
+        (
+            format!(
+                "replaying step {step} gave other gradients than it was committed with, by more \
+                 than `tolerance`"
+            ),
+            "probably the script or its data has changed, or it keeps a value outside the run's \
+             state. Put that right and run `spareline resume`. If the change is meant, run",
+        )
+    } else if run_state.is_rollback_loop() {
+        (
+            format!(
+                "the run keeps losing its state at the update of step {}, however often it is \
+                 rolled back",
+                run_state.committed()
+            ),
+            "the hosts' logs show what ends them there. Put that right, and run",
+        )
+    } else {
+        return None;
+    };
+    let hint = format!(
+        "{hint} `spareline roll-back` and `spareline resume`, or `spareline run --roll-back`"
+    );
+    Some(Entry::End(Ending::Failed(Refusal::halted(cause, hint))))
+}
+
+/// `end` is `None` while an operator holds the run.
+fn describe(
+    view: View,
+    impasse: Impasse,
+    holders: &Holders,
+    bound: Option<String>,
+    end: Option<Now>,
+) -> Refusal {
+    let (run_state, count) = (view.run_state, holders.booting.len() + holders.others.len());
+    let hosts = holders.booting.iter().chain(&holders.others).take(HOSTS_NAMED_MAX);
+    let names = Vec::from_iter(hosts.map(|&it| run_state.assignments().host(it).name.as_str()));
+    let absent = match count - names.len() {
+        _ if count == 0 => String::new(),
+        0 => format!("; waiting for {}", names.join(", ")),
+        more => format!("; waiting for {} and {more} more", names.join(", ")),
+    };
+    let (to, hint) = (run_state.position(), "start the missing hosts with their folders");
+    let (outlook, hint) = match (bound, end) {
+        (Some(bound), _) => (
+            format!("a rollback to step {to} would give up {bound}"),
+            format!(
+                "{hint}, or mount the store, and the run goes on by itself. If the data is gone for \
+                 good, run `spareline roll-back`, or begin a new run with --from-store"
+            ),
+        ),
+        (None, None) => (
+            "an operator holds the run".into(),
+            format!(
+                "{hint}; `spareline resume` lets the wait run out, and `spareline roll-back` ends it"
+            ),
+        ),
+        (None, Some(end)) if halt(run_state, impasse).is_some() => (
+            format!("in {} s the run halts", end.saturating_sub(view.now).as_secs()),
+            format!("{hint}; `spareline roll-back` goes on regardless"),
+        ),
+        (None, Some(end)) => (
+            format!(
+                "in {} s the run rolls back to step {to}",
+                end.saturating_sub(view.now).as_secs()
+            ),
+            format!(
+                "{hint}; `spareline roll-back` ends the wait, and `spareline hold` prolongs it"
+            ),
+        ),
+    };
+    // An order to roll back overrides the halt, so the operator must know of the change before.
+    let change = match impasse.has_changed {
+        true => ", and its gradients show that the script or its data has changed",
+        false => "",
+    };
+    let step = impasse.step;
+    Refusal::new(format!("step {step} cannot be replayed exactly{change}{absent}; {outlook}"), hint)
+}

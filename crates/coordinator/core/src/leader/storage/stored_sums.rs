@@ -1,0 +1,415 @@
+//! The leader's part in stored sums: logging the ones that hosts have written, and deciding in a
+//! replay whether to load a sum or to compute the step again.
+//!
+//! A step commits only once its sum is on a disk, unless every disk for some stripe is full or stuck.
+//!
+//! A replay hardly waits for a missing sum before it computes the step, since that may give the very
+//! same bits. Only if it does not are absent hosts worth waiting for, which `impasse` does.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use spareline_protocol::{
+    Generation, HostId, Notice, Now, Rank, RestoreId, Step, StoredLane, StoredSum, StoredSumsMode,
+    SumFile, SumHandling, SumReport, SumSource, Timeouts,
+};
+
+use crate::{
+    leader::View,
+    run_state::{Entry, RunState, WrittenSum},
+};
+
+/// After a step without a stored sum, a save waits until this many steps in a row have had one.
+/// A disk that keeps failing would otherwise cause a save in every step.
+const STEPS_BEFORE_SAVE: u64 = 3;
+/// The least number of steps between two such saves.
+const STEPS_BETWEEN_SAVES: u64 = 20;
+/// How long a host's failure to write stays among the warnings.
+const FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
+const FAILURES_SHOWN_MAX: usize = 8;
+
+/// The stripes of one round's sum that hosts have reported.
+#[derive(Debug, Default)]
+struct Stripes {
+    checksums: BTreeMap<SumFile, u32>,
+    /// Two hosts have written different bytes for one stripe, so neither can be trusted.
+    has_conflict: bool,
+}
+
+impl Stripes {
+    /// One entry for each rank, if every stripe has been written.
+    fn lanes(&self, ranks: u32) -> Option<Vec<StoredLane>> {
+        let files: Vec<_> = self.checksums.iter().collect();
+        let lane = |files: &[(&SumFile, &u32)]| {
+            let stripes = files.len() as u32;
+            let checksum = files.iter().fold(0u32, |sum, (_, it)| sum.wrapping_add(**it));
+            let is_whole = files.iter().all(|(file, _)| file.stripe.of == stripes);
+            is_whole.then_some(StoredLane { stripes, checksum })
+        };
+        let lanes: Vec<_> =
+            files.chunk_by(|a, b| a.0.rank == b.0.rank).map(lane).collect::<Option<_>>()?;
+        (lanes.len() == ranks as usize && !self.has_conflict).then_some(lanes)
+    }
+}
+
+/// Why the stored sum of the round in flight cannot be loaded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Obstacle {
+    /// No live host has reported this file.
+    Missing(SumFile),
+    /// A participant has asked every holder in vain.
+    Unreadable,
+}
+
+/// A file that a host was still writing when it voted.
+#[derive(Clone, Copy, Debug)]
+struct LateFile {
+    file: SumFile,
+    awaited_until: Now,
+    /// Whether the host's disk has synced any file since.
+    has_progressed: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct SumTracker {
+    /// The rounds whose sums the log does not list yet.
+    written: BTreeMap<(Step, Generation), Stripes>,
+    writing: BTreeMap<HostId, LateFile>,
+    failures: BTreeMap<HostId, (Now, String)>,
+    /// The latest step without a stored sum that no save has been requested for.
+    unsaved_gap: Option<Step>,
+    save_requested_at: Option<Step>,
+
+    /// What each host last said is on its disk, and the restore that it knew of then.
+    inventories: BTreeMap<HostId, (RestoreId, SumSource)>,
+    /// For each rank, how often its files have changed in `inventories`.
+    versions: BTreeMap<Rank, u64>,
+    /// The step that a participant last reported as unreadable, and when.
+    unreadable: Option<(Step, Now)>,
+    /// Since when the replay has been unable to load a sum. Consecutive steps share one wait.
+    blocked_since: Option<Now>,
+}
+
+/// Logging the sums that hosts write.
+impl SumTracker {
+    pub fn on_report(&mut self, view: View, host: HostId, report: SumReport) {
+        let record = view.run_state.assignments().host(host);
+        match report {
+            SumReport::Written { file, checksum } => {
+                self.failures.remove(&host);
+                self.writing.entry(host).and_modify(|it| it.has_progressed = true);
+                let round = (file.step, file.generation);
+                let is_own = record.slot().is_some_and(|slot| slot.rank == file.rank);
+                if is_own
+                    && file.stripe.index < file.stripe.of
+                    && is_unlogged(view.run_state, round)
+                {
+                    let stripes = self.written.entry(round).or_default();
+                    let other = stripes.checksums.insert(file, checksum);
+                    stripes.has_conflict |= other.is_some_and(|other| other != checksum);
+                }
+            }
+            SumReport::Writing(file) => {
+                // A disk that hangs gets one wait, and not another for the next step. The sync of an
+                // aborted round's file is not reported, so such a file shows no hang.
+                let has_committed = |it: SumFile| {
+                    it.step.next() == file.step
+                        && view.run_state.recent_record(it.step, it.generation).is_some()
+                };
+                let awaited_until = match self.writing.get(&host) {
+                    Some(it) if !it.has_progressed && has_committed(it.file) => it.awaited_until,
+                    // The disk has only now got to this file, which gets as long as any other.
+                    Some(it) if it.file == file => {
+                        view.now + view.timeouts().sum_write + Timeouts::FIRST_COPY_WAIT
+                    }
+                    _ => view.now + Timeouts::FIRST_COPY_WAIT,
+                };
+                self.writing.insert(host, LateFile { file, awaited_until, has_progressed: false });
+            }
+            SumReport::NotWritten(why) => {
+                self.writing.remove(&host);
+                self.failures.insert(host, (view.now, why));
+            }
+            SumReport::Inventory { restore, spans } => {
+                let source = SumSource { holder: record.peer, spans };
+                let former = self.inventories.insert(host, (restore, source.clone()));
+                let former = former.map(|(_, source)| source);
+                if former.as_ref() != Some(&source) {
+                    let spans = former.into_iter().flat_map(|it| it.spans).chain(source.spans);
+                    spans.for_each(|span| *self.versions.entry(span.first.rank).or_default() += 1);
+                }
+            }
+            SumReport::Unreadable { .. } if !view.participates(host) => {}
+            // A sum is given up only after a whole wait in which no more of it has arrived.
+            SumReport::Unreadable { has_progressed: true, .. } => self.reset_wait(),
+            SumReport::Unreadable { step, .. } => self.unreadable = Some((step, view.now)),
+        }
+    }
+
+    /// Whether the round in flight must not commit yet, because a slow disk is still writing a stripe
+    /// that no other disk has.
+    pub fn delays_commit(&self, view: View) -> bool {
+        self.awaited_disk(view, view.now).is_some()
+    }
+
+    /// A disk that the commit would still wait for at that time.
+    pub fn awaited_disk(&self, view: View, at: Now) -> Option<HostId> {
+        let round = (view.run_state.position().next(), view.run_state.generation());
+        let is_written =
+            |file| self.written.get(&round).is_some_and(|it| it.checksums.contains_key(&file));
+        self.writing.iter().find_map(|(&host, &LateFile { file, awaited_until, .. })| {
+            let is_due = (file.step, file.generation) == round && !is_written(file);
+            (is_due && at < awaited_until).then_some(host)
+        })
+    }
+
+    /// The sums of the steps up to `until` that are wholly written, and that the log does not list.
+    pub fn unlogged(&mut self, run_state: &RunState, until: Step) -> Vec<WrittenSum> {
+        self.written.retain(|&round, _| is_unlogged(run_state, round));
+        let whole = self.written.iter().filter(|((step, _), _)| *step <= until).filter_map(
+            |(&(step, generation), stripes)| {
+                let lanes = stripes.lanes(run_state.spec().hosts_per_group)?;
+                Some(WrittenSum { step, generation, lanes })
+            },
+        );
+        whole.collect()
+    }
+
+    /// To be called after each step. Returns whether the run should save a checkpoint now, because
+    /// a replay from the newest one would have to compute a step again.
+    pub fn wants_save(&mut self, run_state: &RunState) -> bool {
+        let (position, spec) = (run_state.position(), run_state.spec());
+        if spec.stored_sums == StoredSumsMode::Off || spec.checkpoint_every_steps == 0 {
+            return false;
+        }
+        // The sum of the latest step may still be on its way to the disks.
+        let settled = position.previous();
+        let has_trained = run_state.steps().groups(settled).is_none_or(|it| !it.is_empty());
+        if has_trained && run_state.stored_sums().get(settled).is_none() {
+            self.unsaved_gap = Some(settled);
+        }
+        let saved = run_state.replay_start();
+        self.unsaved_gap
+            .take_if(|gap| *gap <= saved || run_state.stored_sums().get(*gap).is_some());
+        let is_rested =
+            self.save_requested_at.is_none_or(|at| position.0 >= at.0 + STEPS_BETWEEN_SAVES);
+        let is_due = |gap: &mut Step| settled.0 >= gap.0 + STEPS_BEFORE_SAVE && is_rested;
+        let wants_save = self.unsaved_gap.take_if(is_due).is_some();
+        if wants_save {
+            self.save_requested_at = Some(position);
+        }
+        wants_save
+    }
+}
+
+/// Whether the round is in flight or has lately been settled, and the log lists no sum for it.
+fn is_unlogged(run_state: &RunState, (step, generation): (Step, Generation)) -> bool {
+    let is_in_flight = (step, generation) == (run_state.position().next(), run_state.generation());
+    is_in_flight
+        || run_state.stored_sums().get(step).is_none()
+            && step > run_state.stored_sums().retired()
+            && run_state.recent_record(step, generation).is_some()
+}
+
+/// Replaying from stored sums.
+impl SumTracker {
+    /// Changes whenever [`Self::sources`] does.
+    pub fn version(&self, rank: Rank) -> u64 {
+        self.versions.get(&rank).copied().unwrap_or_default()
+    }
+
+    /// Tells the hosts of a lane where the stored sums of that lane are.
+    pub fn sources(&self, rank: Rank) -> Notice {
+        let of_rank = |(_, source): &(_, SumSource)| {
+            let spans = source.spans.iter().filter(|span| span.first.rank == rank);
+            let spans: Vec<_> = spans.copied().collect();
+            (!spans.is_empty()).then_some(SumSource { holder: source.holder, spans })
+        };
+        Notice::SumSources(self.inventories.values().filter_map(of_rank).collect())
+    }
+
+    /// The replay has got further or the run has restored, so the next obstacle gets a wait of its own.
+    pub fn reset_wait(&mut self) {
+        (self.blocked_since, self.unreadable) = Default::default();
+    }
+
+    /// Gives up on the stored sum of the round in flight, if that is not worth waiting for.
+    /// `has_arrivals` says whether hosts are still starting, as after a blackout.
+    pub fn give_up(&mut self, view: View, has_arrivals: bool) -> Option<Entry> {
+        let obstacle = self.obstacle(view)?;
+        let waited = view.now.saturating_sub(*self.blocked_since.get_or_insert(view.now));
+        let step = view.run_state.position().next();
+        let mut hosts = view.run_state.assignments().hosts();
+        let may_pass_soon = obstacle == Obstacle::Unreadable
+            || hosts
+                .any(|(it, _)| (has_arrivals || view.is_alive(it)) && !self.has_reported(view, it));
+        (!may_pass_soon || waited >= Timeouts::CHUNK_REPLY).then_some(Entry::Recompute(step))
+    }
+
+    /// Whether the replay cannot get the stored sum of its next step.
+    pub fn holds_up_replay(&self, view: View) -> bool {
+        self.obstacle(view).is_some()
+    }
+
+    fn obstacle(&self, view: View) -> Option<Obstacle> {
+        let (run_state, step) = (view.run_state, view.run_state.position().next());
+        let SumHandling::Load(sum) = run_state.sum_handling() else { return None };
+        let is_unreadable = |(of, at)| of == step && view.now < at + view.heartbeat_timeout;
+        let unreadable = self.unreadable.is_some_and(is_unreadable).then_some(Obstacle::Unreadable);
+        self.missing_file(view, step, &sum).map(Obstacle::Missing).or(unreadable)
+    }
+
+    fn missing_file(&self, view: View, step: Step, sum: &StoredSum) -> Option<SumFile> {
+        let live = self.inventories.iter().filter(|&(&host, _)| self.is_reachable(view, host));
+        let spans = live.flat_map(|(_, (_, source))| &source.spans);
+        let at_hand: BTreeSet<_> = spans.filter_map(|span| span.file(step)).collect();
+        let mut files = view.run_state.spec().ranks().flat_map(|rank| sum.files(step, rank));
+        files.find(|file| !at_hand.contains(file))
+    }
+
+    /// Whether the log lists a sum of this step, and live hosts list all of its files.
+    pub fn is_at_hand(&self, view: View, step: Step) -> bool {
+        let sum = view.run_state.stored_sums().get(step);
+        view.run_state.spec().stored_sums != StoredSumsMode::Off
+            && sum.is_some_and(|it| self.missing_file(view, step, it).is_none())
+    }
+
+    /// Whether the host has listed its disk since the latest restore.
+    pub fn has_reported(&self, view: View, host: HostId) -> bool {
+        self.is_reachable(view, host) && self.inventories[&host].0 == view.run_state.restore()
+    }
+
+    /// Whether the process that sent the host's inventory is alive.
+    fn is_reachable(&self, view: View, host: HostId) -> bool {
+        let peer = view.run_state.assignments().host(host).peer;
+        view.is_alive(host) && self.inventories.get(&host).is_some_and(|it| it.1.holder == peer)
+    }
+
+    /// What an operator should know, one sentence each.
+    pub fn warnings(&self, view: View) -> Vec<String> {
+        let run_state = view.run_state;
+        let recent = self.failures.iter().filter(|(_, (at, _))| view.now < *at + FAILURE_SHOWN_FOR);
+        let failures = recent.take(FAILURES_SHOWN_MAX).map(|(&host, (_, why))| {
+            format!("{} cannot store gradient sums: {why}", run_state.assignments().host(host).name)
+        });
+        let (count, saved) = (run_state.steps_without_stored_sum(), run_state.replay_start());
+        let gap = (count > 0).then(|| {
+            format!(
+                "steps after step {saved} without a stored sum: {count}; until the next \
+                 checkpoint, a restore may have to redo steps"
+            )
+        });
+        let waiting = self.obstacle(view).map(|obstacle| {
+            let why = match obstacle {
+                Obstacle::Missing(file) => format!("no live host has a part of {}", file.rank),
+                Obstacle::Unreadable => "a host cannot read it from its holders".into(),
+            };
+            let step = run_state.position().next();
+            format!("the replay waits for the stored sum of step {step}: {why}")
+        });
+        let slow = self.awaited_disk(view, view.now).map(|host| {
+            let name = &run_state.assignments().host(host).name;
+            format!("the commit waits for the slow disk of {name} to sync the step's sum")
+        });
+        waiting.into_iter().chain(slow).chain(gap).chain(failures).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::{Chunk, GroupId, SumSpan};
+
+    use super::*;
+    use crate::{
+        leader::testing::{Cluster, NOW, ms},
+        run_state::Membership,
+    };
+
+    /// Whether the step in flight is logged as stored, if ranks 1 and 2 have written it and there are
+    /// these reports on rank 0: by whom, which of one stripe, and with which checksum.
+    fn is_stored(reports: &[(&str, u32, u32)]) -> bool {
+        let (cluster, mut tracker) = (Cluster::new(), SumTracker::default());
+        let (step, generation) = (Step(2), cluster.run_state.generation());
+        let others = [(1, ("g0r1", 0, 0)), (2, ("g0r2", 0, 0))];
+        for (rank, (slot, index, checksum)) in reports.iter().map(|&it| (0, it)).chain(others) {
+            let file =
+                SumFile { step, generation, rank: Rank(rank), stripe: Chunk { index, of: 1 } };
+            let view = cluster.leader.view(NOW, &cluster.run_state);
+            tracker.on_report(view, cluster.host(slot), SumReport::Written { file, checksum });
+        }
+        !tracker.unlogged(&cluster.run_state, step).is_empty()
+    }
+
+    #[test]
+    fn a_sum_is_logged_only_on_the_word_of_its_own_lane_and_if_its_writers_agree() {
+        assert!(is_stored(&[("g0r0", 0, 7), ("g1r0", 0, 7)]));
+        assert!(!is_stored(&[("g0r0", 0, 7), ("g1r0", 0, 8)]));
+        assert!(!is_stored(&[("g0r1", 0, 7)]));
+        assert!(!is_stored(&[("g0r0", 1, 7)]));
+    }
+
+    /// A host does not report the sync of an aborted round's file, so its silence shows no hang.
+    #[test]
+    fn a_disk_gets_a_new_wait_if_its_last_file_was_that_of_an_aborted_round() {
+        for is_aborted in [false, true] {
+            let (mut cluster, mut tracker) = (Cluster::new(), SumTracker::default());
+            let mut is_awaited = |cluster: &Cluster, now| {
+                let (run_state, stripe) = (&cluster.run_state, Chunk { index: 0, of: 1 });
+                let (step, generation) = (run_state.position().next(), run_state.generation());
+                let file = SumFile { step, generation, rank: Rank(0), stripe };
+                let view = cluster.leader.view(now, run_state);
+                tracker.on_report(view, cluster.host("g0r0"), SumReport::Writing(file));
+                tracker.delays_commit(view)
+            };
+            assert!(is_awaited(&cluster, NOW));
+            if is_aborted {
+                cluster.evict(&[7], None);
+            }
+            cluster.commit();
+            assert_eq!(is_awaited(&cluster, NOW + Timeouts::FIRST_COPY_WAIT), is_aborted);
+        }
+    }
+
+    /// Replays step 1 without group 7, and every host has its sum. The host in `slot` reports every
+    /// 500 ms whether it has got any further. Returns the report after which the sum is given up.
+    fn given_up_after(slot: &str, step: u64, has_progressed: impl Fn(u64) -> bool) -> Option<u64> {
+        let (mut cluster, mut tracker) = (Cluster::new(), SumTracker::default());
+        let generation = cluster.run_state.generation();
+        let lanes = vec![StoredLane { stripes: 1, checksum: 0 }; 3];
+        cluster.append(Entry::SumsWritten(vec![WrittenSum { step: Step(1), generation, lanes }]));
+        cluster.commit();
+        cluster.append(Entry::Restore { step: Step(0) });
+        let participants = (0..7).map(GroupId).collect();
+        let membership = Membership { participants, ..Membership::default() };
+        let next = cluster.run_state.generation();
+        cluster.append(Entry::Reconfigure { generation: next, membership });
+
+        let (run_state, stripe) = (&cluster.run_state, Chunk { index: 0, of: 1 });
+        for (host, record) in run_state.assignments().hosts() {
+            let first = SumFile { step: Step(1), generation, rank: record.slot()?.rank, stripe };
+            let (restore, spans) = (run_state.restore(), vec![SumSpan { first, last: Step(1) }]);
+            let view = cluster.leader.view(NOW, run_state);
+            tracker.on_report(view, host, SumReport::Inventory { restore, spans });
+        }
+        (0..40).find(|&nth| {
+            let (now, host) = (NOW + ms(500 * nth), cluster.host(slot));
+            cluster.leader.sessions.all.iter_mut().for_each(|it| it.heard_at = now);
+            let view = cluster.leader.view(now, &cluster.run_state);
+            let report =
+                SumReport::Unreadable { step: Step(step), has_progressed: has_progressed(nth) };
+            tracker.on_report(view, host, report);
+            tracker.give_up(view, false).is_some()
+        })
+    }
+
+    #[test]
+    fn a_sum_is_given_up_only_when_a_participant_has_got_no_more_of_it_for_a_whole_wait() {
+        assert_eq!(given_up_after("g0r0", 1, |_| false), Some(6));
+        assert_eq!(given_up_after("g0r0", 1, |nth| nth == 5), Some(12));
+        assert_eq!(given_up_after("g0r0", 1, |nth| nth % 5 == 4), None);
+        assert_eq!(given_up_after("g7r0", 1, |_| false), None, "a standby");
+        assert_eq!(given_up_after("g0r0", 2, |_| false), None, "another step");
+    }
+}

@@ -1,0 +1,227 @@
+//! Which hosts have the stored sums that a replay would need.
+//!
+//! Sums are copied only as they are written. When their holders leave or die, a new checkpoint makes them needless.
+
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use spareline_protocol::{HostId, Now, Peer, Slot, Step, SumFile, SumReport, SumSpan};
+
+use crate::{
+    leader::{Presence, View},
+    run_state::RunState,
+};
+
+/// A search for lost sums visits every stripe, so it is not made at every poll.
+const SEARCH_GAP: Duration = Duration::from_secs(1);
+const SEARCH_GAP_PER_HOST: Duration = Duration::from_micros(100);
+
+#[derive(Debug, Default)]
+pub(crate) struct SumHolders {
+    /// Each host's files, and the process that has listed its disk.
+    disks: BTreeMap<HostId, (Option<Peer>, Vec<SumSpan>)>,
+    /// For a leaving host that has never reported to this leader, the last step that it can have.
+    unheard_until: BTreeMap<HostId, Step>,
+    /// The latest step of which no live host has some stripe, at the last search.
+    lost: Option<Step>,
+    next_search_at: Now,
+}
+
+impl SumHolders {
+    pub fn on_report(&mut self, view: View, host: HostId, report: &SumReport) {
+        let (listed_by, spans) = self.disks.entry(host).or_default();
+        match *report {
+            SumReport::Inventory { spans: ref listed, .. } => {
+                *listed_by = Some(view.run_state.assignments().host(host).peer);
+                spans.clone_from(listed);
+            }
+            SumReport::Written { file, .. } => {
+                let before = SumFile { step: file.step.previous(), ..file };
+                match spans.iter_mut().rfind(|span| span.file(before.step) == Some(before)) {
+                    Some(span) => span.last = span.last.max(file.step),
+                    None => {
+                        spans.retain(|span| span.last > view.run_state.stored_sums().retired());
+                        spans.push(SumSpan { first: file, last: file.step });
+                    }
+                }
+            }
+            SumReport::Writing(_) | SumReport::NotWritten(_) | SumReport::Unreadable { .. } => {}
+        }
+    }
+
+    /// Whether the host's present process has listed its disk.
+    pub fn has_reported(&self, view: View, host: HostId) -> bool {
+        let peer = view.run_state.assignments().host(host).peer;
+        self.disks.get(&host).is_some_and(|(listed_by, _)| *listed_by == Some(peer))
+    }
+
+    /// The latest step after the newest checkpoint of which the host has a stripe, or may have one.
+    pub fn last_needed_on(&mut self, view: View, host: HostId) -> Option<Step> {
+        let (run_state, saved) = (view.run_state, view.run_state.replay_start());
+        if self.disks.get(&host).is_none_or(|(listed_by, _)| listed_by.is_none()) {
+            let until = *self.unheard_until.entry(host).or_insert(run_state.committed());
+            let steps = run_state.stored_sums().after(saved).map(|(step, _)| step);
+            return steps.take_while(|&step| step <= until).last();
+        }
+        let last_of = |span: &SumSpan| {
+            let generation = span.first.generation;
+            // A sum that has just committed may not be listed yet.
+            let has_committed = |&step: &Step| {
+                run_state.stored_sums().get(step).is_some_and(|it| it.generation == generation)
+                    || run_state.recent_record(step, generation).is_some()
+            };
+            let (first, last) = (span.first.step.max(saved.next()), span.last);
+            (first.0..=last.min(run_state.committed()).0).rev().map(Step).find(has_committed)
+        };
+        self.disks.get(&host)?.1.iter().filter_map(last_of).max()
+    }
+
+    /// Those of `leavers` that must stay, so that a replay from the second newest checkpoint keeps a
+    /// copy of each stripe. All the others may go at once.
+    pub fn last_holders_for_fallback(&self, view: View, leavers: Vec<HostId>) -> Vec<HostId> {
+        let (run_state, saved) = (view.run_state, view.run_state.replay_start());
+        let sums = run_state.stored_sums().after(run_state.fallback_replay_start());
+        let mut steps_of = BTreeMap::new();
+        for (step, sum) in sums.take_while(|&(step, _)| step <= saved) {
+            steps_of.entry(sum.generation).or_insert((step, step)).1 = step;
+        }
+        if leavers.is_empty() || steps_of.is_empty() {
+            return Vec::new();
+        }
+        let (at_hand, mut going) = (self.stripes_at_hand(view), BTreeSet::new());
+        let must_stay = |&host: &HostId| {
+            going.insert(host);
+            let is_last_copy = |span: &SumSpan| {
+                let Some(&(first, last)) = steps_of.get(&span.first.generation) else {
+                    return false;
+                };
+                let (first, last) = (first.max(span.first.step), last.min(span.last));
+                let copies = at_hand.get(&stripe_of(span.first)).into_iter().flatten();
+                let others = copies.filter(|(holder, _)| !going.contains(holder));
+                first <= last && last_gap(others.map(|it| it.1), first, last).is_some()
+            };
+            let is_needed = match self.disks.get(&host) {
+                Some((Some(_), spans)) => spans.iter().any(is_last_copy),
+                _ => self
+                    .unheard_until
+                    .get(&host)
+                    .is_none_or(|&until| until > run_state.fallback_replay_start()),
+            };
+            is_needed && going.remove(&host)
+        };
+        leavers.into_iter().filter(must_stay).collect()
+    }
+
+    /// The files of the live hosts that the run has not dismissed, by stripe. What an earlier process
+    /// of a host has listed does not count, because the host may have come back with another disk.
+    fn stripes_at_hand(&self, view: View) -> BTreeMap<SumFile, Vec<(HostId, &SumSpan)>> {
+        let mut at_hand = BTreeMap::<_, Vec<_>>::new();
+        let counts =
+            |host| view.is_alive(host) && !view.is_dismissed(host) && self.has_reported(view, host);
+        for (&host, (_, spans)) in self.disks.iter().filter(|(host, _)| counts(**host)) {
+            for span in spans {
+                at_hand.entry(stripe_of(span.first)).or_default().push((host, span));
+            }
+        }
+        at_hand
+    }
+
+    /// A step that a checkpoint should include, because every holder of one of its stripes is gone.
+    pub fn step_to_save(&mut self, view: View) -> Option<Step> {
+        if view.now < self.next_search_at {
+            return None;
+        }
+        self.next_search_at =
+            view.now + SEARCH_GAP.max(SEARCH_GAP_PER_HOST * self.disks.len() as u32);
+        self.lost = self.last_lost(view);
+        self.lost.filter(|_| view.run_state.spec().checkpoint_every_steps > 0)
+    }
+
+    pub fn warning(&self, run_state: &RunState) -> Option<String> {
+        let step = self.lost.filter(|&step| step > run_state.replay_start())?;
+        Some(format!(
+            "no live host has a part of the stored sum of step {step}; until the next checkpoint, \
+             a restore needs those hosts back, or may have to redo steps"
+        ))
+    }
+
+    fn last_lost(&self, view: View) -> Option<Step> {
+        let run_state = view.run_state;
+        let hosts = || run_state.assignments().hosts().map(|(host, _)| host);
+        let is_unknown = |host| match view.presence(host) {
+            Presence::Alive => !self.has_reported(view, host),
+            presence => presence == Presence::Awaited,
+        };
+        // A replay finds out by itself, and says so.
+        if run_state.position() < run_state.committed()
+            || run_state.is_starting_up()
+            || hosts().any(is_unknown)
+        {
+            return None;
+        }
+        let at_hand = self.stripes_at_hand(view);
+        // Consecutive steps of one generation have the same stripes, and are checked together.
+        let needed: Vec<_> = run_state.stored_sums().after(run_state.replay_start()).collect();
+        let alike = needed
+            .chunk_by(|(a, of_a), (b, of_b)| a.next() == *b && of_a.generation == of_b.generation);
+        alike.rev().find_map(|steps| {
+            let ((first, sum), (last, _)) = (steps[0], steps[steps.len() - 1]);
+            let files = run_state.spec().ranks().flat_map(|rank| sum.files(first, rank));
+            let spans = |file| at_hand.get(&stripe_of(file)).into_iter().flatten().map(|it| it.1);
+            files.filter_map(|file| last_gap(spans(file), first, last)).max()
+        })
+    }
+}
+
+/// Each participant with the host that should keep a copy of its stripes, if all participants of its
+/// lane are on one machine. That host is on another machine, and has another rank if possible.
+pub(crate) fn keepers(view: View) -> Vec<(HostId, Option<HostId>)> {
+    let (assignments, participants) = (view.run_state.assignments(), view.run_state.participants());
+    let place = |host| (assignments.host(host).domain, assignments.host(host).machine);
+    let rank_of = |host| assignments.host(host).role.target_slot().map(|slot| slot.rank);
+    let able = LazyCell::new(|| {
+        let stays = |&it: &_| view.is_alive(it) && !view.is_leaving(it) && !view.is_dismissed(it);
+        let mut able = Vec::from_iter(assignments.hosts().map(|(host, _)| host).filter(stays));
+        able.sort_by_key(|&host| (place(host), host));
+        able
+    });
+    // Going half way round spreads the copies evenly, and usually reaches another domain.
+    let keeper = |host| {
+        // With one machine, each search would visit every host in vain.
+        [able.first()?, able.last()?].into_iter().find(|&&it| place(it) != place(host))?;
+        let at = able.partition_point(|&it| (place(it), it) < (place(host), host));
+        let in_turn = (0..able.len()).map(|nth| able[(at + able.len() / 2 + nth) % able.len()]);
+        let mut apart = in_turn.filter(|&it| place(it) != place(host));
+        apart.clone().find(|&it| rank_of(it) != rank_of(host)).or_else(|| apart.next())
+    };
+    let mut keepers = Vec::new();
+    for rank in view.run_state.spec().ranks() {
+        let lane = participants.iter().filter_map(|group| assignments.holder(Slot { group, rank }));
+        let first = lane.clone().next().map(place);
+        let is_on_one = lane.clone().all(|host| Some(place(host)) == first);
+        keepers.extend(lane.map(|host| (host, is_on_one.then(|| keeper(host)).flatten())));
+    }
+    keepers
+}
+
+fn stripe_of(file: SumFile) -> SumFile {
+    SumFile { step: Step(0), ..file }
+}
+
+/// The latest of the steps from `first` to `last` that none of `spans` has.
+fn last_gap<'a>(
+    spans: impl Iterator<Item = &'a SumSpan> + Clone,
+    first: Step,
+    mut last: Step,
+) -> Option<Step> {
+    while let Some(span) = spans.clone().find(|span| span.file(last).is_some()) {
+        if span.first.step <= first {
+            return None;
+        }
+        last = span.first.step.previous();
+    }
+    Some(last)
+}

@@ -1,0 +1,698 @@
+//! Batches that end their process or hang it, so that no other group can be asked to check them.
+//!
+//! A device-side assert does that, and so does any exception in a `for` loop or a sharded model.
+//! The group's next hosts would die of the same batch for ever. So it is skipped once no machine
+//! has taken part in all of its failures. One rank can hand garbage to another, so the ranks that
+//! survive count too, and spares take their slots after the second failure.
+//!
+//! If no spare can settle it, the group trades slots with one that has been training. That puts the
+//! batch on other machines, and before processes that lack nothing. Somebody must be left with
+//! the state and with older processes: a third group, or the group's own new hosts once they have
+//! passed a trial on the other's batch. If nothing settles it and nothing commits, the run halts.
+//!
+//! A crash or a hang names no batch. It counts for the one that the host had yet to finish when its
+//! group was fenced. A pass hangs if it is still running `load_batch_s` after that, or if it overruns
+//! `late_max_s` on hosts that have been late with the batch before, and so have compiled for it.
+//!
+//! A new leader starts with no reports.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use spareline_protocol::{
+    Blocker, Ending, GroupId, GroupSet, HostId, HostPhase, Incarnation, Now, Refusal, RefusalKind,
+    ScriptActivity, ScriptError, Step,
+};
+
+use crate::{
+    leader::{
+        View,
+        faults::detector::{Severity, Suspicion},
+    },
+    placement::Move,
+    run_state::{Cause, Change, Entry, Fault, Membership, Phase, Review, Role, RunState},
+};
+
+/// So many teams must crash or hang on a batch while nothing commits.
+const TEAMS_TO_RULE_OUT_CHANCE: usize = 3;
+/// The run halts once so many teams in a row have failed in vain, over this many times `step_retry_s`.
+/// In that time an outage may end, or another machine may come.
+const VAIN_TRIES_MAX: u32 = 4;
+const PATIENCE: u32 = 5;
+const HOSTS_NAMED_MAX: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct FatalBatches {
+    /// With whom each host last trained. When a report comes, spares may have the slots already.
+    teams: BTreeMap<HostId, Arc<Team>>,
+    /// For each group, the latest of its batches that has ended a process.
+    fatal: BTreeMap<GroupId, Fatal>,
+    /// The hosts that were fenced in their own passes, with their batches, until they train again.
+    fenced: BTreeMap<HostId, (GroupId, u64)>,
+    /// The hosts that have crashed since they last trained. That may be known before they are fenced.
+    crashed: BTreeSet<HostId>,
+    /// The processes that each group has last got in a trade.
+    traded: BTreeMap<GroupId, Vec<Incarnation>>,
+}
+
+/// How a batch has failed.
+#[derive(Clone, PartialEq)]
+enum Failure {
+    /// With its origin.
+    Exception(String),
+    /// A device-side assert shows in whichever call comes next, so it has no origin.
+    Assert,
+    Crash,
+    Hang,
+}
+
+/// The hosts of a group, from when it enters the participants until one of them leaves.
+#[derive(Clone)]
+struct Team {
+    group: GroupId,
+    hosts: Vec<HostId>,
+    /// Where they were then. A host may have come back on another machine by the time of a report.
+    machines: BTreeSet<u32>,
+    first_batch: u64,
+    /// Whether these processes had trained as another group, or have passed a trial.
+    has_trained: bool,
+    /// The last committed step when it began.
+    since: Step,
+}
+
+struct Fatal {
+    batch: u64,
+    failure: Failure,
+    /// The team of the first report, and the last committed step at the time. A process may take
+    /// longer to exit than its successor takes to fail.
+    first: (Arc<Team>, Step),
+    /// The latest teams that have failed, the newest last.
+    latest: Vec<Arc<Team>>,
+    /// The hosts and the machines that were in every team that has failed.
+    hosts: BTreeSet<HostId>,
+    machines: BTreeSet<u32>,
+    /// Whether another team has failed too, and an outage of all groups does not explain that.
+    recurs: bool,
+    /// Whether it is not merely that new processes lack something.
+    is_the_batchs: bool,
+    vain: VainTries,
+}
+
+/// The failures in a row that have cleared no machine, and between which nothing has committed.
+#[derive(Default)]
+struct VainTries {
+    after: Step,
+    count: u32,
+    /// When the first was judged.
+    since: Option<Now>,
+    is_news: bool,
+}
+
+impl Fatal {
+    /// Whether this host, or its machine, has taken part in every failure.
+    fn suspects(&self, run_state: &RunState, host: HostId) -> bool {
+        match is_one_machine(run_state) {
+            true => self.hosts.contains(&host),
+            false => self.machines.contains(&run_state.assignments().host(host).machine.0),
+        }
+    }
+}
+
+impl FatalBatches {
+    pub fn new(run_state: &RunState) -> Self {
+        let mut batches = Self::default();
+        batches.note_teams(run_state, run_state.participants());
+        batches
+    }
+
+    pub fn on_applied(&mut self, run_state: &RunState, changes: &[Change]) {
+        let mut changed = GroupSet::default();
+        for change in changes {
+            match *change {
+                Change::Participants { ref entered, .. } => changed.extend(entered.iter()),
+                Change::Assigned { host, .. } => {
+                    changed.extend(run_state.assignments().host(host).slot().map(|it| it.group));
+                }
+                // The data or the script may have been repaired.
+                Change::Resumed | Change::Reopened | Change::ScriptEdited => self.fatal.clear(),
+                _ => {}
+            }
+        }
+        self.note_teams(run_state, &changed);
+    }
+
+    fn note_teams(&mut self, run_state: &RunState, groups: &GroupSet) {
+        for group in groups.iter().filter(|&it| run_state.participants().contains(it)) {
+            let assignments = run_state.assignments();
+            let hosts = Vec::from_iter(assignments.members(group).iter().flatten().copied());
+            let machines = hosts.iter().map(|&it| assignments.host(it).machine.0).collect();
+            let (first_batch, since) = (run_state.next_batch(group), run_state.committed());
+            let has_trained = self.traded.get(&group) == Some(&processes(run_state, group));
+            let team = Arc::new(Team { group, hosts, machines, first_batch, has_trained, since });
+            for &host in &team.hosts {
+                self.teams.insert(host, team.clone());
+                self.fenced.remove(&host);
+                self.crashed.remove(&host);
+            }
+        }
+    }
+
+    pub fn note(&mut self, run_state: &RunState, error: &ScriptError) {
+        let Some(host) = run_state.assignments().named(&error.host) else { return };
+        match error.during {
+            ScriptActivity::Crashed => {
+                self.crashed.insert(host);
+                self.count_fenced(run_state, host, Failure::Crash);
+            }
+            ScriptActivity::Pass { group, batch, is_caught: false } => {
+                // Without a line there was no exception, as when a handler of SIGTERM exits.
+                if error.message.contains("device-side assert") {
+                    self.count(run_state, host, (group, batch), Failure::Assert);
+                } else if error.origin.contains(':') {
+                    let failure = Failure::Exception(error.origin.clone());
+                    self.count(run_state, host, (group, batch), failure);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Call this before the faults are applied.
+    pub fn note_faults(&mut self, view: View, faults: &[Fault]) {
+        let run_state = view.run_state;
+        let activity = |host| view.session(host).report.activity;
+        // A pass that waits for another group may crash or hang for a fault of that one.
+        let is_in_own_pass = |&host: &HostId| {
+            view.participates(host)
+                && !view.is_on_trial(host)
+                && run_state.position() == run_state.committed()
+                && !view.has_gradient(host)
+                && activity(host).phase != HostPhase::UserCode
+                && activity(host).waits_for != Some(Blocker::Peers)
+        };
+        for fault @ &Fault { host, cause, .. } in faults {
+            let Some(group) = view.group(host) else { continue };
+            // Which rank is late may be a guess. But the mates of a dead rank may abort because of it.
+            let is_late = matches!(cause, Cause::Late | Cause::Stuck | Cause::Hung);
+            let hosts = view.members(group).filter(|&it| is_late || it == host);
+            let batch = (group, run_state.next_batch(group));
+            self.fenced.extend(hosts.filter(is_in_own_pass).map(|it| (it, batch)));
+            if self.crashed.contains(&host) {
+                self.count_fenced(run_state, host, Failure::Crash);
+            }
+            let earlier = run_state.late_batches().passes(group);
+            if fault.is_late_pass()
+                && earlier.iter().any(|it| view.group(it.fault.host) == Some(group))
+            {
+                self.count_fenced(run_state, host, Failure::Hang);
+                // These hosts have had their second try, so others get the next.
+                let fatal = self.fatal.get_mut(&group).filter(|it| it.failure == Failure::Hang);
+                fatal.into_iter().for_each(|it| it.recurs = true);
+            }
+        }
+    }
+
+    /// Call this before hung processes are killed.
+    pub fn note_hangs(&mut self, view: View) {
+        let hangs = |&host: &HostId| {
+            view.hangs_in_a_pass(host) && view.session(host).report.activity.waits_for.is_none()
+        };
+        for host in Vec::from_iter(self.fenced.keys().copied().filter(hangs)) {
+            self.count_fenced(view.run_state, host, Failure::Hang);
+            self.fenced.remove(&host);
+        }
+    }
+
+    fn count_fenced(&mut self, run_state: &RunState, host: HostId, failure: Failure) {
+        if let Some(&batch) = self.fenced.get(&host) {
+            self.count(run_state, host, batch, failure);
+        }
+    }
+
+    fn count(&mut self, run_state: &RunState, host: HostId, of: (GroupId, u64), failure: Failure) {
+        let (group, batch) = of;
+        // A failure in a check or a trial says nothing against a batch that its own group computes.
+        let is_own = |it: &&Arc<Team>| it.group == group && is_next(run_state, group, batch);
+        let Some(team) = self.teams.get(&host).filter(is_own) else { return };
+        // The other ranks may raise something else when one has gone.
+        let is_assert = failure == Failure::Assert;
+        let stands = |it: &Fatal| it.batch == batch && (it.failure == failure || !is_assert);
+        let earlier = self.fatal.remove(&group);
+        let is_the_batchs = is_assert || team.has_trained || team.first_batch < batch;
+        let new = Fatal {
+            batch,
+            failure: failure.clone(),
+            first: (team.clone(), run_state.committed()),
+            latest: Vec::new(),
+            hosts: team.hosts.iter().copied().collect(),
+            machines: team.machines.clone(),
+            recurs: false,
+            is_the_batchs,
+            vain: VainTries::default(),
+        };
+        let fatal = self.fatal.entry(group).or_insert(earlier.filter(stands).unwrap_or(new));
+        if fatal.failure != failure || fatal.latest.iter().any(|it| Arc::ptr_eq(it, team)) {
+            return;
+        }
+        let suspects = fatal.hosts.len() + fatal.machines.len();
+        fatal.hosts.retain(|it| team.hosts.contains(it));
+        fatal.machines.retain(|it| team.machines.contains(it));
+        let after = run_state.committed();
+        if fatal.vain.after != after || fatal.hosts.len() + fatal.machines.len() < suspects {
+            fatal.vain = VainTries { after, ..VainTries::default() };
+        }
+        (fatal.vain.count, fatal.vain.is_news) = (fatal.vain.count + 1, true);
+        fatal.is_the_batchs |= is_the_batchs;
+        if fatal.latest.len() == TEAMS_TO_RULE_OUT_CHANCE {
+            fatal.latest.remove(0);
+        }
+        fatal.latest.push(team.clone());
+        let (first, reported_at) = &fatal.first;
+        let is_no_outage = team.since > *reported_at;
+        let is_no_chance = fatal.latest.len() == TEAMS_TO_RULE_OUT_CHANCE;
+        fatal.recurs |= !Arc::ptr_eq(first, team)
+            && match failure {
+                Failure::Assert => true,
+                Failure::Exception(_) => is_no_outage,
+                Failure::Crash | Failure::Hang => is_no_outage || is_no_chance,
+            };
+    }
+
+    /// The groups whose next batches have failed again and again.
+    pub fn groups(&self, run_state: &RunState) -> GroupSet {
+        let open = self
+            .fatal
+            .iter()
+            .filter(|(group, it)| it.recurs && is_next(run_state, **group, it.batch));
+        open.map(|(&group, _)| group).collect()
+    }
+
+    /// Halts a run that a batch or a machine keeps from committing, if nothing can tell which it is.
+    pub fn halt(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
+        let (patience, proven) = (
+            run_state.spec().timeouts.step_retry * PATIENCE,
+            GroupSet::from_iter(self.proven(run_state)),
+        );
+        let (group, fatal) = self.fatal.iter_mut().find_map(|(&group, fatal)| {
+            let vain = &mut fatal.vain;
+            let is_due = std::mem::take(&mut vain.is_news)
+                && now > *vain.since.get_or_insert(now) + patience
+                && vain.count >= VAIN_TRIES_MAX
+                && vain.after == run_state.committed();
+            (is_due && !proven.contains(group)).then_some((group, fatal))
+        })?;
+        let hosts = fatal.latest.last()?.hosts.iter().take(HOSTS_NAMED_MAX);
+        let names = Vec::from_iter(hosts.map(|&it| &*run_state.assignments().host(it).name));
+        let cause = format!(
+            "batch {} of {group} has ended its process {} times in a row at step {}, last in the group \
+             of {}",
+            fatal.batch,
+            fatal.vain.count,
+            run_state.committed().next(),
+            names.join(", ")
+        );
+        let hint = "it was not skipped, because a machine or the script may be the cause, and no other \
+            host could rule that out. The hosts' logs have the errors. Repair the sample, or replace the \
+            machine or add a spare on another one. Then run `spareline resume`";
+        Some(Entry::End(Ending::Failed(Refusal::new(cause, hint).of_kind(RefusalKind::BadData))))
+    }
+
+    /// Notes who passes a trial with this entry. If it settles the checks, a trade may take its place,
+    /// because those processes would next die of their own batch.
+    pub fn after_trials(&mut self, view: View, entry: Entry) -> Entry {
+        let Entry::Review { generation, review, membership } = &entry else { return entry };
+        let on_trial = view.run_state.reviews().on_trial.iter();
+        let passed = GroupSet::from_iter(on_trial.filter(|&it| membership.tried.contains(it)));
+        for group in passed.iter() {
+            let Some(team) = view.members(group).find_map(|it| self.teams.get(&it)) else {
+                continue;
+            };
+            let team = Arc::new(Team { has_trained: true, ..Team::clone(team) });
+            self.teams.extend(view.members(group).map(|host| (host, team.clone())));
+        }
+        let is_settled = matches!(review, Review::Close { .. })
+            && membership.participants == *view.run_state.participants();
+        match (is_settled && !passed.is_empty()).then(|| self.trade_with(view, &passed)).flatten() {
+            Some(membership) => Entry::Reconfigure { generation: *generation, membership },
+            None => entry,
+        }
+    }
+
+    /// The groups whose next batches are to be skipped.
+    pub fn proven(&self, run_state: &RunState) -> impl Iterator<Item = GroupId> {
+        let has_no_suspect = |it: &Fatal| {
+            if is_one_machine(run_state) { it.hosts.is_empty() } else { it.machines.is_empty() }
+        };
+        self.recurring(run_state).filter(move |(_, it)| has_no_suspect(it)).map(|(group, _)| group)
+    }
+
+    /// Has spares take the slots of hosts that could still be the cause. This blames nobody. A slot
+    /// changes hands once for each failure, because the spare may be of the same machine.
+    pub fn wants_spares(&self, run_state: &RunState) -> impl Iterator<Item = Suspicion> {
+        let hosts = self.recurring(run_state).flat_map(move |(group, fatal)| {
+            let members = fatal
+                .latest
+                .last()
+                .into_iter()
+                .flat_map(|it| &it.hosts)
+                .zip(run_state.assignments().members(group));
+            let stayed = members.filter(|&(&then, &now)| now == Some(then)).map(|it| it.0);
+            stayed.filter(move |&&host| fatal.suspects(run_state, host))
+        });
+        hosts.map(|&host| Suspicion {
+            fault: Fault::new(host, Cause::Hung),
+            severity: Severity::Failed,
+        })
+    }
+
+    /// Has a group whose batch no spare can settle trade slots with one that has been training.
+    ///
+    /// The batch may end those processes too. So a third group must stay as it is, with the state and
+    /// with older processes to compare the new ones with.
+    pub fn trade(&mut self, view: View) -> Option<Membership> {
+        self.trade_with(view, &GroupSet::default())
+    }
+
+    /// A group that has just `passed` its trial needs no third, since its own processes are as good.
+    fn trade_with(&mut self, view: View, passed: &GroupSet) -> Option<Membership> {
+        let at_risk = self.groups(view.run_state);
+        let (run_state, assignments) = (view.run_state, view.run_state.assignments());
+        let is_quiet = matches!(run_state.phase(), Phase::Training | Phase::BelowQuorum)
+            && run_state.position() == run_state.committed()
+            && (run_state.reviews().checks.is_empty() || !passed.is_empty())
+            && run_state.reviews().deferred.is_empty()
+            && assignments.replacements().is_empty();
+        let is_staying = |host| view.is_alive(host) && !view.is_leaving(host);
+        // Such a host would keep the other group out too.
+        let is_computing = |host| view.session(host).report.activity.phase == HostPhase::Compute;
+        let is_older = |host| {
+            is_staying(host)
+                && view.has_copy(host)
+                && assignments.host(host).blamed.is_none()
+                && !assignments.host(host).trust.is_untried
+        };
+        let (group, other) = self.fatal.iter().find_map(|(&group, fatal)| {
+            let has_passed = passed.contains(group);
+            let is_open = is_quiet
+                && at_risk.contains(group)
+                && (has_passed || passed.is_empty() && !run_state.participants().contains(group))
+                && view.is_every_rank(group, is_staying)
+                && (has_passed || !view.members(group).any(is_computing))
+                && self.traded.get(&group) != Some(&processes(run_state, group));
+            // A run at its quorum pauses for the trade, and must not wait for a resync too.
+            let is_short = || {
+                run_state.participants().len() > view.quorum()
+                    || view.is_every_rank(group, |it| view.is_able(it))
+            };
+            let is_other = |host| !fatal.suspects(run_state, host);
+            let is_spare = |host| assignments.host(host).role == Role::Spare && is_staying(host);
+            let may_settle = || {
+                view.members(group).all(is_other)
+                    || assignments.hosts().any(|(host, _)| is_spare(host) && is_other(host))
+            };
+            if !is_open
+                || !(has_passed || is_short())
+                || (fatal.is_the_batchs || has_passed) && may_settle()
+            {
+                return None;
+            }
+            let groups = run_state.spec().group_ids().filter(|&it| !at_risk.contains(it));
+            let older = Vec::from_iter(groups.filter(|&it| view.is_every_rank(it, is_older)));
+            // The last of them is the least likely to be the main group.
+            let other = older.iter().rfind(|&&it| view.members(it).all(is_other))?;
+            (older.len() > 1 || has_passed).then_some((group, *other))
+        })?;
+        self.traded.insert(group, processes(run_state, other));
+        let mut membership = Membership::of(run_state);
+        membership.participants.remove(other);
+        if passed.contains(group) {
+            membership.participants.remove(group);
+            membership.tried.extend([group, other]);
+        }
+        for (from, to) in [(other, group), (group, other)] {
+            let moves = view.members(from).zip(run_state.spec().members(to));
+            membership.moves.extend(moves.map(|(host, slot)| Move { host, slot }));
+        }
+        Some(membership)
+    }
+
+    fn recurring(&self, run_state: &RunState) -> impl Iterator<Item = (GroupId, &Fatal)> {
+        let all = self.fatal.iter().map(|(&group, fatal)| (group, fatal));
+        all.filter(|&(group, it)| {
+            it.recurs && it.is_the_batchs && is_next(run_state, group, it.batch)
+        })
+    }
+}
+
+fn processes(run_state: &RunState, group: GroupId) -> Vec<Incarnation> {
+    let assignments = run_state.assignments();
+    let hosts = assignments.members(group).iter().flatten();
+    hosts.map(|&it| assignments.host(it).peer.incarnation).collect()
+}
+
+fn is_next(run_state: &RunState, group: GroupId, batch: u64) -> bool {
+    group.0 < run_state.spec().groups && run_state.next_batch(group) == batch
+}
+
+/// In a run on one machine, another host is as far away as the work can go.
+fn is_one_machine(run_state: &RunState) -> bool {
+    run_state.assignments().machine_count() <= 1
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::{LogId, Rank, Slot};
+
+    use super::*;
+    use crate::{
+        leader::{
+            Leader, LinkId,
+            testing::{Cluster, NOW, identity, ms},
+        },
+        placement::Move,
+        run_state::{Entry, Membership},
+    };
+
+    const GROUP: GroupId = GroupId(7);
+    const ASSERT: &str = "AcceleratorError: CUDA error: device-side assert triggered";
+
+    /// Has these hosts train as the group, which begins with h21, h22 and h23.
+    fn train_with(run_state: &mut RunState, batches: &mut FatalBatches, hosts: [u32; 3]) {
+        let to = |(host, rank)| Move { host, slot: Slot { group: GROUP, rank: Rank(rank) } };
+        let mut moves = Vec::from_iter(hosts.map(HostId).into_iter().zip(0..).map(to));
+        moves.retain(|to| run_state.assignments().holder(to.slot) != Some(to.host));
+        let participants = run_state.spec().group_ids().collect();
+        let membership = Membership { participants, moves, ..Membership::default() };
+        let entry = Entry::Reconfigure { generation: run_state.generation(), membership };
+        let log_id = LogId { term: 1, index: run_state.log_id().index + 1 };
+        let changes = run_state.apply(log_id, entry);
+        batches.on_applied(run_state, &changes);
+    }
+
+    /// The second team has a host of m23 again, so that machine may have caused both failures.
+    #[test]
+    fn a_machine_stays_suspect_although_its_host_has_moved_before_the_report() {
+        let mut cluster = Cluster::new();
+        let mut hosts = Vec::from_iter((24..27).map(identity));
+        hosts[2].machine = "m23".into();
+        cluster.append(Entry::Join { hosts, model: None });
+        let mut batches = FatalBatches::new(&cluster.run_state);
+        let batch = (GROUP, cluster.run_state.next_batch(GROUP));
+        let mut moved = identity(23);
+        (moved.machine, moved.peer) = ("m27".into(), identity(27).peer);
+        cluster.append(Entry::Join { hosts: vec![moved], model: None });
+        let during = ScriptActivity::Pass { group: GROUP, batch: batch.1, is_caught: false };
+        batches.note(&cluster.run_state, &error(21, ASSERT, during));
+        train_with(&mut cluster.run_state, &mut batches, [24, 25, 26]);
+        batches.note(&cluster.run_state, &error(24, ASSERT, during));
+        assert_eq!(batches.proven(&cluster.run_state).count(), 0);
+        assert_eq!(batches.wants_spares(&cluster.run_state).count(), 1);
+    }
+
+    #[test]
+    #[rustfmt::skip]
+    fn a_crash_or_a_hang_counts_only_in_the_hosts_own_pass() {
+        // Whether rank 0 hangs, has its gradient and waits for others, and the teams after the first.
+        type Row = (&'static str, bool, bool, Option<Blocker>, &'static [[u32; 3]], bool);
+        const OTHERS: &[[u32; 3]] = &[[24, 25, 26], [27, 28, 29]];
+        let rows: &[Row] = &[
+            ("two crashes", false, false, None, &[[24, 25, 26]], true),
+            ("crashes in the exchange", false, true, None, OTHERS, false),
+            ("crashes behind another group", false, false, Some(Blocker::Peers), OTHERS, false),
+            ("crashes beside one mate", false, false, None, &[[24, 25, 23], [27, 28, 23]], false),
+            ("one host crashes in three teams", false, false, None, &[[21, 25, 26], [21, 28, 29]], false),
+            ("one host hangs in three teams", true, false, None, &[[21, 25, 26], [21, 28, 29]], false),
+            ("one hang", true, false, None, &[], false),
+            ("two hangs", true, false, None, &[[24, 25, 26]], true),
+            ("three slow passes", true, false, None, OTHERS, false),
+            ("hangs in a collective", true, false, Some(Blocker::Collective), OTHERS, false),
+            ("hangs beside one mate", true, false, None, &[[24, 25, 23], [27, 28, 23]], false),
+        ];
+        for &(name, hangs, has_gradient, waits_for, later, is_proven) in rows {
+            for is_reported_first in [false, true] {
+                let mut cluster = Cluster::new();
+                cluster.append(Entry::Join { hosts: (24..30).map(identity).collect(), model: None });
+                cluster.leader = Leader::new(NOW, 1, &cluster.run_state, 0);
+                let mut batches = FatalBatches::new(&cluster.run_state);
+                cluster.commit();
+                for &team in [[21, 22, 23]].iter().chain(later) {
+                    train_with(&mut cluster.run_state, &mut batches, team);
+                    cluster.doing("g7r0", HostPhase::Compute, 100).waits_for = waits_for;
+                    let step = cluster.run_state.position().next();
+                    cluster.session("g7r0").report.computed = has_gradient.then_some(step);
+                    let fault = Fault::new(HostId(team[0]), if hangs { Cause::Late } else { Cause::Closed });
+                    for is_report in [is_reported_first, !is_reported_first] {
+                        if !is_report {
+                            batches.note_faults(cluster.leader.view(NOW, &cluster.run_state), &[fault]);
+                            cluster.evict(&[GROUP.0], None);
+                        } else if !hangs {
+                            batches.note(&cluster.run_state, &error(team[0], "", ScriptActivity::Crashed));
+                        }
+                    }
+                    let session = cluster.session("g7r0");
+                    (session.link, session.heard_at) = (Some(LinkId(0)), NOW);
+                    let seconds = if name == "three slow passes" { 200 } else { 301 };
+                    session.report.activity.cancelled_for = hangs.then_some(ms(seconds * 1000));
+                    batches.note_hangs(cluster.leader.view(NOW, &cluster.run_state));
+                    cluster.commit();
+                }
+                assert_eq!(batches.proven(&cluster.run_state).count() == 1, is_proven, "{name}");
+            }
+        }
+    }
+
+    /// Only new processes on h21, h22 and h23 fail at first.
+    #[test]
+    fn a_trade_of_slots_shows_whether_it_is_the_batch_or_the_machine() {
+        for is_the_batch in [true, false] {
+            let mut cluster = Cluster::new();
+            let mut batches = FatalBatches::new(&cluster.run_state);
+            let fail = |cluster: &mut Cluster, batches: &mut FatalBatches, group: GroupId, host| {
+                cluster.evict(&[group.0], None);
+                let batch = cluster.run_state.next_batch(group);
+                let during = ScriptActivity::Pass { group, batch, is_caught: false };
+                batches.note(&cluster.run_state, &error(host, "KeyError", during));
+                cluster.commit();
+            };
+            let trade = |cluster: &mut Cluster, batches: &mut FatalBatches| {
+                for session in &mut cluster.leader.sessions.all {
+                    session.report.holding.as_mut().unwrap().reach = cluster.run_state.position();
+                }
+                batches.trade(cluster.leader.view(NOW, &cluster.run_state))
+            };
+            fail(&mut cluster, &mut batches, GROUP, 21);
+            assert!(trade(&mut cluster, &mut batches).is_none());
+            train_with(&mut cluster.run_state, &mut batches, [21, 22, 23]);
+            fail(&mut cluster, &mut batches, GROUP, 21);
+            let membership = trade(&mut cluster, &mut batches).unwrap();
+            cluster.append(Entry::Reconfigure {
+                generation: cluster.run_state.generation(),
+                membership,
+            });
+            assert_eq!(["g6r0", "g7r0"].map(|it| cluster.host(it).0), [21, 18]);
+            assert!(trade(&mut cluster, &mut batches).is_none());
+            train_with(&mut cluster.run_state, &mut batches, [18, 19, 20]);
+            let (group, host) = if is_the_batch { (GROUP, 18) } else { (GroupId(6), 21) };
+            fail(&mut cluster, &mut batches, group, host);
+            assert_eq!(batches.proven(&cluster.run_state).count(), usize::from(is_the_batch));
+        }
+    }
+
+    /// Groups 6 and 7 each have a fatal batch, and only groups 4 and 5 have older processes with the
+    /// state. Those that have been traded count as untried, so they cannot be the third group.
+    #[test]
+    fn two_trades_do_not_risk_the_last_two_copies() {
+        let mut cluster = Cluster::new();
+        let mut batches = FatalBatches::new(&cluster.run_state);
+        for _ in 0..2 {
+            train_with(&mut cluster.run_state, &mut batches, [21, 22, 23]);
+            cluster.evict(&[6, 7], None);
+            for (group, host) in [(GroupId(6), 18), (GROUP, 21)] {
+                let batch = cluster.run_state.next_batch(group);
+                let during = ScriptActivity::Pass { group, batch, is_caught: false };
+                batches.note(&cluster.run_state, &error(host, "KeyError", during));
+            }
+            cluster.commit();
+        }
+        for slot in ["g6r0", "g7r0"] {
+            cluster.evict(&[], Some((slot, Cause::Late)));
+        }
+        for (host, session) in cluster.leader.sessions.all.iter_mut().enumerate() {
+            let holding = session.report.holding.as_mut().unwrap();
+            (holding.step, holding.reach) =
+                (cluster.run_state.position(), cluster.run_state.position());
+            session.report.holding.take_if(|_| host < 12);
+        }
+        let membership = batches.trade(cluster.leader.view(NOW, &cluster.run_state)).unwrap();
+        cluster
+            .append(Entry::Reconfigure { generation: cluster.run_state.generation(), membership });
+        assert!(batches.trade(cluster.leader.view(NOW, &cluster.run_state)).is_none());
+    }
+
+    #[test]
+    fn hosts_that_die_of_another_groups_batch_do_not_get_it_skipped() {
+        let mut cluster = Cluster::new();
+        cluster.append(Entry::Join { hosts: (24..27).map(identity).collect(), model: None });
+        let mut batches = FatalBatches::new(&cluster.run_state);
+        for team in [[21, 22, 23], [24, 25, 26]] {
+            train_with(&mut cluster.run_state, &mut batches, team);
+            let (group, batch) = (GroupId(0), cluster.run_state.next_batch(GroupId(0)));
+            let during = ScriptActivity::Pass { group, batch, is_caught: false };
+            batches.note(&cluster.run_state, &error(team[0], ASSERT, during));
+        }
+        assert_eq!(batches.proven(&cluster.run_state).count(), 0);
+    }
+
+    fn error(host: u32, message: &str, during: ScriptActivity) -> ScriptError {
+        ScriptError {
+            origin: "train_step:7".into(),
+            message: message.into(),
+            may_be_machine: true,
+            during,
+            block: None,
+            host: format!("h{host}"),
+            machine: String::new(),
+        }
+    }
+
+    #[test]
+    #[rustfmt::skip]
+    fn a_batch_is_skipped_only_if_no_machine_and_no_outage_explains_its_failures() {
+        // Each team is followed by the host that reports. h27 is on the machine of h21.
+        type Row = (&'static str, &'static str, bool, bool, &'static [([u32; 3], u32)], bool, &'static [u32]);
+        let rows: &[Row] = &[
+            ("other machines", ASSERT, false, false, &[([24, 25, 26], 24)], true, &[]),
+            ("a late report of the first failure", ASSERT, true, true, &[([24, 25, 26], 22)], false, &[]),
+            ("a mate that has stayed", ASSERT, true, true, &[([24, 25, 23], 24)], false, &[23]),
+            ("until it has gone too", ASSERT, true, true, &[([24, 25, 23], 24), ([21, 25, 26], 21)], true, &[]),
+            ("another host of the machine", ASSERT, true, true, &[([27, 25, 26], 27)], false, &[27]),
+            ("an exception", "KeyError", true, true, &[([24, 25, 26], 24)], true, &[]),
+            ("an outage", "OSError", true, false, &[([24, 25, 26], 24)], false, &[]),
+            ("only new processes raise", "NameError", false, true, &[([24, 25, 26], 24)], false, &[]),
+        ];
+        for &(name, message, has_trained, commits, later, is_proven, suspects) in rows {
+            let mut cluster = Cluster::new();
+            let mut hosts = Vec::from_iter((24..28).map(identity));
+            hosts[3].machine = "m21".into();
+            cluster.append(Entry::Join { hosts, model: None });
+            let mut batches = FatalBatches::new(&cluster.run_state);
+            if has_trained {
+                cluster.commit();
+            }
+            for &(team, host) in [([21, 22, 23], 21)].iter().chain(later) {
+                train_with(&mut cluster.run_state, &mut batches, team);
+                cluster.evict(&[GROUP.0], None);
+                let batch = cluster.run_state.next_batch(GROUP);
+                let during = ScriptActivity::Pass { group: GROUP, batch, is_caught: false };
+                batches.note(&cluster.run_state, &error(host, message, during));
+                if commits {
+                    cluster.commit();
+                }
+            }
+            let found = Vec::from_iter(batches.wants_spares(&cluster.run_state).map(|it| it.fault.host.0));
+            assert_eq!((batches.proven(&cluster.run_state).count() == 1, &found[..]), (is_proven, suspects), "{name}");
+        }
+    }
+}

@@ -1,0 +1,594 @@
+//! Decides whether the gradients of the step in flight may commit.
+//!
+//! **A doubtful batch is computed again by other groups.** A batch is doubtful if its pass has
+//! failed, if its gradient is an outlier, if its host has been caught before, or if its step is
+//! sampled, as a new process's first is. The same result elsewhere means that it is the batch: it
+//! commits if it is finite, and is skipped if not. Another result means that it is a machine, which is
+//! evicted.
+//!
+//! A step that is too late for another pass goes on without the doubtful groups. If no group is fit
+//! to give that second opinion, the step is retried with back-off, and at last skipped. While the
+//! source of the data is away, it is retried without end. Everything
+//! here follows from the log and from the hosts' reports, so a new leader picks up where the last one
+//! stopped.
+//!
+//! `results` collects the reports, `verdict` says where each batch stands, `dispute` settles what no
+//! majority does, `repeats` says whether passes repeat, `logged` compares new processes with the log,
+//! `trial` does so with an older group beside its pass, and [`review`] chooses the one thing that the step needs next.
+
+mod compare;
+mod dispute;
+mod logged;
+mod opinions;
+mod repeats;
+mod results;
+mod sampling;
+mod trial;
+mod verdict;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use spareline_protocol::{Check, Ending, GroupId, GroupSet, Refusal, RefusalKind, TroubleKind};
+
+pub(crate) use self::{
+    compare::apart,
+    logged::{
+        are_passes_under_way, awaits_next_pass, compare_next_passes, compare_with_log,
+        is_in_extra_step, log_next_passes,
+    },
+    results::StepResults,
+    sampling::{has_new_beside_old, longest_pass},
+    trial::{trials, trials_after_pause},
+};
+use self::{
+    compare::{RESULTS_MAX, tolerance_advice},
+    dispute::DISPUTES_LOGGED_MAX,
+    repeats::Repeats,
+    results::Batch,
+    sampling::{LATENESS_MAX, is_new},
+    verdict::{Verdict, is_on_probation},
+};
+use crate::{
+    leader::{
+        View,
+        faults::{
+            detector::{Severity, Suspicion, hosts_to_try_elsewhere},
+            response::{evict, ready_replacements},
+        },
+    },
+    placement::Move,
+    run_state::{
+        Baseline, Cause, DeferredSkip, Entry, Fault, Membership, Phase, Review, Role, RunState,
+        SKIP_WINDOW_STEPS, SkipReason,
+    },
+};
+
+const BACK_OFF_MIN: Duration = Duration::from_millis(250);
+const BACK_OFF_MAX: Duration = Duration::from_secs(4);
+/// While a spare gets ready to settle a dispute, the run waits this many times `step_retry_s`.
+const SPARE_PATIENCE: u32 = 10;
+
+/// What the step needs before it can commit.
+pub(crate) enum Need {
+    Nothing,
+    /// A back-off has to pass.
+    Time,
+    Entry(Box<Entry>),
+}
+
+/// Chooses what a step needs once all of its passes are over, the most conclusive action first.
+pub(crate) fn review(view: View, step: &StepResults) -> Need {
+    if view.run_state.is_repeating_passes() {
+        return Need::Entry(Box::new(logged::judge(view)));
+    }
+    if let Some(entry) = trial::end_after_failure(view, step) {
+        return Need::Entry(Box::new(entry));
+    }
+    let verdicts = Verdicts::of(view, step);
+    let entry = verdicts
+        .evict_bad_machines()
+        .or_else(|| verdicts.skip_bad_batches())
+        .or_else(|| verdicts.defer_skips())
+        .or_else(|| verdicts.leave_out_doubtful())
+        .or_else(|| verdicts.check());
+    let entry = match entry {
+        None if verdicts.must_retry() => return retry(view, &verdicts),
+        entry => entry.or_else(|| verdicts.close()).or_else(|| skip_overflow(view)),
+    };
+    let Some(mut entry) = entry else { return Need::Nothing };
+    if let Entry::Review { membership, .. } = &mut entry {
+        membership.tried = verdicts.tried();
+    }
+    Need::Entry(Box::new(entry))
+}
+
+/// Starts the checks of a step without the groups that are late with their own batches. A group
+/// that hangs then uses up its deadline during the check, and not before it.
+pub(crate) fn check_early(view: View) -> Option<Entry> {
+    let wait =
+        (view.timing().step.get().min(view.timeouts().late_max) / 8).max(view.heartbeat_timeout);
+    let is_quiet = |(_, host)| view.now > view.session(host).finished_at + wait;
+    if view.is_paused()
+        || !view.run_state.reviews().checks.is_empty()
+        || !view.workers().all(is_quiet)
+        || longest_pass(view) >= LATENESS_MAX
+    {
+        return None;
+    }
+    Verdicts::of(view, &StepResults::so_far(view)).check()
+}
+
+/// The verdict on each batch of the step.
+struct Verdicts<'a> {
+    view: View<'a>,
+    step: &'a StepResults,
+    batches: Vec<(&'a Batch, Verdict)>,
+    repeats: Repeats,
+}
+
+impl<'a> Verdicts<'a> {
+    fn of(view: View<'a>, step: &'a StepResults) -> Self {
+        let repeats = Repeats::of(view, step);
+        let batches = step.batches.iter().map(|it| (it, Verdict::of(view, step, it, &repeats)));
+        let batches = batches.map(|(batch, verdict)| match verdict {
+            // Another machine that cannot load it either says nothing against the batch.
+            Verdict::BadBatch(_) | Verdict::Unproven { .. } if is_source_down(view, batch) => {
+                (batch, Verdict::Unusable)
+            }
+            _ => (batch, verdict),
+        });
+        Self { view, step, batches: batches.collect(), repeats }
+    }
+
+    fn evict_bad_machines(&self) -> Option<Entry> {
+        let faults = self.batches.iter().flat_map(|(_, verdict)| match verdict {
+            Verdict::BadMachine(faults) => &faults[..],
+            _ => &[],
+        });
+        let faults = Vec::from_iter(faults.copied());
+        (!faults.is_empty()).then(|| entry(self.view, self.summary(), &faults))
+    }
+
+    fn skip_bad_batches(&self) -> Option<Entry> {
+        let skips = self.batches.iter().filter_map(|(batch, verdict)| match *verdict {
+            Verdict::BadBatch(reason) => Some((batch.part.group, reason)),
+            _ => None,
+        });
+        let skips = Vec::from_iter(skips);
+        (!skips.is_empty() && !is_replay(self.view)).then(|| skip(self.view, skips))
+    }
+
+    /// Lets the step go on without the groups whose batches seem bad, if it can do without them.
+    fn defer_skips(&self) -> Option<Entry> {
+        let (view, run_state) = (self.view, self.view.run_state);
+        let skips = self.batches.iter().filter_map(|(batch, verdict)| {
+            let Verdict::Unproven { checkers, bad } = verdict else { return None };
+            let check = Check { of: batch.part.group, by: checkers[0] };
+            Some(DeferredSkip { step: run_state.position().next(), check, reason: (*bad)? })
+        });
+        let skips = Vec::from_iter(skips);
+        let mut membership = Membership::of(run_state);
+        skips.iter().for_each(|skip| membership.participants.remove(skip.check.of));
+        let (spent, budget) = run_state.skip_budget();
+        let is_affordable =
+            spent + (run_state.reviews().deferred.len() + skips.len()) as u64 <= budget;
+        let is_possible = membership.participants.len() >= view.quorum()
+            && keeps_a_checker(view, &membership.participants)
+            && !is_replay(view)
+            && skips.iter().all(|it| can_skip(view, it.check.of));
+        (!skips.is_empty() && is_affordable && is_possible && !self.must_retry()).then(|| {
+            let review = Review::Defer(skips);
+            Entry::Review { generation: run_state.generation(), review, membership }
+        })
+    }
+
+    /// Lets a step that has no time for another pass go on without the groups whose gradients are still
+    /// doubtful. They keep their batches, and those are checked when they are back. A step that is on
+    /// time begins such a check and finishes it, or a batch could keep its group out for ever.
+    fn leave_out_doubtful(&self) -> Option<Entry> {
+        let (view, mut membership) = (self.view, Membership::of(self.view.run_state));
+        let is_ordinary = |batch: &Batch| self.step.limits.is_plausible(batch.own());
+        for (batch, verdict) in &self.batches {
+            if matches!(verdict, Verdict::Doubtful { .. } | Verdict::Unproven { .. }) {
+                let has_turn = batch.results.len() > 1
+                    || view.run_state.reviews().back_offs > 0
+                    || is_on_time(view);
+                if has_turn && is_on_probation(view, batch.own().by) {
+                    return None;
+                }
+                // If only a check has raised the doubt, the checker is as likely to be wrong.
+                let doubted =
+                    if is_ordinary(batch) { &batch.results[..] } else { &batch.results[..1] };
+                doubted.iter().for_each(|it| membership.participants.remove(it.by));
+            }
+        }
+        // Outliers alone must not be left to vouch for each other.
+        let keeps_ordinary = self.batches.iter().any(|(batch, _)| {
+            is_ordinary(batch) && membership.participants.contains(batch.own().by)
+        });
+        let kept = view.quorum()..view.run_state.participants().len();
+        let is_possible = keeps_ordinary
+            && kept.contains(&membership.participants.len())
+            && keeps_a_checker(view, &membership.participants)
+            && !is_replay(view);
+        (is_possible && !has_time_for_a_pass(view) && !self.must_retry()).then(|| {
+            let generation = view.run_state.generation();
+            Entry::Review { generation, review: self.summary(), membership }
+        })
+    }
+
+    /// Gives each group at most one batch to compute in the next round.
+    fn check(&self) -> Option<Entry> {
+        let mut work = BTreeMap::new();
+        // A group shows that it can compute by doing a batch of its own again.
+        for by in self.unproven().filter(|by| !self.step.controls.contains_key(by)) {
+            let own = self.step.batches.iter().find(|batch| batch.own().by == by);
+            work.extend(own.map(|batch| (by, batch.part.group)));
+        }
+        // Each doubtful batch gets one checker, and then a second if groups are left. They would be
+        // idle, and one that hangs then does not make the check start over.
+        for opinions in 1..RESULTS_MAX {
+            for (batch, verdict) in &self.batches {
+                if let Verdict::Doubtful { checkers } = verdict
+                    && batch.results.len() + opinions <= RESULTS_MAX
+                    && let Some(&by) = checkers.iter().find(|by| !work.contains_key(by))
+                {
+                    work.insert(by, batch.part.group);
+                }
+            }
+        }
+        // New processes that would be idle are compared now, which saves them a round of their own.
+        // One whose own gradient is no good would only raise doubts about a sound batch.
+        let ordinary =
+            self.step.batches.iter().filter(|it| self.step.limits.is_plausible(it.own()));
+        let (new, old): (Vec<_>, Vec<_>) = ordinary.partition(|it| is_new(self.view, it.own().by));
+        if let Some(old) = old.first().filter(|_| !work.is_empty() && !is_replay(self.view)) {
+            for check in new.iter().map(|it| Check { of: old.part.group, by: it.own().by }) {
+                if results::checked(self.view, check).is_none() {
+                    work.entry(check.by).or_insert(check.of);
+                }
+            }
+        }
+        let checks = Vec::from_iter(work.into_iter().map(|(by, of)| Check { of, by }));
+        (!checks.is_empty()).then(|| entry(self.view, Review::Check(checks), &[]))
+    }
+
+    /// Whether the step cannot commit with these passes, however much more is checked. A replay must
+    /// use even a batch that is bad.
+    fn must_retry(&self) -> bool {
+        let is_unusable =
+            |(_, verdict): &_| matches!(verdict, Verdict::Unusable | Verdict::BadBatch(_));
+        self.batches.iter().any(is_unusable)
+            || self.disputed().next().is_some()
+            || self.unproven().any(|by| self.step.controls.get(&by) == Some(&false))
+    }
+
+    /// Ends a round of checks that has found nothing, so that the groups exchange their gradients.
+    fn close(&self) -> Option<Entry> {
+        let has_checks = !self.view.run_state.reviews().checks.is_empty();
+        has_checks.then(|| entry(self.view, self.summary(), &[]))
+    }
+
+    fn summary(&self) -> Review {
+        let groups = |has: fn(&Verdict) -> bool| {
+            let batches = self.batches.iter().filter(|(_, verdict)| has(verdict));
+            batches.map(|(batch, _)| batch.own().by).collect()
+        };
+        Review::Close {
+            confirmed: groups(|verdict| matches!(verdict, Verdict::Confirmed)),
+            inconclusive: groups(|it| matches!(it, Verdict::Inconclusive | Verdict::Unusable)),
+        }
+    }
+
+    /// See [`Membership::tried`].
+    fn tried(&self) -> GroupSet {
+        let mut tried = trial::passed(self.view, self.step);
+        for (batch, _) in self.batches.iter().filter(|it| matches!(it.1, Verdict::Confirmed)) {
+            let agreeing =
+                batch.results.iter().filter(|it| self.step.limits.agree(batch.own(), it));
+            let (new, old): (Vec<_>, Vec<_>) =
+                agreeing.map(|it| it.by).partition(|&by| is_new(self.view, by));
+            tried.extend(new.into_iter().filter(|_| !old.is_empty()));
+        }
+        tried
+    }
+
+    fn disputed(&self) -> impl Iterator<Item = &(&'a Batch, Verdict)> {
+        self.batches.iter().filter(|it| matches!(it.1, Verdict::Disputed | Verdict::NewAgainstOld))
+    }
+
+    /// Why the run halts, if a dispute cannot be settled after this long.
+    fn unsettled(&self, waited: Duration) -> Option<Refusal> {
+        let (view, run_state) = (self.view, self.view.run_state);
+        let is_script = |it: &&(_, Verdict)| matches!(it.1, Verdict::NewAgainstOld);
+        let found @ (batch, _) = self.disputed().find(is_script).or(self.disputed().next())?;
+        let hosts = || opinions::earlier(view, batch).flat_map(|it| &it.hosts);
+        let has_spare = !run_state.assignments().replacements().is_empty()
+            || hosts().any(|&it| run_state.assignments().host(it).role == Role::Spare)
+                && dispute::may_need_a_spare(view);
+        let has_spare = has_spare && !self.repeats.are_unsettled;
+        let patience = view.timeouts().step_retry * if has_spare { SPARE_PATIENCE } else { 1 };
+        if !is_script(&found) && !self.repeats.are_hopeless && waited < patience {
+            return None;
+        }
+        // An older process that has left has its result logged for another batch.
+        let older =
+            run_state.reviews().opinions.iter().filter(|it| !it.is_new).flat_map(|it| &it.hosts);
+        let has_left = dispute::has_outlasted_older(view, self.step, batch);
+        let named = hosts().chain(older.filter(|_| has_left));
+        let names = BTreeSet::from_iter(named.map(|&it| &*run_state.assignments().host(it).name));
+        let (step, group) = (run_state.position().next(), batch.part.group);
+        let cause = format!(
+            "at step {step}, the hosts {} got different gradients from the batch of {group} and the \
+             same weights, by more than checks.tolerance",
+            Vec::from_iter(names).join(", ")
+        );
+        let reason = if self.repeats.are_scattered {
+            "The hosts also differ from their own earlier results. If every pass of the script changes \
+             a value outside the run's state, put that value into `state`, and seed generators from \
+             `run.batch_id`."
+        } else if is_script(&found) {
+            "New processes on two hosts differ from the older ones: the script probably keeps a value \
+             outside the run's state, or depends on LOCAL_RANK. Put that value into `state`."
+        } else {
+            "No third machine has shown which is wrong, so add a spare. A script must choose its data \
+             by `run.batch_id`, and not by its group or host."
+        };
+        let widest = self.disputed().map(|it| opinions::widest(view, it.0)).fold(0.0, f64::max);
+        let hint = format!(
+            "nothing of this step was committed. {reason} {}Or else test these machines. Then run \
+             `spareline resume`",
+            tolerance_advice(widest)
+        );
+        Some(Refusal::new(cause, hint).of_kind(RefusalKind::BadData))
+    }
+
+    /// The groups that have failed a check, and must show that they can compute at all.
+    fn unproven(&self) -> impl Iterator<Item = GroupId> {
+        let groups = self.batches.iter().flat_map(|(_, verdict)| match verdict {
+            Verdict::Unproven { checkers, .. } => &checkers[..],
+            _ => &[],
+        });
+        groups.copied()
+    }
+}
+
+/// Whether the groups that go on can still be compared with an older process, and with a machine that
+/// is off probation, as far as the step has those. Otherwise they would commit without their checks.
+fn keeps_a_checker(view: View, kept: &GroupSet) -> bool {
+    let participants = view.run_state.participants();
+    [is_new, is_on_probation].into_iter().all(|is_owed| {
+        let are_owed = |groups: &GroupSet| groups.iter().all(|it| is_owed(view, it));
+        !are_owed(kept) || are_owed(participants)
+    })
+}
+
+fn skip_overflow(view: View) -> Option<Entry> {
+    let has_overflowed = |(_, host)| view.trouble(host) == Some(&TroubleKind::Overflow);
+    view.workers().any(has_overflowed).then(|| skip_step(view, SkipReason::Overflow))
+}
+
+/// Whether the step would still be less than 30 s late after one more pass.
+fn has_time_for_a_pass(view: View) -> bool {
+    let (pass, late_max) = (longest_pass(view), view.timeouts().late_max);
+    is_on_time(view) && pass < LATENESS_MAX || lateness(view) + pass < late_max + late_max / 4
+}
+
+/// Such a step makes the checks that are owed, however long they take. No later one would be quicker.
+fn is_on_time(view: View) -> bool {
+    lateness(view) < view.timeouts().late_max / 4
+}
+
+fn lateness(view: View) -> Duration {
+    let timing = view.timing();
+    view.now.saturating_sub(timing.step_began_at + timing.step.get().max(longest_pass(view)))
+}
+
+fn is_replay(view: View) -> bool {
+    view.run_state.position() < view.run_state.committed()
+}
+
+/// Has every participant compute the step again, until the time for that is up.
+fn retry(view: View, verdicts: &Verdicts) -> Need {
+    let step = verdicts.step;
+    let back_off = |nth: u32| (BACK_OFF_MIN * (1 << nth.min(8))).min(BACK_OFF_MAX);
+    let back_offs = view.run_state.reviews().back_offs;
+    let failing = step.batches.iter().filter(|batch| !step.limits.is_plausible(batch.own()));
+    let skips: Vec<_> = failing.map(|it| (it.part.group, SkipReason::KeptFailing)).collect();
+    let awaits_data = step.batches.iter().any(|it| is_source_down(view, it));
+    let is_timed = !awaits_data && !view.run_state.reviews().awaits_data;
+    let waited: Duration = (0..back_offs).take_while(|_| is_timed).map(back_off).sum();
+    if let Some(why) = verdicts.unsettled(waited).filter(|_| back_offs > 1) {
+        return Need::Entry(Box::new(Entry::End(Ending::Failed(why))));
+    } else if is_timed && waited >= view.timeouts().step_retry && !skips.is_empty() {
+        return Need::Entry(Box::new(skip(view, skips)));
+    } else if view
+        .workers()
+        .any(|(_, it)| view.now < view.session(it).finished_at + back_off(back_offs))
+    {
+        return Need::Time;
+    }
+    let mut membership = Membership::of(view.run_state);
+    membership.participants.extend(view.able_standbys());
+    for moves in ready_replacements(view) {
+        let holder = |to: &Move| view.run_state.assignments().holder(to.slot);
+        let is_replaced = |&host: &_| moves.iter().any(|to| holder(to) == Some(host));
+        let hosts: Vec<_> = hosts_to_try_elsewhere(view).filter(is_replaced).collect();
+        if !hosts.is_empty() {
+            membership.moves.extend(moves);
+            let blamed = hosts.into_iter().filter(|_| !awaits_data);
+            membership.faults.extend(blamed.map(|it| Fault::new(it, Cause::FailedAlone)));
+        } else if !verdicts.repeats.are_unsettled
+            && dispute::hosts_to_replace(view).iter().any(is_replaced)
+        {
+            // Nobody is blamed until the spare's result has shown who is wrong.
+            membership.moves.extend(moves);
+        }
+    }
+    let disputed = verdicts.disputed().take(DISPUTES_LOGGED_MAX);
+    let mut opinions =
+        Vec::from_iter(disputed.flat_map(|(batch, _)| opinions::opinions(view, batch)));
+    // An ordinary result shows that an outlier of the same batch is wrong, even if its group cannot
+    // vouch for it. It is logged alone, so that no spare moves in and a faulty machine leaves unnamed.
+    let unusable = verdicts.batches.iter().filter(|it| matches!(it.1, Verdict::Unusable));
+    let outliers = unusable.filter(|(batch, _)| !step.limits.is_plausible(batch.own()));
+    opinions.extend(outliers.filter(|it| step.witnesses.is_ring(it.0.own())).find_map(
+        |(batch, _)| {
+            let ordinary =
+                batch.results.iter().find(|it| step.limits.differ_grossly(batch.own(), it));
+            Some(opinions::opinion(view, batch, ordinary?))
+        },
+    ));
+    let review = match opinions.is_empty() {
+        true if awaits_data => Review::AwaitData,
+        true => Review::Retry,
+        false => Review::Dispute(opinions),
+    };
+    let generation = view.run_state.generation();
+    Need::Entry(Box::new(Entry::Review { generation, review, membership }))
+}
+
+/// Whether the batch has failed to load on a host that cannot load others either.
+fn is_source_down(view: View, batch: &Batch) -> bool {
+    let mut passes = view.members(batch.own().by).filter_map(|host| view.passes(host));
+    batch.own().has_raised() && passes.any(|it| it.awaiting_data.contains(&batch.part.group))
+}
+
+/// Skips every batch of the step if its loss or its gradient norm is beyond the run's policy.
+pub(crate) fn skip_spike(view: View, step: Baseline) -> Option<Entry> {
+    let (policy, usual) = (view.run_state.spec().checks, view.run_state.reviews().baseline);
+    let exceeds = |value: Option<f64>, max: Option<f64>, factor: Option<f64>, mean: Option<f64>| {
+        let relative = factor.zip(mean.filter(|&it| it > 0.0)).map(|(factor, mean)| factor * mean);
+        let mut limits = max.into_iter().chain(relative);
+        value.is_some_and(|value| limits.any(|limit| value > limit || value.is_nan()))
+    };
+    let is_spike = |loss| exceeds(loss, policy.max_loss, policy.loss_spike_factor, usual.loss);
+    let reason = if is_replay(view) {
+        return None;
+    } else if is_spike(step.loss) && is_spike(results::checked_loss(view).or(step.loss)) {
+        SkipReason::Loss
+    } else if exceeds(
+        step.grad_norm,
+        policy.max_grad_norm,
+        policy.grad_norm_spike_factor,
+        usual.grad_norm,
+    ) {
+        SkipReason::GradNorm
+    } else {
+        return None;
+    };
+    Some(skip_step(view, reason))
+}
+
+/// One faulty machine can push a whole step over a limit, so each batch is first computed by the next
+/// group. A wrong machine is then evicted, and the step goes on with the batches that it has.
+fn skip_step(view: View, reason: SkipReason) -> Entry {
+    let checks = sampling::missing_links(view);
+    if !checks.is_empty() && !is_replay(view) {
+        return entry(view, Review::Check(checks), &[]);
+    }
+    skip(view, view.run_state.round().groups.iter().map(|group| (group, reason)).collect())
+}
+
+/// Skips the next batches of these groups, which have ended their hosts.
+pub(crate) fn skip_fatal(view: View, groups: impl Iterator<Item = GroupId>) -> Option<Entry> {
+    let reviews = view.run_state.reviews();
+    let groups = groups.filter(|&group| reviews.deferred.iter().all(|it| it.check.of != group));
+    let skips = Vec::from_iter(groups.map(|group| (group, SkipReason::Raised)));
+    let is_training = matches!(view.run_state.phase(), Phase::Training | Phase::BelowQuorum);
+    let is_busy = !is_training || is_replay(view) || !reviews.checks.is_empty();
+    (!skips.is_empty() && !is_busy).then(|| skip(view, skips))
+}
+
+/// Skips the batches, or halts the run if they may not be skipped.
+fn skip(view: View, skips: Vec<(GroupId, SkipReason)>) -> Entry {
+    let (step, (group, reason)) = (view.run_state.position().next(), skips[0]);
+    let (spent, budget) = view.run_state.skip_budget();
+    let failure = format!("the batch of {group} cannot be used at step {step}: {reason}");
+    let refusal = if is_replay(view) {
+        Refusal::new(
+            format!("{failure}, although that step was committed before"),
+            "a replay must use the logged batches; restore the data and the code that the run \
+             had, and run `spareline resume`",
+        )
+    } else if let Some((group, _)) = skips.iter().find(|(group, _)| !can_skip(view, *group)) {
+        Refusal::new(
+            format!("the stream of {group} keeps raising at step {step}, and cannot be read on"),
+            "this batch was not skipped, and the hosts' logs have the exception. Repair the sample, or \
+             catch the error in the dataset and leave that sample out, and then resume the run",
+        )
+    } else if spent + skips.len() as u64 > budget {
+        Refusal::new(
+            format!(
+                "{failure}. {spent} batches have been skipped in the last {SKIP_WINDOW_STEPS} \
+                 steps, and skipping {} more would exceed the budget of {budget}",
+                skips.len()
+            ),
+            "the data or the model is at fault, and nothing of this step was committed; \
+             `spareline status` lists the skipped batches and the hosts' logs have any exceptions. \
+             Fix the cause or raise checks.skip_budget, and resume the run on the same folders",
+        )
+    } else {
+        return entry(view, Review::Skip(skips), &[]);
+    };
+    Entry::End(Ending::Failed(refusal.of_kind(RefusalKind::BadData)))
+}
+
+/// Skipping a batch that a stream cannot get past would only lose the good batches behind it.
+fn can_skip(view: View, group: GroupId) -> bool {
+    let mut passes = view.workers().filter_map(|(_, host)| view.passes(host));
+    !passes.any(|it| it.unskippable.contains(&group))
+}
+
+/// Samples the step, if it is time for that. A step that is too late for the first check of new
+/// processes goes on without them if it can.
+pub(crate) fn sample(view: View, step: &StepResults, cost: f64, has_time: bool) -> Option<Entry> {
+    let review = sampling::sample(view, cost, has_time)?;
+    let (participants, mut membership) =
+        (view.run_state.participants(), Membership::of(view.run_state));
+    let new = GroupSet::from_iter(participants.iter().filter(|&it| is_new(view, it)));
+    membership.participants = participants.without(&new);
+    let may_wait = (view.quorum()..participants.len()).contains(&membership.participants.len())
+        && !is_on_time(view);
+    Some(if may_wait && !has_time_for_a_pass(view) {
+        let (generation, review) =
+            (view.run_state.generation(), Verdicts::of(view, step).summary());
+        Entry::Review { generation, review, membership }
+    } else {
+        entry(view, review, &[])
+    })
+}
+
+/// Has spares get ready for the slots in which they are to settle a dispute. This blames nobody.
+pub(crate) fn wants_spares(view: View) -> impl Iterator<Item = Suspicion> {
+    dispute::hosts_to_replace(view).into_iter().map(|host| Suspicion {
+        fault: Fault::new(host, Cause::Miscomputed),
+        severity: Severity::Slow,
+    })
+}
+
+/// Tells of a check that has shown nothing.
+pub(crate) fn warning(run_state: &RunState) -> Option<String> {
+    let step = run_state.reviews().unexplained_at?;
+    Some(format!(
+        "in step {step}, no other group could confirm a gradient that was checked. If groups cannot \
+         read each other's batches, a machine that computes wrongly goes unnoticed"
+    ))
+}
+
+/// The cause of a failure may have passed by the end of a pause, so the failure is forgotten.
+pub(crate) fn restart_failed_groups(view: View) -> Option<Entry> {
+    let has_failed = |host| view.passes(host).is_some_and(|it| it.has_failed());
+    let groups = view.run_state.spec().group_ids();
+    let failed: GroupSet = groups.filter(|&group| view.members(group).any(has_failed)).collect();
+    (!failed.is_empty()).then(|| entry(view, Review::Restart(failed), &[]))
+}
+
+fn entry(view: View, review: Review, faults: &[Fault]) -> Entry {
+    let mut membership = Membership::of(view.run_state);
+    faults.iter().for_each(|&fault| evict(view, &mut membership, fault));
+    Entry::Review { generation: view.run_state.generation(), review, membership }
+}
