@@ -5,6 +5,8 @@
 //! other two files, so a type that both need has a file of its own. Declaring a child with `mod` is
 //! no import, nor is calling a method, so an `impl` may span several files. Test modules and the
 //! arguments of macros are left out. Cargo itself forbids circles between crates.
+//!
+//! The leader's parts are held to the same rule as whole folders.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,6 +23,8 @@ use walkdir::WalkDir;
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 /// How many re-exports in a row are followed. Globs that import each other would never end.
 const RE_EXPORTS_MAX: usize = 4;
+/// The depth at which each file counts by itself.
+const FILES: usize = usize::MAX;
 
 /// A path from the root of the crate, such as `["leader", "sessions", "View"]`.
 type ItemPath = Vec<String>;
@@ -79,13 +83,16 @@ impl Crate {
         }
     }
 
-    /// Each import that is part of a circle, as text.
-    fn circular_imports(&self) -> Vec<String> {
+    /// Each import that is part of a circle, as text. Modules count as one if their paths begin with the
+    /// same `depth` names.
+    fn circular_imports(&self, depth: usize) -> Vec<String> {
+        let unit = |module: &ItemPath| ItemPath::from_iter(module.iter().take(depth).cloned());
         let mut edges = BTreeMap::<_, BTreeSet<_>>::new();
         for (module, imports) in &self.imports {
             for (_, path) in imports {
-                if let Some(target) = self.resolve(module, path, 0).filter(|it| it != module) {
-                    edges.entry((module.clone(), target)).or_default().extend(path.last());
+                let target = self.resolve(module, path, 0).map(|it| unit(&it));
+                if let Some(target) = target.filter(|it| *it != unit(module)) {
+                    edges.entry((unit(module), target)).or_default().extend(path.last());
                 }
             }
         }
@@ -153,10 +160,10 @@ fn flatten(tree: &UseTree, mut path: ItemPath, out: &mut Vec<(String, ItemPath)>
     out.push((name.to_string(), path));
 }
 
-fn circles_in(root_file: &Path) -> Vec<String> {
+fn circles_in(root_file: &Path, depth: usize) -> Vec<String> {
     let mut files = Crate::default();
     files.read(&[], root_file, root_file.parent().unwrap());
-    files.circular_imports()
+    files.circular_imports(depth)
 }
 
 #[test]
@@ -166,11 +173,33 @@ fn no_files_import_each_other_in_a_circle() {
     let mut by_crate = BTreeMap::<PathBuf, Vec<String>>::new();
     for root in files.filter(|it| it.ends_with("src/lib.rs") || it.ends_with("src/main.rs")) {
         let name = root.strip_prefix(ROOT).unwrap().ancestors().nth(2).unwrap();
-        by_crate.entry(name.into()).or_default().extend(circles_in(&root));
+        by_crate.entry(name.into()).or_default().extend(circles_in(&root, FILES));
     }
     assert!(!by_crate.is_empty());
     by_crate.retain(|_, circles| !circles.is_empty());
     assert!(by_crate.is_empty(), "move what these files share to a file of its own: {by_crate:#?}");
+}
+
+/// This also keeps a part from naming `Leader`, whose private fields Rust would let it see.
+#[test]
+fn no_parts_of_the_leader_import_each_other_in_a_circle() {
+    let mut circles = circles_in(&Path::new(ROOT).join("crates/coordinator/core/src/lib.rs"), 2);
+    circles.retain(|it| it.starts_with("crate::leader"));
+    assert!(circles.is_empty(), "a part may use only those below it: {circles:#?}");
+}
+
+#[test]
+fn a_circle_of_folders_is_found() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::create_dir(folder.path().join("a")).unwrap();
+    let write = |name, text| fs::write(folder.path().join(name), text).unwrap();
+    write("lib.rs", "mod a; mod b;");
+    write("a/mod.rs", "pub mod high; pub mod low;");
+    write("a/high.rs", "use crate::b::B;");
+    write("a/low.rs", "pub struct Low;");
+    write("b.rs", "use crate::a::low::Low; pub struct B;");
+    let count = |depth| circles_in(&folder.path().join("lib.rs"), depth).len();
+    assert_eq!([FILES, 1].map(count), [0, 2]);
 }
 
 #[test]
@@ -180,7 +209,7 @@ fn a_circle_through_a_re_export_is_found() {
     write("lib.rs", "mod a; mod b; pub use a::*; pub use b::B;");
     write("a.rs", "use crate::B; pub struct A;");
     write("b.rs", "use std::fmt; pub struct B;");
-    assert_eq!(circles_in(&folder.path().join("lib.rs")), [""; 0]);
+    assert_eq!(circles_in(&folder.path().join("lib.rs"), FILES), [""; 0]);
     write("b.rs", "use super::A; pub struct B;");
-    assert_eq!(circles_in(&folder.path().join("lib.rs")).len(), 2);
+    assert_eq!(circles_in(&folder.path().join("lib.rs"), FILES).len(), 2);
 }

@@ -8,9 +8,7 @@ use spareline_protocol::{
 };
 
 use super::{
-    Leader, LinkId, Session,
-    faults::detector::{Suspicion, detect},
-    hosts::timing::TimingStats,
+    Leader, LinkId, Session, clock::Clock, faults::detector::Suspicion, hosts::timing::TimingStats,
 };
 use crate::{
     placement::Move,
@@ -71,11 +69,12 @@ impl Cluster {
         cluster.commit();
 
         cluster.leader = Leader::new(NOW - ms(9000), 1, &cluster.run_state, 0);
-        let timing = &mut cluster.leader.sessions.timing;
+        cluster.leader.shared.clock = Clock::new(NOW);
+        let timing = &mut cluster.leader.shared.hosts.timing;
         (0..9).for_each(|_| timing.spread.push(ms(10)));
         timing.begin_step(NOW - ms(2000));
         timing.update(NOW, &spec.timeouts, 0);
-        for (slot, session) in spec.slots().zip(&mut cluster.leader.sessions.all) {
+        for (slot, session) in spec.slots().zip(cluster.leader.shared.hosts.sessions_mut()) {
             let holding = Some(Holding {
                 rank: slot.rank,
                 step: Step(1),
@@ -130,7 +129,9 @@ impl Cluster {
     }
 
     fn brief_hosts(&mut self) {
-        for (slot, session) in self.run_state.spec().slots().zip(&mut self.leader.sessions.all) {
+        for (slot, session) in
+            self.run_state.spec().slots().zip(self.leader.shared.hosts.sessions_mut())
+        {
             let version = self.run_state.assignments().group_version(slot.group);
             (session.report.ready_for, session.report.activity.group_version) =
                 (Some(version), version);
@@ -154,12 +155,13 @@ impl Cluster {
     pub fn quicken(&mut self) {
         self.timing().step.push(ms(100));
         self.timing().undisturbed_step.push(ms(100));
-        let reports = self.leader.sessions.all.iter_mut().map(|session| &mut session.report);
+        let reports =
+            self.leader.shared.hosts.sessions_mut().iter_mut().map(|session| &mut session.report);
         reports.for_each(|report| report.activity.times.record(HostPhase::Compute, ms(100)));
     }
 
     pub fn timing(&mut self) -> &mut TimingStats {
-        &mut self.leader.sessions.timing
+        &mut self.leader.shared.hosts.timing
     }
 
     /// Logs an earlier eviction of one host for a broken link to another.
@@ -187,7 +189,7 @@ impl Cluster {
 
     pub fn session(&mut self, slot: &str) -> &mut Session {
         let host = self.host(slot);
-        &mut self.leader.sessions[host]
+        &mut self.leader.shared.hosts[host]
     }
 
     /// Has a host report that it has been in this phase for so long, and has no gradient.
@@ -214,7 +216,7 @@ impl Cluster {
     }
 
     pub fn suspicions(&self) -> Vec<Suspicion> {
-        detect(self.leader.view(NOW, &self.run_state), &self.leader.stragglers)
+        self.leader.faults.detect(self.leader.view(NOW, &self.run_state))
     }
 
     pub fn slot(&self, host: HostId) -> Slot {

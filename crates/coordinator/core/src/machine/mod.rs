@@ -155,7 +155,7 @@ impl Coordinator {
 
     /// Whether a round's last vote has come, so that all hosts wait for the next [`Event::Wake`].
     pub fn has_last_vote(&self) -> bool {
-        self.leader().is_some_and(|leader| leader.has_last_vote)
+        self.leader().is_some_and(Leader::has_last_vote)
     }
 
     /// Takes one event, and returns the effects to carry out, in order.

@@ -3,11 +3,11 @@
 //! The scripts name that step, so a job that is started again may name another. But one host among
 //! others that go on may not: it would end their run early, or train it for longer than they ask.
 
-use spareline_protocol::{HostId, Notice, Now, Refusal, Step, Takes};
+use spareline_protocol::{HostId, Notice, Refusal, Step, Takes};
 
 use crate::{
-    leader::{Leader, Presence, View},
-    run_state::{Entry, RunState},
+    leader::{Presence, View, context::Context},
+    run_state::Entry,
 };
 
 impl View<'_> {
@@ -84,38 +84,26 @@ impl View<'_> {
     }
 }
 
-impl Leader {
-    /// Answers the scripts whose requests to finish are in the log, and logs the earliest other.
-    pub(crate) fn log_finish_request(&mut self, run_state: &RunState) -> Option<Entry> {
-        let noted =
-            self.finish_requests.extract_if(.., |_, step| run_state.has_noted_finish(*step));
-        for (host, step) in Vec::from_iter(noted) {
-            self.tell(run_state, host, Notice::FinishNoted(step));
+/// The entry that must be in the log before a host that has built its model is asked for a step.
+pub(super) fn log_last_step(cx: &mut Context) -> Option<Entry> {
+    let mut entry = None;
+    for (host, last) in std::mem::take(&mut cx.hosts.built.last_steps) {
+        let view = cx.view();
+        if view.is_dismissed(host)
+            || cx.run_state.last_step() == Some(cx.run_state.step_of_update(last))
+        {
+            continue;
         }
-        self.finish_requests.values().min().copied().map(Entry::FinishAsked)
-    }
-
-    /// The entry that must be in the log before a host that has built its model is asked for a step.
-    pub(crate) fn log_last_step(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
-        let mut entry = None;
-        for (host, last) in std::mem::take(&mut self.built.last_steps) {
-            let view = self.sessions.view(now, run_state);
-            if view.is_dismissed(host)
-                || run_state.last_step() == Some(run_state.step_of_update(last))
-            {
+        match view.check_last_step(last) {
+            Ok(()) => _ = entry.get_or_insert(Entry::LastStep(last)),
+            Err(None) => {}
+            Err(Some(why)) => {
+                cx.tell(host, Notice::Refused(why));
                 continue;
             }
-            match view.check_last_step(last) {
-                Ok(()) => _ = entry.get_or_insert(Entry::LastStep(last)),
-                Err(None) => {}
-                Err(Some(why)) => {
-                    self.tell(run_state, host, Notice::Refused(why));
-                    continue;
-                }
-            }
-            self.built.last_steps.insert(host, last);
         }
-        let view = self.sessions.view(now, run_state);
-        entry.or_else(|| view.has_dropped_last_step().then_some(Entry::NoLastStep))
+        cx.hosts.built.last_steps.insert(host, last);
     }
+    let view = cx.view();
+    entry.or_else(|| view.has_dropped_last_step().then_some(Entry::NoLastStep))
 }

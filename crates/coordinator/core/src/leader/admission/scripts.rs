@@ -1,63 +1,62 @@
 //! Sees that all hosts run the same code. A job whose hosts have all gone may return with another.
 
-use spareline_protocol::{HostId, Notice, Now, Refusal, RefusalKind, Timeouts};
+use spareline_protocol::{HostId, Notice, Refusal, RefusalKind, Timeouts};
 
+use super::pending::{PendingJoin, PendingJoins, reject};
 use crate::{
-    leader::{Leader, Presence, hosts::sessions::PendingJoin},
+    leader::{Presence, context::Context},
     run_state::{Entry, RunState},
 };
 
-impl Leader {
-    /// The entry that must be in the log before some of the waiting hosts can join, if any.
-    pub(crate) fn log_script(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
-        let (view, known) = (self.sessions.view(now, run_state), run_state.script());
-        let unknown = Vec::from_iter(self.pending_joins.values().filter_map(|join| {
-            Some((join, &join.hello.job.as_ref()?.script)).filter(|(_, it)| !known.includes(it))
-        }));
-        if unknown.is_empty() {
-            return None;
-        }
-        let with = |presence| {
-            let mut hosts = run_state.assignments().hosts();
-            hosts.find(|&(host, _)| !view.is_dismissed(host) && view.presence(host) == presence)
-        };
-        let (live, awaited) = (with(Presence::Alive), with(Presence::Awaited));
-        // If hosts with several versions wait, the latest to come has the one that is meant.
-        let latest = self.pending_joins.values().max_by_key(|join| join.since)?.hello.job.as_ref();
-        if let Some(job) = latest.filter(|job| live.is_none() && job.script.is_changed_from(known))
-        {
-            let entry = || Entry::Script { script: job.script.clone(), is_of_new_job: true };
-            return awaited.is_none().then(entry);
-        }
-        let (mut merged, mut refused) = (known.clone(), Vec::new());
-        for (PendingJoin { hello, since, .. }, script) in unknown {
-            match (script.edited_module(&merged), live) {
-                (None, _) => merged.merge(script.clone()),
-                // The hosts of a job that has lost power still seem alive for a while.
-                (Some(module), Some((_, other))) if now > *since + Timeouts::DUPLICATE_NAME => {
-                    refused.push((hello.identity.peer.incarnation, edited(module, &other.name)));
-                }
-                (Some(_), _) => {}
-            }
-        }
-        for (incarnation, refusal) in refused {
-            self.reject_join(incarnation, Notice::Refused(refusal));
-        }
-        (merged != *known).then_some(Entry::Script { script: merged, is_of_new_job: false })
+/// The entry that must be in the log before some of the waiting hosts can join, if any.
+pub(super) fn log_script(cx: &mut Context, joins: &mut PendingJoins) -> Option<Entry> {
+    let Context { now, run_state, .. } = *cx;
+    let (view, known) = (cx.view(), run_state.script());
+    let unknown = Vec::from_iter(joins.values().filter_map(|join| {
+        Some((join, &join.hello.job.as_ref()?.script)).filter(|(_, it)| !known.includes(it))
+    }));
+    if unknown.is_empty() {
+        return None;
     }
-
-    /// Refuses a process that was silent while an edited script took over, and hears no more of it.
-    pub(crate) fn drop_if_outdated(&mut self, run_state: &RunState, host: HostId) {
-        let is_dismissed = self.sessions.view(self.now(), run_state).is_dismissed(host);
-        if run_state.has_outdated_script(host) && !is_dismissed {
-            self.tell(run_state, host, Notice::Refused(outdated()));
-            (self.sessions[host].link, self.sessions[host].closed) = (None, true);
+    let with = |presence| {
+        let mut hosts = run_state.assignments().hosts();
+        hosts.find(|&(host, _)| !view.is_dismissed(host) && view.presence(host) == presence)
+    };
+    let (live, awaited) = (with(Presence::Alive), with(Presence::Awaited));
+    // If hosts with several versions wait, the latest to come has the one that is meant.
+    let latest = joins.values().max_by_key(|join| join.since)?.hello.job.as_ref();
+    if let Some(job) = latest.filter(|job| live.is_none() && job.script.is_changed_from(known)) {
+        let entry = || Entry::Script { script: job.script.clone(), is_of_new_job: true };
+        return awaited.is_none().then(entry);
+    }
+    let (mut merged, mut refused) = (known.clone(), Vec::new());
+    for (PendingJoin { hello, since, .. }, script) in unknown {
+        match (script.edited_module(&merged), live) {
+            (None, _) => merged.merge(script.clone()),
+            // The hosts of a job that has lost power still seem alive for a while.
+            (Some(module), Some((_, other))) if now > *since + Timeouts::DUPLICATE_NAME => {
+                refused.push((hello.identity.peer.incarnation, edited(module, &other.name)));
+            }
+            (Some(_), _) => {}
         }
+    }
+    for (incarnation, refusal) in refused {
+        reject(cx, joins, incarnation, Notice::Refused(refusal));
+    }
+    (merged != *known).then_some(Entry::Script { script: merged, is_of_new_job: false })
+}
+
+/// Refuses a process that was silent while an edited script took over, and hears no more of it.
+pub(super) fn drop_if_outdated(cx: &mut Context, host: HostId) {
+    let is_dismissed = cx.view().is_dismissed(host);
+    if cx.run_state.has_outdated_script(host) && !is_dismissed {
+        cx.tell(host, Notice::Refused(outdated()));
+        cx.hosts.disconnect(host, true);
     }
 }
 
 /// Whether the log has the script of this waiting host.
-pub(crate) fn is_logged(run_state: &RunState, join: &PendingJoin) -> bool {
+pub(super) fn is_logged(run_state: &RunState, join: &PendingJoin) -> bool {
     join.hello.job.as_ref().is_none_or(|job| run_state.script().includes(&job.script))
 }
 
@@ -71,7 +70,7 @@ fn edited(module: &str, other: &str) -> Refusal {
     )
 }
 
-pub(crate) fn outdated() -> Refusal {
+pub(super) fn outdated() -> Refusal {
     Refusal::new(
         "the run has gone on with an edited script while this process was away",
         "start this host again",

@@ -1,44 +1,49 @@
 //! Logs the script's settings, and refuses a host whose settings differ from the logged ones or
 //! do not fit the run's state.
 
+use std::collections::BTreeMap;
+
 use spareline_protocol::{HostId, Model, Notice, Rank, Refusal, RefusalKind, Settings};
 
 use crate::{
-    leader::{Leader, Presence, View},
+    leader::{Presence, View, context::Context},
     run_state::{Entry, RunState},
 };
 
-impl Leader {
-    pub(crate) fn on_settings(
-        &mut self,
-        run_state: &RunState,
-        host: HostId,
-        rank: Rank,
-        settings: Settings,
-    ) {
+/// What hosts have reported for ranks whose settings the log does not have yet.
+#[derive(Default)]
+pub(super) struct UnloggedSettings(BTreeMap<HostId, (Rank, Settings)>);
+
+impl UnloggedSettings {
+    pub fn note(&mut self, cx: &mut Context, host: HostId, rank: Rank, settings: Settings) {
+        let run_state = cx.run_state;
         let logged = run_state.settings(rank);
         let verdict = match logged {
             Some(logged) => check_equal(&settings, logged),
             None => check_fit(run_state, rank, &settings),
         };
         if let Err(refusal) = verdict {
-            self.tell(run_state, host, Notice::Refused(refusal));
+            cx.tell(host, Notice::Refused(refusal));
         } else if logged.is_none() && rank.0 < run_state.spec().hosts_per_group {
-            self.unlogged_settings.insert(host, (rank, settings));
+            self.0.insert(host, (rank, settings));
         }
     }
 
     /// The entry that must be in the log before a step is computed with these settings.
-    pub(crate) fn log_settings(&mut self, run_state: &RunState) -> Option<Entry> {
-        for (host, (rank, settings)) in std::mem::take(&mut self.unlogged_settings) {
-            self.on_settings(run_state, host, rank, settings);
+    pub fn log(&mut self, cx: &mut Context) -> Option<Entry> {
+        for (host, (rank, settings)) in std::mem::take(&mut self.0) {
+            self.note(cx, host, rank, settings);
         }
-        let (_, first) = self.unlogged_settings.values().next()?;
-        let alike = self.unlogged_settings.values().filter(|(_, settings)| settings == first);
+        let (_, first) = self.0.values().next()?;
+        let alike = self.0.values().filter(|(_, settings)| settings == first);
         let mut ranks: Vec<_> = alike.map(|(rank, _)| *rank).collect();
         ranks.sort_unstable();
         ranks.dedup();
         Some(Entry::Settings(ranks, first.clone()))
+    }
+
+    pub fn forget(&mut self, host: HostId) {
+        self.0.remove(&host);
     }
 }
 

@@ -13,12 +13,12 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Activity, Ending, HostId, HostPhase, Notice, Now, Refusal};
+use spareline_protocol::{Activity, Ending, HostId, HostPhase, Notice, Refusal};
 
 use super::detector::time_alone;
 use crate::{
-    leader::{Leader, View},
-    run_state::{Entry, Phase, Role, RunState},
+    leader::{View, context::Context},
+    run_state::{Entry, Phase, Role},
 };
 
 const TRIES_MAX: u32 = 4;
@@ -74,35 +74,35 @@ impl View<'_> {
     }
 }
 
-impl Leader {
-    /// Ends the processes that hang in a run which cannot go on without them, and those left behind that
-    /// still hang in a pass. A batch that hangs every host would otherwise use those up.
-    pub(crate) fn restart_hung_hosts(&mut self, now: Now, run_state: &RunState) {
-        let view = self.sessions.view(now, run_state);
-        let waits = view.is_paused() && !matches!(run_state.phase(), Phase::Held | Phase::Ended(_));
-        let hosts = run_state.assignments().hosts().map(|(host, _)| host);
-        let is_spare = |host| run_state.assignments().host(host).role == Role::Spare;
-        // A load may be a stream's long way to its position, which a new process would begin again.
-        let is_left_out = |host| {
-            !view.is_paused()
-                && !view.participates(host)
-                && view.session(host).report.activity.phase == HostPhase::Compute
-        };
-        let hung = hosts.filter(|&it| {
-            waits && view.must_restart(it)
-                || view.hangs_in_a_pass(it) && (is_spare(it) || is_left_out(it))
-        });
-        self.fatal_batches.note_hangs(view);
-        for host in Vec::from_iter(hung) {
-            self.tell(run_state, host, Notice::Hung);
-        }
-    }
+/// Ends the processes that hang in a run which cannot go on without them, and those left behind that
+/// still hang in a pass. A batch that hangs every host would otherwise use those up.
+pub(super) fn restart_hung_hosts(cx: &mut Context) {
+    let run_state = cx.run_state;
+    let view = cx.view();
+    let waits = view.is_paused() && !matches!(run_state.phase(), Phase::Held | Phase::Ended(_));
+    let hosts = run_state.assignments().hosts().map(|(host, _)| host);
+    let is_spare = |host| run_state.assignments().host(host).role == Role::Spare;
+    // A load may be a stream's long way to its position, which a new process would begin again.
+    let is_left_out = |host| {
+        !view.is_paused()
+            && !view.participates(host)
+            && view.session(host).report.activity.phase == HostPhase::Compute
+    };
+    let hung = hosts.filter(|&it| {
+        waits && view.must_restart(it)
+            || view.hangs_in_a_pass(it) && (is_spare(it) || is_left_out(it))
+    });
 
-    /// Halts a run whose last try at a step has hung too.
-    pub(crate) fn halt_after_hangs(&self, run_state: &RunState) -> Option<Entry> {
-        let hangs = &self.sessions.timing.hangs;
-        (hangs.is_open && hangs.retries + 1 >= TRIES_MAX).then(|| {
-            let step = run_state.committed();
+    for host in Vec::from_iter(hung) {
+        cx.tell(host, Notice::Hung);
+    }
+}
+
+/// Halts a run whose last try at a step has hung too.
+pub(crate) fn halt(view: View) -> Option<Entry> {
+    let hangs = &view.timing().hangs;
+    (hangs.is_open && hangs.retries + 1 >= TRIES_MAX).then(|| {
+            let step = view.run_state.committed();
             Entry::End(Ending::Failed(Refusal::bad_script(
                 format!("the run has hung {TRIES_MAX} times after step {step}, with more time for each try"),
                 "`spareline status` lists the hosts that were given up, and what they were doing. Fix \
@@ -110,5 +110,4 @@ impl Leader {
                  really takes that long. Then run `spareline resume`",
             )))
         })
-    }
 }

@@ -1,5 +1,131 @@
 //! Notices faults, and evicts groups for them.
+//!
+//! The `detector` turns the hosts' reports into suspicions, and `response` weighs those against
+//! outages and the quorum. An eviction is [`fence`]: a new generation of the same step without the
+//! group.
 
 pub(super) mod detector;
 pub(super) mod hangs;
+mod patience;
+mod probes;
 pub(super) mod response;
+
+use spareline_protocol::{HostPhase, Slot};
+
+use self::{
+    detector::{
+        Stragglers, Suspicion, blame_hiccups, detect, is_reduction_stalled, own_passes, standstill,
+        time_in_exchange,
+    },
+    response::{evict, evict_stragglers, quarantine_steps, reconfigure, respond},
+};
+use super::{View, context::Context, hosts::copies::Copies, notify};
+use crate::run_state::{Change, Entry, Membership};
+
+#[derive(Default)]
+pub(super) struct Faults {
+    stragglers: Stragglers,
+}
+
+impl Faults {
+    pub fn detect(&self, view: View) -> Vec<Suspicion> {
+        detect(view, &self.stragglers)
+    }
+
+    /// Records how long each group has taken over the step that is about to commit.
+    pub fn note_step(&mut self, cx: &mut Context) {
+        let (votes, timing) = cx.hosts.votes_and_timing();
+        self.stragglers.record(cx.run_state, votes, timing);
+    }
+
+    /// Takes the groups that have been slow or late out of the next step.
+    pub fn evict_at_commit(
+        &self,
+        view: View,
+        has_faster_spare: impl Fn(Slot) -> bool,
+        membership: &mut Membership,
+    ) {
+        evict_stragglers(view, &self.stragglers, has_faster_spare, membership);
+        for fault in blame_hiccups(view, view.votes(), membership) {
+            evict(view, membership, fault);
+        }
+    }
+
+    /// Forgets what is known of groups, since they may be gone.
+    pub fn on_resize(&mut self) {
+        self.stragglers = Stragglers::default();
+    }
+
+    pub fn on_change(&mut self, cx: &mut Context, change: &Change) {
+        let Context { now, run_state, .. } = *cx;
+        match *change {
+            Change::Committed { .. } => cx.hosts.timing.hangs.note_commit(),
+            Change::Fault { fault, .. } => {
+                let record = run_state.assignments().host(fault.host);
+                let failures = if fault.cause.is_wrong_result() {
+                    record.trust.caught
+                } else {
+                    record.failure_count
+                };
+                cx.hosts.quarantine(now, fault.host, quarantine_steps(fault.cause, failures));
+                cx.hosts.timing.hangs.note_fault(run_state, fault);
+                notify::discard_if_outvoted(cx, fault.host);
+                self.stragglers.forget_slow_steps(run_state, &mut cx.hosts.timing);
+            }
+            Change::Ended(_) => cx.hosts.timing.hangs = Default::default(),
+            _ => {}
+        }
+    }
+}
+
+/// Aborts the round in flight, if it cannot finish or is not worth waiting for.
+pub(super) fn fence(cx: &Context, suspicions: &mut Vec<Suspicion>) -> Option<Entry> {
+    let run_state = cx.run_state;
+    let (view, mut membership) = (cx.view(), Membership::of(run_state));
+    respond(view, suspicions, &mut membership);
+    // If the only participant is overdue, the ready standby groups are admitted, so that the
+    // detector has peers to compare it with.
+    if membership.faults.is_empty()
+        && membership.participants.len() == 1
+        && !membership.participants.iter().all(|group| view.has_gradients(group))
+        && view.is_long_overdue()
+    {
+        membership.participants.extend(view.able_standbys());
+    }
+    let has_change =
+        !membership.faults.is_empty() || membership.participants != *run_state.participants();
+    let awaits_disk = cx.hosts.votes().is_complete() && cx.storage.sums.delays_commit(view);
+    membership.redo = !has_change && !awaits_disk && is_reduction_stalled(view);
+    (has_change || membership.redo).then(|| reconfigure(run_state, membership))
+}
+
+/// Records how the round in flight is doing. The detector's limits follow from that.
+pub(super) fn observe(cx: &mut Context) {
+    let view = cx.view();
+    if view.is_paused() && !Copies::of(view).has_every_rank() || view.puts_off_an_update() {
+        cx.hosts.timing.lacked_copy_at = cx.now;
+    }
+    // A wait for a disk or for a checker says nothing about exchanges.
+    let view = cx.view();
+    let is_checking = !cx.run_state.reviews().checks.is_empty()
+        && view.workers().any(|(_, it)| view.activity(it).phase == HostPhase::Compute);
+    if !view.votes().is_complete() && !is_checking {
+        let (still_for, exchange) = (standstill(view), time_in_exchange(view));
+        cx.hosts.timing.note_standstill(still_for);
+        cx.hosts.timing.note_exchange(exchange);
+    }
+}
+
+/// Records how long the groups took over their own batches, before a review has them compute others.
+pub(super) fn note_review(cx: &mut Context) {
+    if cx.hosts.timing.own_passes.is_empty() {
+        cx.hosts.timing.own_passes = own_passes(cx.view(), cx.hosts.votes());
+    }
+}
+
+/// What goes out with the leader's heartbeat.
+pub(super) fn on_heartbeat(cx: &mut Context) {
+    probes::name_witnesses(cx);
+    probes::name_spares_to_ping(cx);
+    hangs::restart_hung_hosts(cx);
+}

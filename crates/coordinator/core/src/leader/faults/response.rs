@@ -17,7 +17,7 @@ use super::detector::{Severity, Stragglers, Suspicion};
 use crate::{
     leader::{Presence, View},
     placement::Move,
-    run_state::{Cause, Evidence, Fault, Membership},
+    run_state::{Cause, Entry, Evidence, Fault, Membership, RunState},
 };
 
 /// Adds to `membership` the evictions and replacements that the suspicions call for, and removes
@@ -219,6 +219,10 @@ pub(crate) fn evict(view: View, membership: &mut Membership, fault: Fault) {
     membership.faults.push(fault);
 }
 
+pub(crate) fn reconfigure(run_state: &RunState, membership: Membership) -> Entry {
+    Entry::Reconfigure { generation: run_state.generation(), membership }
+}
+
 /// Evicts hosts of one group that could still do their work, unless the run would have to pause.
 fn evict_above_quorum(view: View, membership: &mut Membership, faults_of_group: &[Fault]) {
     if membership.participants.len() > view.quorum() {
@@ -256,7 +260,7 @@ mod tests {
             ("an outage pauses at once, and blames nobody",
                 |c| { c.silent("g1r1", 800); c.silent("g2r0", 400); c.silent("g3r0", 400) }, &[1, 2, 3], &[]),
             ("if most hosts are deaf, the leader is at fault",
-                |c| c.leader.sessions.all.iter_mut().for_each(|it| (it.report.deaf, it.hearing_at) = (true, NOW - ms(900))), &[], &[]),
+                |c| c.leader.shared.hosts.sessions_mut().iter_mut().for_each(|it| (it.report.deaf, it.hearing_at) = (true, NOW - ms(900))), &[], &[]),
             ("if most reductions fail, nobody is blamed at first", |c| give_up(c, 1), &[], &[]),
             ("but as many as the quorum allows are after three redos", |c| give_up(c, 3), &[0, 1], &["g0r0", "g1r0"]),
             ("the first to report a failure waits for the others' reports",

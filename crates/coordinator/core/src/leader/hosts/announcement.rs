@@ -27,7 +27,7 @@ pub(crate) struct Announcement {
 pub(crate) fn link_ranks(sessions: &[Session], ranks: u32) -> LinkRanks {
     let mut by_link = BTreeMap::<_, Range<u32>>::new();
     for session in sessions {
-        let role = session.told_assignment.map(|(role, _)| role);
+        let role = session.told.assignment.map(|(role, _)| role);
         let Some(link) = session.link.filter(|_| role != Some(Role::Spare)) else { continue };
         let slot = role.and_then(Role::target_slot);
         let own = slot.map_or(0..ranks, |slot| slot.rank.0..slot.rank.0 + 1);
@@ -81,6 +81,7 @@ mod tests {
     use spareline_protocol::{Generation, GroupId, Slot};
 
     use super::*;
+    use crate::leader::hosts::sessions::Told;
 
     #[test]
     fn a_link_needs_the_ranks_behind_it_and_all_of_them_if_one_is_unknown() {
@@ -96,7 +97,7 @@ mod tests {
         ];
         let sessions = hosts.map(|(link, role)| Session {
             link: Some(LinkId(link)),
-            told_assignment: role.map(|role| (role, 1)),
+            told: Told { assignment: role.map(|role| (role, 1)), ..Told::default() },
             ..Session::default()
         });
         assert_eq!(Vec::from_iter(link_ranks(&sessions, 8).values().cloned()), [3..6, 2..3, 0..8]);

@@ -2,22 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use spareline_protocol::{BuiltModel, HostId, NeedsGroup, Rank, Step};
+use spareline_protocol::{BuiltModel, HostId, Rank, Step};
 
-use crate::{leader::View, placement::Move, run_state::RunState};
-
-impl View<'_> {
-    pub(crate) fn needs_group(&self, host: HostId) -> NeedsGroup {
-        self.session(host).report.built.map(|built| built.needs_group).unwrap_or_default()
-    }
-
-    /// Whether the host could get ready for the slot without its group. The slot's holder may not
-    /// have told this leader yet, so the host's own report counts too.
-    pub(crate) fn can_prepare_alone(&self, to: &Move) -> bool {
-        let mut hosts = self.run_state.assignments().holder(to.slot).into_iter().chain([to.host]);
-        hosts.all(|host| self.needs_group(host) == NeedsGroup::ToCompute)
-    }
-}
+use crate::run_state::RunState;
 
 #[derive(Debug, Default)]
 pub(crate) struct BuiltModels {

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 
 use spareline_protocol::{HostId, Rank};
 
-use crate::{leader::View, run_state::Role};
+use super::View;
+use crate::run_state::Role;
 
 /// The live copies of each slice.
 pub(crate) struct Copies<'a> {

@@ -1,10 +1,21 @@
-//! What the leader knows of the hosts.
+//! What the leader knows of the hosts. None of it survives a change of leader.
+//!
+//! [`HostTable`] takes in what hosts say, and the parts read it through a [`View`]. This module
+//! decides nothing, and knows of no part.
 
-pub(super) mod announcement;
-pub(super) mod built;
+mod announcement;
+mod built;
 pub(super) mod copies;
-pub(super) mod hang_count;
-pub(super) mod sessions;
-pub(super) mod slowness;
+mod hang_count;
+mod sessions;
+mod slowness;
+mod table;
 pub(super) mod timing;
+mod view;
 pub(super) mod votes;
+
+pub(super) use self::{announcement::Announcement, table::HostTable};
+pub use self::{
+    sessions::{LinkId, Presence, Session},
+    view::View,
+};

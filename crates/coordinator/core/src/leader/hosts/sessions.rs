@@ -1,31 +1,14 @@
-//! What the leader knows of each host at this moment. None of it survives a change of leader.
+//! What the leader knows of one host at this moment.
 
-use std::{
-    ops::{Index, IndexMut},
-    time::Duration,
-};
+use std::time::Duration;
 
-use spareline_protocol::{
-    Activity, Check, GroupId, GroupSet, Hello, Holding, HostId, HostPhase, Incarnation, LogId, Now,
-    Passes, Peer, Rank, Report, Step, Timeouts, TroubleKind,
-};
+use spareline_protocol::{Incarnation, Now, Peer, Rank, Report, Step};
 
-use super::timing::TimingStats;
-use crate::run_state::{Role, RunState};
+use crate::run_state::Role;
 
 /// A control connection, from a host or a relay. The runtime numbers them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
-
-/// A new process that waits for its `Join` entry.
-#[derive(Debug)]
-pub(crate) struct PendingJoin {
-    pub link: LinkId,
-    pub hello: Box<Hello>,
-    pub since: Now,
-    /// The ending that its job is known to be younger than.
-    pub began_after: Option<LogId>,
-}
 
 /// What the leader knows about one host's current process.
 #[derive(Debug, Default)]
@@ -63,18 +46,25 @@ pub struct Session {
     pub(crate) staying_at: Now,
     /// When the host last failed, and for how many steps it is quarantined from then on.
     pub(crate) quarantine: (Now, u32),
-    /// What the host was last sent: its role with its group's version and, below, the version of
-    /// its lane, its relay and the group versions of its rendezvous and its resync.
-    pub(crate) told_assignment: Option<(Role, u64)>,
-    pub(crate) told_lane: u64,
+    pub(crate) told: Told,
+}
+
+/// What a host was last sent, so that only changes are.
+#[derive(Debug, Default)]
+pub(crate) struct Told {
+    /// Its role, with its group's version.
+    pub assignment: Option<(Role, u64)>,
+    /// The version of its lane.
+    pub lane: u64,
     /// The rank whose stored sums the host has been told of, and the version of that list.
-    pub(crate) told_sum_sources: Option<(Rank, u64)>,
-    pub(crate) told_relay: Option<Option<Incarnation>>,
-    pub(crate) told_rendezvous: Option<u64>,
-    pub(crate) told_resync: Option<u64>,
-    pub(crate) told_sum_keeper: Option<Option<Peer>>,
-    pub(crate) told_witness: Option<Peer>,
-    pub(crate) told_spares_to_ping: Vec<Peer>,
+    pub sum_sources: Option<(Rank, u64)>,
+    pub relay: Option<Option<Incarnation>>,
+    /// The group versions of its rendezvous and its resync.
+    pub rendezvous: Option<u64>,
+    pub resync: Option<u64>,
+    pub sum_keeper: Option<Option<Peer>>,
+    pub witness: Option<Peer>,
+    pub spares_to_ping: Vec<Peer>,
 }
 
 /// What a host has reported under one version of its group.
@@ -125,329 +115,5 @@ impl Session {
     /// The time since the host's last heartbeat.
     pub fn silent_for(&self, now: Now) -> Duration {
         now.saturating_sub(self.heard_at)
-    }
-}
-
-#[derive(Debug)]
-pub(crate) struct Sessions {
-    /// By [`HostId`].
-    pub all: Vec<Session>,
-    pub timing: TimingStats,
-}
-
-impl Sessions {
-    pub fn view<'a>(&'a self, now: Now, run_state: &'a RunState) -> View<'a> {
-        View { now, run_state, sessions: self, heartbeat_timeout: self.timing.heartbeat_timeout }
-    }
-}
-
-impl Index<HostId> for Sessions {
-    type Output = Session;
-
-    fn index(&self, host: HostId) -> &Session {
-        &self.all[host.index()]
-    }
-}
-
-impl IndexMut<HostId> for Sessions {
-    fn index_mut(&mut self, host: HostId) -> &mut Session {
-        &mut self.all[host.index()]
-    }
-}
-
-/// The run state and the hosts' sessions at one instant. The leader makes every decision about
-/// hosts from this.
-#[derive(Clone, Copy)]
-pub struct View<'a> {
-    /// The leader's time, which leaves out its own stalls.
-    pub now: Now,
-    /// The state after the last applied entry.
-    pub run_state: &'a RunState,
-    sessions: &'a Sessions,
-    /// A host that sends no heartbeat for this long counts as silent.
-    pub heartbeat_timeout: Duration,
-}
-
-impl<'a> View<'a> {
-    /// What the leader knows about the host's process.
-    pub fn session(&self, host: HostId) -> &'a Session {
-        &self.sessions[host]
-    }
-
-    pub(crate) fn timing(&self) -> &'a TimingStats {
-        &self.sessions.timing
-    }
-
-    pub(crate) fn timeouts(&self) -> &'a Timeouts {
-        &self.run_state.spec().timeouts
-    }
-
-    /// Whether no group is working on a step.
-    pub(crate) fn is_paused(&self) -> bool {
-        !self.run_state.phase().is_working()
-    }
-
-    /// The extra time for the first step of a run, in which hosts also open all of their
-    /// connections.
-    pub(crate) fn start_up_allowance(&self) -> Duration {
-        self.timeouts().first_step * (self.run_state.committed().0 == 0).into()
-    }
-
-    /// Whether the round in flight has already lasted as long as several steps.
-    pub(crate) fn is_long_overdue(&self) -> bool {
-        let (run_state, participants) = (self.run_state, self.run_state.participants().len());
-        // In a replay, the participants also compute the batches of absent groups.
-        let batches =
-            run_state.steps().groups(run_state.position().next()).map_or(1, GroupSet::len);
-        let steps = 1 + batches.div_ceil(participants.max(1)) as u32;
-        let allowed = self.timing().step.get() * steps + self.heartbeat_timeout * 4;
-        !self.is_paused() && self.now > self.timing().round_began_at + allowed
-    }
-
-    /// The group in which the host holds a slot.
-    pub(crate) fn group(&self, host: HostId) -> Option<GroupId> {
-        self.run_state.assignments().host(host).slot().map(|slot| slot.group)
-    }
-
-    pub(crate) fn participates(&self, host: HostId) -> bool {
-        self.group(host).is_some_and(|group| self.run_state.participants().contains(group))
-    }
-
-    /// How often the host has been blamed recently.
-    pub(crate) fn failures(&self, host: HostId) -> u32 {
-        self.run_state.assignments().host(host).failure_count
-    }
-
-    /// What the host is doing. It counts as idle until it has heard of its group's latest change.
-    pub(crate) fn activity(&self, host: HostId) -> Activity {
-        let activity = self.session(host).report.activity;
-        let version = self.run_state.group_version_of(host).unwrap_or_default();
-        if activity.group_version == version { activity } else { Activity::default() }
-    }
-
-    /// Whether the host has formed a process group with the present hosts of its group.
-    pub(crate) fn has_met(&self, host: HostId) -> bool {
-        self.session(host).report.ready_for == self.run_state.group_version_of(host)
-    }
-
-    pub(crate) fn is_in_rendezvous(&self, host: HostId) -> bool {
-        let Activity { phase, cancelled_for, .. } = self.activity(host);
-        phase == HostPhase::Rendezvous && cancelled_for.is_none()
-    }
-
-    /// The error that the host reports, unless the leader has already responded to it.
-    pub(crate) fn trouble(&self, host: HostId) -> Option<&'a TroubleKind> {
-        let trouble = self.session(host).report.trouble.as_ref()?;
-        let version = self.run_state.assignments().group_version(self.group(host)?);
-        let is_open = match trouble.kind {
-            TroubleKind::Unreachable { .. } | TroubleKind::Overflow => {
-                trouble.generation == self.run_state.generation()
-            }
-            _ => trouble.group_version == version,
-        };
-        is_open.then_some(&trouble.kind)
-    }
-
-    /// Whether the host has its gradient for the step in flight. On trial, that is the one of its check.
-    pub(crate) fn has_gradient(&self, host: HostId) -> bool {
-        let Report { restore, computed, .. } = self.session(host).report;
-        let is_done =
-            |it: &Check| self.passes(host).is_some_and(|p| p.check_outcome(it.of).is_some());
-        let mut checks =
-            self.run_state.reviews().checks.iter().filter(|it| Some(it.by) == self.group(host));
-        restore == self.run_state.restore()
-            && computed == Some(self.run_state.position().next())
-            && (!self.is_on_trial(host) || checks.all(is_done))
-    }
-
-    pub(crate) fn is_on_trial(&self, host: HostId) -> bool {
-        let on_trial = &self.run_state.reviews().on_trial;
-        !on_trial.is_empty() && self.group(host).is_some_and(|it| on_trial.contains(it))
-    }
-
-    /// What has come of the host's passes in the step in flight.
-    pub(crate) fn passes(&self, host: HostId) -> Option<&'a Passes> {
-        self.session(host)
-            .report
-            .passes
-            .as_ref()
-            .filter(|it| Some(it.id) == self.run_state.pass_id(host))
-    }
-
-    pub(crate) fn has_gradients(&self, group: GroupId) -> bool {
-        self.is_every_rank(group, |host| self.has_gradient(host))
-    }
-
-    /// Whether each slot of the group has a host that passes the test.
-    pub(crate) fn is_every_rank(&self, group: GroupId, test: impl Fn(HostId) -> bool) -> bool {
-        self.run_state.assignments().members(group).iter().all(|host| host.is_some_and(&test))
-    }
-
-    /// Whether the leader is hearing from the host.
-    pub fn presence(&self, host: HostId) -> Presence {
-        let session = self.session(host);
-        if session.closed {
-            Presence::Closed
-        } else if session.silent_for(self.now) > self.heartbeat_timeout {
-            Presence::Silent
-        } else if session.link.is_none() {
-            Presence::Awaited
-        } else {
-            Presence::Alive
-        }
-    }
-
-    /// Whether the host's relay, on another machine, has fallen silent. The host is then most likely
-    /// healthy, and needs time to notice and to connect directly.
-    pub(crate) fn is_muted(&self, host: HostId) -> bool {
-        let assignments = self.run_state.assignments();
-        let relay = self.session(host).relayed.then(|| self.run_state.relay_of(host)).flatten();
-        relay.is_some_and(|relay| {
-            self.session(relay).silent_for(self.now) > self.run_state.spec().heartbeat() * 3 / 2
-                && assignments.host(relay).machine != assignments.host(host).machine
-        })
-    }
-
-    /// Whether the host has a session, and its heartbeats arrive.
-    pub fn is_alive(&self, host: HostId) -> bool {
-        self.presence(host) == Presence::Alive
-    }
-
-    /// The state that the host last reported, unless a restore has made it invalid.
-    pub fn holding(&self, host: HostId) -> Option<Holding> {
-        let report = &self.session(host).report;
-        report.holding.filter(|_| report.restore == self.run_state.restore())
-    }
-
-    /// The host's state, if it is of the rank that the host holds or is taking over.
-    pub fn assigned_holding(&self, host: HostId) -> Option<Holding> {
-        let slot = self.run_state.assignments().host(host).role.target_slot()?;
-        self.holding(host).filter(|holding| holding.rank == slot.rank)
-    }
-
-    /// Whether the host holds or is taking over a slot, and has that rank's current state or can
-    /// reach it without help.
-    pub fn has_copy(&self, host: HostId) -> bool {
-        self.run_state.assignments().host(host).role.target_slot().is_some()
-            && self.copy(host).is_some()
-    }
-
-    /// Whether the host has its slot's state after the run's latest step.
-    pub fn is_current(&self, host: HostId) -> bool {
-        self.assigned_holding(host).is_some_and(|holding| holding.step == self.run_state.position())
-    }
-
-    /// Whether a participant runs the script's code before it applies the latest step, as a new main
-    /// group does to repeat an evaluation. It cannot hand its state to another host until then.
-    pub(crate) fn puts_off_an_update(&self) -> bool {
-        // An earlier report may be from before the commit.
-        let since = self.timing().step_began_at + self.heartbeat_timeout;
-        self.now > since
-            && self.workers().any(|(_, host)| {
-                let session = self.session(host);
-                session.report.activity.phase == HostPhase::UserCode
-                    && session.heard_at > since
-                    && !self.is_current(host)
-            })
-    }
-
-    /// Whether the host is being drained, or has asked to leave. Its own request counts only after
-    /// three heartbeats. If a scheduler is stopping the whole job, the other hosts have asked by
-    /// then too.
-    pub(crate) fn is_leaving(&self, host: HostId) -> bool {
-        let session = self.session(host);
-        let is_settled = || self.now > session.staying_at + self.run_state.spec().heartbeat() * 3;
-        session.report.leaving && is_settled() || self.run_state.assignments().host(host).draining
-    }
-
-    pub(crate) fn is_asked_to_stop(&self) -> bool {
-        self.run_state.hold().is_some_and(|hold| hold.then_stop)
-    }
-
-    /// Whether a stop has only a scheduler's grace period. The signals may follow an operator's stop.
-    pub(crate) fn is_job_ending(&self) -> bool {
-        let hosts = self.run_state.assignments().hosts().map(|(host, _)| host);
-        let mut live = hosts.filter(|&it| self.is_alive(it)).peekable();
-        self.run_state.is_job_ending()
-            || live.peek().is_some() && live.all(|it| self.session(it).report.leaving)
-    }
-
-    pub(crate) fn is_dismissed(&self, host: HostId) -> bool {
-        self.run_state.assignments().host(host).role == Role::Dismissed
-    }
-
-    /// When the host's quarantine ends. This uses the current step time, because the fault may have
-    /// distorted the step time at the moment of the failure.
-    pub(crate) fn quarantined_until(&self, host: HostId) -> Now {
-        let (since, steps) = self.session(host).quarantine;
-        let steps = if self.run_state.assignments().host(host).is_excused { 0 } else { steps };
-        since + self.timing().step.get().max(self.timeouts().quarantine_min) * steps
-    }
-
-    /// Whether the host is in quarantine. A paused run needs every host, so it has none.
-    pub fn is_quarantined(&self, host: HostId) -> bool {
-        (self.now < self.quarantined_until(host) || self.sits_out(host)) && !self.is_paused()
-    }
-
-    /// Whether the host could compute the next step. It needs the current state, so that no stale
-    /// gradient ever enters a sum.
-    pub fn is_able(&self, host: HostId) -> bool {
-        let report = &self.session(host).report;
-        self.is_alive(host)
-            && self.is_current(host)
-            && self.has_met(host)
-            && report.activity.cancelled_for.is_none_or(|time| time <= self.heartbeat_timeout)
-            && !report.deaf
-    }
-
-    pub(crate) fn is_ready(&self, host: HostId) -> bool {
-        self.is_able(host) && !self.is_quarantined(host)
-    }
-
-    /// The groups that do not take part in the step in flight.
-    pub(crate) fn absent_groups(&self) -> impl Iterator<Item = GroupId> + Clone + use<'a> {
-        let run_state = self.run_state;
-        run_state.spec().group_ids().filter(|&group| !run_state.participants().contains(group))
-    }
-
-    /// The absent groups that could work now, even if they are in quarantine.
-    pub(crate) fn able_standbys(self) -> impl Iterator<Item = GroupId> + use<'a> {
-        self.absent_groups().filter(move |&it| self.is_every_rank(it, |h| self.is_able(h)))
-    }
-
-    /// Whether every rank of the group could compute the next step now, and none is in quarantine.
-    pub fn is_group_ready(&self, group: GroupId) -> bool {
-        self.is_every_rank(group, |host| self.is_ready(host))
-    }
-
-    pub(crate) fn members(&self, group: GroupId) -> impl Iterator<Item = HostId> + Clone + use<'a> {
-        self.run_state.assignments().members(group).iter().flatten().copied()
-    }
-
-    /// Every host among the participants, with its group.
-    pub(crate) fn workers(&self) -> impl Iterator<Item = (GroupId, HostId)> + use<'a> {
-        let view = *self;
-        let members = move |group| view.members(group).map(move |host| (group, host));
-        self.run_state.participants().iter().flat_map(members)
-    }
-
-    /// The groups among the participants with a host that has been silent for longer than this.
-    pub(crate) fn quiet_groups(&self, silence: Duration) -> GroupSet {
-        let is_quiet = |host| self.session(host).silent_for(self.now) > silence;
-        self.workers().filter(|&(_, host)| is_quiet(host)).map(|(group, _)| group).collect()
-    }
-
-    pub(crate) fn quorum(&self) -> usize {
-        let is_one_enough = self.run_state.needs_only_epilogue();
-        if is_one_enough { 1 } else { self.run_state.spec().min_groups as usize }
-    }
-
-    /// Whether enough hosts are alive for a quorum of groups, whichever slots they have now.
-    pub(crate) fn has_hosts_for_quorum(&self) -> bool {
-        self.alive_hosts() >= self.quorum() * self.run_state.spec().hosts_per_group as usize
-    }
-
-    pub(crate) fn alive_hosts(&self) -> usize {
-        self.run_state.assignments().hosts().filter(|&(host, _)| self.is_alive(host)).count()
     }
 }

@@ -7,17 +7,12 @@
 //! - No group sits out for slowness if one fault could then pause the run. All wait for it instead.
 //! - Lateness on several machines at once is waited for, because it seldom is their fault.
 
-use std::{
-    cell::{LazyCell, OnceCell},
-    time::Duration,
-};
+use std::time::Duration;
 
-use spareline_protocol::{Blocker, GroupId, GroupSet, HostId, HostPhase};
+use spareline_protocol::{GroupId, GroupSet, HostId};
 
-use crate::{
-    leader::{View, faults::detector::would_leave_cut_off_group},
-    run_state::{Evidence, Fault},
-};
+use super::View;
+use crate::run_state::Evidence;
 
 /// A group sits out for at most two to the power of this many steps.
 const DOUBLINGS_MAX: u32 = 10;
@@ -75,46 +70,12 @@ impl View<'_> {
         machines.into_iter().map(|(_, count)| count)
     }
 
-    /// A test of whether the step should go on waiting for a participant that has missed its
-    /// deadline. It looks at the whole run at most once, however many hosts are late.
-    pub(crate) fn patience(&self) -> impl Fn(Fault) -> bool {
-        let is_shared = OnceCell::new();
-        let has_no_slack =
-            LazyCell::new(|| self.run_state.participants().len() <= self.groups_to_keep());
-        move |Fault { host, evidence, .. }| {
-            use HostPhase::{Compute, Update};
-            matches!(evidence, Evidence::Overdue { phase: Compute | Update, .. })
-                && !self.has_exhausted_patience(evidence)
-                && (self.is_known_slow(host) && *has_no_slack
-                    || would_leave_cut_off_group(*self, host)
-                    || *is_shared.get_or_init(|| self.is_lateness_shared(evidence)))
-        }
-    }
-
-    fn has_exhausted_patience(&self, evidence: Evidence) -> bool {
+    pub(crate) fn has_exhausted_patience(&self, evidence: Evidence) -> bool {
         let Evidence::Overdue { observed, limit, peers_took, .. } = evidence else { return false };
         // A pass that was waited for lengthens the next deadlines, to which `late_max` may be added.
         // Together they must stay below 30 s, or a later hang would stall the run for longer.
         let most = peers_took.unwrap_or(Duration::ZERO) + self.timeouts().late_max / 2;
         observed > most.min(limit * PATIENCE_FACTOR)
-    }
-
-    /// Whether over a quarter of the groups are as late as this, and no one machine explains that.
-    ///
-    /// Those that have only just finished count too. Otherwise the last to finish a pass that was
-    /// slow for many would be late alone, and be evicted.
-    fn is_lateness_shared(&self, evidence: Evidence) -> bool {
-        let Evidence::Overdue { observed, limit, peers_took, .. } = evidence else { return false };
-        let margin = limit.saturating_sub(peers_took.unwrap_or(limit));
-        let lately = self.now.saturating_sub(observed.saturating_sub(limit).min(margin));
-        let computing = self.workers().filter(|&(_, host)| {
-            let activity = self.activity(host);
-            let is_computing = matches!(activity.phase, HostPhase::Compute | HostPhase::Update)
-                && activity.waits_for != Some(Blocker::Peers)
-                && !self.has_gradient(host);
-            (is_computing || self.session(host).finished_at > lately) && self.is_alive(host)
-        });
-        self.groups_beyond_one_machine(computing) * 4 > self.run_state.participants().len()
     }
 
     /// The number of groups that these participants are in, or 0 if one machine explains them: it

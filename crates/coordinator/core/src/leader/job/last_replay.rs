@@ -6,11 +6,11 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Now, Step, Timeouts};
+use spareline_protocol::{Now, Step};
 
 use crate::{
     leader::{Presence, View},
-    run_state::{RunState, Tier},
+    run_state::RunState,
 };
 
 /// The longest that one leader takes from a job's signals to the end of its replay: the wait for the
@@ -18,40 +18,6 @@ use crate::{
 pub(crate) fn time_after_signals(run_state: &RunState) -> Duration {
     let timeouts = &run_state.spec().timeouts;
     timeouts.final_save * 2 + timeouts.outage
-}
-
-/// What launchers have said of hosts that the leader has yet to see.
-pub(crate) struct StartingHosts {
-    expected_until: Now,
-    pub awaited_since: Option<Now>,
-}
-
-impl StartingHosts {
-    /// The launchers have yet to speak to a new leader.
-    pub fn new(now: Now, run_state: &RunState) -> Self {
-        let expected_until = now + Timeouts::launcher_poll(run_state.spec().slot_count()) * 2;
-        Self { expected_until, awaited_since: None }
-    }
-
-    /// A launcher on a busy machine may miss some polls.
-    pub fn note(&mut self, now: Now, run_state: &RunState) {
-        self.expected_until =
-            Self::new(now, run_state).expected_until + run_state.spec().timeouts.outage;
-    }
-
-    /// Whether an operator's stop that would give up for want of hosts goes on waiting.
-    pub fn are_awaited(&mut self, view: View) -> bool {
-        let (run_state, catalog) = (view.run_state, view.run_state.catalog());
-        let tier = if run_state.spec().store.is_some() { Tier::Store } else { Tier::Disks };
-        let saved =
-            run_state.steps().rewinds().resumes_at(catalog.newest_in(tier).unwrap_or_default());
-        view.now < self.expected_until
-            && saved < run_state.committed()
-            && !run_state.is_job_ending()
-            // A checkpoint needs two hosts.
-            && (!view.has_hosts_for_quorum() || run_state.assignments().hosts().len() < 2)
-            && view.now <= *self.awaited_since.get_or_insert(view.now) + view.timeouts().final_save
-    }
 }
 
 pub(crate) struct LastReplay {

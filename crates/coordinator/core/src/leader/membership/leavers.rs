@@ -1,9 +1,6 @@
 //! The leaving hosts whose disks are needed, and what the status says of them.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{Blocker, HostId, HostPhase, Now, Slot, Step};
 
@@ -36,8 +33,7 @@ pub(crate) enum DiskUse {
 pub(crate) struct Leavers {
     /// The hosts that stay only for their disks, and since when.
     pub waiting: BTreeMap<HostId, (Now, DiskUse)>,
-    /// The hosts that the open proposal dismisses. No save may count on their disks any more.
-    pub going: BTreeSet<HostId>,
+
     /// The hosts that had to go although their disks were needed, and when.
     pub unfinished: BTreeMap<HostId, (Now, DiskUse)>,
 }

@@ -1,6 +1,169 @@
-//! Which host has which slot, and which groups take part.
+//! Which host has which slot, and which groups take part in the next step.
+//!
+//! A rejoin begins in [`Roster::propose`], which gives a spare the slot. `rendezvous` calls its group
+//! together, and `transfers` decides how that gets the state. It ends in [`Roster::next_step`], which
+//! adds each group that has the current state to the participants.
 
-pub(super) mod departures;
-pub(super) mod leavers;
-pub(super) mod scheduling;
-pub(super) mod transfers;
+mod departures;
+mod leavers;
+mod rendezvous;
+mod scheduling;
+mod transfers;
+
+use spareline_protocol::{Digest, GroupId, GroupSet};
+
+pub(super) use self::{departures::check_drain, rendezvous::start_rendezvous};
+use self::{leavers::Leavers, scheduling::Scheduler, transfers::Transfers};
+use super::{
+    View,
+    context::Context,
+    faults::{
+        Faults,
+        detector::Suspicion,
+        response::{ready_replacements, reconfigure},
+    },
+    recovery::Recovery,
+};
+use crate::run_state::{DeferredSkip, Entry, Membership, TransferProgress};
+
+#[derive(Default)]
+pub(super) struct Roster {
+    transfers: Transfers,
+    leavers: Leavers,
+    /// The groups with a host that wants to leave and has no replacement.
+    unreplaced: GroupSet,
+}
+
+impl Roster {
+    /// Gives vacant slots to spares, and prepares replacements for hosts that are to leave.
+    pub fn propose(
+        &mut self,
+        cx: &mut Context,
+        suspicions: &[Suspicion],
+        recovery: &Recovery,
+    ) -> Option<Entry> {
+        let Context { now, run_state, .. } = *cx;
+        let view = cx.view();
+        let mut membership = Membership::of(run_state);
+        self.scheduler(view, suspicions, recovery).schedule(&mut membership);
+        let leavers = std::mem::take(&mut membership.dismissed);
+        membership.dismissed = self.leavers.release_disks(cx, leavers);
+        if !membership.dismissed.is_empty() {
+            cx.storage.note_going(&membership.dismissed);
+            return Some(reconfigure(run_state, membership));
+        }
+        if membership.moves.len() + membership.replacements.len() > 0 {
+            let moves = membership.moves.iter().map(|to| (to.host, to.slot));
+            let replacements =
+                membership.replacements.iter().filter_map(|&(slot, host)| Some((host?, slot)));
+            let moves: Vec<_> = moves.chain(replacements).collect();
+            let may_move = cx.with_cluster(|checkpoint_manager, cluster| {
+                checkpoint_manager.may_move(now, cluster, &moves)
+            });
+            return may_move.then(|| reconfigure(run_state, membership));
+        }
+        let view = cx.view();
+        self.unreplaced =
+            run_state.participants().iter().filter(|&group| is_unreplaced(view, group)).collect();
+        None
+    }
+
+    /// The entry that begins or cancels a transfer of the state.
+    pub fn propose_transfer(&mut self, view: View) -> Option<Entry> {
+        self.transfers.decide(view)
+    }
+
+    /// Whether the commit is put off for the reports of a transfer's receivers.
+    pub fn delays_commit(&mut self, view: View) -> bool {
+        self.transfers.delays_commit(view, view.votes())
+    }
+
+    /// Who rejoins, leaves or is replaced at the commit that has these digests.
+    pub fn next_step(
+        &self,
+        view: View,
+        digests: &[Digest],
+        faults: &Faults,
+        recovery: &Recovery,
+    ) -> Membership {
+        let run_state = view.run_state;
+        let agrees = |host| {
+            view.holding(host)
+                .is_some_and(|held| digests.get(held.rank.index()) == Some(&held.digest))
+        };
+
+        let mut membership = Membership::of(run_state);
+        membership.participants.extend(view.absent_groups().filter(|&group| {
+            // A deferred skip takes effect at the commit after the one of its own step.
+            let is_due =
+                |it: &DeferredSkip| it.check.of != group || it.step <= run_state.position();
+            view.is_group_ready(group)
+                && run_state.reviews().deferred.iter().all(is_due)
+                && view.members(group).all(|host| agrees(host) && !view.is_leaving(host))
+        }));
+        let ready = ready_replacements(view).filter(|it| it.iter().all(|to| agrees(to.host)));
+        // A replacement that came only during this round may be unable to fetch its sum.
+        let ready = ready.filter(|_| !view.votes().is_sum_partial());
+        membership.moves = ready.flatten().collect();
+        let has_faster_spare = |slot| self.scheduler(view, &[], recovery).has_faster_spare(slot);
+        faults.evict_at_commit(view, has_faster_spare, &mut membership);
+        // If a host wants to leave and has no replacement, its group leaves the participants, as
+        // long as a quorum remains.
+        for group in self.unreplaced.iter() {
+            if is_unreplaced(view, group) && membership.participants.len() > view.quorum() {
+                membership.participants.remove(group);
+            }
+        }
+        self.scheduler(view, &[], recovery).hand_over_in_a_pause(&self.unreplaced, &mut membership);
+        membership
+    }
+
+    /// What a commit with these participants for the next step says about the transfer.
+    pub fn transfer_at_commit(&mut self, view: View, next: &GroupSet) -> TransferProgress {
+        self.transfers.on_commit(view, view.votes(), next)
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        self.leavers.prune(cx.view());
+        rendezvous::start_resyncs(cx, &self.transfers);
+        start_rendezvous(cx);
+    }
+
+    /// Forgets what is known of groups, since they may be gone.
+    pub fn on_resize(&mut self) {
+        self.unreplaced = GroupSet::default();
+    }
+
+    pub fn warnings(&self, view: View) -> Vec<String> {
+        let mut warnings = self.leavers.warnings(view.run_state);
+        warnings.extend(leavers::quorum_warnings(view));
+        warnings.extend(leavers::lone_group_warning(view));
+        warnings
+    }
+
+    fn scheduler<'a>(
+        &'a self,
+        view: View<'a>,
+        suspicions: &'a [Suspicion],
+        recovery: &Recovery,
+    ) -> Scheduler<'a> {
+        Scheduler {
+            view,
+            suspicions,
+            leavers: &self.leavers,
+            starting_up: recovery.is_starting_up(view),
+            expects_returns: recovery.expects_returns(view.now),
+        }
+    }
+}
+
+/// Whether a host of the group wants to leave, and no replacement is preparing for its slot.
+fn is_unreplaced(view: View, group: GroupId) -> bool {
+    let assignments = view.run_state.assignments();
+    let mut slots = view
+        .run_state
+        .spec()
+        .members(group)
+        .filter(|it| !assignments.replacements().contains_key(it));
+    slots.any(|slot| assignments.holder(slot).is_some_and(|host| view.is_leaving(host)))
+}

@@ -443,11 +443,11 @@ mod tests {
         let mut cluster = Cluster::new();
         cluster.evict(&[7], None);
         let host = cluster.host("g7r0");
-        cluster.leader.leavers.waiting.insert(host, (NOW, DiskUse::Unknown));
+        cluster.leader.membership.leavers.waiting.insert(host, (NOW, DiskUse::Unknown));
         let scheduler = Scheduler {
             view: cluster.leader.view(NOW, &cluster.run_state),
             suspicions: &[],
-            leavers: &cluster.leader.leavers,
+            leavers: &cluster.leader.membership.leavers,
             starting_up: false,
             expects_returns: false,
         };
@@ -457,7 +457,11 @@ mod tests {
     fn dismissed(cluster: &Cluster) -> Vec<HostId> {
         let mut membership = Membership::of(&cluster.run_state);
         let view = cluster.leader.view(NOW, &cluster.run_state);
-        cluster.leader.scheduler(view, &[]).schedule(&mut membership);
+        cluster
+            .leader
+            .membership
+            .scheduler(view, &[], &cluster.leader.recovery)
+            .schedule(&mut membership);
         membership.dismissed
     }
 
@@ -469,7 +473,7 @@ mod tests {
             let (host, name) = (cluster.host("g0r0"), "h0 stays because the quorum needs");
             cluster.append(Entry::Drain(host));
             cluster.evict(&[5, 6, 7], None);
-            lost.for_each(|it| cluster.leader.sessions[HostId(it)].closed = true);
+            lost.for_each(|it| cluster.leader.shared.hosts[HostId(it)].closed = true);
             assert_eq!(dismissed(&cluster) == [host], goes);
             let warnings = cluster.leader.warnings(NOW, &cluster.run_state);
             assert_eq!(warnings.iter().any(|it| it.starts_with(name)), !goes);
@@ -496,15 +500,19 @@ mod tests {
             let mut session = Session::awaited(NOW);
             session.link = Some(LinkId(0));
             session.report.holding = cluster.session("g0r0").report.holding.filter(|_| !is_new);
-            cluster.leader.sessions.all.push(session);
-            cluster.leader.sessions[drained].report.built = Some(BuiltModel::default());
-            cluster.leader.leavers.wait(NOW, drained, DiskUse::Unknown);
-            cluster.leader.sessions[mate].closed = true;
+            cluster.leader.shared.hosts.sessions_mut().push(session);
+            cluster.leader.shared.hosts[drained].report.built = Some(BuiltModel::default());
+            cluster.leader.membership.leavers.wait(NOW, drained, DiskUse::Unknown);
+            cluster.leader.shared.hosts[mate].closed = true;
             cluster.timing().round_began_at = NOW - ms(1000 * paused_s);
 
             let mut membership = Membership::of(&cluster.run_state);
             let view = cluster.leader.view(NOW, &cluster.run_state);
-            cluster.leader.scheduler(view, &[]).schedule(&mut membership);
+            cluster
+                .leader
+                .membership
+                .scheduler(view, &[], &cluster.leader.recovery)
+                .schedule(&mut membership);
             assert_eq!(membership.moves.iter().any(|to| to.host == drained), takes);
         }
     }
@@ -519,7 +527,7 @@ mod tests {
             let scheduler = Scheduler {
                 view: cluster.leader.view(NOW, &cluster.run_state),
                 suspicions: &[],
-                leavers: &cluster.leader.leavers,
+                leavers: &cluster.leader.membership.leavers,
                 starting_up: false,
                 expects_returns: false,
             };
@@ -542,7 +550,7 @@ mod tests {
             let scheduler = Scheduler {
                 view: cluster.leader.view(NOW, &cluster.run_state),
                 suspicions: &[],
-                leavers: &cluster.leader.leavers,
+                leavers: &cluster.leader.membership.leavers,
                 starting_up: false,
                 expects_returns: false,
             };

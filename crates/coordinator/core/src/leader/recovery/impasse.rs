@@ -5,42 +5,56 @@
 
 use spareline_protocol::{Ending, Now, Refusal, Step};
 
-use super::impasse_wait::Holders;
+use super::{
+    impasse_wait::{Holders, ImpasseWait},
+    pause::Pause,
+    restores::Restores,
+    starting_hosts::StartingHosts,
+};
 use crate::{
     leader::{
-        Leader, View,
+        View,
+        context::Context,
         hosts::votes::DigestCheck,
-        verification::{last_vote, replays},
+        verification::{Verification, last_vote, replays, states::settle},
     },
     run_state::{Entry, Impasse, RunState},
 };
 
 const HOSTS_NAMED_MAX: usize = 8;
 
-impl Leader {
-    pub(crate) fn leave_impasse(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
-        self.impasse_wait.shown = None;
-        if self.impasse_wait.has_begun() && !last_vote::has_voters(self.view(now, run_state)) {
-            self.impasse_wait = Default::default();
+impl ImpasseWait {
+    pub fn propose(
+        &mut self,
+        cx: &mut Context,
+        pause: &Pause,
+        restores: &Restores,
+        starting_hosts: &mut StartingHosts,
+        verification: &mut Verification,
+    ) -> Option<Entry> {
+        let Context { now, run_state, .. } = *cx;
+        self.shown = None;
+        if self.has_begun() && !last_vote::has_voters(cx.view()) {
+            *self = Default::default();
         }
         let impasse @ Impasse { step, .. } = run_state.impasse()?;
-        let holders = self.holders(now, run_state, step);
-        let (view, wait) = (self.sessions.view(now, run_state), &mut self.impasse_wait);
-        let (since, timeouts) = (wait.observe(view, step, &holders), view.timeouts());
+        let holders = holders(cx, step);
+        let view = cx.view();
+        let (since, timeouts) = (self.observe(view, step, &holders), view.timeouts());
         if run_state.is_rollback_ordered() {
-            return self.roll_back(now, run_state);
+            return roll_back(cx, restores, verification);
         }
-        if !self.sums.is_at_hand(view, step) {
-            wait.at_hand_since = None;
-        } else if now < *wait.at_hand_since.get_or_insert(now) + timeouts.sum_holder {
+        if !cx.storage.sums.is_at_hand(view, step) {
+            self.at_hand_since = None;
+        } else if now < *self.at_hand_since.get_or_insert(now) + timeouts.sum_holder {
             return Some(Entry::RetrySum(step));
         }
-        let mut end = wait.end(view, since, &holders);
+        let mut end = self.end(view, since, &holders);
         // A new host may bring an earlier one's disk, and a checkpoint may be on its way.
-        if self.recovery.has_arrivals(now) {
+        if pause.has_arrivals(now) {
             end = end.max(since + timeouts.sum_holder);
         }
-        if self.may_choose_again {
+        if restores.may_choose_again() {
             end = end.max(since + timeouts.boot_wait * 2);
         }
         #[cfg(feature = "sabotage")]
@@ -49,50 +63,55 @@ impl Leader {
         }
         // A stop rolls nothing back, because the next job may bring what this one lacks.
         if view.is_asked_to_stop() {
-            let is_over = now >= end.min(since + timeouts.sum_holder)
-                && !self.starting_hosts.are_awaited(view);
+            let is_over =
+                now >= end.min(since + timeouts.sum_holder) && !starting_hosts.are_awaited(view);
             return is_over.then(|| Entry::End(Ending::Stopped(run_state.committed())));
         }
         let is_held = run_state.hold().is_some_and(|it| it.after <= run_state.committed());
         let bound = run_state.rollback_bound();
         if now < end || is_held || bound.is_some() {
-            wait.shown = Some(describe(view, impasse, &holders, bound, (!is_held).then_some(end)));
+            self.shown = Some(describe(view, impasse, &holders, bound, (!is_held).then_some(end)));
             return None;
         }
-        halt(run_state, impasse).or_else(|| self.roll_back(now, run_state))
+        halt(run_state, impasse).or_else(|| roll_back(cx, restores, verification))
     }
+}
 
-    fn holders(&mut self, now: Now, run_state: &RunState, step: Step) -> Holders {
-        let of_shards =
-            self.with_cluster(now, run_state, |it, cluster| it.unheard_holders(cluster));
-        let (view, mut holders) = (self.sessions.view(now, run_state), Holders::default());
-        let has_sum = run_state.stored_sums().get(step).is_some();
-        for (host, _) in run_state.assignments().hosts() {
-            let may_have_sum = has_sum && !self.sums.has_reported(view, host);
-            let has_shard = of_shards.contains(&host);
-            if !view.is_alive(host)
-                && (has_shard || may_have_sum && run_state.may_have_worked_in(host, step))
-            {
-                holders.booting.insert(host);
-            } else if has_shard || may_have_sum {
-                holders.others.insert(host);
-            }
+fn holders(cx: &mut Context, step: Step) -> Holders {
+    let run_state = cx.run_state;
+    let of_shards = cx.with_cluster(|it, cluster| it.unheard_holders(cluster));
+    let (view, mut holders) = (cx.view(), Holders::default());
+    let has_sum = run_state.stored_sums().get(step).is_some();
+    for (host, _) in run_state.assignments().hosts() {
+        let may_have_sum = has_sum && !cx.storage.sums.has_reported(view, host);
+        let has_shard = of_shards.contains(&host);
+        if !view.is_alive(host)
+            && (has_shard || may_have_sum && run_state.may_have_worked_in(host, step))
+        {
+            holders.booting.insert(host);
+        } else if has_shard || may_have_sum {
+            holders.others.insert(host);
         }
-        holders
     }
+    holders
+}
 
-    /// The rollback, once every lane has the logged state.
-    fn roll_back(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
-        if self.rewind.is_some() {
-            return None;
+/// The rollback, once every lane has the logged state.
+fn roll_back(
+    cx: &mut Context,
+    restores: &Restores,
+    verification: &mut Verification,
+) -> Option<Entry> {
+    let run_state = cx.run_state;
+    if restores.pending_rewind().is_some() {
+        return None;
+    }
+    match verification.last_vote(cx)? {
+        DigestCheck::Agreed(digests) if run_state.is_position_verified() => {
+            Some(Entry::RollBack { to: run_state.position(), digests })
         }
-        match self.last_vote(now, run_state)? {
-            DigestCheck::Agreed(digests) if run_state.is_position_verified() => {
-                Some(Entry::RollBack { to: run_state.position(), digests })
-            }
-            DigestCheck::Agreed(_) => Some(replays::wrong_replay(run_state, "an unchecked state")),
-            vote => self.settle(now, run_state, vote),
-        }
+        DigestCheck::Agreed(_) => Some(replays::wrong_replay(run_state, "an unchecked state")),
+        vote => settle(cx.view(), vote),
     }
 }
 

@@ -1,20 +1,17 @@
 //! Decides how a pause ends: with the groups that are ready, or by restoring a checkpoint. `restores`
 //! goes on from there.
-//!
-//! One group's return to a run that is training is not here. See `scheduling`, and `commit` in
-//! `decide`.
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use spareline_protocol::{Activity, GroupSet, HostId, HostPhase, Now, Rank, Timeouts};
 
 use crate::{
-    leader::{Presence, View, faults::detector::check_last_copy, hosts::sessions::Session},
+    leader::{Presence, Session, View, faults::detector::check_last_copy},
     run_state::{Cause, RunState},
 };
 
 #[derive(Debug)]
-pub(crate) struct Recovery {
+pub(crate) struct Pause {
     /// When a host last joined, or the number of ready groups last grew.
     arrival_at: Now,
     /// How long the first host took to come, since the election or since the run last ended.
@@ -27,7 +24,7 @@ pub(crate) struct Recovery {
     returns: Option<Range<Now>>,
 }
 
-impl Recovery {
+impl Pause {
     pub fn new(now: Now, run_state: &RunState) -> Self {
         // A leader that is elected in a paused run expects returns, because the end of an outage
         // may have caused its election.
@@ -203,7 +200,7 @@ fn lost_lanes(view: View, patience: Duration) -> impl Iterator<Item = Rank> {
             Presence::Alive => has_copy && check_last_copy(view, host).is_none(),
             Presence::Closed => silent_for < Timeouts::RECONNECT && has_copy,
             Presence::Awaited | Presence::Silent => {
-                let is_unknown = view.session(host).told_assignment.is_none()
+                let is_unknown = view.session(host).told.assignment.is_none()
                     && assignments.host(host).blamed != Some(Cause::Closed);
                 silent_for < patience && (has_copy || is_unknown)
             }

@@ -4,23 +4,63 @@
 //! Each of these discards the hosts' state. So none is logged until the checkpoint manager has found
 //! a verified copy of every shard.
 
-use spareline_protocol::{Now, PlanChange, Refusal, RefusalKind, Step};
+use spareline_protocol::{Command, IssuedCommand, LogId, PlanChange, Refusal, RefusalKind, Step};
 
-use super::pause::{lost_lane, may_wake_with_state, ready_groups};
+use super::pause::{Pause, lost_lane, may_wake_with_state, ready_groups};
 use crate::{
     checkpointing::Choice,
-    leader::{Action, CommandId, Leader, PendingRewind, Presence, hosts::copies::Copies},
+    leader::{
+        Presence,
+        action::{Action, CommandId},
+        context::Context,
+        hosts::copies::Copies,
+    },
     run_state::{Entry, Role, RunState},
 };
 
-impl Leader {
+/// An operator's rewind whose target is being verified.
+#[derive(Clone, Copy)]
+pub(crate) struct PendingRewind {
+    pub id: CommandId,
+    pub to: Step,
+    pub seen: LogId,
+}
+
+impl PendingRewind {
+    fn issued(self) -> IssuedCommand {
+        IssuedCommand {
+            command: Command::Plan(PlanChange::Rewind { to: self.to }),
+            seen: self.seen,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Restores {
+    may_choose_again: bool,
+    rewind: Option<PendingRewind>,
+}
+
+impl Restores {
+    /// Whether a newer checkpoint than the one that is loaded is being verified. The replay neither
+    /// begins nor rolls back meanwhile.
+    pub fn may_choose_again(&self) -> bool {
+        self.may_choose_again
+    }
+
+    /// The command of the rewind whose target is being verified.
+    pub fn pending_rewind(&self) -> Option<CommandId> {
+        self.rewind.map(|it| it.id)
+    }
+
     /// Restores the newest usable checkpoint, if the run has no state to go on with or if that
     /// checkpoint is ahead of its replay.
-    pub(crate) fn restore(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
+    pub fn propose(&mut self, cx: &mut Context, pause: &Pause) -> Option<Entry> {
+        let Context { now, run_state, .. } = *cx;
         self.may_choose_again = false;
-        let view = self.sessions.view(now, run_state);
+        let view = cx.view();
         let is_loading = run_state.is_loading() && run_state.restored_from() > Step(0);
-        let is_needed = self.recovery.needs_restore(view)
+        let is_needed = pause.needs_restore(view)
             || run_state.must_retry_replay()
             || is_loading && view.is_paused() && ready_groups(view).len() < view.quorum();
         let is_behind = run_state.replay_start() > run_state.position();
@@ -36,8 +76,7 @@ impl Leader {
         if !is_needed || can_resync {
             let from =
                 if is_needed { run_state.restored_from() } else { run_state.position().next() };
-            let choice =
-                self.with_cluster(now, run_state, |it, cluster| it.look_ahead(now, cluster, from));
+            let choice = cx.with_cluster(|it, cluster| it.look_ahead(now, cluster, from));
             let is_waiting = run_state.is_loading() || run_state.impasse().is_some();
             self.may_choose_again = is_waiting && choice == Choice::Undecided;
             return after_look_ahead(run_state, choice, is_needed);
@@ -48,17 +87,16 @@ impl Leader {
         // Hosts that are too few for a replay must not fall back on an older checkpoint.
         let step = if view.alive_hosts() < run_state.spec().quorum_hosts() {
             let last = run_state.committed();
-            let choice =
-                self.with_cluster(now, run_state, |it, cluster| it.look_ahead(now, cluster, last));
+            let choice = cx.with_cluster(|it, cluster| it.look_ahead(now, cluster, last));
             (choice == Choice::Usable(last)).then_some(last)?
         } else {
-            self.with_cluster(now, run_state, |it, cluster| it.choose_restore(now, cluster))?
+            cx.with_cluster(|it, cluster| it.choose_restore(now, cluster))?
         };
         if is_loading && step == run_state.restored_from() {
             return None;
         }
         // A host that is out of reach for a moment may still have a lane's only copy.
-        let may_have_copies = is_loading && lost_lane(self.sessions.view(now, run_state)).is_none();
+        let may_have_copies = is_loading && lost_lane(cx.view()).is_none();
         if may_have_copies && step < run_state.restored_from() {
             return Some(Entry::Loaded);
         }
@@ -66,17 +104,21 @@ impl Leader {
     }
 
     /// Takes an operator's rewind, and returns its entry if the target need not be verified first.
-    pub(crate) fn on_rewind(
+    pub fn on_rewind(
         &mut self,
-        run_state: &RunState,
+        cx: &mut Context,
         rewind @ PendingRewind { to, .. }: PendingRewind,
     ) -> Result<Option<Entry>, Refusal> {
+        let run_state = cx.run_state;
         let change = PlanChange::Rewind { to };
         run_state.check_plan_change(change)?;
-        let view = self.sessions.view(self.now(), run_state);
-        let mut hosts = run_state.assignments().hosts();
+        let view = cx.view();
+
         let may_run = |host| matches!(view.presence(host), Presence::Alive | Presence::Awaited);
-        let has_hosts = hosts.any(|(host, it)| it.role != Role::Dismissed && may_run(host));
+        let has_hosts = run_state
+            .assignments()
+            .hosts()
+            .any(|(host, it)| it.role != Role::Dismissed && may_run(host));
         // A run that has ended has no host that could read the target, and no state to lose. The
         // operator's command has read it.
         let has_ended = run_state.is_starting_up() && !has_hosts;
@@ -84,7 +126,7 @@ impl Leader {
             return Ok(Some(Entry::Plan(change)));
         }
         match self.rewind {
-            None => self.checkpoint_manager.begin_check(to),
+            None => cx.storage.checkpoints.begin_check(to),
             // The client repeats its request while it waits, and listens only to the latest.
             Some(earlier) if earlier.to == to => {
                 let refusal = Refusal::new(
@@ -92,7 +134,7 @@ impl Leader {
                     "`spareline status` shows the rewind once it has happened",
                 )
                 .of_kind(RefusalKind::Superseded);
-                self.actions.push(Action::Answer(earlier.id, Err(refusal)));
+                cx.act(Action::Answer(earlier.id, Err(refusal)));
             }
             Some(other) => {
                 return Err(Refusal::new(
@@ -106,14 +148,10 @@ impl Leader {
     }
 
     /// Returns the pending rewind, or its refusal, once its target has been read.
-    pub(crate) fn verified_rewind(
-        &mut self,
-        now: Now,
-        run_state: &RunState,
-    ) -> Option<(CommandId, Entry)> {
+    pub fn verified_rewind(&mut self, cx: &mut Context) -> Option<(CommandId, Entry)> {
+        let now = cx.now;
         let rewind @ PendingRewind { id, to, .. } = self.rewind?;
-        let choice =
-            self.with_cluster(now, run_state, |it, cluster| it.check_target(now, cluster, to));
+        let choice = cx.with_cluster(|it, cluster| it.check_target(now, cluster, to));
         self.rewind.take_if(|_| choice != Choice::Undecided)?;
         let decision = if choice == Choice::Nothing {
             Err(Refusal::new(
@@ -163,7 +201,6 @@ mod tests {
         let shards = vec![PlacedShard { shard, holders: vec![HostId(0), HostId(4)] }];
         cluster.append(Entry::Catalog(CatalogEntry::Complete { step, term: 1, shards }));
         cluster.commit();
-        cluster.leader.clock = NOW;
         cluster
     }
 
@@ -185,10 +222,10 @@ mod tests {
         cluster.append(Entry::Restore { step: Step(1) });
         let Cluster { leader, run_state } = &mut cluster;
         let rewind = PendingRewind { id: CommandId(0), to: Step(1), seen: run_state.log_id() };
-        leader.rewind = has_rewind.then_some(rewind);
+        leader.recovery.restores.rewind = has_rewind.then_some(rewind);
         for now in (1..=140).map(|nth| NOW + ms(700 + 100 * nth)) {
             for (nth, slot) in run_state.spec().slots().enumerate() {
-                let session = &mut leader.sessions.all[nth];
+                let session = &mut leader.shared.hosts.sessions_mut()[nth];
                 session.report.holding.take_if(|_| nth >= loaded);
                 session.report.restore = run_state.restore();
                 let version = run_state.assignments().group_version(slot.group);
@@ -197,11 +234,13 @@ mod tests {
                 if !silent.contains(&nth) {
                     (session.heard_at, session.hearing_at) = (now, now);
                     let host = HostId(nth as u32);
-                    leader.checkpoint_manager.on_inventory(now, host, Default::default());
+                    leader.shared.storage.checkpoints.on_inventory(now, host, Default::default());
                 }
             }
-            leader.with_cluster(now, run_state, |it, cluster| it.poll(now, cluster));
-            if let Some(entry) = leader.restore(now, run_state) {
+            let cx = &mut leader.shared.context(run_state);
+            cx.now = now;
+            cx.with_cluster(|it, cluster| it.poll(now, cluster));
+            if let Some(entry) = leader.recovery.restore(cx) {
                 return format!("{entry:?} at {}", (now - NOW).as_secs());
             }
         }
@@ -226,7 +265,12 @@ mod tests {
     fn is_logged_unread(cluster: &mut Cluster) -> bool {
         let seen = cluster.run_state.log_id();
         let rewind = PendingRewind { id: CommandId(0), to: Step(1), seen };
-        cluster.leader.on_rewind(&cluster.run_state, rewind).unwrap().is_some()
+        cluster
+            .leader
+            .recovery
+            .on_rewind(&mut cluster.leader.shared.context(&cluster.run_state), rewind)
+            .unwrap()
+            .is_some()
     }
 
     #[test]
@@ -234,7 +278,13 @@ mod tests {
         assert!(!is_logged_unread(&mut saved()));
 
         let mut cut_off = saved();
-        cut_off.leader.sessions.all.iter_mut().for_each(|it| it.heard_at = NOW - ms(5000));
+        cut_off
+            .leader
+            .shared
+            .hosts
+            .sessions_mut()
+            .iter_mut()
+            .for_each(|it| it.heard_at = NOW - ms(5000));
         assert!(!is_logged_unread(&mut cut_off));
 
         let mut stopped = saved();

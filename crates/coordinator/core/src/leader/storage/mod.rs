@@ -1,4 +1,144 @@
-//! The leader's part in checkpoints and stored sums.
+//! What is on the hosts' disks: checkpoints, which the [`CheckpointManager`] decides about, and stored
+//! sums. Nearly every part asks about those, so they come with the context.
 
-pub(super) mod stored_sums;
-pub(super) mod sum_holders;
+mod stored_sums;
+mod sum_holders;
+
+use std::collections::BTreeSet;
+
+use spareline_protocol::{HostId, Now, SumReport};
+
+pub(super) use self::sum_holders::keepers;
+use self::{stored_sums::SumTracker, sum_holders::SumHolders};
+use super::View;
+use crate::{
+    checkpointing::{CheckpointAction, CheckpointManager, ClusterView, HostView},
+    run_state::{Change, Entry, Phase, Role},
+};
+
+pub(super) struct Storage {
+    pub checkpoints: CheckpointManager,
+    pub sums: SumTracker,
+    pub sum_holders: SumHolders,
+    /// The hosts that the open proposal dismisses. No save may count on their disks any more.
+    going: BTreeSet<HostId>,
+}
+
+impl Storage {
+    pub fn new(now: Now, term: u64) -> Self {
+        Self {
+            checkpoints: CheckpointManager::new(now, term),
+            sums: SumTracker::default(),
+            sum_holders: SumHolders::default(),
+            going: BTreeSet::new(),
+        }
+    }
+
+    /// Logs the sums that were written after their commits, or gives up on loading a sum.
+    /// `has_arrivals` says whether hosts are still starting, as after a blackout.
+    pub fn propose(&mut self, view: View, has_arrivals: bool) -> Option<Entry> {
+        let late = self.sums.unlogged(view.run_state, view.run_state.position());
+        if !late.is_empty() {
+            return Some(Entry::SumsWritten(late));
+        }
+        self.sums.give_up(view, has_arrivals)
+    }
+
+    pub fn on_sums(&mut self, view: View, host: HostId, report: SumReport) {
+        self.sum_holders.on_report(view, host, &report);
+        self.sums.on_report(view, host, report);
+    }
+
+    /// Begins a save if one is due after the step that has just been announced.
+    pub fn on_step(&mut self, view: View) -> Vec<CheckpointAction> {
+        if self.sums.wants_save(view.run_state) {
+            self.checkpoints.request_save();
+        }
+        self.with_cluster(view, |it, cluster| it.on_step(view.now, cluster))
+    }
+
+    pub fn poll(&mut self, view: View) -> Vec<CheckpointAction> {
+        if let Some(step) = self.sum_holders.step_to_save(view) {
+            self.checkpoints.request_save_from(step);
+        }
+        self.with_cluster(view, |it, cluster| it.poll(view.now, cluster))
+    }
+
+    /// The entry that is about to be proposed dismisses these hosts.
+    pub fn note_going(&mut self, hosts: &[HostId]) {
+        self.going.extend(hosts);
+    }
+
+    pub fn on_applied(&mut self) {
+        self.going.clear();
+    }
+
+    pub fn on_change(&mut self, change: &Change) {
+        if let Change::Restore { .. } | Change::SkippedAbandonedSteps { .. } | Change::Ended(_) =
+            change
+        {
+            self.sums.reset_wait();
+        }
+    }
+
+    pub fn warnings(&self, view: View) -> impl Iterator<Item = String> {
+        self.sums.warnings(view).into_iter().chain(self.sum_holders.warning(view.run_state))
+    }
+
+    pub fn with_cluster<T>(
+        &mut self,
+        view: View,
+        look: impl FnOnce(&mut CheckpointManager, &ClusterView) -> T,
+    ) -> T {
+        let View { now, run_state, .. } = view;
+        let hosts = run_state.assignments().hosts().map(|(host, record)| {
+            let (slot, is_working) = (record.slot(), view.participates(host));
+            HostView {
+                peer: record.peer,
+                domain: record.domain,
+                machine: record.machine,
+                dismissed: record.role == Role::Dismissed,
+                slot,
+                replaces: record.role.target_slot().filter(|_| slot.is_none()),
+                state_rank: view.holding(host).map(|held| held.rank),
+                alive: view.is_alive(host)
+                    && record.role != Role::Dismissed
+                    && !self.going.contains(&host),
+                leaving: view.is_leaving(host),
+                absent_for: view.session(host).silent_for(now),
+                current: is_working || slot.is_some() && view.is_current(host),
+                unsaved: view.session(host).report.unsaved,
+                needs_state: record.role.target_slot().is_some()
+                    && !is_working
+                    && !view.has_copy(host),
+            }
+        });
+        let cluster = ClusterView {
+            spec: run_state.spec(),
+            run: run_state.run(),
+            log_id: run_state.log_id(),
+            parameters: view.parameters(),
+            catalog: run_state.catalog(),
+            restore: run_state.restore(),
+            position: run_state.position(),
+            committed: run_state.committed(),
+            loading: run_state.is_loading().then_some(run_state.restored_from()),
+            is_at_impasse: run_state.impasse().is_some(),
+            retried_restore: run_state.must_retry_replay().then_some(run_state.restored_from()),
+            rewinds: run_state.steps().rewinds(),
+            save_early: run_state.step_to_save_early(),
+            groups_max: run_state.groups_max(),
+            paused: view.is_paused(),
+            stopping: run_state.phase() == Phase::Stopping,
+            step_time: view.timing().step.get(),
+            hosts: &hosts.collect::<Vec<_>>(),
+            digests: &|step| run_state.steps().digests(step),
+            step_log: &|step| run_state.steps().spans_with_batches(step),
+            updates: &|step| run_state.updates_after(step),
+            skips: &|step, group| run_state.steps().skips_until(step, group),
+            undealt: &|step, reached| run_state.undealt_batches(step, &reached),
+            used: &|step, reached| run_state.used_batches(step, &reached),
+        };
+        look(&mut self.checkpoints, &cluster)
+    }
+}

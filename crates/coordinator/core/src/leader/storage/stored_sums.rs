@@ -395,7 +395,7 @@ mod tests {
         }
         (0..40).find(|&nth| {
             let (now, host) = (NOW + ms(500 * nth), cluster.host(slot));
-            cluster.leader.sessions.all.iter_mut().for_each(|it| it.heard_at = now);
+            cluster.leader.shared.hosts.sessions_mut().iter_mut().for_each(|it| it.heard_at = now);
             let view = cluster.leader.view(now, &cluster.run_state);
             let report =
                 SumReport::Unreadable { step: Step(step), has_progressed: has_progressed(nth) };

@@ -577,7 +577,7 @@ mod tests {
                 cluster.commit();
             };
             let trade = |cluster: &mut Cluster, batches: &mut FatalBatches| {
-                for session in &mut cluster.leader.sessions.all {
+                for session in cluster.leader.shared.hosts.sessions_mut() {
                     session.report.holding.as_mut().unwrap().reach = cluster.run_state.position();
                 }
                 batches.trade(cluster.leader.view(NOW, &cluster.run_state))
@@ -619,7 +619,7 @@ mod tests {
         for slot in ["g6r0", "g7r0"] {
             cluster.evict(&[], Some((slot, Cause::Late)));
         }
-        for (host, session) in cluster.leader.sessions.all.iter_mut().enumerate() {
+        for (host, session) in cluster.leader.shared.hosts.sessions_mut().iter_mut().enumerate() {
             let holding = session.report.holding.as_mut().unwrap();
             (holding.step, holding.reach) =
                 (cluster.run_state.position(), cluster.run_state.position());

@@ -1,6 +1,181 @@
 //! Checks gradients and states before the run relies on them.
+//!
+//! - `review` has doubtful and sampled batches computed again, and tells bad machines from bad data.
+//! - `fatal_batches` finds the batches that end every host that computes them.
+//! - `replays` compares a replay with the log.
+//! - `states` acts on a vote on the hosts' states, and `last_vote` holds one where no step follows.
 
-pub(super) mod fatal_batches;
+mod fatal_batches;
 pub(super) mod last_vote;
 pub(super) mod replays;
 pub(super) mod review;
+pub(super) mod states;
+
+use std::time::Duration;
+
+use spareline_protocol::{Check, Digest, GroupSet, Now, RestoreId, ScriptError, Step};
+
+use self::{
+    fatal_batches::FatalBatches,
+    review::{Need, StepResults},
+};
+use super::{
+    View,
+    context::Context,
+    faults::{detector::Suspicion, response::reconfigure},
+    hosts::votes::DigestCheck,
+    notify,
+};
+use crate::run_state::{Baseline, Change, Entry, Fault, Membership, Review, RunState};
+
+/// A sampled step repeats the pass and the exchange, and other groups' batches are slower to load.
+const SAMPLE_COST_GUESS: f64 = 1.5;
+/// A fault during a sampled step must not put off the next sample without end.
+const SAMPLE_COST_MAX: f64 = 200.0;
+/// A step that has been held up for longer is not sampled, or one fault could cost over 30 s.
+const SAMPLE_DELAY_MAX: Duration = Duration::from_secs(10);
+
+pub(super) struct Verification {
+    fatal_batches: FatalBatches,
+    /// How many steps' time the last sampled step cost beyond its own.
+    sample_cost: f64,
+    /// The state that `last_vote` was last asked about, and since when.
+    last_vote_began: Option<((RestoreId, Step), Now)>,
+}
+
+/// What a step asks on its way to the commit.
+impl Verification {
+    /// What the round needs once all of its passes are over.
+    pub fn review(&mut self, view: View, results: &StepResults) -> Need {
+        match review::review(view, results) {
+            Need::Entry(entry) => {
+                Need::Entry(Box::new(self.fatal_batches.after_trials(view, *entry)))
+            }
+            need => need,
+        }
+    }
+
+    /// What a round that all hosts agree on still needs. Its step `began` then, if that is known.
+    pub fn last_check(
+        &self,
+        view: View,
+        results: &StepResults,
+        digests: &[Digest],
+        began: Option<Now>,
+    ) -> Option<Entry> {
+        let figures = Baseline::of_step(results.norm_range(), view.votes().loss());
+        let usual = view.timing().step.get();
+        let has_time = began.is_none_or(|at| view.now < at + usual + SAMPLE_DELAY_MAX);
+        review::compare_next_passes(view, results, digests)
+            .or_else(|| review::skip_spike(view, figures))
+            .or_else(|| review::compare_with_log(view))
+            .or_else(|| review::sample(view, results, self.sample_cost, has_time))
+    }
+
+    /// A round that owes the first check of a new process commits nothing, so its sum need not be on a
+    /// disk. But the next sum would queue behind it, so the check begins only once its pass covers the
+    /// rest of the wait.
+    pub fn sample_beside_sync(&self, cx: &Context, results: &StepResults) -> Option<Entry> {
+        let (view, run_state) = (cx.view(), cx.run_state);
+        let is_only_for_disk = !run_state.is_finish_due()
+            && view.votes().stop_asked_in().is_none()
+            && run_state.transfer().is_none_or(|it| !it.is_due);
+        let pass_end = view.now + review::longest_pass(view);
+        if !is_only_for_disk || cx.storage.sums.awaited_disk(view, pass_end).is_some() {
+            return None;
+        }
+        let DigestCheck::Agreed(_) = view.votes().check_digests(run_state) else { return None };
+        review::sample(view, results, self.sample_cost, false)
+            .filter(|it| matches!(it, Entry::Review { review: Review::Sample { .. }, .. }))
+    }
+
+    /// Records how long the step that is about to commit has taken, and how long steps usually do.
+    pub fn note_step(&mut self, run_state: &RunState, took: Duration, usual: Duration) {
+        if run_state.reviews().sampled_at == run_state.position().next() && !usual.is_zero() {
+            self.sample_cost = (took.div_duration_f64(usual) - 1.0).clamp(1.0, SAMPLE_COST_MAX);
+        }
+    }
+
+    /// The checks that the groups which return at this commit must pass in the next step.
+    pub fn trials(&self, view: View, results: &StepResults, next: &Membership) -> Vec<Check> {
+        review::trials(view, results, next, &self.doubted(view.run_state))
+    }
+
+    /// The groups whose own batches may be at fault, so that only another shows what their hosts can do.
+    fn doubted(&self, run_state: &RunState) -> GroupSet {
+        let mut groups = self.fatal_batches.groups(run_state);
+        groups.extend(run_state.late_batches().groups().iter());
+        groups
+    }
+}
+
+impl Verification {
+    pub fn new(run_state: &RunState) -> Self {
+        Self {
+            fatal_batches: FatalBatches::new(run_state),
+            sample_cost: SAMPLE_COST_GUESS,
+            last_vote_began: None,
+        }
+    }
+
+    /// Halts a run that a batch keeps ending, and that may not skip it.
+    pub fn halt(&mut self, view: View) -> Option<Entry> {
+        self.fatal_batches.halt(view.now, view.run_state)
+    }
+
+    /// The checks and skips that need not wait for the end of the round.
+    pub fn propose(&self, view: View) -> Option<Entry> {
+        review::check_early(view)
+            .or_else(|| review::skip_fatal(view, self.fatal_batches.proven(view.run_state)))
+    }
+
+    /// Moves hosts between groups, so that a batch which has ended some is tried on other machines.
+    pub fn trade_hosts(&mut self, view: View) -> Option<Entry> {
+        Some(reconfigure(view.run_state, self.fatal_batches.trade(view)?))
+    }
+
+    /// The hosts that spares should get ready to replace, so that other machines try their batches.
+    pub fn wants_spares(&self, view: View) -> impl Iterator<Item = Suspicion> {
+        review::wants_spares(view).chain(self.fatal_batches.wants_spares(view.run_state))
+    }
+
+    pub fn trials_after_pause(&self, view: View, participants: &GroupSet) -> Vec<Check> {
+        review::trials_after_pause(view, participants, &self.fatal_batches.groups(view.run_state))
+    }
+
+    /// The outcome of the vote on the hosts' present state, once it has one.
+    pub fn last_vote(&mut self, cx: &mut Context) -> Option<DigestCheck> {
+        let Context { now, run_state, .. } = *cx;
+        // The hosts' state is known to be wrong, and a restore is due.
+        if run_state.must_retry_replay() {
+            return None;
+        }
+        // A report from before its host heard of a tie could otherwise win the next vote alone.
+        if run_state.steps().digests(run_state.position()).is_none() {
+            let hosts = run_state.assignments().hosts();
+            hosts.for_each(|(host, _)| notify::discard_if_outvoted(cx, host));
+        }
+        let state = (run_state.restore(), run_state.position());
+        self.last_vote_began.take_if(|(other, _)| *other != state);
+        let (_, since) = *self.last_vote_began.get_or_insert((state, now));
+        let view = cx.view();
+        last_vote::tally(view, now > since + view.heartbeat_timeout + view.timing().step.get())
+    }
+
+    /// The entry that is about to be proposed has these faults.
+    pub fn note_faults(&mut self, view: View, faults: &[Fault]) {
+        self.fatal_batches.note_faults(view, faults);
+    }
+
+    pub fn note_hangs(&mut self, view: View) {
+        self.fatal_batches.note_hangs(view);
+    }
+
+    pub fn note_error(&mut self, run_state: &RunState, error: &ScriptError) {
+        self.fatal_batches.note(run_state, error);
+    }
+
+    pub fn on_applied(&mut self, run_state: &RunState, changes: &[Change]) {
+        self.fatal_batches.on_applied(run_state, changes);
+    }
+}

@@ -156,8 +156,8 @@ pub fn would_leave_cut_off_group(view: View, late: HostId) -> bool {
         let session = view.session(host);
         let is_mute = |peer| session.report.unanswered.iter().any(|&(it, _)| it == peer);
         let mut group = own.into_iter().flat_map(|it| view.members(it));
-        !session.told_spares_to_ping.is_empty()
-            && session.told_spares_to_ping.iter().all(|it| is_mute(it.incarnation))
+        !session.told.spares_to_ping.is_empty()
+            && session.told.spares_to_ping.iter().all(|it| is_mute(it.incarnation))
             && group.any(|it| is_mute(assignments.host(it).peer.incarnation))
     };
     view.run_state.participants().len() == 2

@@ -51,7 +51,8 @@ fn in_collectives(cluster: &mut Cluster, phase: HostPhase, millis: u64, ranks: [
 /// Makes the steps take 100 s, so that the margin is at its upper bound of 20 s.
 fn very_long_steps(cluster: &mut Cluster) {
     (0..9).for_each(|_| cluster.timing().step.push(ms(100_000)));
-    let reports = cluster.leader.sessions.all.iter_mut().map(|session| &mut session.report);
+    let reports =
+        cluster.leader.shared.hosts.sessions_mut().iter_mut().map(|session| &mut session.report);
     reports.for_each(|report| report.activity.times.record(Compute, ms(100_000)));
 }
 
@@ -61,7 +62,8 @@ fn held_up_for_a_minute(cluster: &mut Cluster) {
     (timing.round_began_at, timing.redos) = (NOW - ms(10_000), 1);
     timing.step_began_at = timing.round_began_at - ms(60_000);
     timing.slowest.push(ms(1000));
-    let reports = cluster.leader.sessions.all.iter_mut().map(|session| &mut session.report);
+    let reports =
+        cluster.leader.shared.hosts.sessions_mut().iter_mut().map(|session| &mut session.report);
     reports.for_each(|report| report.activity.times.record(Compute, ms(60_500)));
 }
 
@@ -69,7 +71,6 @@ fn held_up_for_a_minute(cluster: &mut Cluster) {
 fn votes(cluster: &mut Cluster, slot: &str) {
     let (from, vote) = (cluster.incarnations(&[slot])[0], vote(cluster, 1000, 0, 0));
     let Cluster { run_state, leader } = cluster;
-    leader.clock = NOW;
     leader.on_request(run_state, LinkId(0), from, Request::Vote(vote));
 }
 
@@ -119,8 +120,9 @@ fn steps(cluster: &mut Cluster, count: u32, took_ms: u64, excused_ms: u64) {
         votes.record(slot, vote);
     }
     let Cluster { run_state, leader } = cluster;
-    (0..count)
-        .for_each(|_| leader.stragglers.record(run_state, &votes, &mut leader.sessions.timing));
+    (0..count).for_each(|_| {
+        leader.faults.stragglers.record(run_state, &votes, &mut leader.shared.hosts.timing)
+    });
 }
 
 /// Logs that a pass of this host was overdue, and leaves its group among the participants.
@@ -241,7 +243,7 @@ fn a_standby_is_not_blamed_while_its_donor_repeats_an_evaluation() {
         cluster.session("g1r1").report.holding = None;
         cluster.doing("g0r1", UserCode, 0);
         cluster.session("g0r1").report.holding.as_mut().unwrap().step = Step(donor_has);
-        _ = cluster.leader.decide(NOW, &cluster.run_state);
+        _ = cluster.leader.decide(&cluster.run_state);
     }
     check(&[
         ("an evaluation after the update", |c| waiting(c, 1), &[("g1r1", Hung, Failed)]),
@@ -420,8 +422,8 @@ fn the_steps_of_a_straggler_widen_no_deadline_once_it_has_gone() {
         (0..9).for_each(|_| cluster.timing().step.push(ms(9000)));
         cluster.evict(&[evicted], Some((&format!("g{evicted}r1"), Cause::Slow)));
         let Cluster { run_state, leader } = &mut cluster;
-        let timing = &mut leader.sessions.timing;
-        leader.stragglers.forget_slow_steps(run_state, timing);
+        let timing = &mut leader.shared.hosts.timing;
+        leader.faults.stragglers.forget_slow_steps(run_state, timing);
         let longest = [&timing.step, &timing.slowest, &timing.spread].map(|it| it.get());
         assert_eq!(longest.map(|it| it <= ms(1000)), [is_forgotten; 3]);
     }
@@ -432,9 +434,14 @@ fn a_reduction_is_redone_later_each_time() {
     for (stalled_ms, redos, is_stalled) in [(3900, 0, false), (4100, 0, true), (4100, 1, false)] {
         let mut cluster = Cluster::new();
         let Cluster { run_state, leader } = &mut cluster;
-        (leader.sessions.timing.round_began_at, leader.sessions.timing.redos) =
+        (leader.shared.hosts.timing.round_began_at, leader.shared.hosts.timing.redos) =
             (NOW - ms(60_000), redos);
-        leader.sessions.all.iter_mut().for_each(|it| it.report.activity.elapsed = ms(stalled_ms));
+        leader
+            .shared
+            .hosts
+            .sessions_mut()
+            .iter_mut()
+            .for_each(|it| it.report.activity.elapsed = ms(stalled_ms));
         assert_eq!(is_reduction_stalled(leader.view(NOW, run_state)), is_stalled);
     }
 }
@@ -445,13 +452,14 @@ fn long_steps_delay_no_redo_and_slow_exchanges_only_by_a_bounded_time() {
         for stalled_ms in [limit_ms - 100, limit_ms + 100] {
             let mut cluster = Cluster::new();
             let Cluster { run_state, leader } = &mut cluster;
-            let timing = &mut leader.sessions.timing;
+            let timing = &mut leader.shared.hosts.timing;
             timing.round_began_at = NOW - ms(60_000);
             (0..9).for_each(|_| timing.step.push(ms(20_000)));
             for sample in [usual_ms, usual_ms + 3000, usual_ms + 3000] {
                 timing.standstills.push(ms(sample));
             }
-            let activities = leader.sessions.all.iter_mut().map(|it| &mut it.report.activity);
+            let activities =
+                leader.shared.hosts.sessions_mut().iter_mut().map(|it| &mut it.report.activity);
             activities.for_each(|it| it.elapsed = ms(stalled_ms));
             assert_eq!(is_reduction_stalled(leader.view(NOW, run_state)), stalled_ms > limit_ms);
         }
@@ -536,7 +544,7 @@ fn a_pass_that_waits_for_another_group_is_not_late_but_has_the_round_redone() {
 fn a_vote_that_is_held_back_for_a_standby_is_no_stalled_reduction() {
     let mut cluster = Cluster::new();
     cluster.timing().round_began_at = NOW - ms(60_000);
-    for session in &mut cluster.leader.sessions.all {
+    for session in cluster.leader.shared.hosts.sessions_mut() {
         let activity = &mut session.report.activity;
         (activity.elapsed, activity.waits_for) = (ms(10_000), Some(Blocker::Peers));
     }

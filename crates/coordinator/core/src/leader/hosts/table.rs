@@ -1,0 +1,300 @@
+//! The one owner of the hosts' sessions. Other modules read them, and change them only through it.
+
+use std::{ops::Index, time::Duration};
+
+use spareline_protocol::{
+    Activity, Blocker, Digest, Hello, HostId, Now, PassOutcome, Passes, PhaseProgress, Report,
+    Slot, Step, Timeouts, Vote,
+};
+
+use super::{
+    announcement::{LinkRanks, link_ranks},
+    built::BuiltModels,
+    sessions::{LinkId, Session, Told},
+    timing::TimingStats,
+    votes::Votes,
+};
+use crate::run_state::{Change, RunState};
+
+/// A new leader waits this much longer than its heartbeat timeout, for each host in the run, before
+/// it counts any host as silent.
+const HELLO_TIME_PER_HOST: Duration = Duration::from_micros(50);
+
+#[derive(Debug)]
+pub(crate) struct HostTable {
+    /// By [`HostId`].
+    sessions: Vec<Session>,
+    votes: Votes,
+    /// `None` if it must be worked out again.
+    link_ranks: Option<LinkRanks>,
+    pub timing: TimingStats,
+    pub built: BuiltModels,
+}
+
+impl Index<HostId> for HostTable {
+    type Output = Session;
+
+    fn index(&self, host: HostId) -> &Session {
+        &self.sessions[host.index()]
+    }
+}
+
+impl HostTable {
+    pub fn new(now: Now, run_state: &RunState) -> Self {
+        let hosts = run_state.assignments().hosts().len();
+        let heard_at = now + HELLO_TIME_PER_HOST * hosts as u32;
+        Self {
+            sessions: (0..hosts).map(|_| Session::awaited(heard_at)).collect(),
+            votes: Votes::new(run_state),
+            link_ranks: None,
+            timing: TimingStats::new(now, run_state.spec(), run_state.timings()),
+            built: BuiltModels::default(),
+        }
+    }
+
+    /// How many hosts have ever joined.
+    pub fn count(&self) -> usize {
+        self.sessions.len()
+    }
+
+    /// How many new hosts have yet to move behind their relays.
+    pub fn connecting(&self, now: Now) -> usize {
+        let is_connecting =
+            |it: &&Session| !it.relayed && now < it.since + Timeouts::RELAY_WAIT_MAX;
+        self.sessions.iter().filter(is_connecting).count()
+    }
+
+    /// Those of the round in flight.
+    pub fn votes(&self) -> &Votes {
+        &self.votes
+    }
+
+    pub fn votes_and_timing(&mut self) -> (&Votes, &mut TimingStats) {
+        (&self.votes, &mut self.timing)
+    }
+
+    pub fn told(&mut self, host: HostId) -> &mut Told {
+        &mut self.sessions[host.index()].told
+    }
+
+    pub fn link_ranks(&mut self, run_state: &RunState) -> LinkRanks {
+        let work_out = || link_ranks(&self.sessions, run_state.spec().hosts_per_group);
+        self.link_ranks.get_or_insert_with(work_out).clone()
+    }
+
+    /// Call this whenever a host's link or assignment may have changed.
+    pub fn forget_link_ranks(&mut self) {
+        self.link_ranks = None;
+    }
+
+    /// Each rule that must hold between any two events, and whether it does.
+    pub fn rules(&self, run_state: &RunState) -> impl IntoIterator<Item = (bool, &'static str)> {
+        let Self { sessions, votes, timing, .. } = self;
+        [
+            (sessions.len() == run_state.assignments().hosts().len(), "each host has one session"),
+            (
+                sessions.iter().all(|it| !it.closed || it.link.is_none()),
+                "a closed host has no link",
+            ),
+            (votes.fits(run_state), "only the participants vote, and each is counted once"),
+            (timing.blocking_timeout <= timing.heartbeat_timeout, "the timeouts are in order"),
+        ]
+    }
+}
+
+/// Connections.
+impl HostTable {
+    /// A new process has taken the host's name.
+    pub fn begin_process(&mut self, now: Now, host: HostId) {
+        let mut session = Session::awaited(now);
+        self.built.forget(host);
+        if let Some(former) = self.sessions.get_mut(host.index()) {
+            session.quarantine = former.quarantine;
+            *former = session;
+        } else {
+            self.sessions.push(session);
+        }
+    }
+
+    pub fn open_session(
+        &mut self,
+        now: Now,
+        run_state: &RunState,
+        host: HostId,
+        link: LinkId,
+        hello: Hello,
+    ) {
+        self.built.note(run_state, host, hello.report.built);
+        let record = run_state.assignments().host(host);
+        let assigned = record.slot().zip(run_state.group_version_of(host));
+        let known = assigned.filter(|_| assigned == hello.assigned);
+        let assignment = known.map(|(_, version)| (record.role, version));
+        let session = &mut self.sessions[host.index()];
+        *session = Session {
+            link: Some(link),
+            number: hello.session,
+            relayed: hello.relayed,
+            last_step: hello.identity.last_step,
+            has_seen_state: session.has_seen_state || hello.report.shows_state(),
+            report: hello.report,
+            quarantine: session.quarantine,
+            assigned_at: session.assigned_at,
+            told: Told { assignment, lane: hello.lane_version, ..Told::default() },
+            ..Session::awaited(now)
+        };
+    }
+
+    /// The host has no link any more. `is_dead` says whether its process has most likely ended.
+    pub fn disconnect(&mut self, host: HostId, is_dead: bool) {
+        let session = &mut self.sessions[host.index()];
+        (session.link, session.closed) = (None, is_dead);
+    }
+}
+
+/// What hosts say.
+impl HostTable {
+    pub fn note_heartbeat(
+        &mut self,
+        now: Now,
+        run_state: &RunState,
+        host: HostId,
+        progress: PhaseProgress,
+    ) {
+        self.sessions[host.index()].report.activity.update(progress);
+        self.note_heard(now, run_state, host);
+    }
+
+    /// Returns whether the report calls for a decision at once.
+    pub fn note_report(
+        &mut self,
+        now: Now,
+        run_state: &RunState,
+        host: HostId,
+        report: Report,
+    ) -> bool {
+        if report.built != self.sessions[host.index()].report.built {
+            self.built.note(run_state, host, report.built);
+        }
+        let session = &mut self.sessions[host.index()];
+        let Report { computed, ready_for, .. } = session.report;
+        // The review of a failed pass or of a check needs no vote, so it must not wait for one.
+        let awaits_review = report.passes != session.report.passes
+            && report.passes.as_ref().is_some_and(|it| it.has_failed() || !it.checks.is_empty());
+        if report.computed > computed || report.ready_for > ready_for || awaits_review {
+            session.finished_at = now;
+        }
+        if report.trouble != session.report.trouble {
+            session.troubled_at = now;
+        }
+        let awaits = |it: &Report| it.follow_up.and_then(|it| it.awaits);
+        let is_urgent = awaits_review
+            || awaits(&report) > awaits(&session.report)
+            || report.trouble != session.report.trouble
+            || report.reception != session.report.reception && self.votes.is_complete();
+        session.rejoin.note(now, &session.report, &report);
+        session.has_seen_state |= report.shows_state();
+        session.report = report;
+        self.note_heard(now, run_state, host);
+        is_urgent
+    }
+
+    /// Call this once the session has the host's latest report.
+    fn note_heard(&mut self, now: Now, run_state: &RunState, host: HostId) {
+        if let Some(slot) = run_state.assignments().host(host).slot() {
+            let gap = self.sessions[host.index()].silent_for(now);
+            self.timing.record_gap(slot.group, gap);
+        }
+        let was_silent =
+            self.sessions[host.index()].silent_for(now) > self.timing.heartbeat_timeout;
+        let session = &mut self.sessions[host.index()];
+        if was_silent {
+            session.returned_at = now;
+        }
+        session.heard_at = now;
+        if !session.report.leaving {
+            session.staying_at = now;
+        }
+        if !session.report.deaf {
+            session.hearing_at = now;
+        }
+    }
+
+    /// Counts a participant's vote for the round in flight.
+    pub fn note_vote(
+        &mut self,
+        now: Now,
+        run_state: &RunState,
+        host: HostId,
+        slot: Slot,
+        vote: Vote,
+    ) {
+        // The vote is newer than the host's last report, so the report is brought up to date from
+        // it.
+        if self.sessions[host.index()].report.computed != Some(vote.step) {
+            self.sessions[host.index()].finished_at = now;
+        }
+        let pass_id = run_state.pass_id(host);
+        let report = &mut self.sessions[host.index()].report;
+        if let (Some(id), Some(summary)) = (pass_id, vote.summary)
+            && report.passes.as_ref().is_none_or(|it| it.id != id)
+        {
+            let own = vec![(slot.group, PassOutcome::Finite(summary))];
+            report.passes = Some(Passes { id, own, ..Passes::default() });
+        }
+        let Activity { collectives, group_version, times, .. } = report.activity;
+        let waits_for = Some(Blocker::Leader);
+        report.activity =
+            Activity { waits_for, collectives, group_version, times, ..Activity::default() };
+        report.computed = Some(vote.step);
+        if let Some(holding) = &mut report.holding {
+            (holding.step, holding.digest, holding.reach) =
+                (run_state.position(), vote.digest, vote.step);
+        }
+        self.votes.record(slot, vote);
+    }
+}
+
+/// What the log says.
+impl HostTable {
+    pub fn on_change(&mut self, now: Now, change: &Change) {
+        match *change {
+            Change::Restore { .. } | Change::SkippedAbandonedSteps { .. } => {
+                self.timing.begin_step(now);
+                self.sessions.iter_mut().for_each(|session| session.watched_since = now);
+            }
+            Change::Assigned { host, .. } | Change::Replacement { host, .. } => {
+                let session = &mut self.sessions[host.index()];
+                (session.assigned_at, session.watched_since) = (now, now);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn begin_round(&mut self, run_state: &RunState) {
+        self.votes.reset(run_state);
+    }
+
+    pub fn quarantine(&mut self, now: Now, host: HostId, steps: u32) {
+        self.sessions[host.index()].quarantine = (now, steps);
+    }
+
+    /// Forgets the host's state if it is this one, and returns whether it was.
+    pub fn discard_state(&mut self, host: HostId, step: Step, digest: Digest) -> bool {
+        let holding = &mut self.sessions[host.index()].report.holding;
+        holding.take_if(|it| (it.step, it.digest) == (step, digest)).is_some()
+    }
+}
+
+#[cfg(test)]
+impl HostTable {
+    pub fn sessions_mut(&mut self) -> &mut Vec<Session> {
+        &mut self.sessions
+    }
+}
+
+#[cfg(test)]
+impl std::ops::IndexMut<HostId> for HostTable {
+    fn index_mut(&mut self, host: HostId) -> &mut Session {
+        &mut self.sessions[host.index()]
+    }
+}

@@ -1,0 +1,191 @@
+//! Holds and stops: the last replay, the last vote and the last save, and how long each is waited for.
+
+use std::time::Duration;
+
+use spareline_protocol::{Ending, LogId, Now};
+
+use super::last_replay::{LastReplay, time_after_signals};
+use crate::{
+    leader::{
+        View,
+        context::Context,
+        recovery::Recovery,
+        verification::{Verification, last_vote, review, states::settle},
+    },
+    run_state::{Entry, Phase, Role, RunState},
+};
+
+/// For this long after a stop has begun, it waits for a pass that the next job can be compared with.
+/// An operator's stop waits a step longer.
+const NEXT_PASS_WAIT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Stop {
+    stopping_since: Option<Now>,
+    last_replay: Option<LastReplay>,
+    /// The stop of a job that was ending before this leader took office, and when its replay is over.
+    inherited_stop: Option<(LogId, Now)>,
+}
+
+impl Stop {
+    pub fn inherit(&mut self, now: Now, run_state: &RunState, asked_by: LogId, age: Duration) {
+        let left = time_after_signals(run_state).saturating_sub(age);
+        self.inherited_stop = run_state.is_job_ending().then(|| (asked_by, now + left));
+    }
+
+    /// Logs the digests of a held run and, if the run is to stop, saves a checkpoint and ends it.
+    pub fn propose(
+        &mut self,
+        cx: &mut Context,
+        recovery: &mut Recovery,
+        verification: &mut Verification,
+    ) -> Option<Entry> {
+        let Context { now, run_state, .. } = *cx;
+        let view = cx.view();
+        let step = run_state.position();
+        let stop = Entry::StopAfter(run_state.committed());
+        let is_asked_to_stop = view.is_asked_to_stop();
+        if !is_asked_to_stop {
+            self.last_replay = None;
+            recovery.note_no_stop();
+        }
+        if !run_state.is_held() {
+            self.stopping_since = None;
+            if !is_asked_to_stop {
+                return is_job_ending(cx).then_some(stop);
+            }
+            if step < run_state.committed() {
+                let lacks_sum = cx.storage.sums.holds_up_replay(view);
+                let is_late = |(by, until)| run_state.ended_by() == Some(by) && now > until;
+                // The time that hosts take to start is no standstill of their replay.
+                if let Some(wait) = &mut self.last_replay
+                    && recovery.awaits_starting_hosts(view)
+                {
+                    wait.since = now;
+                }
+                let is_awaited = !self.inherited_stop.is_some_and(is_late)
+                    && LastReplay::is_awaited(&mut self.last_replay, view, lacks_sum)
+                    || recovery.awaits_starting_hosts(view);
+                return (!is_awaited).then(|| Entry::End(Ending::Stopped(run_state.committed())));
+            }
+            // A paused run will not reach the step that a stop is waiting for, so it stops where it
+            // is.
+            let is_due = review::is_in_extra_step(run_state) && review::are_passes_under_way(view);
+            let is_paused = view.is_paused() || run_state.reviews().awaits_data;
+            return (is_paused || is_due).then_some(stop);
+        }
+        let vote = verification.last_vote(cx);
+        let is_settled = vote.is_some();
+        if let Some(entry) = vote.and_then(|it| settle(cx.view(), it)) {
+            return Some(entry);
+        }
+        let (is_saved, is_retired) =
+            cx.with_cluster(|it, cluster| (it.is_saved(cluster), it.has_retired_replaced(cluster)));
+        let view = cx.view();
+        // Nothing is saved until a restore has ended, which it normally does with its first step.
+        if run_state.is_loading() && is_settled && !is_saved {
+            return Some(Entry::Loaded);
+        }
+        if run_state.phase() != Phase::Stopping {
+            return is_job_ending(cx).then_some(stop);
+        }
+        // A script that has reached its last step expects the final state in its model, even if
+        // that needs a restore. A stop waits only for a time.
+        let is_arriving = run_state.is_starting_up() && recovery.participants(view).is_none();
+        if !is_asked_to_stop && (is_arriving || !is_settled) {
+            return None;
+        }
+        // A short run can end before the host that would keep the second copy has started.
+        if run_state.assignments().hosts().len() < 2
+            && match is_asked_to_stop {
+                true => recovery.awaits_starting_hosts(view),
+                false => recovery.has_arrivals(now),
+            }
+        {
+            return None;
+        }
+        cx.storage.checkpoints.request_save();
+        let is_new = self.stopping_since.is_none();
+        let is_store_settled = cx.with_cluster(|it, cluster| {
+            if is_new {
+                it.begin_stop(cluster);
+            }
+            it.has_settled_store(cluster)
+        });
+        let view = cx.view();
+        let since = *self.stopping_since.get_or_insert(now);
+        let began = cx.storage.checkpoints.progressed_at().max(since);
+        // Nothing is saved without the vote. So it is waited for like the save if it can still be had,
+        // and until a host that hangs or is silent has been given up if a restore could follow.
+        let timeout = if !is_settled && view.has_hosts_for_quorum() {
+            view.timeouts().final_save + view.after_hangs(view.timeouts().outage)
+        } else if is_settled || last_vote::has_voters(view) {
+            view.timeouts().final_save
+        } else {
+            view.heartbeat_timeout * 2
+        };
+        let is_over = is_saved && is_settled && is_retired && is_store_settled
+            || now > began + timeout + view.timing().step.get() * 2
+                && (is_settled || !recovery.awaits_starting_hosts(view));
+        if !is_over {
+            return None;
+        }
+        // The save has come first, and a process could not exit before its pass is over anyway.
+        let steps = if run_state.is_job_ending() { 0 } else { 1 };
+        let awaits_pass = now < since + NEXT_PASS_WAIT + view.timing().step.get() * steps
+            && review::awaits_next_pass(view);
+        review::log_next_passes(view).or_else(|| (!awaits_pass).then(|| last_vote::stop(view)))
+    }
+}
+
+/// Whether a scheduler is ending the job, so that the run should stop cleanly. Every live host with
+/// a slot must have asked to leave, and the spares that stay must be too few to carry on.
+///
+/// One SIGTERM looks like that too if the other hosts die around it. So those that have asked must
+/// outnumber those that have died lately without asking. If they do not, the run only saves.
+fn is_job_ending(cx: &mut Context) -> bool {
+    let view = cx.view();
+    let (mut asked_at, mut last_heard_at, mut spares) = (Vec::new(), Vec::new(), 0);
+    let mut has_live_leaver = false;
+    for (host, record) in cx.run_state.assignments().hosts() {
+        let session = view.session(host);
+        let is_alive = record.role != Role::Dismissed && view.is_alive(host);
+        match (record.slot(), session.report.leaving) {
+            (Some(_), false) if is_alive => return false,
+            (Some(_), false) => last_heard_at.push(session.heard_at),
+            (Some(_), true) => {
+                asked_at.push(session.staying_at);
+                has_live_leaver |= is_alive;
+            }
+            (None, is_leaving) => spares += usize::from(is_alive && !is_leaving),
+        }
+    }
+    if !has_live_leaver || spares >= cx.run_state.spec().quorum_hosts() {
+        return false;
+    }
+    let latest = asked_at.iter().copied().max().unwrap_or_default();
+    last_heard_at.retain(|&at| at + view.timeouts().outage > latest);
+    let is_ending = asked_at.len() > last_heard_at.len();
+    if !is_ending {
+        cx.storage.checkpoints.request_save();
+    }
+    is_ending
+}
+
+/// Whether a live host has had a SIGTERM, or a stop is under way.
+pub fn is_seeing_hosts_off(view: View) -> bool {
+    let run_state = view.run_state;
+    let is_signalled = |(host, _)| {
+        view.is_alive(host) && !view.is_dismissed(host) && view.session(host).report.leaving
+    };
+    view.is_asked_to_stop() || run_state.assignments().hosts().any(is_signalled)
+}
+
+/// For a stop that is under way, the longest that one leader takes from the signals to the last
+/// save, and the longest that it lets that save stand still.
+pub fn stop_limits(view: View) -> Option<(Duration, Duration)> {
+    let run_state = view.run_state;
+    let steps = view.timing().step.get() * 2;
+    view.is_asked_to_stop()
+        .then(|| (time_after_signals(run_state) + steps, view.timeouts().final_save + steps))
+}

@@ -1,0 +1,234 @@
+//! One step, from its votes to the next round. The methods are in the order in which they run.
+//!
+//! 1. `on_vote` counts each vote. The last one wakes the leader.
+//! 2. `propose` has the passes reviewed, and waits if a disk or a transfer is not done.
+//! 3. `tally_votes` compares the digests, and `commit` makes the entry, which also names the
+//!    participants of the next step.
+//! 4. Once the log has applied that entry, `announce` tells the hosts, and opens the next round.
+//! 5. `on_wake` does what need not delay that announcement.
+//!
+//! Every host is idle from the last vote until the announcement, so all work between them counts.
+
+use spareline_protocol::{Digest, HostId, Now, Step, Vote};
+
+use super::{
+    action::Action,
+    context::Context,
+    faults::Faults,
+    hosts::{Announcement, votes::DigestCheck},
+    membership::Roster,
+    recovery::Recovery,
+    storage::Storage,
+    verification::{
+        Verification, replays,
+        review::{self, Need, StepResults},
+        states::outvote,
+    },
+};
+use crate::run_state::{Change, Entry, VoteResult};
+
+#[derive(Default)]
+pub(super) struct StepInFlight {
+    /// `None` if it began under another leader, or was interrupted by a pause.
+    began: Option<Now>,
+    /// When the latest vote of this round arrived, on the coordinator's clock.
+    voted_at: Option<Now>,
+    /// Whether a round's last vote has come since the last wake.
+    has_last_vote: bool,
+    /// Whether it has been announced since the last wake.
+    is_new: bool,
+}
+
+/// The parts that have a say in a commit.
+pub(super) struct Parts<'a> {
+    pub faults: &'a mut Faults,
+    pub verification: &'a mut Verification,
+    pub membership: &'a mut Roster,
+    pub recovery: &'a Recovery,
+}
+
+impl StepInFlight {
+    pub fn on_vote(&mut self, cx: &mut Context, host: HostId, vote: Vote) {
+        let run_state = cx.run_state;
+        let slot = run_state.assignments().host(host).slot();
+        let Some(slot) = slot.filter(|slot| run_state.participants().contains(slot.group)) else {
+            let why = "its group is not among the participants";
+            return cx.act(Action::Rejected { from: host, step: vote.step, why });
+        };
+        #[cfg(feature = "sabotage")]
+        let vote = Vote {
+            generation: crate::sabotage::generation_of(vote.generation, run_state.generation()),
+            ..vote
+        };
+        // This vote was sent before its host heard that the round was aborted. The host will vote
+        // again.
+        if (vote.generation, vote.step) != (run_state.generation(), run_state.position().next()) {
+            return;
+        }
+        cx.hosts.note_vote(cx.now, run_state, host, slot, vote);
+        self.voted_at = Some(cx.clock.time());
+        if cx.hosts.votes().is_complete() {
+            self.has_last_vote = true;
+            cx.clock.wake_now();
+        }
+    }
+
+    /// The entry that ends the round in flight, if that is over.
+    pub fn propose(&self, cx: &mut Context, parts: Parts) -> Option<Entry> {
+        let view = cx.view();
+        let results = StepResults::gather(view)?;
+        match parts.verification.review(view, &results) {
+            Need::Entry(entry) => Some(*entry),
+            Need::Time => None,
+            Need::Nothing if !view.votes().is_complete() => None,
+            Need::Nothing if cx.storage.sums.delays_commit(view) => {
+                parts.verification.sample_beside_sync(cx, &results)
+            }
+            Need::Nothing if parts.membership.delays_commit(view) => None,
+            Need::Nothing => Some(self.tally_votes(cx, &results, parts)),
+        }
+    }
+
+    /// Ends a round in which every host has voted: with a commit, or with what must come first.
+    fn tally_votes(&self, cx: &mut Context, results: &StepResults, parts: Parts) -> Entry {
+        let run_state = cx.run_state;
+        let step = run_state.position();
+        match cx.hosts.votes().check_digests(run_state) {
+            // The step is dropped only now that every host has finished its pass, so that the end
+            // of the run interrupts no collective.
+            DigestCheck::Agreed(_)
+                if run_state.is_finish_due()
+                    || cx
+                        .hosts
+                        .votes()
+                        .stop_asked_in()
+                        .is_some_and(|it| run_state.accepts_stop(it)) =>
+            {
+                Entry::Finish(step)
+            }
+            DigestCheck::Agreed(_) if review::is_in_extra_step(run_state) => Entry::StopAfter(step),
+            DigestCheck::Agreed(_)
+                if let Some(it) = replays::check_recomputed(run_state, results) =>
+            {
+                // The time of the passes must not count as time spent waiting for the sum.
+                cx.storage.sums.reset_wait();
+                it
+            }
+            DigestCheck::Agreed(digests) => parts
+                .verification
+                .last_check(cx.view(), results, &digests, self.began)
+                .unwrap_or_else(|| self.commit(cx, digests, results, parts)),
+            DigestCheck::Outvoted(hosts) => outvote(cx.view(), hosts),
+            DigestCheck::Diverged(rank) => replays::on_wrong_state(run_state, rank),
+        }
+    }
+
+    /// The entry that commits the step, and that lets groups rejoin or leave between two steps.
+    fn commit(
+        &self,
+        cx: &mut Context,
+        digests: Vec<Digest>,
+        results: &StepResults,
+        parts: Parts,
+    ) -> Entry {
+        let Context { now, run_state, .. } = *cx;
+        let Parts { faults, verification, membership, recovery } = parts;
+        // A loaded sum says nothing about how long steps take.
+        if run_state.sum_handling().is_load() {
+            cx.storage.sums.reset_wait();
+        } else {
+            let (took, timing) =
+                (self.began.map(|at| now.saturating_sub(at)), &mut cx.hosts.timing);
+            if let Some(took) = took {
+                verification.note_step(run_state, took, timing.step.get());
+            }
+            timing.end_exchange(run_state.participants());
+            timing.end_step(took);
+        }
+        faults.note_step(cx);
+
+        let (view, votes) = (cx.hosts.view(now, run_state), cx.hosts.votes());
+        let mut next = membership.next_step(view, &digests, faults, recovery);
+        next.trials = verification.trials(view, results, &next);
+        let vote_result = VoteResult {
+            generation: run_state.generation(),
+            step: run_state.position().next(),
+            digests,
+            norm_squared: votes.norm_squared(),
+            loss: votes.loss(),
+            batch_norms: results.norm_range(),
+            fingerprint: results.fingerprint(),
+            passes: results.passes(),
+            written_sums: cx.storage.sums.unlogged(run_state, run_state.position().next()),
+            timings: view.timing().summary(),
+            transfer: membership.transfer_at_commit(view, &next.participants),
+        };
+        Entry::Commit { vote_result, membership: next }
+    }
+
+    /// Takes note of one of an applied entry's `changes`.
+    pub fn on_change(&mut self, cx: &mut Context, change: &Change, changes: &[Change]) {
+        if let Change::Participants { participants, left, entered, .. } = change {
+            let before = participants.without(entered).iter().chain(left.iter()).collect();
+            let is_review = matches!(changes[0], Change::Reviewed { .. });
+            cx.hosts.timing.begin_round(cx.now, &before, participants, is_review);
+            self.began = self.began.filter(|_| !participants.is_empty());
+        }
+    }
+
+    /// Tells the hosts of the round that follows from an applied entry, and opens it if it is new.
+    pub fn announce(&mut self, cx: &mut Context, changes: &[Change]) {
+        let Context { now, run_state, .. } = *cx;
+        let is_new_step = changes.iter().any(ends_a_step);
+        if is_new_step || changes.iter().any(|it| matches!(it, Change::Participants { .. })) {
+            let heard =
+                if is_new_step { run_state.position().previous() } else { run_state.position() };
+            send_round(cx, heard, is_routine(changes));
+            cx.hosts.begin_round(run_state);
+            self.voted_at = None;
+        } else if let [
+            Change::TransferBegun(_) | Change::TransferCancelled(_) | Change::Debt { .. },
+        ] = changes
+        {
+            send_round(cx, run_state.position(), false);
+        }
+        if is_new_step {
+            cx.hosts.timing.begin_step(now);
+            self.began = run_state.phase().is_working().then_some(now);
+            self.is_new = true;
+        }
+    }
+
+    /// Tells the storage of a step that has just been announced.
+    pub fn on_wake(&mut self, cx: &mut Context) {
+        self.has_last_vote = false;
+        if std::mem::take(&mut self.is_new) {
+            cx.drive_storage(Storage::on_step);
+        }
+    }
+
+    pub fn has_last_vote(&self) -> bool {
+        self.has_last_vote
+    }
+
+    pub fn voted_at(&self) -> Option<Now> {
+        self.voted_at
+    }
+}
+
+/// Whether an entry has done nothing but end a step, so that no host needs a message of its own.
+pub(super) fn is_routine(changes: &[Change]) -> bool {
+    changes.iter().all(ends_a_step)
+}
+
+fn ends_a_step(change: &Change) -> bool {
+    matches!(change, Change::Committed { .. } | Change::Replayed { .. })
+}
+
+/// Sends every host the round in flight, and the steps after `heard`. Unless the entry was routine, a
+/// host may have just lost the slot that it voted in, so no digest is left out.
+fn send_round(cx: &mut Context, heard: Step, is_routine: bool) {
+    let ranks = is_routine.then(|| cx.hosts.link_ranks(cx.run_state));
+    let announcement = Announcement::new(cx.run_state, heard, ranks.unwrap_or_default());
+    cx.act(Action::Announce(Box::new(announcement)));
+}
