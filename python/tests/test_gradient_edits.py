@@ -324,6 +324,54 @@ def test_a_varying_number_of_backward_passes_is_no_edit(stub):
     assert train(accumulate, torch.nn.Linear(2, 1)) == USUAL_PASSES
 
 
+@pytest.mark.parametrize("way", ["torch.func", "autograd, from a later step"])
+@pytest.mark.parametrize("is_clipped", [False, True])
+def test_a_gradient_that_no_backward_pass_has_left_is_not_clipped(way: str, is_clipped: bool, stub):
+    def loss_of(weights: dict) -> torch.Tensor:
+        return torch.func.functional_call(model, weights, torch.ones(2)).sum()
+
+    def body(_) -> None:
+        weights = dict(model.named_parameters())
+        if way == "torch.func":
+            model.weight.grad = torch.func.grad(loss_of)(model.state_dict())["weight"]
+        elif run.current_step < 3:
+            loss_of(weights).backward(inputs=[model.weight])
+        else:
+            (model.weight.grad,) = torch.autograd.grad(loss_of(weights), model.weight)
+        if is_clipped and run.current_step == 3:
+            torch.nn.utils.clip_grad_norm_(model.parameters(), 0.5)
+        run.step()
+
+    run = spareline.Run(model := zeros(), torch.optim.SGD(model.parameters(), 1.0))
+    with pytest.raises(spareline.BadInputError, match=REFUSAL) if is_clipped else nullcontext():
+        run.train(body, lambda _: torch.ones(2), steps=4)
+    assert model.weight.tolist() == [[-2 if is_clipped else -4] * 2]
+
+
+class Fused(torch.nn.Module):
+    """Its gradients are views of one tensor, and so share autograd's count of writes."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.weight, self.other = (torch.nn.Parameter(torch.zeros(1, 2)) for _ in range(2))
+
+    def forward(self, inputs: torch.Tensor) -> torch.Tensor:
+        return torch.cat([self.weight, self.other]) @ inputs
+
+
+@pytest.mark.parametrize("is_clipped", [False, True])
+def test_accumulating_the_gradients_of_concatenated_weights_is_no_edit(is_clipped: bool, stub):
+    def accumulate(run, model, inputs):
+        model(inputs).sum().backward()
+        if is_clipped:
+            model.weight.grad.clamp_(max=99)
+
+    model = Fused()
+    with pytest.raises(spareline.BadInputError, match=REFUSAL) if is_clipped else nullcontext():
+        train(accumulate, model)
+    torch.testing.assert_close(model.other, torch.full([1, 2], 0.0 if is_clipped else -2.0))
+
+
 SHARDED = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 0 --coordinators 1"
 
 
