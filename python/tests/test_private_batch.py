@@ -369,6 +369,37 @@ class Wrapper(MutableMapping):
         return len(self.inner)
 
 
+class Forwarding:
+    """`copy.copy` of it recurses without end."""
+
+    def __init__(self, **items: object) -> None:
+        self.inner = items
+
+    def __getattr__(self, name: str):
+        return self.inner[name]
+
+
+class ReadOnly(dict):
+    def __setitem__(self, key, value) -> None:
+        raise TypeError
+
+
+class TakesItsState(Sample):
+    def __setstate__(self, state: dict) -> None:
+        self.__dict__ = state
+
+
+class Several(tuple):
+    def __new__(cls, *items: object):
+        return super().__new__(cls, items)
+
+
+class ItsOwnAttributes(dict):
+    def __init__(self, **items: object) -> None:
+        super().__init__(items)
+        self.__dict__ = self
+
+
 class Graph(Sample):
     """As PyTorch Geometric's, it can be called."""
 
@@ -396,6 +427,10 @@ HOLDERS = {
     "user dict": (lambda x: UserDict(x=x), lambda it: it["x"]),
     "wrapper": (lambda x: Wrapper(x=x), lambda it: it["x"]),
     "proxy": (lambda x: MappingProxyType({"x": x}), lambda it: it["x"]),
+    "forwarding": (lambda x: Forwarding(x=x), lambda it: it.x),
+    "read-only dict": (lambda x: ReadOnly(x=x), lambda it: it["x"]),
+    "shared state": (TakesItsState, lambda it: it.x),
+    "tuple": (lambda x: Several(x, 1), lambda it: it[0]),
     "deque": (lambda x: deque([x]), lambda it: it[0]),
     "callable": (Graph, lambda it: it.x),
     "cycle": (in_a_cycle, lambda it: it.parts[0].parts[0].x),
@@ -413,6 +448,26 @@ def test_no_write_reaches_the_source_through_any_container(holder: str, make):
         assert type(batch) is type(kept) and list(get(batch)) == [1, 2]
         get(batch)[0] = 0
         assert get(kept) is original and list(original) == [1, 2]
+
+
+def test_a_dict_whose_items_are_its_attributes_stays_one(monkeypatch, tmp_path):
+    def moved(batch, _):
+        batch.x = batch.x * 2
+        return batch["x"]
+
+    use_stub(monkeypatch, tmp_path)
+    assert train_on(lambda _: ItsOwnAttributes(x=torch.ones(2)), moved) == [[2, 2]] * 4
+
+
+def test_no_warmup_pass_copies_the_model_or_a_read_only_table(monkeypatch, tmp_path):
+    use_stub(monkeypatch, tmp_path)
+    model, table = torch.nn.Linear(2, 1), np.ones(8, np.float32)
+    table.flags.writeable = False
+    run = Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    for module, rows in run.batches(lambda _: (model, table), steps=2):
+        assert module is model and np.shares_memory(rows, table)
+        module(torch.tensor(rows[:2])).sum().backward()
+        run.step()
 
 
 class Image(torch.Tensor): ...

@@ -2,7 +2,8 @@
 
 import copy
 import inspect
-from collections import deque
+import operator
+from collections import OrderedDict, deque
 from collections.abc import Callable, Iterable
 from enum import Enum
 from types import MappingProxyType, ModuleType
@@ -16,6 +17,7 @@ from torch.utils.data import Dataset
 from spareline.heuristics import unless_unreadable
 
 _IMMUTABLE = {type(None), bool, int, float, complex, str, bytes, object}
+_IMMUTABLE |= set(np.sctypeDict.values()) - {np.void}
 #: A batch may refer to these, but they are no part of it.
 _NOT_DATA = (type, ModuleType, Enum, nn.Module, nn.Parameter, Optimizer, Dataset)
 
@@ -28,24 +30,35 @@ def rebuilt(batch: Any, replace: Callable[[Any], Any]) -> Any:
     return _Rebuilder(replace).rebuild(batch)
 
 
+def deep_copy(batch: Any) -> Any:
+    """Like `copy.deepcopy`, but a read-only array and what is no data stay themselves."""
+    (rebuilder := _Rebuilder(lambda leaf: leaf)).rebuild(batch)
+    parts = [it for it, _ in rebuilder.seen.values()]
+    copies = {id(it): it for it in parts if _stays(it) or _is_read_only(it)}
+    new = copy.deepcopy(batch, copies)
+    for each in (copies[id(it)] for it in parts if _is_own_table(it) and id(it) in copies):
+        object.__setattr__(each, "__dict__", each)
+    return new
+
+
 class _Rebuilder:
     def __init__(self, replace: Callable[[Any], Any]) -> None:
         self._replace = replace
         #: By identity: a value, which must stay alive, and what takes its place.
-        self._seen: dict[int, tuple[object, Any]] = {}
+        self.seen: dict[int, tuple[object, Any]] = {}
 
     def rebuild(self, value: Any) -> Any:
-        if type(value) in _IMMUTABLE:
+        if type(value) in _IMMUTABLE or (type(value) is tuple and _are_immutable(value)):
             return value
-        if id(value) not in self._seen:
+        if id(value) not in self.seen:
             new = value
             with unless_unreadable:
                 new = self._renew(value)
-            self._seen[id(value)] = value, new
-        return self._seen[id(value)][1]
+            self.seen[id(value)] = value, new
+        return self.seen[id(value)][1]
 
     def _renew(self, value: Any) -> Any:
-        if isinstance(value, _NOT_DATA) or inspect.isroutine(value):
+        if _stays(value):
             return value
         if isinstance(value, np.ndarray) and value.dtype == object:
             return self._fill(value, value.copy())
@@ -60,34 +73,74 @@ class _Rebuilder:
             return value
         if not (isinstance(value, dict | list | deque | set | bytearray) or _attributes(value)):
             return self._replace(value)
-        return value if (new := copy.copy(value)) is value else self._fill(value, new)
+        return value if (new := _shallow_copy(value)) is value else self._fill(value, new)
 
     def _renew_tuple(self, value: tuple[Any, ...]) -> tuple[Any, ...]:
         items = [self.rebuild(it) for it in value]
         if all(new is old for new, old in zip(items, value, strict=True)):
             return value
-        # A named tuple's own constructor may want other arguments, or convert them.
-        if hasattr(value, "_fields"):
-            return tuple.__new__(type(value), items)
-        return type(value)(items)
+        if hasattr(value, "n_fields"):  # Such as the result of `torch.max`.
+            return type(value)(items)
+        # Its own constructor may want other arguments, or convert them.
+        return tuple.__new__(type(value), items)
 
     def _fill(self, value: object, new: Any) -> Any:
         """`new` is a shallow copy of `value`, to which its parts may refer back."""
-        self._seen[id(value)] = value, new
+        self.seen[id(value)] = value, new
+        # A dict's own method may refuse the item, or convert it.
+        put: Any = dict.__setitem__ if isinstance(new, dict) else operator.setitem
         for key, item in _items(new):
             if (renewed := self.rebuild(item)) is not item:
-                new[key] = renewed
+                put(new, key, renewed)
         for name, item in _attributes(new).items():
             # A frozen dataclass refuses `setattr`.
             object.__setattr__(new, name, self.rebuild(item))
         return new
 
 
+def _stays(value: object) -> bool:
+    return isinstance(value, _NOT_DATA) or inspect.isroutine(value)
+
+
+def _is_read_only(value: object) -> bool:
+    return isinstance(value, np.ndarray) and not value.flags.writeable
+
+
+def _is_own_table(value: object) -> bool:
+    """Whether its items are its attributes. A copy would keep the two apart."""
+    return isinstance(value, dict) and bool(type(value).__dictoffset__) and vars(value) is value
+
+
+def _are_immutable(values: Iterable[object]) -> bool:
+    return _IMMUTABLE.issuperset(map(type, values))
+
+
+def _shallow_copy(value: Any) -> Any:
+    """`copy.copy` alone fails on a class whose `__getattr__` forwards, or on a frozen dict."""
+    new: Any
+    try:
+        new = copy.copy(value)
+    except Exception:
+        base: Any = next(it for it in (OrderedDict, dict, list, object) if isinstance(value, it))
+        new = base.__new__(type(value))
+        if base is list:
+            list.extend(new, value)
+        for key, item in base.items(value) if isinstance(value, dict) else ():
+            base.__setitem__(new, key, item)
+        for name, item in _attributes(value).items():
+            object.__setattr__(new, name, item)
+    if _is_own_table(value):
+        object.__setattr__(new, "__dict__", new)
+    elif type(value).__dictoffset__ and new is not value and vars(new) is vars(value):
+        object.__setattr__(new, "__dict__", dict(vars(value)))
+    return new
+
+
 def _items(value: object) -> Iterable[tuple[Any, Any]]:
     """None for a container of numbers, such as a list of tokens, which may be long."""
-    if isinstance(value, dict) and not _IMMUTABLE.issuperset(map(type, value.values())):
+    if isinstance(value, dict) and not _are_immutable(value.values()):
         return list(value.items())
-    if isinstance(value, list | deque) and not _IMMUTABLE.issuperset(map(type, value)):
+    if isinstance(value, list | deque) and not _are_immutable(value):
         return list(enumerate(value))
     return list(np.ndenumerate(value)) if isinstance(value, np.ndarray) else ()
 

@@ -3,7 +3,6 @@
 import logging
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
-from copy import deepcopy
 from dataclasses import replace
 from functools import partial
 from typing import Any
@@ -16,6 +15,7 @@ from spareline._native import Done, SparelineError, Task
 from spareline.data import lending, outage, resume_points, returning
 from spareline.data.batch import BatchId
 from spareline.data.loader import BatchFunction, open_source, without_batch_sampler
+from spareline.data.rebuilding import deep_copy
 from spareline.data.source import EndOfStream, Source
 from spareline.data.stream import Stream
 from spareline.data.stream_source import StreamSource
@@ -85,12 +85,12 @@ class Feed:
     def keep_for_warmups(self, batch: Any) -> None:
         self._warmup_copy = None
         with suppress(Exception):
-            self._warmup_copy = deepcopy(batch)
+            self._warmup_copy = deep_copy(batch)
 
     def warmup_pass(self) -> Pass:
         """The body gets a copy of the batch, because it may write into it."""
         kept = self._warmup_copy
-        batch = self.source.warmup_batch(self.warmup_id) if kept is None else deepcopy(kept)
+        batch = self.source.warmup_batch(self.warmup_id) if kept is None else deep_copy(kept)
         return Pass(batch, self.warmup_id)
 
     def pass_for(self, task: Task.Compute) -> Pass | None:
@@ -110,7 +110,7 @@ class Feed:
         if self.source.has_random_access and self._link.host.cancelled():
             # Loading it again would make the group late again. A stream keeps its own copy.
             with suppress(RuntimeError, TypeError):  # Not every batch can be copied.
-                self._late = batch_id, deepcopy(batch), self.failure
+                self._late = batch_id, deep_copy(batch), self.failure
         if self.failure is not None and self._trainer.sharding is None:
             return None
         return Pass(batch, self.source.show(batch_id), batch_id)
