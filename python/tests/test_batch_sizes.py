@@ -9,6 +9,7 @@ import torch
 import spareline
 from cluster import Cluster, lines
 from spareline import BatchId
+from spareline.data.sizes import SizeHistory
 from test_from_store import UNEVEN_RUNS, build, read_in_shapes
 from trainer_faults import start_from_store, use_stub
 
@@ -139,6 +140,21 @@ def test_several_sizes_in_each_batch_are_no_change(train):
     train(choose, 2)
     train(choose, 4)
     assert len(train.seen) == 4 * 9
+
+
+def test_two_schedules_in_each_batch_may_begin_alike(train):
+    train(lambda it, _: it.indices({0: 2, 3: 4}, 50) + replace(it, run_seed=1).indices(2, 50), 6)
+    assert len(train.seen) == 3 * 4 + 3 * 6
+
+
+def test_the_history_is_bounded_if_each_batch_has_another_length(monkeypatch):
+    monkeypatch.setattr("spareline.data.sizes._DATASETS_MAX", 3)
+    history = SizeHistory()
+    for batch in range(9):
+        with history.loading(is_warmup=False):
+            BatchId(0, batch, 0, 1, 1, 0).indices(2, 50)
+            BatchId(0, batch, 0, 1, 1, 0).indices(2, 99 + batch)
+    assert [samples for _, samples, *_ in history.saved()] == [106, 50, 107]
 
 
 def test_the_check_can_be_skipped(train):

@@ -4,6 +4,7 @@ A batch's place in the data follows from the sizes of all batches before it. So 
 for with another size passes over samples, or repeats them.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any, Literal
@@ -14,6 +15,8 @@ from spareline.heuristics import Check
 Asker = Literal["the batch function", "the loop's body"]
 #: Datasets are told apart by their lengths. One may be asked for several sizes in each batch.
 _Key = tuple[Asker, int]
+#: A curriculum may pass another length in each batch. Those that were asked for last are kept.
+_DATASETS_MAX = 1024
 
 
 class SizeHistory:
@@ -51,6 +54,7 @@ class SizeHistory:
 
     def _check(self, asker: Asker, requests: list[Request]) -> None:
         used = dict(self._used)
+        asked = defaultdict(set)
         for it in requests:
             key = asker, it.samples
             known, last = self._used.get(key) or (self._expected(key, it), it.batch)
@@ -63,10 +67,11 @@ class SizeHistory:
                     "indices({0: 8, 1000: 16}, len(dataset)), and change it only for later batches",
                     halts_run=True,
                 )
-            sizes, reached = used.get(key, (known, last))
+            sizes, reached = used.pop(key, (known, last))
             others = {each for each in sizes if each.until(last) != it.sizes.until(last)}
-            used[key] = others | {it.sizes}, max(reached, it.batch)
-        self._used = used
+            asked[key].add(it.sizes)
+            used[key] = others | asked[key], max(reached, it.batch)
+        self._used = dict(list(used.items())[-_DATASETS_MAX:])
 
     def is_asked_by(self, asker: Asker) -> bool:
         return any(it == asker for it, _ in self._used)
