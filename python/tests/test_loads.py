@@ -1,5 +1,6 @@
 """A state that is loaded must be the one that was saved, also in a process that has trained."""
 
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -79,6 +80,63 @@ def test_trying_a_load_does_not_change_the_training(monkeypatch, tmp_path):
         use_stub(monkeypatch, tmp_path)
         weights.append(train(kind(), steps=3))
     assert torch.equal(*weights)
+
+
+class Anneals(Count):
+    """Its load sets the next step's value, which a run without a load gets one step later."""
+
+    def __init__(self, apply: Callable[[int], object]) -> None:
+        super().__init__()
+        self._apply = apply
+
+    def advance(self, _: object = None) -> None:
+        self._apply(self.count)
+        self.count += 1
+
+    def load_state_dict(self, state: dict) -> None:
+        super().load_state_dict(state)
+        self._apply(self.count)
+
+
+@pytest.mark.parametrize("target", ["attribute", "buffer", "rate"])
+def test_trying_a_load_leaves_the_model_and_the_optimizer_as_they_were(
+    monkeypatch, tmp_path, target: str
+):
+    use_stub(monkeypatch, tmp_path)
+    torch.nn.init.zeros_((model := torch.nn.Linear(1, 1, bias=False)).weight)
+    model.factor = 1
+    model.register_buffer("scale", torch.tensor(1.0))
+    optimizer = torch.optim.SGD(model.parameters(), torch.tensor(1.0))
+    apply = {
+        "attribute": lambda count: setattr(model, "factor", 1 + count),
+        "buffer": lambda count: model.scale.fill_(1 + count),
+        "rate": lambda count: optimizer.param_groups[0]["lr"].fill_(1 + count),
+    }[target]
+    entry = Anneals(apply)
+    run = spareline.Run(model, optimizer, state={"mine": entry}, on_step=entry.advance)
+    for inputs in run.batches(lambda _: torch.ones(1), steps=3):
+        (model(inputs) * model.factor * model.scale).sum().backward()
+        run.step()
+    assert model.weight.item() == -(1 + 1 + 2)
+
+
+def test_an_entry_may_follow_from_weights_that_a_later_shard_has(monkeypatch, tmp_path):
+    class Noting(torch.nn.Linear):
+        def get_extra_state(self) -> float:
+            return self.bias.item()
+
+        def set_extra_state(self, state: float) -> None:
+            pass
+
+    stub = use_stub(monkeypatch, tmp_path)
+    for steps in 2, 4:
+        torch.manual_seed(0)
+        model = Noting(2, 1)
+        run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+        for inputs in run.batches(lambda _: torch.ones(2), steps=steps):
+            model(inputs).sum().backward()
+            run.step()
+    assert stub.step == 4
 
 
 #: The entry itself is exact, but its load damages a weight on the hosts that have a file.
