@@ -9,6 +9,7 @@ import torch
 
 import spareline
 from cluster import Cluster
+from spareline.state.state import State
 from spareline.training.follow_up import FollowUp
 from trainer_faults import stopping_after, use_stub
 
@@ -21,6 +22,7 @@ def stub(monkeypatch, tmp_path):
 def climbing(**options) -> tuple[torch.nn.Linear, spareline.Run]:
     """The weight is the number of updates."""
     torch.nn.init.zeros_((model := torch.nn.Linear(1, 1, bias=False)).weight)
+    model.factor = 1
     return model, spareline.Run(model, torch.optim.SGD(model.parameters(), 1.0), **options)
 
 
@@ -77,6 +79,47 @@ def test_on_step_is_repeated_on_its_own_state_if_it_has_asked_for_the_main_one(s
         run.step()
     assert saved == [(2, 4.5) if asks_in == 2 else (3, 7.5)]
     assert (calls.count(3), state["total"], stub.step) == (asks_in - 1, 11.5, 4)
+
+
+@pytest.mark.parametrize("lost", [2, 4])
+def test_a_repeat_of_on_step_leaves_the_models_attributes_as_they_were(stub, lost: int):
+    def on_step(commit: spareline.Commit) -> None:
+        model.factor *= 2
+        if model.factor > 2**commit.step:
+            run.stop()
+        if run.is_main:
+            saved.append(model.factor)
+
+    stub.not_main_in, saved, (model, run) = {lost}, [], climbing(on_step=on_step)
+    for batch in run.batches(lambda _: torch.ones(1), steps=4):
+        (-model(batch) * model.factor).sum().backward()
+        run.step()
+    assert (saved, model.factor, model.weight.item()) == ([2, 4, 8, 16], 16, 15)
+
+
+def test_a_repeat_of_on_step_may_step_its_scheduler_past_the_end(stub):
+    def on_step(commit: spareline.Commit) -> None:
+        saved.extend([commit.step] * run.is_main)
+        scheduler.step()
+
+    optimizer = torch.optim.SGD((model := torch.nn.Linear(1, 1)).parameters())
+    scheduler = torch.optim.lr_scheduler.OneCycleLR(optimizer, 1.0, total_steps=4)
+    run = spareline.Run(model, optimizer, state={"it": scheduler}, schedulers=[], on_step=on_step)
+    stub.not_main_in, saved = {4}, []
+    for batch in run.batches(lambda _: torch.ones(1), steps=4):
+        model(batch).sum().backward()
+        run.step()
+    assert (saved, scheduler.last_epoch, stub.followed_up) == ([1, 2, 3, 4], 4, 4)
+
+
+def test_a_state_that_is_sent_in_one_piece_has_the_figures_of_its_step():
+    sender, receiver = (State(torch.nn.Linear(1, 1), [], {}) for _ in range(2))
+    for state in sender, receiver:
+        state.record_setup([], [])
+        state.refresh()
+    sender.figures = lambda: {"loss": 3.5}
+    receiver.install(sender.outline())
+    assert receiver.figures() == {"loss": 3.5}
 
 
 @pytest.mark.parametrize("asks", [False, True])

@@ -4,9 +4,9 @@ The run's log counts that work as *owed* until the step's *owner*, its main grou
 If the owner is lost before, no further step commits until another group has had the step again.
 """
 
+import logging
 from collections.abc import Callable
 from contextlib import closing, suppress
-from functools import partial
 
 import torch
 
@@ -14,8 +14,9 @@ from spareline import launcher
 from spareline._native import Host, Task
 from spareline.errors import GroupBroken
 from spareline.state.initial import InitialState
-from spareline.state.known import KnownState
 from spareline.training.trainer import Trainer
+
+_log = logging.getLogger(__name__)
 
 
 class FollowUp:
@@ -37,8 +38,8 @@ class FollowUp:
         self.covers_last_step = True
         #: The latest step whose `on_step` this process has run in the main group.
         self._hooked = 0
-        #: Set in a repeat of `on_step`. It undoes what that has changed.
-        self._undo: Callable[[], None] | None = None
+        #: Set in a repeat of `on_step`.
+        self._kept: _Kept | None = None
 
     def connect(self, host: Host) -> None:
         self._host = host
@@ -60,8 +61,8 @@ class FollowUp:
     def is_main_group(self) -> bool:
         """The script asks this, so such work may follow."""
         self._trainer.was_asked_for_main = True
-        if self._undo is not None:
-            self._undo()
+        if self._kept is not None:
+            self._kept.restore()
         return self._trainer.is_main_group
 
     def begin(self, step: int) -> None:
@@ -103,22 +104,43 @@ class FollowUp:
         """Calls `on_step` again. Code that asks who is the main one sees the state of that step."""
         trainer = self._trainer
         assert trainer.setup.on_step is not None
-        with closing(InitialState(trainer.state, trainer.seed.folder)) as kept:
-            self._undo = undo = partial(_return_to, kept, trainer.known)
+        with closing(_Kept(trainer)) as kept:
+            self._kept = kept
             try:
                 trainer.setup.on_step(trainer.commit_of(step, updates))
+            except Exception:
+                if not kept.has_changed():
+                    raise
+                # It may have stepped a scheduler past its end.
+                _log.exception("on_step cannot run twice, so step %d may lack its work", updates)
             finally:
-                self._undo = None
-                undo()
+                self._kept = None
+                kept.restore()
         self._hooked = step
 
     def has_counted_twice(self) -> bool:
         """Whether a repeat of `on_step` has changed the state, so that its verdicts are void."""
-        return self._undo is not None and bool(self._trainer.known.find_changes())
+        return self._kept is not None and self._kept.has_changed()
 
 
-def _return_to(kept: InitialState, known: KnownState) -> None:
-    """Undoes all changes since the latest commit, whose state is `kept`."""
-    if known.find_changes():
-        kept.install()
-        known.refresh()
+class _Kept:
+    """The state of the latest commit, while `on_step` is called again."""
+
+    def __init__(self, trainer: Trainer) -> None:
+        self._known, self._attributes = trainer.known, trainer.state.attributes
+        self._copy = InitialState(trainer.state, trainer.seed.folder)
+        #: The state learns of a changed attribute only in an update.
+        self._values = self._attributes.look()
+
+    def has_changed(self) -> bool:
+        return bool(self._attributes.changes_since(self._values) or self._known.find_changes())
+
+    def restore(self) -> None:
+        self._attributes.return_to(self._values)
+        if self._known.find_changes():
+            self._copy.install()
+            self._known.refresh()
+            self._values = self._attributes.look()
+
+    def close(self) -> None:
+        self._copy.close()
