@@ -10,7 +10,7 @@ from torch.utils.data import DataLoader
 
 import spareline
 import workload
-from spareline.gradients import layout
+from spareline.gradients import bucketing
 
 parser = argparse.ArgumentParser()
 parser.add_argument("out", type=Path)
@@ -20,7 +20,7 @@ args = parser.parse_args()
 name = os.environ["SPARELINE_NAME"]
 flaws = {(int(g), int(b)): kind for kind, g, b in (flaw.split(":") for flaw in args.flaws)}
 # So that buckets of a bad gradient have left before anyone knows that it is bad.
-layout._BUCKETS_WANTED, layout._BUCKET_FLOATS_MIN = 8, 64
+bucketing._BUCKETS_WANTED, bucketing._BUCKET_FLOATS_MIN = 8, 64
 
 
 def is_ordered(fault: str) -> bool:

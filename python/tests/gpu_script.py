@@ -17,7 +17,7 @@ from torch.utils.data import DataLoader
 
 import spareline
 from held import note_what_is_held
-from spareline.gradients import layout
+from spareline.gradients import bucketing
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "examples"))
 from layouts import CONTEXT, build_optimizers, parallelize
@@ -27,7 +27,7 @@ out, kind = Path(sys.argv[1]), sys.argv[2]
 faulthandler.enable()
 faulthandler.register(signal.SIGUSR1)
 # So that even this model's gradient is cut into several buckets.
-layout._BUCKETS_WANTED, layout._BUCKET_FLOATS_MIN = 8, 64
+bucketing._BUCKETS_WANTED, bucketing._BUCKET_FLOATS_MIN = 8, 64
 torch.use_deterministic_algorithms(True)
 loader = DataLoader(Text(CONTEXT), batch_size=4, shuffle=True)
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from torch import nn
 
-from spareline.gradients import layout
+from spareline.gradients import bucketing
 
 EXAMPLE = Path(__file__).parents[2] / "examples/mesh.py"
 hang = Path(sys.argv.pop(1)) / f"{os.environ['SPARELINE_NAME']}.hang"
@@ -27,6 +27,6 @@ def hang_in_backward(module: nn.Module, _: object, output: object) -> None:
 
 nn.modules.module.register_module_forward_hook(hang_in_backward)
 # So that even this model's gradient is cut into several buckets.
-layout._BUCKETS_WANTED, layout._BUCKET_FLOATS_MIN = 8, 64
+bucketing._BUCKETS_WANTED, bucketing._BUCKET_FLOATS_MIN = 8, 64
 sys.path.insert(0, str(EXAMPLE.parent))
 runpy.run_path(str(EXAMPLE), run_name="__main__")

@@ -9,9 +9,9 @@ import sys
 import torch
 
 import spareline
-from spareline.gradients import layout
+from spareline.gradients import bucketing
 
-device, layout._BUCKETS_WANTED, layout._BUCKET_FLOATS_MIN = sys.argv[1], int(sys.argv[2]), 64
+device, bucketing._BUCKETS_WANTED, bucketing._BUCKET_FLOATS_MIN = sys.argv[1], int(sys.argv[2]), 64
 if device == "cuda":
     torch.cuda.set_device(int(os.environ["LOCAL_RANK"]))
 else:

@@ -15,7 +15,7 @@ from torch.utils.data import DataLoader
 import spareline
 import workload
 from held import note_what_is_held
-from spareline.gradients import layout, transfer
+from spareline.gradients import bucketing, transfer
 
 parser = argparse.ArgumentParser()
 parser.add_argument("out", type=Path)
@@ -38,7 +38,7 @@ parser.add_argument("--clip-norm", type=float, default=workload.CLIP_NORM)
 args = parser.parse_args()
 name = os.environ.get("SPARELINE_NAME", "far")
 # So that even this model's gradient is cut into several buckets.
-layout._BUCKETS_WANTED, layout._BUCKET_FLOATS_MIN = 8, 64
+bucketing._BUCKETS_WANTED, bucketing._BUCKET_FLOATS_MIN = 8, 64
 if args.transfers:
     transfer.TRANSFER_BACKENDS.add("gloo")
 

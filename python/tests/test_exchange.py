@@ -23,7 +23,7 @@ from torch import nn
 from conftest import NEEDS_GPU
 from spareline import RestartRequired, timeouts
 from spareline._native import BadInputError, Bytes, Done, Peer, Roster, Sum
-from spareline.gradients import layout, probe, reduction, transfer
+from spareline.gradients import bucketing, probe, reduction, transfer
 from spareline.gradients.averaging import Gradients
 from spareline.gradients.lane import Lane as Collectives
 from spareline.gradients.reduction import Reduction
@@ -184,12 +184,12 @@ def kind(request) -> str:
 
 @pytest.fixture
 def lane_of(peer, kind, monkeypatch):
-    monkeypatch.setattr(layout, "_BUCKET_FLOATS_MIN", 1000)
+    monkeypatch.setattr(bucketing, "_BUCKET_FLOATS_MIN", 1000)
     hosts, send = [], Reduction.send
 
     def noting(reduction, index, offers, *, is_guess):
         send(reduction, index, offers, is_guess=is_guess)
-        host = next(each for each in hosts if each.gradients.layout is reduction._layout)
+        host = next(each for each in hosts if each.gradients.bucketing is reduction._bucketing)
         host.sends.append((index, is_guess))
 
     def make(size: int, **options) -> Lane:
@@ -247,7 +247,7 @@ def test_a_steady_loop_sends_every_bucket_once_and_before_its_step(lane_of, pass
     lane = lane_of(2)
     for _ in range(3):
         lane.run_step(body)
-    count = len(lane.hosts[0].gradients.layout.buckets)
+    count = len(lane.hosts[0].gradients.bucketing.buckets)
     assert count > 3 and not caplog.messages
     for host in lane.hosts:
         assert sorted(host.sends) == [(index, True) for index in range(count)]
@@ -309,10 +309,10 @@ def test_a_wrong_guess_on_one_host_is_corrected_and_explained(lane_of, surprise,
     lane = lane_of(3)
     lane.run_step()
     lane.run_step(body, only_on=1)
-    assert len(lane.hosts[0].sends) > len(lane.hosts[0].gradients.layout.buckets)
+    assert len(lane.hosts[0].sends) > len(lane.hosts[0].gradients.bucketing.buckets)
     assert ("accumulate" if "pass" in surprise else "changes gradients") in caplog.text
     lane.run_step(lambda host: (host.backward(), SURPRISES[surprise](host)), only_on=1)
-    assert len(lane.hosts[0].sends) == len(lane.hosts[0].gradients.layout.buckets)
+    assert len(lane.hosts[0].sends) == len(lane.hosts[0].gradients.bucketing.buckets)
     lane.run_step(lambda host: host.backward(2))
 
 
@@ -396,7 +396,7 @@ def test_no_extreme_value_is_taken_for_damage(lane_of, wire_dtype, caplog):
 
 
 def test_a_path_that_damages_every_block_is_reported_by_its_ends(lane_of, monkeypatch):
-    monkeypatch.setattr(layout, "_BUCKET_FLOATS_MIN", 1 << 20)
+    monkeypatch.setattr(bucketing, "_BUCKET_FLOATS_MIN", 1 << 20)
     monkeypatch.setattr(timeouts, "VERDICT_S", 0)
     lane = lane_of(3)
     flip_in_calls(monkeypatch, "all_to_all", range(0, 99, 3), 0)
@@ -406,7 +406,7 @@ def test_a_path_that_damages_every_block_is_reported_by_its_ends(lane_of, monkey
 
 @pytest.mark.parametrize(("name", "call"), [("all_to_all", 2), ("broadcast", 0)])
 def test_a_damaged_report_or_buffer_fails_the_round(lane_of, name, call, monkeypatch):
-    monkeypatch.setattr(layout, "_BUCKET_FLOATS_MIN", 1 << 20)
+    monkeypatch.setattr(bucketing, "_BUCKET_FLOATS_MIN", 1 << 20)
     monkeypatch.setattr(timeouts, "VERDICT_S", 0)
     lane = lane_of(2)
     lane.run_step()
@@ -638,7 +638,7 @@ def test_a_sum_that_a_slow_peer_still_holds_makes_no_gpu_pin_more_memory(lane_of
     reserved = {block.data_ptr() for block in lane.hosts[0].gradients._buffer._free}
     held = []
     # A sum this small is also kept for 2 MiB of steps.
-    kept = (2 << 20) // lane.hosts[0].gradients.layout.size_bytes
+    kept = (2 << 20) // lane.hosts[0].gradients.bucketing.size_bytes
     for lane.step in range(1, 4 + kept):
         held += lane.exchange(lane.announce())
     used = {np.frombuffer(done.total, np.uint8).ctypes.data for done in held}
@@ -653,14 +653,14 @@ def test_a_gpu_copies_only_the_stripe_that_its_host_stores(lane_of, kind, stripe
         block.fill_(255)
     (done,) = lane.exchange(lane.announce())
     assert done.is_partial == (kind != "cpu")
-    total, layout = Sum([done.total], 1, done.is_partial), host.gradients.layout
+    total, bucketing = Sum([done.total], 1, done.is_partial), host.gradients.bucketing
     with host.gradients.averaged(total) as average:
         assert [bits(p.grad) for p in host.model.parameters()] == [*map(bits, host.left[0][0])]
         assert average.loss == 0
         whole = host.gradients._buffer._on_gpu
     if done.is_partial:
-        expected = np.full(layout.size_bytes, 255, np.uint8)
-        edges = [*stripe, 4 * layout.gradient_floats, layout.size_bytes]
+        expected = np.full(bucketing.size_bytes, 255, np.uint8)
+        edges = [*stripe, 4 * bucketing.gradient_floats, bucketing.size_bytes]
         for part in map(slice, edges[::2], edges[1::2]):
             expected[part] = whole[part].cpu().numpy()
         assert bytes(done.total) == expected.tobytes()
@@ -694,7 +694,7 @@ def test_a_check_takes_no_more_of_a_gpus_memory_than_an_ordinary_pass(lane_of):
     torch.cuda.synchronize()
     host.gradients.set_aside(lane.step)
     host.gradients.begin((lane.step, 1), is_check=True)
-    assert torch.cuda.memory_allocated() - before < host.gradients.layout.size_bytes / 2
+    assert torch.cuda.memory_allocated() - before < host.gradients.bucketing.size_bytes / 2
     host.backward()
     lane.check(lane.exchange(rosters, body=None))
 
@@ -705,11 +705,11 @@ def test_a_bucket_waits_for_a_device_that_lags(lane_of):
     lane.hosts[0].last.register_hook(lambda _: torch.cuda._sleep(100_000_000))
     for _ in range(3):
         lane.run_step()
-    assert len(lane.hosts[0].sends) == len(lane.hosts[0].gradients.layout.buckets)
+    assert len(lane.hosts[0].sends) == len(lane.hosts[0].gradients.bucketing.buckets)
 
 
 def sum_of(value: float, host: Host) -> Sum:
-    size = host.gradients.layout.size_bytes
+    size = host.gradients.bucketing.size_bytes
     return Sum([Bytes(np.full(size // 4 + 1, value, np.float32).tobytes()[:size])], 1)
 
 
@@ -803,7 +803,7 @@ def test_the_warm_up_holds_all_the_memory_that_the_exchange_takes_later(
 
     monkeypatch.setattr(Gradients, "connect", noting)
     monkeypatch.setattr(Host, "WIDTH", 512)
-    monkeypatch.setattr(layout, "_BUCKETS_WANTED", 8)
+    monkeypatch.setattr(bucketing, "_BUCKETS_WANTED", 8)
     gc.collect()
     lane = lane_of(len(set(workers)), wire_dtype=wire_dtype)
     before, beyond = torch.cuda.memory_allocated(0), []

@@ -56,6 +56,29 @@ def test_the_integrations_use_only_what_a_run_makes_public():
     assert found == []
 
 
+def test_only_the_layouts_ask_for_a_dtensor():
+    """Another way of sharding is then one more file there. torch_compat has the private names."""
+    words = re.compile(
+        r"\b(DTensor|distributed\.(_?tensor|import .*tensor)|placements(_of)?|redistribute"
+        r"|(?<!self\.)(?<!distributed\.)device_mesh|(to|from)_local|full_tensor|sharded_like"
+        r"|(_|detached_)?local_tensors?)\b"
+    )
+    found = []
+    for file in ROOT.rglob("*.py"):
+        if file.relative_to(ROOT).parts[0] in ("layout", "torch_compat.py"):
+            continue
+        for node in ast.walk(ast.parse(file.read_text())):
+            if isinstance(node, ast.Name | ast.Attribute | ast.Import | ast.ImportFrom):
+                code = ast.unparse(node)
+            elif isinstance(node, ast.Constant) and re.fullmatch(r"[\w.]+", str(node.value)):
+                code = str(node.value)  # As for `getattr`.
+            else:
+                continue
+            if words.search(re.sub(r"'[^']*'", "", code)):
+                found.append(f"{file.name}: {code}")
+    assert found == []
+
+
 @pytest.mark.parametrize("kind", [spareline.Run, spareline.Adapter])
 def test_every_public_member_is_documented(kind: type):
     assert [k for k, it in vars(kind).items() if not k.startswith("_") and not it.__doc__] == []

@@ -20,6 +20,7 @@ from torch.distributed.tensor.placement_types import _StridedShard
 
 from spareline import BadInputError
 from spareline._native import Peer
+from spareline.layout import dtensor, overlaps, shape_of
 from spareline.parallel import lockstep
 from spareline.parallel.communicator import Backends, Communicator, PeerLostError
 from spareline.parallel.process_group import Call, Flow, Subgroup
@@ -28,7 +29,6 @@ from spareline.parallel.setup import session_to_keep
 from spareline.parallel.setup_record import _without_padding
 from spareline.parallel.topology import DataRank, Topology
 from spareline.parallel.waiter import Wait
-from spareline.state import boxes
 from spareline.state.model import join_parts, parameters
 from spareline.tcp_store import StoreServer
 from spareline.training.metrics import Metrics, MetricsFormat
@@ -182,15 +182,15 @@ def test_a_group_keeps_the_setup_with_which_it_last_met(sessions, met_at):
 )
 def test_uneven_and_strided_shards_can_be_cut_anew(placements):
     shape, whole = (11, 5), torch.arange(55).view(11, 5)
-    wanted = boxes._ranges(shape, (Replicate(), Shard(0)), (1, 2), (0, 1))
-    target = torch.full(boxes.shape_of(wanted), -1)
+    wanted = dtensor._ranges(shape, (Replicate(), Shard(0)), (1, 2), (0, 1))
+    target = torch.full(shape_of(wanted), -1)
     for coordinate in product(range(3), range(2)):
         piece = whole
         for placement, size, position in zip(placements, (3, 2), coordinate, strict=True):
             if not placement.is_replicate():
                 piece = placement._split_tensor(piece, size, with_padding=False)[0][position]
-        held = boxes._ranges(shape, placements, (3, 2), coordinate)
-        for in_target, in_piece in boxes.overlaps(wanted, held):
+        held = dtensor._ranges(shape, placements, (3, 2), coordinate)
+        for in_target, in_piece in overlaps(wanted, held):
             target[in_target] = piece[in_piece]
     assert target.equal(whole[6:])
 

@@ -114,7 +114,7 @@ def test_the_seed_is_kept(tmp_path, device):
 
 def test_a_sum_stays_as_it_is_while_the_runtime_holds_it(tmp_path, device):
     host = Host(tmp_path, device)
-    held, size = host.compute(1).total, host.trainer.gradients.layout.size_bytes
+    held, size = host.compute(1).total, host.trainer.gradients.bucketing.size_bytes
     before, after = bytearray(size), bytearray(size)
     held.copy_into(before, 0)
     for step in range(1, 4):
@@ -360,7 +360,7 @@ def test_a_gradient_may_be_the_result_of_a_functional_collective(tmp_path):
         loss = workload.backward(host.model, torch.randn(8, 7), torch.randint(3, (8,)))
         host.model.wide.grad = wrap(host.model.wide.grad)
         host.trainer.finish(Metrics(loss))
-        found = bytearray(host.trainer.gradients.layout.size_bytes)
+        found = bytearray(host.trainer.gradients.bucketing.size_bytes)
         host.trainer.gradients.sum_alone().copy_into(found, 0)
         return found
 

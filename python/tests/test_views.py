@@ -4,7 +4,7 @@ import pytest
 import torch
 from torch import nn
 
-from spareline.gradients.layout import Layout
+from spareline.gradients.bucketing import Bucketing
 from spareline.gradients.views import Views
 
 
@@ -20,14 +20,14 @@ from spareline.gradients.views import Views
 def test_a_gradient_is_made_again_if_it_no_longer_fits(device, change):
     kinds = torch.float32, torch.bfloat16, torch.float32
     parameters = [nn.Parameter(torch.zeros(3, 3, dtype=kind, device=device)) for kind in kinds]
-    layout = Layout(parameters)
-    flat = torch.zeros(layout.size_bytes, dtype=torch.uint8, device=device)
-    views = Views(layout, flat)
+    bucketing = Bucketing(parameters)
+    flat = torch.zeros(bucketing.size_bytes, dtype=torch.uint8, device=device)
+    views = Views(bucketing, flat)
     first = views.as_gradients([1, 1, 1])[0]
     assert views.as_gradients([1, 1, 1])[0] is first
 
     change(parameters[0], first)
-    layout.gradients(flat).copy_(torch.arange(layout.gradient_floats))
+    bucketing.gradients(flat).copy_(torch.arange(bucketing.gradient_floats))
     *gradients, unreached = views.as_gradients([1, 0.5, 0])
     assert unreached is None
     for parameter, gradient, view in zip(parameters, gradients, views.plain, strict=False):

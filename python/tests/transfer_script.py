@@ -11,13 +11,13 @@ import sys
 import time
 from pathlib import Path
 
-from spareline.gradients import layout, sum_buffer, transfer
+from spareline.gradients import bucketing, sum_buffer, transfer
 from spareline.parallel.sharding import Sharding
 
 script = sys.argv.pop(1)
 out = Path(sys.argv[1])
 # So that even these models' states need several collectives.
-layout._BUCKETS_WANTED, layout._BUCKET_FLOATS_MIN, sum_buffer._GROUPS_MAX = 8, 64, 8
+bucketing._BUCKETS_WANTED, bucketing._BUCKET_FLOATS_MIN, sum_buffer._GROUPS_MAX = 8, 64, 8
 
 
 def suffer(role: str) -> None:

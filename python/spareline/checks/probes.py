@@ -20,8 +20,9 @@ from spareline.checks.requests import Batch, Passes, PassRequest
 from spareline.checks.witness import Witness
 from spareline.data.batch import BatchId
 from spareline.heuristics import Check
+from spareline.layout import local
 from spareline.state.state import State
-from spareline.tensors import local, spread
+from spareline.tensors import spread
 
 #: Kernels that are not deterministic may change a gradient by this share of its norm.
 TOLERANCE = 0.03

@@ -17,9 +17,10 @@ from torch import Tensor, nn
 
 from spareline import torch_compat
 from spareline.heuristics import Check
+from spareline.layout import is_sharded, local
 from spareline.state.model import is_excluded
 from spareline.state.state import State
-from spareline.tensors import is_sharded, local, spread, storage_address
+from spareline.tensors import spread, storage_address
 
 _SAMPLED_ELEMENTS = 16
 # Two changes within this many steps are training. A single change may be the loading of weights.

@@ -24,6 +24,7 @@ from spareline.checks.requests import Batch, Passes, PassRequest
 from spareline.data.batch import BatchId
 from spareline.data.fingerprint import Leaf, fingerprint
 from spareline.heuristics import Check
+from spareline.layout import local
 from spareline.parallel.process_group import (
     METHODS,
     STATISTICS_MAX,
@@ -31,7 +32,7 @@ from spareline.parallel.process_group import (
     share_memory,
     tensors_in,
 )
-from spareline.tensors import local, spread, storage_address
+from spareline.tensors import spread, storage_address
 
 if TYPE_CHECKING:
     from spareline.parallel.sharding import Sharding

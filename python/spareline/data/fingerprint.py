@@ -10,7 +10,8 @@ import torch
 from torch import Tensor
 
 from spareline.heuristics import unless_unreadable
-from spareline.tensors import local, memory
+from spareline.layout import local
+from spareline.tensors import memory
 
 # Ends the search in a batch whose objects refer to one another.
 _DEPTH_MAX = 6

@@ -2,7 +2,7 @@
 
 Start with `averaging`, which follows one gradient from the backward pass to the update. It uses:
 
-- `layout`, which gives each gradient its place in a flat buffer, and cuts that into buckets.
+- `bucketing`, which gives each gradient its place in a flat buffer, and cuts that into buckets.
 - `schedule`, which learns when each bucket is ready, so that a lane can agree on when it leaves.
 - `rounds`, which follows the leader, and aborts whatever waits for a round that has ended.
 - `reduction`, the arithmetic and the collectives of one round, which ends with a `report`.

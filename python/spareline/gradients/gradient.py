@@ -31,7 +31,7 @@ class Summary:
 
     #: One for each bucket.
     fingerprints: Tensor
-    #: The notes and the carried bytes of `Layout`.
+    #: The notes and the carried bytes of `Bucketing`.
     notes: Tensor
     carried: Tensor
 

@@ -96,7 +96,7 @@ class PortWatch:
     def __init__(self, settings: Settings, host: Host) -> None:
         self._settings, self._host = settings, host
         #: About what a host sends in an exchange. A path that moves it in time is not at fault.
-        self._enough_bytes = max(8 * settings.layout.gradient_floats, _ENOUGH_BYTES_MIN)
+        self._enough_bytes = max(8 * settings.bucketing.gradient_floats, _ENOUGH_BYTES_MIN)
         self._ample_rate = self._enough_bytes / timeouts.PORT_TEST_S
         #: The latest waits, apart for rounds that send nothing during the pass.
         self._waits = {overlaps: deque[float](maxlen=_WAITS_KEPT) for overlaps in (False, True)}

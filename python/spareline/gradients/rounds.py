@@ -74,7 +74,7 @@ class Round:
         #: The longest of those waits while it connected.
         self.connected_in_s = 0.0
         # The order of the parameters, reversed, is that of most backward passes.
-        zeros = [0] * len(settings.layout.buckets)
+        zeros = [0] * len(settings.bucketing.buckets)
         self._schedule = lane.schedule or Schedule(zeros, zeros)
         self._unsent = deque(self._schedule.order())
         #: The `Offer.serial` of each guess.

@@ -22,7 +22,7 @@ import torch
 from torch import Tensor
 
 from spareline import _native
-from spareline.gradients.layout import Layout
+from spareline.gradients.bucketing import Bucketing
 from spareline.gradients.stream import Event, SideStream
 from spareline.gradients.views import Views
 from spareline.tensors import storage_address
@@ -38,7 +38,7 @@ _SMALL_SUMS_BYTES, _SMALL_SUMS_MAX = 4 << 20, 128
 class SumBuffer:
     """One thread at a time may use it: either for a round, or for an update."""
 
-    def __init__(self, layout: Layout, device: torch.device) -> None:
+    def __init__(self, bucketing: Bucketing, device: torch.device) -> None:
         self.device = device
         self.stream, self._copy_stream = SideStream(device), SideStream(device)
         self._free: list[Tensor] = []
@@ -54,14 +54,14 @@ class SumBuffer:
         #: The ranges that `show_final` has not shown, each with the event that ends its copy.
         self._unshown: deque[tuple[int, np.ndarray, Event]] = deque()
         self._unshown_lock = threading.Lock()
-        self.scratch_floats = layout.slice_floats + _GROUPS_MAX
+        self.scratch_floats = bucketing.slice_floats + _GROUPS_MAX
         # The warm-up sends nothing during its pass, but must run with the memory for that taken.
         self._scratch = [self._new_scratch()]
         self._for_temporaries = self._new_scratch(_TEMPORARY_SLICES * (device.type == "cuda"))
-        self.resize(layout)
+        self.resize(bucketing)
 
-    def resize(self, layout: Layout) -> None:
-        self._layout, self._size_bytes, self._free = layout, layout.size_bytes, []
+    def resize(self, bucketing: Bucketing) -> None:
+        self._bucketing, self._size_bytes, self._free = bucketing, bucketing.size_bytes, []
         self._views: dict[int, Views] = {}
         self._block = self._on_gpu = self._mirrored = self._handed_over = None
         if self.device.type == "cuda":
@@ -113,7 +113,7 @@ class SumBuffer:
     def views(self, flat: Tensor) -> Views:
         """Those of the bytes that `begin` or `load` has given."""
         if (address := storage_address(flat)) not in self._views:
-            self._views[address] = Views(self._layout, flat)
+            self._views[address] = Views(self._bucketing, flat)
         return self._views[address]
 
     def storages(self) -> list[int]:
@@ -186,7 +186,7 @@ class SumBuffer:
 
     def _needed_by_host(self, start: int, stop: int) -> Iterator[slice]:
         edges = [start, stop]
-        if self._stripe is not None and start < 4 * self._layout.gradient_floats:
+        if self._stripe is not None and start < 4 * self._bucketing.gradient_floats:
             # An odd number of edges before an offset means that it lies inside a range.
             first, last = bisect_right(self._stripe, start), bisect_left(self._stripe, stop)
             edges = [start] * (first % 2) + self._stripe[first:last] + [stop] * (last % 2)

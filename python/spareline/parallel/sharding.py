@@ -14,6 +14,7 @@ from torch.utils.data import DistributedSampler
 from spareline import timeouts
 from spareline._native import BuiltModel, Done, GroupMembers, SparelineError, Task
 from spareline.errors import GroupBroken, RestartRequired
+from spareline.layout import layout_of, local
 from spareline.parallel import topology
 from spareline.parallel.backends import REVOKES_NCCL, is_out_of_memory
 from spareline.parallel.connections import identify
@@ -21,14 +22,12 @@ from spareline.parallel.replica_group import ReplicaGroup
 from spareline.parallel.topology import DataParallel, Topology
 from spareline.state.extras import entry_path
 from spareline.state.state import State
-from spareline.tensors import local
 from spareline.torch_compat import (
     FsdpSettings,
     Pipelines,
     fsdp_modules,
     fsdp_phases,
     reset_fsdp,
-    start_dtensor_rng,
 )
 
 _WARMUP_ATTEMPTS_MAX = 2
@@ -47,6 +46,7 @@ class Sharding:
         self.group = group
         self._model, self._state, self._data_parallel = model, state, data_parallel
         self._fsdp = fsdp_modules(model)
+        self._laid_out = [(layout_of(p), p) for p in state.parameters.values()]
         # Spareline seeds every pass, so only now can it see which ranks were seeded alike.
         self._seed = torch.initial_seed()
         self.data = topology.DataRank(0, 1)
@@ -72,7 +72,8 @@ class Sharding:
     def end_setup(self) -> Any:
         """Returns the findings of the first warm-up pass, unless this process must run it."""
         self._before_first_pass = [FsdpSettings(self._fsdp), Pipelines()]
-        start_dtensor_rng(self._state.parameters.values())
+        for layout, parameter in self._laid_out:
+            layout.end_setup(parameter)
         findings = self.group.end_setup(self._state.device)
         if findings is not None:
             self._adopt(Topology(**findings["topology"]))
@@ -201,7 +202,8 @@ class Sharding:
         return fsdp_phases(self._fsdp)
 
     def reduce_gradients(self) -> None:
-        topology.reduce_gradients(self._state.parameters.values())
+        for layout, parameter in self._laid_out:
+            layout.reduce_gradient(parameter)
 
     def reshard(self) -> None:
         """Drops the gathered weights that an evaluation leaves, which may be stale by now."""

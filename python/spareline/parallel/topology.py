@@ -2,7 +2,7 @@
 
 import re
 import sys
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
 from math import dist as distance
@@ -19,10 +19,9 @@ from torch.utils.data import DistributedSampler
 from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.heuristics import Check
+from spareline.layout import layout_of, local, ranges_of, shape_of, whole_shape
 from spareline.parallel.process_group import STATISTICS_MAX, Call, Flow, ProxyGroup
 from spareline.state import digest
-from spareline.state.boxes import ranges_of, shape_of
-from spareline.tensors import local
 from spareline.torch_compat import FsdpGroup, fsdp_groups, fsdp_modules, fsdp_phases
 
 #: The data-parallel dimensions of the script's mesh, their process group, or `(rank, size)`.
@@ -162,9 +161,7 @@ def _caller() -> str | None:
 
 def _groups_of_experts(model: nn.Module) -> set[str]:
     """A mesh dimension that spans all ranks has the default group, which lacks its name."""
-    meshes = {getattr(parameter, "device_mesh", None) for parameter in model.parameters()}
-    named = ((mesh, name) for mesh in meshes if mesh for name in mesh.mesh_dim_names or ())
-    return {mesh.get_group(it).group_name for mesh, it in named if _EXPERT_PARALLEL.search(it)}
+    return {it for p in model.parameters() for it in layout_of(p).groups_named(p, _EXPERT_PARALLEL)}
 
 
 def fsdp_rank(model: nn.Module) -> DataRank:
@@ -194,7 +191,7 @@ class Topology:
     ) -> Any:
         """One rank's input to `of_rank`, as JSON. `seed` is the one that the script had set."""
         held = {
-            name: [list(p.shape), ranges_of(p, name), digest.of_tensors({name: p})]
+            name: [list(whole_shape(p)), ranges_of(p, name), digest.of_tensors({name: p})]
             for name, p in parameters.items()
         }
         with_gradient = {name: p.grad for name, p in parameters.items() if p.grad is not None}
@@ -223,15 +220,6 @@ class Topology:
             list(dict.fromkeys(seeds)).index(ours["seed"]),
             sorted({name for it in ranks for name in it["parameters"]} - ours["parameters"].keys()),
         )
-
-
-def reduce_gradients(parameters: Iterable[Any]) -> None:
-    """Finishes gradients that are still partial sums, as an optimizer would on reading them."""
-    for parameter in parameters:
-        placements = getattr(parameter.grad, "placements", None)
-        if placements is not None and placements != parameter.placements:
-            with torch.no_grad():
-                parameter.grad = parameter.grad.redistribute(placements=parameter.placements)
 
 
 def _count(held: Any) -> int:

@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 from torch import Tensor, UntypedStorage, nn
 
-from spareline import torch_compat
-from spareline.tensors import have_same_bytes, is_sharded, local, storage_address
+from spareline.layout import is_sharded, local, local_piece
+from spareline.tensors import have_same_bytes, storage_address
 
 #: The name of a set of tensors that overlap, and this one's offset and strides in their memory.
 #: That is the name of one of them. If it has no alias of its own, it is dense and comes first.
@@ -103,7 +103,7 @@ def _move(members: Sequence[_Member], storage: UntypedStorage, origin: int) -> b
         if is_fixed or not have_same_bytes(view, local(tensor)):
             return False
     for tensor, view in moved:
-        torch_compat.local_tensor(tensor).data = view
+        local_piece(tensor).data = view
     return True
 
 

@@ -9,8 +9,9 @@ from torch import Tensor, nn
 
 from spareline import torch_compat
 from spareline.errors import refusal
+from spareline.layout import layout_of, local, local_piece
 from spareline.state.model import Place, buffer_places
-from spareline.tensors import as_bytes, have_same_bytes, is_sharded, local, with_strides
+from spareline.tensors import as_bytes, have_same_bytes, with_strides
 
 
 class _Own(NamedTuple):
@@ -57,6 +58,7 @@ class Buffers:
         """
         self.places[name] = place
         self.committed[name] = value.detach().clone(memory_format=torch.contiguous_format)
+        layout_of(first).adopt(first, self.committed[name])
         self._own[name] = _Own(first, local(first))
 
     def learn_assigned(self, assigned: Mapping[str, Sequence[int]]) -> None:
@@ -121,7 +123,7 @@ class Buffers:
                 if getattr(*place) is not tensor:
                     setattr(*place, tensor)
                 if local(tensor).data_ptr() != memory.data_ptr():
-                    torch_compat.local_tensor(tensor).data = memory
+                    local_piece(tensor).data = memory
             self._write(before)
 
     def _write(self, values: Sequence[Tensor]) -> None:
@@ -155,7 +157,7 @@ class Buffers:
         like = self.committed[name]
         with torch.inference_mode(False):
             memory = with_strides(value, self.assigned.get(name)).copy_(value)
-            tensor = torch_compat.sharded_like(like, memory) if is_sharded(like) else memory
+            tensor = layout_of(like).wrap(like, memory)
         setattr(*self.places[name], tensor)
         self._own[name] = _Own(tensor, local(tensor))
 

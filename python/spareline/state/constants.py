@@ -9,9 +9,10 @@ from torch import Tensor, nn
 from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.heuristics import unless_unreadable
+from spareline.layout import is_sharded
 from spareline.state import digest
 from spareline.state.model import Place, buffer_places, modules
-from spareline.tensors import DTYPE_NAMES, is_sharded, storage_address
+from spareline.tensors import DTYPE_NAMES, storage_address
 from spareline.torch_compat import count_writes
 
 

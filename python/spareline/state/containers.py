@@ -10,7 +10,8 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from spareline.tensors import have_same_bytes, local
+from spareline.layout import local
+from spareline.tensors import have_same_bytes
 
 
 class Containers:

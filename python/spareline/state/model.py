@@ -7,9 +7,8 @@ from torch import Tensor, nn
 
 from spareline import torch_compat
 from spareline.errors import refusal
+from spareline.layout import is_sharded, ranges_of, whole_shape
 from spareline.state import digest
-from spareline.state.boxes import ranges_of
-from spareline.tensors import is_sharded
 from spareline.tree import check_savable
 
 _PART = "_model_part_"
@@ -120,7 +119,7 @@ def facts(model: nn.Module) -> list[tuple[str, str]]:
 
 
 def _describe(name: str, tensor: Tensor) -> str:
-    words = [f"{str(tensor.dtype).removeprefix('torch.')}{list(tensor.shape)}"]
+    words = [f"{str(tensor.dtype).removeprefix('torch.')}{list(whole_shape(tensor))}"]
     if isinstance(tensor, nn.Parameter) and not tensor.requires_grad:
         words.insert(0, "frozen")
     if is_sharded(tensor):

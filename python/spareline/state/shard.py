@@ -11,16 +11,23 @@ from torch import Tensor
 
 from spareline import _native
 from spareline.errors import refusal
+from spareline.layout import (
+    Ranges,
+    is_sharded,
+    local,
+    overlaps,
+    ranges_of,
+    shape_of,
+    whole,
+    whole_shape,
+)
 from spareline.state import digest
-from spareline.state.boxes import Ranges, overlaps, ranges_of, shape_of, whole
 from spareline.tensors import (
     DTYPE_NAMES,
     DTYPES,
     Memory,
     Staging,
     as_memory,
-    is_sharded,
-    local,
     memory,
     overwrite,
     with_strides,
@@ -72,7 +79,7 @@ def view(
     """
     copies = staging.to_host([local(tensor) for tensor in content.tensors.values()])
     pieces = {
-        name: {"shape": list(tensor.shape), "ranges": ranges_of(tensor, name)}
+        name: {"shape": list(whole_shape(tensor)), "ranges": ranges_of(tensor, name)}
         for name, tensor in content.tensors.items()
         if is_sharded(tensor)
     }
@@ -98,7 +105,7 @@ def view(
 def outline(content: Content, awaited: Collection[str]) -> Content:
     """`content`, with only a description of the `awaited` tensors."""
     described = [
-        (name, DTYPE_NAMES[tensor.dtype], list(tensor.shape), ranges_of(tensor, name))
+        (name, DTYPE_NAMES[tensor.dtype], list(whole_shape(tensor)), ranges_of(tensor, name))
         for name, tensor in ((name, content.tensors[name]) for name in awaited)
     ]
     rest = {name: tensor for name, tensor in content.tensors.items() if name not in awaited}

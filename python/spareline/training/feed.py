@@ -63,7 +63,7 @@ class Feed:
         self.source, trainer.seed.source, self._is_open = source, source, True
         if isinstance(source, StreamSource):
             self.stream = source
-            summed_bytes = trainer.gradients.layout.summed_bytes
+            summed_bytes = trainer.gradients.bucketing.summed_bytes
             trainer.floats.of_stream = resume_points.floats_for(summed_bytes)
         elif isinstance(source, BatchFunction):
             source.in_step = self._position.in_step

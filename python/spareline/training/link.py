@@ -69,7 +69,7 @@ class Link:
             trainer.setup.rank,
             trainer.settings.own.encode(),
             None if source.can_be_resharded else "a stream (an IterableDataset or a Stream)",
-            trainer.gradients.layout.summed_bytes,
+            trainer.gradients.bucketing.summed_bytes,
             optimizer_state,
         )
         host.after_each_snapshot(self.snapshots.end)

@@ -16,7 +16,8 @@ import torch
 from torch import Tensor
 
 from spareline.errors import refusal
-from spareline.tensors import is_sharded, to_device
+from spareline.layout import layout_of
+from spareline.tensors import to_device
 
 Number = Tensor | float | int
 
@@ -178,7 +179,7 @@ class MetricsFormat:
     def _tensor(self, value: Number) -> Tensor:
         if isinstance(value, Tensor):
             value = value.detach()
-            value = value.full_tensor() if is_sharded(value) else value  # type: ignore[attr-defined]
+            value = layout_of(value).as_plain(value)
         return to_device(value, self._device, torch.float64)
 
 

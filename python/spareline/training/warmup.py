@@ -156,7 +156,7 @@ class WarmUp:
         self._try_update()
         unsaved = state.constants.take_changed()
         self._checks.after_undoing(changed_buffers + [place for place, *_ in unsaved.values()])
-        self._fix_layout(unsaved, merged)
+        self._fix_bucketing(unsaved, merged)
         # The pass has loaded libraries, and connected the group's own communicators.
         leave_headroom(state.device, outside_bytes := used_outside_cache(state.device))
         findings = {"buffers": list(unsaved), "metrics": merged, "outside": outside_bytes}
@@ -185,9 +185,9 @@ class WarmUp:
         leave_headroom(state.device, findings["outside"])
         self._trainer.seed.optimizer_keys = findings["optimizer_keys"]
         state.buffers.busy = findings["busy"]
-        self._fix_layout(state.constants.take_changed(findings["buffers"]), findings["metrics"])
+        self._fix_bucketing(state.constants.take_changed(findings["buffers"]), findings["metrics"])
 
-    def _fix_layout(
+    def _fix_bucketing(
         self, unsaved: Mapping[str, tuple[Place, Tensor, Tensor]], metrics: Any
     ) -> None:
         """Makes room for the tensors that a pass changes, and for its metrics."""
