@@ -50,6 +50,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Only retention deletes, and a restore can change its mind](only-retention-deletes.md) | Labels in place of four deletions, no ceiling on a restore, and a rewind that is checked first. |
 | [Replaying from stored sums](stored-sums.md) | A restore without deterministic kernels, and what a vote can afford to wait for. |
 | [Rolling back what cannot be replayed](rolling-back.md) | Why a step is tried and not predicted, and what replaced `accept_divergence`. |
+| [Three kinds of bucket](three-kinds-of-bucket.md) | One delete for each object, and what has run against which server. |
 | [Pre-emption](pre-emption.md) | When a coordinator with a SIGTERM may go, and who keeps a stop's deadline. |
 | [A run from the store continues](continuing-from-the-store.md) | Why the operator says whether it does, and what is refused. |
 | [Loads that are not exact](loads-that-are-not-exact.md) | Naming such a `load_state_dict`, and ending a loop of failed loads. |

@@ -1,6 +1,7 @@
 //! Reads the file that describes a run: `run.toml`.
 
 use std::{
+    collections::BTreeMap,
     env, fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
@@ -9,7 +10,7 @@ use std::{
 use serde_json::Value;
 use spareline_node::StoreFolder;
 use spareline_protocol::{ConfigFile, Refusal, RunSpec};
-use spareline_store::{Store, absolute_store};
+use spareline_store::{Store, absolute_store, check_location};
 
 /// The list of nodes in a folder of `spareline run`.
 pub const NODES: &str = "nodes.json";
@@ -35,7 +36,7 @@ fn parse(path: &Path, bytes: io::Result<Vec<u8>>) -> Result<ConfigFile, Refusal>
         let cause = format!("in {}: {}", path.display(), error.to_string().trim_end());
         Refusal::new(cause, "docs/CONFIGURATION.md lists every key")
     })?;
-    file.coordinators.values().try_for_each(|address| check_address(address))?;
+    check_addresses(&file.coordinators)?;
     if let Some(store) = file.run.as_mut().and_then(|spec| spec.store.as_mut()) {
         // The file may be a pipe, whose folder says nothing.
         let folder = path.parent().filter(|_| path.is_file()).unwrap_or(Path::new(""));
@@ -77,6 +78,7 @@ pub fn with_absolute_store(spec: RunSpec) -> Result<RunSpec, Refusal> {
 
 /// The location, with a relative one resolved against `folder`, which may itself be relative.
 pub fn resolve_store(store: &str, folder: &Path) -> Result<String, Refusal> {
+    check_location(store)?;
     if absolute_store(store, Path::new("/")) == store {
         return Ok(store.into());
     }
@@ -101,8 +103,23 @@ pub fn warn_of_store(Refusal { cause, hint, .. }: &Refusal) {
     eprintln!("warning: no checkpoint can reach the store: {cause}\n\nhint: {hint}");
 }
 
+/// Takes the coordinators' addresses by their names.
+pub fn check_addresses(coordinators: &BTreeMap<String, String>) -> Result<(), Refusal> {
+    let mut names = BTreeMap::new();
+    for (name, address) in coordinators {
+        check_address(address)?;
+        if let Some(other) = names.insert(address, name) {
+            return Err(Refusal::new(
+                format!("the coordinators {other} and {name} both have the address {address}"),
+                "give each one a machine or a port of its own",
+            ));
+        }
+    }
+    Ok(())
+}
+
 /// Refuses what is not `host:port`. The name is looked up at each dial, as it may appear later.
-pub fn check_address(address: &str) -> Result<(), Refusal> {
+fn check_address(address: &str) -> Result<(), Refusal> {
     match address.rsplit_once(':') {
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok_and(|p| p > 0) => {
             Ok(())

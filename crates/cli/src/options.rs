@@ -7,7 +7,7 @@ use spareline_coordinator::admin::{Addressee, Client};
 use spareline_net::{Network, Role, Security};
 use spareline_protocol::{ConfigFile, Refusal};
 
-use crate::config::{self, check_address};
+use crate::config::{self, check_addresses};
 
 /// Which run a command is about, and the credentials for it.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -108,12 +108,12 @@ fn named(entries: &[String]) -> Result<BTreeMap<String, String>, Refusal> {
             Some((name, address)) => (name.to_owned(), address),
             None => (format!("c{position}"), entry.as_str()),
         };
-        check_address(address)?;
         if coordinators.insert(name.clone(), address.to_owned()).is_some() {
             let cause = format!("--coordinators names {name} twice");
             return Err(Refusal::new(cause, "give each coordinator a name of its own"));
         }
     }
+    check_addresses(&coordinators)?;
     Ok(coordinators)
 }
 
@@ -126,5 +126,11 @@ mod tests {
         let named = named(&["a:1".into(), "east=b:2".into(), "[::1]:3".into()]).unwrap();
         assert_eq!(named.keys().collect::<Vec<_>>(), ["c0", "c2", "east"]);
         assert!(super::named(&["no-port".into()]).is_err());
+    }
+
+    #[test]
+    fn two_coordinators_at_one_address_are_refused() {
+        let refusal = named(&["a:1".into(), "b:1".into(), "a:1".into()]).unwrap_err();
+        assert_eq!(refusal.cause, "the coordinators c0 and c2 both have the address a:1");
     }
 }

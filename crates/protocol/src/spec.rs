@@ -49,7 +49,7 @@ pub struct RunSpec {
     pub keep_last_checkpoints: u32,
     /// The first checkpoint at or after each multiple of this step is pinned. 0: none is.
     pub pin_checkpoint_every_steps: u64,
-    /// The durable tier: a folder or an `s3://` URL.
+    /// The durable tier: a folder or a bucket's URL.
     pub store: Option<String>,
     /// The limit on all that one host sends, in Mbit/s. 0 means no limit.
     pub link_mbit: u64,
@@ -84,7 +84,7 @@ pub struct RunSpec {
 /// A checkpoint in the store that a new run starts from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
-    /// The store that has the checkpoint: a folder or an `s3://` URL.
+    /// The store that has the checkpoint: a folder or a bucket's URL.
     pub store: String,
     /// The run that saved the checkpoint.
     pub run: RunId,

@@ -25,7 +25,10 @@ mod transfer;
 #[cfg(fuzzing)]
 pub use crate::durable::manifest;
 pub use crate::{
-    durable::{RateLimit, RunIndex, Store, StoreError, StoredRun, absolute_store, is_same_store},
+    durable::{
+        RateLimit, RunIndex, Store, StoreError, StoredRun, absolute_store, check_location,
+        is_same_store,
+    },
     export::{Contents, Export, Omissions},
     origin::read_origin,
     piece::{PIECES_KEY, Piece, pieces},

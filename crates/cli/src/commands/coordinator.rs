@@ -54,7 +54,7 @@ struct SpecFlags {
     /// Below this many groups, training pauses
     #[arg(long, value_name = "N")]
     min_groups: Option<u32>,
-    /// The durable tier of checkpoints: a folder or an s3:// URL
+    /// The durable tier of checkpoints: a folder, or an s3://, gs:// or az:// URL
     #[arg(long, value_name = "URL")]
     store: Option<String>,
     /// Any other key, as in --set seed=7 or --set timeouts.stall_s=30

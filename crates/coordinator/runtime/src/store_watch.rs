@@ -202,7 +202,7 @@ format!("cannot write the run's record to the store: {error}"),
     fn open(&mut self, open: fn(&str) -> Result<Store, Refusal>) -> Result<Option<Store>, Refusal> {
         let Some(location) = &self.spec.store else { return Ok(None) };
         let store = self.bucket.take().map_or_else(|| open(location), Ok)?;
-        self.bucket = location.starts_with("s3://").then(|| store.clone());
+        self.bucket = store.is_bucket().then(|| store.clone());
         Ok(Some(store.with_hooks(self.hooks.clone())))
     }
 

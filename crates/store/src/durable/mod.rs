@@ -7,6 +7,7 @@
 //! RUN/step-000000000015/manifest.json        written last, removed first
 //! ```
 
+mod bucket;
 pub mod manifest;
 mod open;
 mod rate_limit;
@@ -15,7 +16,7 @@ mod store;
 mod umask;
 
 pub use self::{
-    open::{absolute_store, is_same_store},
+    open::{absolute_store, check_location, is_same_store},
     rate_limit::RateLimit,
     runs::{RunIndex, StoredRun},
     store::{Store, StoreError},

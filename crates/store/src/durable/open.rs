@@ -10,23 +10,17 @@ use std::{
     time::Duration,
 };
 
-use object_store::{
-    ObjectStore, RetryConfig,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey},
-    limit::LimitStore,
-    local::LocalFileSystem,
-    prefix::PrefixStore,
-};
+use object_store::{ObjectStore, limit::LimitStore, local::LocalFileSystem, prefix::PrefixStore};
 use spareline_node::{Hooks, StoreFolder};
 use spareline_protocol::{Refusal, RunSpec};
 
-use super::Store;
+use super::{Store, bucket};
 
 const LOOK_MAX: Duration = Duration::from_secs(2);
-const HINT: &str = "give a folder that all hosts share, or a URL such as s3://bucket/prefix";
+const HINT: &str = "give a folder that all hosts share, or s3://BUCKET/PREFIX, gs://BUCKET/PREFIX or az://CONTAINER/PREFIX";
 
 impl Store {
-    /// Opens a folder, or `s3://bucket/prefix` with the settings of the `AWS_` variables.
+    /// Opens a folder, or a bucket's URL with the settings of the `AWS_`, `GOOGLE_` or `AZURE_` variables.
     ///
     /// It refuses a folder that a stranger may have made, or can write to. Open a folder again for
     /// each piece of work, because it may have been moved or mounted again.
@@ -38,6 +32,7 @@ impl Store {
     /// the parent folder is not empty. An unmounted volume looks like an empty or missing folder,
     /// and may hold this run's checkpoints.
     pub fn open_for_new_run(location: &str) -> Result<Self, Refusal> {
+        check_location(location)?;
         let missing = folder_of(location).filter(|folder| folder.symlink_metadata().is_err());
         if let Some(folder) = missing {
             spareline_node::check_path(folder)?;
@@ -71,6 +66,7 @@ impl Store {
     /// Like [`Self::open`], with settings that override the environment variables of the same
     /// names.
     pub fn open_with(location: &str, settings: &[(&str, &str)]) -> Result<Self, Refusal> {
+        check_location(location)?;
         if let Some(folder) = folder_of(location) {
             let folder = StoreFolder::open(folder).map_err(|error| match error.kind() {
                 io::ErrorKind::NotFound => refuse(location, &format!("{error}; is it mounted?")),
@@ -82,20 +78,38 @@ impl Store {
             let objects = Arc::new(LimitStore::new(files, 1));
             return Ok(Self { objects, folder: Some(Arc::new(folder)), hooks: Hooks::default() });
         }
-        RunSpec::check_store_url(location)?;
-        let rest = location.strip_prefix("s3://");
-        let rest = rest.ok_or_else(|| refuse(location, &"only folders and s3:// are supported"))?;
-        let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-        if bucket.is_empty() {
+        let (scheme, rest) = location.split_once("://").expect("anything else is a folder");
+        let (name, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        if name.is_empty() {
             return Err(refuse(location, &"it names no bucket"));
         }
-        // This fails only if a provider is already installed, and that one works too.
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
-        let _ = rustls::crypto::ring::default_provider().install_default();
-        let s3 = s3_builder(bucket, settings).and_then(AmazonS3Builder::build);
-        let objects = PrefixStore::new(s3.map_err(|error| refuse(location, &error))?, prefix);
+        let client = bucket::open(scheme, name, settings)
+            .ok_or_else(|| refuse(location, &format!("{scheme}:// is not supported")))?;
+        let objects = PrefixStore::new(client.map_err(|error| refuse(location, &error))?, prefix);
         Ok(Self { objects: Arc::new(objects), folder: None, hooks: Hooks::default() })
     }
+
+    /// Whether this is a bucket, whose connections are worth keeping.
+    pub fn is_bucket(&self) -> bool {
+        self.folder.is_none()
+    }
+}
+
+/// Refuses a location with a password, and one that would pass for a folder which nobody has meant.
+pub fn check_location(location: &str) -> Result<(), Refusal> {
+    RunSpec::check_store_url(location)?;
+    let Some(folder) = folder_of(location).and_then(Path::to_str) else { return Ok(()) };
+    let first = folder.split('/').next().unwrap_or_default();
+    let why = if folder.trim().is_empty() {
+        return Err(Refusal::new("the store's location is empty", HINT));
+    } else if first.starts_with(['~', '$']) {
+        format!("only a shell expands {first}, so write the whole path")
+    } else if let Some(scheme) = first.strip_suffix(':') {
+        format!("a URL begins with {scheme}://")
+    } else {
+        return Ok(());
+    };
+    Err(refuse(location, &why))
 }
 
 /// The location, with a relative folder resolved against `base`, which must be canonical. It then
@@ -134,32 +148,6 @@ fn files_in(folder: &StoreFolder) -> object_store::Result<Box<dyn ObjectStore>> 
     Ok(Box::new(LocalFileSystem::new_with_prefix(folder.path())?.with_fsync(true)))
 }
 
-fn s3_builder(bucket: &str, settings: &[(&str, &str)]) -> object_store::Result<AmazonS3Builder> {
-    // The checkpoint manager retries too, on another host and with the newest checkpoint.
-    let retry = RetryConfig {
-        max_retries: 3,
-        retry_timeout: Duration::from_secs(10),
-        ..Default::default()
-    };
-    let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
-    for (name, value) in settings {
-        builder = builder.with_config(name.to_ascii_lowercase().parse()?, *value);
-    }
-    let endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
-    // Requests are signed, so a password in an endpoint is of no use. Errors would quote it.
-    for key in endpoints {
-        let url = builder.get_config_value(&key).unwrap_or_default();
-        if let Some((start, rest)) = url.rsplit_once('@') {
-            let scheme = start.find("://").map_or("", |at| &start[..at + 3]);
-            builder = builder.with_config(key, format!("{scheme}{rest}"));
-        }
-    }
-    // As in the AWS tools, an `http://` endpoint is enough to allow unencrypted requests.
-    let mut endpoints = endpoints.iter().filter_map(|key| builder.get_config_value(key));
-    let is_plain = endpoints.any(|endpoint| endpoint.starts_with("http://"));
-    Ok(if is_plain { builder.with_allow_http(true) } else { builder })
-}
-
 fn folder_of(location: &str) -> Option<&Path> {
     let path = location.strip_prefix("file://").unwrap_or(location);
     (!path.contains("://")).then(|| Path::new(path))
@@ -175,15 +163,32 @@ mod tests {
 
     #[test]
     fn no_error_can_quote_a_password() {
-        let builder = s3_builder("bucket", &[("AWS_ENDPOINT_URL", "http://me:se/cr@t@s3:9000")]);
-        let endpoint = builder.unwrap().get_config_value(&AmazonS3ConfigKey::Endpoint);
-        assert_eq!(endpoint.unwrap(), "http://s3:9000");
-
         let store = "s3://key:the/password@bucket/runs";
         let spec = RunSpec { store: Some(store.into()), ..RunSpec::default() };
         for refusal in [spec.validate().unwrap_err(), Store::open(store).err().unwrap()] {
             assert!(!refusal.cause.contains("the/password"), "{refusal}");
         }
         RunSpec::check_store_url("s3://bucket/me@lab/12:00").unwrap();
+    }
+
+    #[test]
+    fn a_mistyped_location_is_refused_with_its_cause() {
+        for (location, cause) in [
+            ("", "is empty"),
+            ("file://", "is empty"),
+            ("~/x", "only a shell expands ~,"),
+            ("$X/y", "only a shell expands $X,"),
+            ("s3:/b", "a URL begins with s3://"),
+            ("ftp://b", "ftp:// is not supported"),
+            ("gs:///prefix", "names no bucket"),
+        ] {
+            for opened in [Store::open(location), Store::open_for_new_run(location)] {
+                let refusal = opened.err().unwrap();
+                assert!(refusal.cause.contains(cause), "{refusal}");
+            }
+        }
+        for folder in ["./~/x", "/a/$X", "a/s3:/b", "12:00/store", "."] {
+            check_location(folder).unwrap();
+        }
     }
 }

@@ -211,7 +211,7 @@ impl ShardStore {
         let store = store.map_err(|refusal| Outcome::StoreFailed(refusal.cause))?;
         let store = store.with_hooks(self.0.config.hooks.clone());
         // A bucket's connections are reused. A folder is checked and opened anew each time.
-        *opened = location.starts_with("s3://").then(|| (location, store.clone()));
+        *opened = store.is_bucket().then(|| (location, store.clone()));
         Ok(store)
     }
 }

@@ -1,12 +1,9 @@
 use std::{
     fs,
     future::{Ready, ready},
-    io::{self, Read, Write},
-    net::{SocketAddr, TcpListener, TcpStream},
     ops::Range,
     os::unix::fs::{PermissionsExt, chown, lchown, symlink},
     path::{Path, PathBuf},
-    process::{Child, Command, Stdio},
     time::{Duration, Instant},
 };
 
@@ -18,7 +15,7 @@ use tempfile::tempdir;
 use crate::{RUN, manifest, shard};
 
 /// What the checkpoint manager relies on, of either kind of store.
-async fn exercise(store: &Store) {
+pub async fn exercise(store: &Store) {
     let rate_limit = RateLimit::unlimited();
     assert!(matches!(store.check_present(RUN, &[]).await, Err(StoreError::Unavailable(_))));
     store.write_record(&crate::record()).await.unwrap();
@@ -138,76 +135,12 @@ async fn a_transfer_is_never_faster_than_its_pace() {
 
 #[test]
 fn a_location_that_is_no_store_is_refused() {
-    for location in ["gs://bucket", "s3://", "s3:///prefix", "/no/such/folder", ""] {
+    for location in ["ftp://bucket", "s3://", "s3:///prefix", "/no/such/folder", ""] {
         assert!(Store::open(location).is_err(), "{location}");
     }
 }
 
-/// An S3 server process with one bucket.
-struct Moto(Child, SocketAddr);
-
-impl Moto {
-    fn start() -> Option<Self> {
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-        let mut command = Command::new("moto_server");
-        command.args(["-H", "127.0.0.1", "-p", &address.port().to_string()]);
-        let moto = Self(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().ok()?, address);
-        let began = Instant::now();
-        let mut socket = loop {
-            match TcpStream::connect(address) {
-                Ok(socket) => break socket,
-                Err(error) => assert!(began.elapsed().as_secs() < 120, "moto_server: {error}"),
-            }
-            std::thread::sleep(Duration::from_millis(100));
-        };
-        let mut answer = String::new();
-        write!(socket, "PUT /bucket HTTP/1.0\r\nHost: {address}\r\nContent-Length: 0\r\n\r\n")
-            .unwrap();
-        socket.read_to_string(&mut answer).unwrap();
-        assert!(answer.contains(" 200 "), "{answer}");
-        Some(moto)
-    }
-
-    fn open(&self, location: &str) -> Store {
-        let endpoint = format!("http://{}", self.1);
-        let settings = [
-            ("AWS_ENDPOINT_URL_S3", endpoint.as_str()),
-            ("AWS_ACCESS_KEY_ID", "test"),
-            ("AWS_SECRET_ACCESS_KEY", "test"),
-            ("AWS_REGION", "us-east-1"),
-        ];
-        Store::open_with(location, &settings).unwrap()
-    }
-}
-
-impl Drop for Moto {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
-
-#[tokio::test]
-async fn a_bucket_is_a_store() {
-    let Some(moto) = Moto::start() else {
-        assert!(std::env::var_os("CI").is_none(), "moto_server is not on PATH");
-        // Past the test harness, which would swallow it.
-        let message =
-            "\nSKIPPED: S3 is NOT tested. Put moto_server on PATH (pip install 'moto[server]').";
-        return writeln!(io::stderr(), "{message}").unwrap();
-    };
-    let store = moto.open("s3://bucket/some/prefix");
-    exercise(&store).await;
-    assert!(matches!(moto.open("s3://missing").runs().await, Err(StoreError::Unavailable(_))));
-    for absent in ["s3://missing", "s3://bucket/another/prefix"] {
-        let verdict = moto.open(absent).check_present(RUN, &[Step(3)]).await;
-        assert!(matches!(verdict, Err(StoreError::Unavailable(_))), "{absent}");
-    }
-    drop(moto);
-    assert!(matches!(store.manifest(RUN, Step(3)).await, Err(StoreError::Unavailable(_))));
-}
-
-fn ranges_of(bytes: Bytes) -> impl Fn(Range<u64>) -> Ready<Result<Bytes, StoreError>> {
+pub fn ranges_of(bytes: Bytes) -> impl Fn(Range<u64>) -> Ready<Result<Bytes, StoreError>> {
     move |range| ready(Ok(bytes.slice(range.start as usize..range.end as usize)))
 }
 

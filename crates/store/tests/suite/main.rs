@@ -1,5 +1,6 @@
 //! The shard store and the store, against real files, real sockets and a real S3 server.
 
+mod buckets;
 mod durable;
 mod export;
 mod kills;

@@ -16,7 +16,7 @@ use crate::options;
 pub struct Location {
     #[command(flatten)]
     cluster: options::Cluster,
-    /// Read this folder or s3:// URL alone, without asking a run
+    /// Read this folder or bucket alone, without asking a run
     #[arg(long, value_name = "URL")]
     store: Option<String>,
     /// The run in the store, by name or by id, if it has several
