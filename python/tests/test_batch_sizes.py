@@ -195,3 +195,31 @@ def test_a_ramp_halts_a_real_run_which_goes_on_with_a_schedule(cluster: Cluster)
     cluster.finish()
     seen = {tuple(it) for it in lines(cluster.out / "seen")}
     assert sorted(index for it in seen for index in it) == list(range(2 * 10 * 14))
+
+
+@pytest.mark.parametrize("is_in_time", [False, True])
+def test_an_edit_is_judged_by_the_end_of_the_log_and_not_by_the_checkpoint(
+    cluster: Cluster, is_in_time: bool
+):
+    """Both runs go back to a checkpoint that is older than the edit."""
+
+    def launch(size: object) -> None:
+        text = SCRIPT.replace("SIZE", str(size)).replace("steps=30", "steps=150")
+        (script := cluster.out / "ramp.py").write_text(text.replace("0.02", "0.05"))
+        options = "--groups 2 --min-groups 2 --spares 0 --coordinators 1 --checkpoint-every 0"
+        cluster.launch(options, script, cluster.out)
+
+    launch(2)
+    cluster.train(groups=2, steps=3)
+    saved = int(cluster.command("checkpoint", "save", "--durable"))
+    if is_in_time:
+        cluster.black_out()
+        launch(ramp := {0: 2, max(cluster.commits()) + 5: 4})
+    else:
+        ramp = {0: 2, saved + 10: 4}
+    cluster.until("it was past the change", lambda: max(cluster.commits()) > max(ramp) + 5)
+    cluster.black_out()
+    launch(ramp)
+    cluster.finish(0 if is_in_time else 3)
+    assert ("but has had 2 before" in cluster.output()) != is_in_time
+    assert max(cluster.commits()) == 150 or not is_in_time

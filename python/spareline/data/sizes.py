@@ -28,7 +28,11 @@ class SizeHistory:
         #: What the run's passes have asked for, and up to which batch. A snapshot may be reading
         #: it, so it is replaced and never changed.
         self._used: Mapping[_Key, tuple[set[Sizes], int]] = {}
+        #: The keys that this host has been asked for itself. The others' records may be old.
+        self._own: set[_Key] = set()
         self._of_pass: list[Request] = []
+        #: Whether the present pass is a check, whose gradient would show other samples.
+        self.is_compared = False
 
     @contextmanager
     def loading(self, *, is_warmup: bool) -> Iterator[None]:
@@ -58,6 +62,9 @@ class SizeHistory:
         for it in requests:
             key = asker, it.samples
             known, last = self._used.get(key) or (self._expected(key, it), it.batch)
+            if key not in self._own and not self.is_compared:
+                # The log may have gone on after that checkpoint, and the script be edited since.
+                last = max(last, it.batch - 1)
             if known and it.sizes.until(last) not in {each.until(last) for each in known}:
                 Check.BATCH_SIZE.refuse(
                     f"{asker} asks indices() for the size {it.sizes} in batch {it.batch}, but has "
@@ -72,6 +79,7 @@ class SizeHistory:
             asked[key].add(it.sizes)
             used[key] = others | asked[key], max(reached, it.batch)
         self._used = dict(list(used.items())[-_DATASETS_MAX:])
+        self._own = self._used.keys() & (self._own | asked.keys())
 
     def is_asked_by(self, asker: Asker) -> bool:
         return any(it == asker for it, _ in self._used)
@@ -86,7 +94,7 @@ class SizeHistory:
             (asker, samples): ({Sizes.of(dict(it)) for it in sizes}, last)
             for asker, samples, sizes, last in saved
         }
-        self._used = {**theirs, **self._used}
+        self._used = theirs | {key: it for key, it in self._used.items() if key in self._own}
 
     def forget(self, asker: Asker) -> None:
         self._used = {key: it for key, it in self._used.items() if key[0] != asker}
