@@ -27,6 +27,7 @@ shown = open(args.out / "shown", "a", buffering=1)  # noqa: SIM115
 
 
 def show(commit: spareline.Commit) -> None:
+    model.weight.data.mul_(read("decay", 1))
     bits = hash(tuple(model.weight.detach().view(torch.int32)[0].tolist()))
     print(commit.log_step, commit.step, bits, file=shown)
 

@@ -78,12 +78,15 @@ def test_a_kill_and_a_blackout(cluster: Cluster):
     trainer_faults.assert_replicas_equal(cluster, weights, count=3)
 
 
-def test_a_rewind(cluster: Cluster):
+@pytest.mark.parametrize("go_back", [trainer_faults.rewind, trainer_faults.roll_back])
+def test_a_rewind_or_a_rollback(cluster: Cluster, go_back):
     (cluster.out / "died").touch()
-    trainer_faults.rewind(cluster, [script.__file__, cluster.out])
-    expected = dict(follow(cluster, groups=2).model.state_dict())
+    go_back(cluster, [script.__file__, cluster.out])
+    expected = dict((plain := follow(cluster, groups=2)).model.state_dict())
     weights = load_file(cluster.out / "model/model.safetensors")
     torch.testing.assert_close(weights, expected, atol=1e-5, rtol=0)
+    history = json.loads((cluster.out / "model/trainer_state.json").read_text())["log_history"]
+    assert curves(history) == pytest.approx(curves(plain.state.log_history), 1e-4)
 
 
 def test_fsdp2_through_a_kill(cluster: Cluster):

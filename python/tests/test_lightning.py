@@ -92,9 +92,10 @@ def test_a_kill_and_a_blackout(cluster: Cluster):
     trainer_faults.assert_replicas_equal(cluster, final, count=3)
 
 
-def test_a_rewind(cluster: Cluster):
+@pytest.mark.parametrize("go_back", [trainer_faults.rewind, trainer_faults.roll_back])
+def test_a_rewind_or_a_rollback(cluster: Cluster, go_back):
     (cluster.out / "died").touch()
-    trainer_faults.rewind(cluster, [script.__file__, cluster.out])
+    go_back(cluster, [script.__file__, cluster.out])
     # The logs keep the rows of the abandoned steps.
     check(cluster, [callbacks.EMAWeightAveraging(decay=0.9)], groups=2, logs=False)
 

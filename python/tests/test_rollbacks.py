@@ -1,11 +1,13 @@
 """A run whose kernels are noisy comes back by itself, and trains each sample once."""
 
 import shutil
+import time
 from collections import defaultdict
 from pathlib import Path
 from signal import SIGKILL
 
 import pytest
+from safetensors import safe_open
 
 from cluster import Cluster, lines
 
@@ -185,3 +187,89 @@ def test_the_seed_is_copied_and_saved_under_a_rollbacks_number(cluster: Cluster,
     cluster.stop()
     assert [it["rolled_back_to"] for it in cluster.events("plan")][-1] == 0
     cluster.command("audit", cluster.dir)
+
+
+def test_a_script_that_changes_during_the_wait_halts_the_run_too(cluster: Cluster):
+    options = "--groups 2 --checkpoint-every 0 --stored-sums off"
+    start(cluster, options)
+    cluster.train(groups=2)
+    cluster.command("hold", "--wait")
+    lose_disks(cluster)
+    start(cluster, options)
+    wait_for_impasse(cluster, "an operator holds the run")
+    cluster.black_out()
+    (cluster.out / "scale").write_text("1.1")
+    start(cluster, options)
+    wait_for_impasse(cluster, "an operator holds the run", "script or its data has changed")
+    cluster.command("resume")
+    cluster.finish(3)
+    assert not cluster.events("plan")
+
+
+def test_a_flag_that_is_left_in_a_job_script_gives_up_no_stop(cluster: Cluster):
+    options = "--groups 2 --checkpoint-every 0"
+    start(cluster, options)
+    cluster.train(groups=2)
+    cluster.stop()
+    last = lose_disks(cluster)
+    for shard in cluster.dir.glob(f"store/*/step-{last:012}/*.safetensors"):
+        shard.write_bytes(bytes(shard.stat().st_size))
+
+    start(cluster, f"{options} --roll-back")
+    wait_for_impasse(cluster, f"give up checkpoint {last}")
+    assert "--roll-back is ignored" in cluster.output()
+
+    # Now the run has said what is at stake.
+    cluster.black_out()
+    start(cluster, f"{options} --roll-back")
+    cluster.train(groups=2)
+    cluster.stop()
+    assert len(check(cluster, groups=2)) == 1
+
+
+def test_a_changed_update_halts_a_held_run_at_its_last_step_and_an_order_replays_nothing(
+    cluster: Cluster,
+):
+    options = "--groups 2 --checkpoint-every 0"
+    start(cluster, options)
+    cluster.train(groups=2)
+    cluster.command("hold", "--wait")
+    saved = int(cluster.command("checkpoint", "save"))
+    cluster.command("hold", "--after", str(saved + 1), "--wait")
+    cluster.until("it was there", lambda: cluster.status()["step"] == saved + 1)
+    time.sleep(1)  # The digests of a held state are logged after a vote of their own.
+    cluster.black_out()
+    (cluster.out / "decay").write_text("0.5")
+    start(cluster, options)
+    cluster.finish(3)
+    assert f"replaying step {saved + 1} gave rank 0 another state" in cluster.output()
+
+    start(cluster, f"{options} --roll-back")
+    cluster.train(groups=2)
+    cluster.stop()
+    assert [it["rolled_back_to"] for it in cluster.events("plan")] == [saved]
+
+
+def test_the_store_alone_exports_no_weights_that_a_rollback_has_abandoned(cluster: Cluster):
+    options = "--groups 2 --checkpoint-every 0"
+    start(cluster, options)
+    cluster.train(groups=2)
+    older = cluster.command("checkpoint", "save", "--durable").strip()
+    cluster.train(groups=2)
+    cluster.command("hold", "--wait")
+    last = int(cluster.command("checkpoint", "save", "--durable"))
+    lose_disks(cluster)
+    shards = cluster.dir.glob(f"store/*/step-{last:012}/*.safetensors")
+    contents = {shard: shard.read_bytes() for shard in shards}
+    [shard.write_bytes(bytes(len(it))) for shard, it in contents.items()]
+
+    start(cluster, options)
+    wait_for_impasse(cluster, f"give up checkpoint {last}")
+    cluster.command("roll-back")
+    store = "--store", cluster.dir / "store"
+    cluster.until("it knew", lambda: "abandoned" in cluster.command("checkpoint", "list", *store))
+    cluster.black_out()
+    [shard.write_bytes(it) for shard, it in contents.items()]
+    cluster.export()
+    with safe_open(cluster.out / "export.safetensors", "pt") as exported:
+        assert exported.metadata()["spareline.step"] == older

@@ -1,5 +1,6 @@
 """The faults that each trainer must survive, and what its script does to make that testable."""
 
+import shutil
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -46,6 +47,23 @@ def rewind(cluster: Cluster, script: list) -> None:
     cluster.train(groups=2, steps=4)
     (cluster.out / "finish").touch()
     cluster.finish()
+
+
+def roll_back(cluster: Cluster, script: list) -> None:
+    """The same by a rollback. No replay computes the backend's sum again."""
+    options = "--groups 2 --coordinators 1 --checkpoint-every 0 --stored-sums sync"
+    cluster.launch(f"{options} --set reduction=backend", *script)
+    cluster.train(groups=2, steps=3)
+    target = int(cluster.command("checkpoint", "save"))
+    cluster.train(groups=2, steps=25)
+    cluster.black_out()
+    for sums in cluster.dir.glob("nodes/*/sums"):
+        shutil.rmtree(sums)
+    cluster.launch(f"{options} --set reduction=backend", *script)
+    cluster.train(groups=2, steps=4)
+    (cluster.out / "finish").touch()
+    cluster.finish()
+    assert [it["rolled_back_to"] for it in cluster.events("plan")] == [target]
 
 
 def finish(cluster: Cluster, *, groups: int) -> None:
@@ -97,7 +115,13 @@ def global_batches(
     """The indices of each step's samples. `size` is what one rank takes in one step."""
     kept: dict[int, list] = {0: []}
     log = lines(cluster.dir / "steps.jsonl")
-    for line, step in zip(log, parts_of(cluster.log(), groups, ranks), strict=True):
+    for line in log:
+        if "rolled_back_to" in line:
+            line["rewound_to"] = line["rolled_back_to"]
+            for abandoned in log[line["rewound_to"] : line["step"]]:
+                abandoned["groups"] = []
+    used = [line["groups"] for line in log]
+    for line, step in zip(log, parts_of(used, groups, ranks), strict=True):
         parts = [replace(part, run_seed=seed) for group in step for part in group]
         batch = [index for part in parts for index in part.indices(size, samples)]
         is_rewind = "rewound_to" in line

@@ -248,6 +248,21 @@ fn a_checkpoint_in_an_absent_store_is_waited_for_without_limit() {
     }
 }
 
+#[test]
+fn a_store_that_is_away_is_waited_for_only_if_the_replay_is_not_exact() {
+    for (exact_until, waits) in [(0, true), (8, true), (13, false)] {
+        for fault in [Fault::StoreAbsent, Fault::StoreDown] {
+            let determinism = Determinism::Until(Step(exact_until));
+            let mut world = saved_at_10(Shape { determinism, ..without_sums(with_store()) }, 13);
+            world.inflict(fault, MINUTE * 10);
+            wipe(&mut world);
+            assert_eq!(trains(&mut world, 1, SECOND * 590), !waits, "{exact_until}");
+            assert!(trains(&mut world, 2, MINUTE * 2));
+            assert_eq!(rollbacks(&world), Vec::from_iter(waits.then_some((14, 10))));
+        }
+    }
+}
+
 /// A run at step 13. The store has checkpoint 5, and only the disks have checkpoint 10.
 fn with_a_lagging_store() -> World {
     let mut world = at_step(with_store(), 1, 1);

@@ -66,7 +66,7 @@ pub struct Args {
     /// The durable tier: a folder or an s3:// URL [default: DIR/store]
     #[arg(long, value_name = "URL")]
     store: Option<String>,
-    /// Resume the run, and redo the steps that cannot be replayed exactly, as `spareline roll-back` does
+    /// Resume the run. If its last job met a step that cannot be replayed, give `spareline roll-back` first
     #[arg(long)]
     pub(super) roll_back: bool,
     /// Store each step's reduced gradient, so that a restore needs no deterministic kernels:

@@ -399,6 +399,13 @@ async fn change_plan(
         steer::follow_rewind(&client, to, true).await?;
     }
     for (_, change) in others.into_iter().filter(|(is_wanted, _)| *is_wanted) {
+        // A flag that is left in a job script must not give up a checkpoint that is merely late.
+        if change == PlanChange::RollBack && !status.has_met_impasse {
+            eprintln!(
+                "--roll-back is ignored, since the run has met no step that it cannot replay"
+            );
+            continue;
+        }
         seen = client.command_as_of(Command::Plan(change), seen).await?;
     }
     Ok(client.command_as_of(Command::Resume, seen).await.map(drop)?)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{Digest, HostId, Step};
+use spareline_protocol::{Digest, GroupSet, HostId, Step};
 
 /// What the passes of a committed step came to. A replay that computes it again is compared with this.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +30,8 @@ pub(super) struct Rollbacks {
     /// Whether a pass of the latest step was declared noisy.
     pub is_noisy: bool,
     pub impasse: Option<Impasse>,
+    /// The groups that have found the latest impasse since the last commit or confirmation.
+    pub found_by: GroupSet,
     /// Whether a replay has reached another state than the log has, since the last commit.
     pub has_replay_differed: bool,
     /// Whether the hosts still hold that state.

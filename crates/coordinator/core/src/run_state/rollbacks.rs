@@ -43,6 +43,11 @@ impl RunState {
         self.rollbacks.is_ordered
     }
 
+    /// Whether the run has told its operator of a step that it cannot replay, and has not got past it.
+    pub fn has_met_impasse(&self) -> bool {
+        !self.rollbacks.found_by.is_empty() || self.rollbacks.has_replay_differed
+    }
+
     /// Whether the host had joined by the last commit, and so may bring a disk from before.
     pub fn is_earlier_host(&self, host: HostId) -> bool {
         host.index() < self.rollbacks.known_hosts
@@ -150,7 +155,13 @@ impl RunState {
             let it = &mut self.rollbacks;
             match *change {
                 Change::Committed { .. } => {
-                    (it.known_hosts, it.is_ordered, it.has_replay_differed) = (hosts, false, false)
+                    (it.known_hosts, it.is_ordered, it.has_replay_differed) = (hosts, false, false);
+                    it.found_by = GroupSet::default();
+                }
+                // A new process may run another script, so the step is compared again.
+                Change::Joined(host) | Change::Assigned { host, slot: Some(_) } => {
+                    let slot = self.assignments.host(host).slot();
+                    it.impasse.take_if(|_| slot.is_some_and(|at| it.found_by.contains(at.group)));
                 }
                 Change::Assigned { host, slot: None } | Change::Dismissed(host) => {
                     it.left_slot_at.insert(host, committed);
@@ -176,7 +187,7 @@ impl RunState {
     /// An earlier order to roll back cannot have meant this step, and lapses.
     pub(super) fn confirm_save(&mut self, step: Step) {
         self.rollbacks.confirmed = self.rollbacks.confirmed.max(step);
-        self.rollbacks.is_ordered = false;
+        (self.rollbacks.is_ordered, self.rollbacks.found_by) = Default::default();
     }
 
     /// Releases without rollbacks have not recorded what was confirmed, nor who has worked in a step.
@@ -200,6 +211,7 @@ impl RunState {
 
     pub(super) fn note_impasse(&mut self, impasse: Impasse, out: &mut Vec<Change>) {
         self.rollbacks.impasse = Some(impasse);
+        self.rollbacks.found_by = self.participants.clone();
         out.push(Change::Impasse(impasse));
         // The hosts must drop these gradients, whatever the replay does next.
         for group in self.participants.iter() {
@@ -239,7 +251,7 @@ impl RunState {
 
         let it = &mut self.rollbacks;
         (it.impasse, it.is_ordered, it.has_replay_differed) = (None, false, false);
-        it.confirmed = it.confirmed.min(to);
+        (it.confirmed, it.found_by) = (it.confirmed.min(to), GroupSet::default());
         self.reviews.deferred.clear();
         self.forget_usual_steps();
         // The hosts keep their state, and those that lack it resync.

@@ -346,6 +346,7 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
     status.run_id = Some(run_state.run().to_string());
     status.index = run_state.log_id().index;
     (status.step, status.durable_step) = (run_state.committed(), run_state.durable_step());
+    status.has_met_impasse = run_state.has_met_impasse();
     status.redone_steps = run_state.steps().rollbacks().map(|it| run_state.redone_by(it)).sum();
     status.generation = run_state.generation();
     status.restores = run_state.restore().0;

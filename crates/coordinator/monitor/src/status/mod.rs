@@ -35,6 +35,8 @@ pub struct Status {
     pub durable_step: Step,
     /// How many steps all rollbacks together have had to redo.
     pub redone_steps: u64,
+    /// Whether a replay has met a step that it cannot reach exactly, and the run has not gone on since.
+    pub has_met_impasse: bool,
     /// The step after which the training script ends, if it has named one.
     pub last_step: Option<Step>,
     /// The current generation, which rises with every change of the participants.
