@@ -1800,3 +1800,17 @@ fn a_faint_rank_may_vary_widely_but_excuses_no_other() {
         assert_eq!(world.run_for(Duration::from_secs(15)), Ok(()), "{groups} groups");
     }
 }
+
+/// Noise that is well within the default tolerance is often beyond the narrow one for outliers.
+#[test]
+fn real_outliers_beside_the_noise_of_real_kernels_cost_no_host_and_no_retry() {
+    for seed in 0..3 {
+        let shape = Shape { determinism: Determinism::Never, ..Shape::plain(16, 1) };
+        let mut world = World::new(shape, seed, Detail::Summary);
+        commit(&mut world, 10);
+        world.inflict(Fault::BadBatch(GroupId(0), Flaw::FirstOfOutliers), Duration::ZERO);
+        let changes = commit(&mut world, 15);
+        assert_eq!((blamed(&changes), skips(&changes)), (vec![], vec![]));
+        assert_eq!(world.run_state().unwrap().reviews().counts.retries, 0);
+    }
+}

@@ -129,8 +129,8 @@ pub struct Limits {
     pub norm_min: f64,
     pub norm_max: f64,
     pub tolerance: f64,
-    /// The same for two outliers. Its default is narrow whatever the kernels, because two bad machines
-    /// can be off by similar factors.
+    /// How close two outliers must be to need no third. Its default is narrow whatever the kernels,
+    /// because two bad machines can be off by similar factors.
     pub outlier_tolerance: f64,
 }
 
@@ -153,6 +153,11 @@ impl Limits {
     }
 
     pub fn agree(&self, a: &GroupResult, b: &GroupResult) -> bool {
+        a.error(b) <= self.tolerance
+    }
+
+    /// Whether these two alone show that their result is right.
+    fn confirm(&self, a: &GroupResult, b: &GroupResult) -> bool {
         let is_ordinary = self.is_plausible(a) || self.is_plausible(b);
         a.error(b) <= if is_ordinary { self.tolerance } else { self.outlier_tolerance }
     }
@@ -195,8 +200,11 @@ pub fn compare(results: &[GroupResult], limits: Limits) -> Finding {
 
     // A group may be unable to read another group's data, which says nothing about either.
     let usable = || results.iter().enumerate().filter(|(_, it)| !it.has_raised());
+    if usable().count() >= RESULTS_MAX && usable().all(|(_, it)| limits.agree(own, it)) {
+        return Finding::Confirmed;
+    }
     let pair = usable().find_map(|(index, a)| {
-        let (_, b) = usable().find(|&(other, b)| other > index && limits.agree(a, b))?;
+        let (_, b) = usable().find(|&(other, b)| other > index && limits.confirm(a, b))?;
         Some((index, a.error(b)))
     });
     let plausible: Vec<_> = usable().filter(|(_, it)| limits.is_plausible(it)).collect();
@@ -276,8 +284,9 @@ mod tests {
         let limits =
             Limits { norm_min: 0.1, norm_max: 10.0, tolerance: 0.05, outlier_tolerance: 0.01 };
         let result = |value| GroupResult { by: GroupId(0), ranks: vec![of(value)] };
-        let agree = |size: f64| limits.agree(&result(size), &result(size * 1.03));
-        assert_eq!([1.0, 9.9, 1e3].map(agree), [true, true, false]);
+        let finding = |size: f64| compare(&[result(size), result(size * 1.03)], limits);
+        assert_eq!([1.0, 9.9, 1e3].map(finding), [Confirmed, Confirmed, Doubtful]);
+        assert_eq!(compare(&[1e3, 1.03e3, 1.0301e3].map(result), limits), Confirmed, "three do");
     }
 
     #[test]
