@@ -43,3 +43,11 @@ fn a_seed_replays_exactly() {
 fn threads_change_nothing() {
     assert_eq!(campaign(10..110, 1).counts, campaign(10..110, 3).counts);
 }
+
+/// An owner is moved before it hears of its commit, and a late rank waits for its mate in the update.
+#[test]
+fn races_that_only_seeds_have_shown() {
+    for seed in [14475, 204668, 15408, 111369] {
+        assert!(campaign(seed..seed + 1, 1).failures.is_empty(), "seed {seed}");
+    }
+}

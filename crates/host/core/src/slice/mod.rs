@@ -530,7 +530,7 @@ impl Slice {
         let apply = |step, whole| {
             let committed = self.sums.get(step)?;
             let (sum, norm_squared) = (committed.sum()?, committed.record.norm_squared);
-            let role = committed.role();
+            let role = committed.role(view.slot());
             Some((
                 Job::Apply(step),
                 Task::Apply {

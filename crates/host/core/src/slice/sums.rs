@@ -148,13 +148,15 @@ impl Committed {
         self.complete().cloned()
     }
 
-    pub fn role(&self) -> StepRole {
+    /// A host that has been moved since its vote is not the main one in its new `slot`, or it would
+    /// evaluate beside the ranks of another group.
+    pub fn role(&self, slot: Option<Slot>) -> StepRole {
+        let is_main =
+            |own| self.record.main_group == Some(own) && slot.is_none_or(|it| it.group == own);
         let participants = &self.record.participants;
         match self.voted_as.map(|slot| slot.group) {
-            Some(own) if self.record.is_loaded => {
-                StepRole::Loader { is_first: self.record.main_group == Some(own) }
-            }
-            Some(own) if self.record.main_group == Some(own) => StepRole::FirstParticipant,
+            Some(own) if self.record.is_loaded => StepRole::Loader { is_first: is_main(own) },
+            Some(own) if is_main(own) => StepRole::FirstParticipant,
             Some(own) if participants.contains(own) => StepRole::Participant,
             _ => StepRole::Standby,
         }
