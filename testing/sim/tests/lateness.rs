@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Cause, Change};
-use spareline_protocol::{Command, GroupId, Step};
+use spareline_protocol::{Command, GroupId, PlanChange, Step};
 use spareline_sim::{Detail, Fault, Flaw, Node, Shape, World};
 
 use crate::staging::{FOR_GOOD, at_step, holder};
@@ -260,4 +260,44 @@ fn a_check_gets_the_time_that_the_batchs_owner_took() {
     }
     train(&mut world, 10);
     assert_eq!(causes(&world.take_changes()), []);
+}
+
+/// A host that finds other bad batches beside its own takes that for an outage.
+#[test]
+fn short_outages_do_not_keep_a_lone_group_from_skipping_a_bad_batch() {
+    let mut world = at_step(Shape::plain(1, 1), 0, 10);
+    world.inflict(Fault::BadBatch(GroupId(0), Flaw::Raises), Duration::ZERO);
+    for _ in 0..10 {
+        assert_eq!(world.run_for(secs(25)), Ok(()));
+        world.inflict(Fault::DataOutage, secs(6));
+    }
+    assert_eq!(world.run_state().unwrap().steps().skipped().len(), 1);
+}
+
+#[test]
+fn spares_do_not_take_turns_at_a_long_batch_that_the_quorum_needs() {
+    for ranks in [1, 2] {
+        for (pass, extra) in [(1, 40), (12, 12), (30, 30)] {
+            let mut shape = Shape { has_collectives: ranks > 1, ..Shape::plain(2, ranks) };
+            (shape.spec.min_groups, shape.compute_time) = (2, secs(pass));
+            let mut world = at_step(shape, 0, 10);
+            world.lengthen(G1, 1, secs(extra));
+            let limit = secs(pass + extra) * 7;
+            assert_eq!(world.run_until(limit, |it| it.committed() >= Step(13)), Ok(true), "{pass}");
+            assert!(world.run_state().unwrap().steps().skipped().is_empty());
+        }
+    }
+}
+
+#[test]
+fn a_rewind_waits_for_a_long_pass_that_cannot_be_called_off() {
+    let mut shape = Shape::plain(4, 1);
+    shape.spec.checkpoint_every_steps = 5;
+    let mut world = at_step(shape, 0, 10);
+    world.lengthen(G1, 1, secs(10));
+    train(&mut world, 1);
+    assert_eq!(world.run_for(Duration::from_millis(500)), Ok(()));
+    world.command(Command::Plan(PlanChange::Rewind { to: Step(10) }));
+    assert_eq!(world.run_for(secs(12)), Ok(()));
+    assert!(world.counts().rewinds > 0 && causes(&world.take_changes()).is_empty());
 }

@@ -155,3 +155,12 @@ fn a_new_leader_hands_the_step_over_too() {
     assert_eq!(commit_within(&mut world, 15), (vec![0, 1], true));
     assert_eq!(settlements(&mut world), [Settlement::HandedOver(GroupId(1))]);
 }
+
+#[test]
+fn a_spare_replaces_a_hung_owner_whose_step_has_been_handed_over() {
+    let mut world = evaluating(3, 1, |_| {});
+    world.inflict(Fault::Hang { node: holder(&world, "g0r0"), is_deaf: false }, FOR_GOOD);
+    assert_eq!(commit_within(&mut world, 29), (vec![0, 1], true));
+    let is_whole = |it: &World| it.run_state().unwrap().participants().len() == 3;
+    assert_eq!(world.run_until(Duration::from_secs(10), is_whole), Ok(true));
+}

@@ -48,6 +48,11 @@ pub(super) fn is_repeating(view: View, host: HostId) -> bool {
     view.run_state.debt().is_some_and(is_heir)
 }
 
+/// Whether the latest step has been handed over to another group than this host's.
+pub(super) fn is_handed_to_other(view: View, host: HostId) -> bool {
+    view.run_state.debt().is_some_and(|it| it.handovers > 0 && Some(it.owner) != view.group(host))
+}
+
 fn after_loss(view: View, debt: &Debt) -> Option<Settlement> {
     let run_state = view.run_state;
     let to =

@@ -408,11 +408,7 @@ impl RunState {
                 }
             }
             Review::Retry | Review::AwaitData | Review::Dispute(_) => {
-                // Other trouble gets its full time, however long an outage has lasted before it.
-                let awaits_data = review == Review::AwaitData;
-                if std::mem::replace(&mut self.reviews.awaits_data, awaits_data) && !awaits_data {
-                    self.reviews.back_offs = 0;
-                }
+                self.reviews.await_data(review == Review::AwaitData);
                 if let Review::Dispute(opinions) = &review {
                     for opinion in opinions {
                         self.assignments.owe_check(opinion.by);
@@ -429,6 +425,7 @@ impl RunState {
             }
             Review::Skip(skips) => {
                 (self.reviews.retry, self.reviews.back_offs) = (self.reviews.retry + 1, 0);
+                self.reviews.awaits_data = false;
                 self.reviews.opinions.retain(|it| skips.iter().all(|skip| skip.0 != it.part.group));
                 skips.iter().for_each(|&(group, reason)| self.skip_next_batch(group, reason, out));
             }

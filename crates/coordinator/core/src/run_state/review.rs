@@ -244,6 +244,9 @@ pub struct Reviews {
     /// Whether the latest of those retries waits for the source of the data.
     #[serde(default)]
     pub awaits_data: bool,
+    /// How many of those retries came before that wait.
+    #[serde(default)]
+    back_offs_before_outage: u32,
     /// The generation in which the first of those retries was decided.
     pub failing_since: Generation,
     /// The batches that have missed a deadline.
@@ -287,6 +290,16 @@ pub struct Reviews {
 }
 
 impl Reviews {
+    /// An outage stops the clock of other trouble. It does not set it back, or a few bad batches in a
+    /// row, which look like an outage now and then, would never be skipped.
+    pub(super) fn await_data(&mut self, awaits_data: bool) {
+        match (std::mem::replace(&mut self.awaits_data, awaits_data), awaits_data) {
+            (false, true) => self.back_offs_before_outage = self.back_offs,
+            (true, false) => self.back_offs = self.back_offs_before_outage,
+            _ => {}
+        }
+    }
+
     /// Keeps the first and the latest two results of the same hosts for the same batch.
     pub(super) fn note_opinion(&mut self, new: Opinion) {
         let is_same = |it: &Opinion| it.part == new.part && it.hosts == new.hosts;

@@ -60,6 +60,7 @@ pub(crate) fn respond(view: View, suspicions: &mut Vec<Suspicion>, membership: &
         evict_above_quorum(view, membership, group);
     }
     // For the same reason, a replacement that is ready does not wait for the commit.
+    blocking.retain(|&it| !view.has_been_tried_elsewhere(it));
     for moves in ready_replacements(view) {
         let holder = |to: &Move| view.run_state.assignments().holder(to.slot);
         let is_replaced = |fault: &&Fault| moves.iter().any(|to| holder(to) == Some(fault.host));

@@ -189,9 +189,19 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
     let stall = view.timeouts().stall + view.timing().step.get() * 2;
     // A host that was evicted for lateness is most likely stuck in the task that made it late.
     let was_late = |host| matches!(assignments.host(host).blamed, Some(Cause::Late | Cause::Hung));
+    let has_left_late_pass = |host| {
+        matches!(
+            assignments.host(host).evidence,
+            Evidence::Overdue { phase: HostPhase::Compute, .. }
+        )
+    };
     let deadline = |host| match view.activity(host).phase {
-        HostPhase::Update if was_late(host) => {
+        HostPhase::Update if was_late(host) && !has_left_late_pass(host) => {
             Deadline::new(view, host, None, view.heartbeat_timeout)
+        }
+        // Another group does this work now, so it is not worth the rest of `user_code_s`.
+        HostPhase::UserCode if was_late(host) && owed::is_handed_to_other(view, host) => {
+            Deadline { limit: view.timeouts().late_max, ..Deadline::new(view, host, None, stall) }
         }
         HostPhase::Resync if is_cut_off(view, host) => {
             Deadline::new(view, host, None, view.heartbeat_timeout * 2)

@@ -26,6 +26,14 @@ impl View<'_> {
                 || is_late(group) && owes_own())
     }
 
+    /// Whether two hosts have been late with this late pass's batch before. A further spare would only
+    /// begin it anew, so a run that needs the group waits for the pass.
+    pub(in crate::leader) fn has_been_tried_elsewhere(&self, fault: Fault) -> bool {
+        let batches = self.group(fault.host).map(|it| self.run_state.batches_in_hand(it));
+        let is_tried = |&of: &_| self.run_state.late_batches().passes(of).len() > 1;
+        fault.is_late_pass() && batches.iter().flatten().any(is_tried)
+    }
+
     /// Whether a host that is overdue in this phase has shown that it is the cause.
     pub(super) fn is_late_again(&self, host: HostId, phase: HostPhase) -> bool {
         let was_late = self.run_state.late_batches().has_been_late(host);
@@ -72,6 +80,11 @@ impl View<'_> {
     /// passes cannot be interrupted. After a batch's first overrun, `fatal_batches` moves the slots.
     pub(super) fn time_to_end_late_pass(&self, host: HostId) -> Option<Duration> {
         let (assignments, group) = (self.run_state.assignments(), self.group(host)?);
+        // A restore calls off every pass, late or not.
+        let is_sound = |host| assignments.host(host).blamed.is_none();
+        if self.holding(host).is_none() && self.is_every_rank(group, is_sound) {
+            return self.is_at_own_pace(host).then_some(self.timeouts().late_max);
+        }
         let late = self.members(group).find(|&host| {
             let HostRecord { blamed, evidence, .. } = *assignments.host(host);
             blamed.is_some_and(|cause| Fault { host, cause, evidence }.is_late_pass())
