@@ -13,7 +13,7 @@ impl CheckpointManager {
             let limit = if view.slot.is_some() { limit } else { limit / 2 };
             !view.alive && !view.dismissed && (view.absent_for >= limit || logged(view).is_gone)
         };
-        let (ranks, hosts) = (cluster.spec.hosts_per_group, || cluster.hosts.iter());
+        let (ranks, hosts) = (cluster.spec.hosts_per_group, || cluster.hosts().iter());
         let found = hosts().map(|view| Site { is_gone: is_gone(view), ..logged(view) });
         let is_back = |view: &HostView| view.alive && logged(view).is_gone;
         if (Spread::of(ranks, found) != Spread::of(ranks, hosts().map(logged))

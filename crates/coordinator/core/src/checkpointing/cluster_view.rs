@@ -46,8 +46,10 @@ pub struct ClusterView<'a> {
     pub stopping: bool,
     /// How long steps take at present.
     pub step_time: Duration,
-    /// Every host that has ever joined, by [`HostId`].
-    pub hosts: &'a [HostView],
+    /// How many hosts have ever joined.
+    pub host_count: usize,
+    /// Those hosts, by [`HostId`]. The first call visits them all, and most steps and polls make none.
+    pub hosts: &'a dyn Fn() -> &'a [HostView],
     /// The logged digest of each rank's state after a step. It is known once the next step has
     /// committed, or the run is held.
     pub digests: &'a dyn Fn(Step) -> Option<&'a [Digest]>,
@@ -132,12 +134,16 @@ impl ClusterView<'_> {
         &self.spec.timeouts
     }
 
+    pub(super) fn hosts(&self) -> &[HostView] {
+        (self.hosts)()
+    }
+
     pub(super) fn host(&self, host: HostId) -> Option<&HostView> {
-        self.hosts.get(host.index())
+        self.hosts().get(host.index())
     }
 
     pub(super) fn has_two_disks(&self) -> bool {
-        self.hosts.len() > 1
+        self.host_count > 1
     }
 
     pub(super) fn is_alive(&self, host: HostId) -> bool {
@@ -149,7 +155,7 @@ impl ClusterView<'_> {
     }
 
     pub(super) fn living(&self) -> impl Iterator<Item = (HostId, &HostView)> {
-        (0..).map(HostId).zip(self.hosts).filter(|(_, view)| view.alive)
+        (0..).map(HostId).zip(self.hosts()).filter(|(_, view)| view.alive)
     }
 
     /// The ranks in which a live host that holds or is taking over a slot meets the condition.

@@ -38,7 +38,7 @@ impl CheckpointManager {
         if !cluster.living().any(|(_, view)| view.leaving) {
             return;
         }
-        self.departures.next_pass_at = now + PASS_GAP_PER_HOST * cluster.hosts.len() as u32;
+        self.departures.next_pass_at = now + PASS_GAP_PER_HOST * cluster.host_count as u32;
         let (separation, copying) = (Separation::of(cluster), self.copying());
         let is_anyone_staying = cluster.living().any(|(_, view)| !view.leaving);
         let mut allowed = COPIES_MAX.saturating_sub(copying.len());

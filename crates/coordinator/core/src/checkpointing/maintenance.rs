@@ -130,11 +130,11 @@ impl CheckpointManager {
     fn is_disk_scan_due(&mut self, now: Now, cluster: &ClusterView) -> bool {
         let (at, was) = self.last_disk_scan.unzip();
         let has_passed =
-            |gap: Duration| at.is_none_or(|at| now >= at + gap * cluster.hosts.len() as u32);
+            |gap: Duration| at.is_none_or(|at| now >= at + gap * cluster.host_count as u32);
         if !has_passed(DISK_SCAN_GAP_PER_HOST) {
             return false;
         }
-        let hosts = cluster.hosts.iter().map(|view| match view.rank() {
+        let hosts = cluster.hosts().iter().map(|view| match view.rank() {
             _ if !view.alive => u64::from(view.absent_for < Timeouts::HOLDER_ABSENCE),
             None => 2,
             Some(rank) => 3 + u64::from(rank.0),
@@ -262,9 +262,9 @@ impl CheckpointManager {
         else {
             return true;
         };
-        let mut hosts = cluster.hosts.to_vec();
+        let mut hosts = cluster.hosts().to_vec();
         moves.iter().for_each(|&(host, slot)| hosts[host.index()].slot = Some(slot));
-        let after = ClusterView { hosts: &hosts, digests: &|_| None, ..*cluster };
+        let after = ClusterView { hosts: &|| &hosts, digests: &|_| None, ..*cluster };
         let (separation, copying) = (Separation::of(cluster), self.copying());
         for &PlacedShard { shard, .. } in newest.shards.iter() {
             let holders = self.inventories.holders(cluster, &shard);

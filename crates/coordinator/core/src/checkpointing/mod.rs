@@ -229,7 +229,7 @@ impl CheckpointManager {
         let mut actions = Vec::new();
         if self
             .last_advanced
-            .is_none_or(|last| now >= last + ADVANCE_GAP_PER_HOST * cluster.hosts.len() as u32)
+            .is_none_or(|last| now >= last + ADVANCE_GAP_PER_HOST * cluster.host_count as u32)
         {
             self.advance_all(now, cluster, &mut actions);
             if cluster.paused && now >= self.retry_at {

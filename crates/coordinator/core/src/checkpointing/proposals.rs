@@ -28,7 +28,7 @@ impl Proposals {
         let catalog = cluster.catalog;
         self.pending.retain(|(entry, _)| match *entry {
             CatalogEntry::Complete { step, ref shards, .. } => {
-                let hosts = cluster.hosts.iter().map(|it| it.logged_site(catalog));
+                let hosts = cluster.hosts().iter().map(|it| it.logged_site(catalog));
                 catalog.may_list(step, shards)
                     && are_apart(shards, cluster.spec.hosts_per_group, &Vec::from_iter(hosts))
             }

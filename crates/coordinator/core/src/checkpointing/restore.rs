@@ -335,7 +335,7 @@ impl CheckpointManager {
         let timeouts = cluster.timeouts();
         let limit =
             if patience.is_some() { timeouts.holder_wait } else { Timeouts::HOLDER_ABSENCE };
-        let mut hosts = (0..).map(HostId).zip(cluster.hosts);
+        let mut hosts = (0..).map(HostId).zip(cluster.hosts());
         self.search.as_ref().is_some_and(|search| now < search.began + limit)
             && hosts
                 .any(|(host, view)| !self.inventories.has_reported(host) && view.absent_for < limit)

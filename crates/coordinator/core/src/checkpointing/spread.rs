@@ -19,7 +19,7 @@ fn site_of(cluster: &ClusterView, view: &HostView) -> Site {
 
 impl Separation {
     pub fn of(cluster: &ClusterView) -> Self {
-        let sites = cluster.hosts.iter().map(|view| site_of(cluster, view));
+        let sites = cluster.hosts().iter().map(|view| site_of(cluster, view));
         Self(Spread::of(cluster.spec.hosts_per_group, sites))
     }
 
@@ -56,8 +56,8 @@ impl Separation {
         let able = || cluster.living().map(|(host, _)| host).filter(is_able);
         let holder = site_of(cluster, cluster.host(*holders.first()?)?);
         let is_elsewhere = |&host: &HostId| {
-            let site = site_of(cluster, &cluster.hosts[host.index()]);
-            cluster.hosts[host.index()].slot.is_some()
+            let site = site_of(cluster, &cluster.hosts()[host.index()]);
+            cluster.hosts()[host.index()].slot.is_some()
                 && self.0.is_between(holder, Site { rank: None, ..site })
         };
         let first = able().find(is_elsewhere)?;
@@ -84,8 +84,7 @@ impl RoundRobin {
         separation: Separation,
         holders: &[HostId],
     ) -> Option<HostId> {
-        self.queue
-            .extend((self.queue.len()..cluster.hosts.len()).map(|index| HostId(index as u32)));
+        self.queue.extend((self.queue.len()..cluster.host_count).map(|index| HostId(index as u32)));
         let fits = |host: HostId| {
             cluster.is_alive(host)
                 && (holders.is_empty()

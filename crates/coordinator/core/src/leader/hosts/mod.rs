@@ -1,11 +1,13 @@
 //! What the leader knows of the hosts. None of it survives a change of leader.
 //!
-//! [`HostTable`] takes in what hosts say, and the parts read it through a [`View`]. This module
-//! decides nothing, and knows of no part.
+//! [`HostTable`] takes in what hosts say. It keeps a session for each host, and a summary and a tally
+//! of votes for each group. The parts read those through a [`View`]. This module decides nothing, and
+//! knows of no part.
 
 mod announcement;
 mod built;
 pub(super) mod copies;
+mod group;
 mod hang_count;
 mod sessions;
 mod slowness;

@@ -3,13 +3,14 @@
 use std::{ops::Index, time::Duration};
 
 use spareline_protocol::{
-    Activity, Blocker, Digest, Hello, HostId, Now, PassOutcome, Passes, PhaseProgress, Report,
-    Slot, Step, Timeouts, Vote,
+    Activity, Blocker, Digest, GroupId, Hello, HostId, Now, PassOutcome, Passes, PhaseProgress,
+    Report, Slot, Step, Timeouts, Vote,
 };
 
 use super::{
     announcement::{LinkRanks, link_ranks},
     built::BuiltModels,
+    group::GroupSummary,
     sessions::{LinkId, Session, Told},
     timing::TimingStats,
     votes::Votes,
@@ -24,6 +25,8 @@ const HELLO_TIME_PER_HOST: Duration = Duration::from_micros(50);
 pub(crate) struct HostTable {
     /// By [`HostId`].
     sessions: Vec<Session>,
+    /// By [`GroupId`].
+    groups: Vec<GroupSummary>,
     votes: Votes,
     /// `None` if it must be worked out again.
     link_ranks: Option<LinkRanks>,
@@ -43,8 +46,11 @@ impl HostTable {
     pub fn new(now: Now, run_state: &RunState) -> Self {
         let hosts = run_state.assignments().hosts().len();
         let heard_at = now + HELLO_TIME_PER_HOST * hosts as u32;
+        let sessions = Vec::from_iter((0..hosts).map(|_| Session::awaited(heard_at)));
+        let summary = |group| GroupSummary::of(run_state, group, &sessions);
         Self {
-            sessions: (0..hosts).map(|_| Session::awaited(heard_at)).collect(),
+            groups: run_state.spec().group_ids().map(summary).collect(),
+            sessions,
             votes: Votes::new(run_state),
             link_ranks: None,
             timing: TimingStats::new(now, run_state.spec(), run_state.timings()),
@@ -62,6 +68,15 @@ impl HostTable {
         let is_connecting =
             |it: &&Session| !it.relayed && now < it.since + Timeouts::RELAY_WAIT_MAX;
         self.sessions.iter().filter(is_connecting).count()
+    }
+
+    pub fn group(&self, group: GroupId) -> &GroupSummary {
+        &self.groups[group.index()]
+    }
+
+    /// Every host of the group has now been told of its rendezvous.
+    pub fn note_called(&mut self, group: GroupId) {
+        self.groups[group.index()].set_called(true);
     }
 
     /// Those of the round in flight.
@@ -89,13 +104,15 @@ impl HostTable {
 
     /// Each rule that must hold between any two events, and whether it does.
     pub fn rules(&self, run_state: &RunState) -> impl IntoIterator<Item = (bool, &'static str)> {
-        let Self { sessions, votes, timing, .. } = self;
+        let Self { sessions, groups, votes, timing, .. } = self;
+        let fits = |it: GroupId| groups[it.index()].fits(run_state, it, sessions);
         [
             (sessions.len() == run_state.assignments().hosts().len(), "each host has one session"),
             (
                 sessions.iter().all(|it| !it.closed || it.link.is_none()),
                 "a closed host has no link",
             ),
+            (run_state.spec().group_ids().all(fits), "each group's summary is up to date"),
             (votes.fits(run_state), "only the participants vote, and each is counted once"),
             (timing.blocking_timeout <= timing.heartbeat_timeout, "the timeouts are in order"),
         ]
@@ -142,6 +159,10 @@ impl HostTable {
             told: Told { assignment, lane: hello.lane_version, ..Told::default() },
             ..Session::awaited(now)
         };
+        if let Some(slot) = record.slot() {
+            self.groups[slot.group.index()].set_called(false);
+        }
+        self.summarize(run_state, host);
     }
 
     /// The host has no link any more. `is_dead` says whether its process has most likely ended.
@@ -194,6 +215,7 @@ impl HostTable {
         session.rejoin.note(now, &session.report, &report);
         session.has_seen_state |= report.shows_state();
         session.report = report;
+        self.summarize(run_state, host);
         self.note_heard(now, run_state, host);
         is_urgent
     }
@@ -250,7 +272,14 @@ impl HostTable {
             (holding.step, holding.digest, holding.reach) =
                 (run_state.position(), vote.digest, vote.step);
         }
+        self.groups[slot.group.index()].note_report(slot, &self.sessions[host.index()]);
         self.votes.record(slot, vote);
+    }
+
+    fn summarize(&mut self, run_state: &RunState, host: HostId) {
+        if let Some(slot) = run_state.assignments().host(host).slot() {
+            self.groups[slot.group.index()].note_report(slot, &self.sessions[host.index()]);
+        }
     }
 }
 
@@ -267,6 +296,19 @@ impl HostTable {
                 (session.assigned_at, session.watched_since) = (now, now);
             }
             _ => {}
+        }
+    }
+
+    /// Sums up anew the groups that an entry has changed. Call this once each new host has a session.
+    pub fn follow_assignments(&mut self, run_state: &RunState) {
+        self.groups.truncate(run_state.spec().groups as usize);
+        for group in run_state.spec().group_ids() {
+            let summary = || GroupSummary::of(run_state, group, &self.sessions);
+            match self.groups.get_mut(group.index()) {
+                Some(it) if it.version() == run_state.assignments().group_version(group) => {}
+                Some(it) => *it = summary(),
+                None => self.groups.push(summary()),
+            }
         }
     }
 

@@ -8,6 +8,7 @@ use spareline_protocol::{
 };
 
 use super::{
+    group::GroupSummary,
     sessions::{Presence, Session},
     table::HostTable,
     timing::TimingStats,
@@ -45,6 +46,10 @@ impl<'a> View<'a> {
 
     pub(crate) fn timing(&self) -> &'a TimingStats {
         &self.hosts.timing
+    }
+
+    pub(crate) fn summary(&self, group: GroupId) -> &'a GroupSummary {
+        self.hosts.group(group)
     }
 
     pub(crate) fn votes(&self) -> &'a Votes {

@@ -28,6 +28,9 @@ pub(super) fn start_resyncs(cx: &mut Context, transfers: &Transfers) {
 pub(crate) fn start_rendezvous(cx: &mut Context) {
     let run_state = cx.run_state;
     for group in run_state.spec().group_ids() {
+        if cx.hosts.group(group).is_called() {
+            continue;
+        }
         let (view, members) = (cx.view(), run_state.assignments().members(group));
         // A standby that follows a single participant is current only for an instant, so one
         // step behind is near enough.
@@ -51,6 +54,7 @@ pub(crate) fn start_rendezvous(cx: &mut Context) {
                     cx.tell(host, Notice::Rendezvous { group_version });
                 }
             }
+            cx.hosts.note_called(group);
         }
     }
 }

@@ -4,7 +4,7 @@
 mod stored_sums;
 mod sum_holders;
 
-use std::collections::BTreeSet;
+use std::{cell::LazyCell, collections::BTreeSet};
 
 use spareline_protocol::{HostId, Now, SumReport};
 
@@ -113,6 +113,7 @@ impl Storage {
                     && !view.has_copy(host),
             }
         });
+        let hosts = LazyCell::new(|| Vec::from_iter(hosts));
         let cluster = ClusterView {
             spec: run_state.spec(),
             run: run_state.run(),
@@ -131,7 +132,8 @@ impl Storage {
             paused: view.is_paused(),
             stopping: run_state.phase() == Phase::Stopping,
             step_time: view.timing().step.get(),
-            hosts: &hosts.collect::<Vec<_>>(),
+            host_count: run_state.assignments().hosts().len(),
+            hosts: &|| &hosts,
             digests: &|step| run_state.steps().digests(step),
             step_log: &|step| run_state.steps().spans_with_batches(step),
             updates: &|step| run_state.updates_after(step),

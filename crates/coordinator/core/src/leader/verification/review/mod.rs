@@ -367,8 +367,13 @@ fn keeps_a_checker(view: View, kept: &GroupSet) -> bool {
 }
 
 fn skip_overflow(view: View) -> Option<Entry> {
-    let has_overflowed = |(_, host)| view.trouble(host) == Some(&TroubleKind::Overflow);
-    view.workers().any(has_overflowed).then(|| skip_step(view, SkipReason::Overflow))
+    let troubled =
+        view.run_state.participants().iter().filter(|&it| view.summary(it).has_trouble());
+    let has_overflowed = |host| view.trouble(host) == Some(&TroubleKind::Overflow);
+    troubled
+        .flat_map(|it| view.members(it))
+        .any(has_overflowed)
+        .then(|| skip_step(view, SkipReason::Overflow))
 }
 
 /// Whether the step would still be less than 30 s late after one more pass.

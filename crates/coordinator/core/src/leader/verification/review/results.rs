@@ -166,7 +166,22 @@ impl StepResults {
 }
 
 pub fn own_pass(view: View, (part, by): (Part, GroupId)) -> Option<Batch> {
-    Some(Batch { part, results: vec![result(view, by, |passes| passes.own_outcome(part.group))?] })
+    // Only a replay gives a group the batches of others.
+    let result = match part.group == by {
+        true => own_batch(view, by),
+        false => result(view, by, |passes| passes.own_outcome(part.group)),
+    };
+    Some(Batch { part, results: vec![result?] })
+}
+
+/// What a group has made of its own batch. Every commit waits for this, so it visits no session.
+fn own_batch(view: View, by: GroupId) -> Option<GroupResult> {
+    let id = view.members(by).next().and_then(|host| view.run_state.pass_id(host));
+    let slots = view.run_state.spec().ranks().zip(view.run_state.assignments().members(by));
+    let summary = view.summary(by);
+    let ranks =
+        slots.filter(|(_, host)| host.is_some()).map(|(rank, _)| summary.own_outcome(rank, id?));
+    Some(GroupResult { by, ranks: ranks.collect::<Option<_>>()? })
 }
 
 pub fn checked(view: View, Check { of, by }: Check) -> Option<GroupResult> {
@@ -198,8 +213,7 @@ fn result(
     by: GroupId,
     outcome: impl Fn(&Passes) -> Option<PassOutcome>,
 ) -> Option<GroupResult> {
-    // Every commit waits for this, and in a large run each read misses the cache. In two short
-    // loops the processor overlaps those misses.
+    // In a large run each read misses the cache. In two short loops the processor overlaps those.
     let id = view.members(by).next().and_then(|host| view.run_state.pass_id(host));
     let reported = view.members(by).map(|host| view.session(host).report.passes.as_ref());
     let passes: Vec<_> =

@@ -27,7 +27,9 @@ use crate::{
 /// those whose batches have been late: another batch shows whether their hosts are slow.
 pub fn trials(view: View, step: &StepResults, next: &Membership, may_die: &GroupSet) -> Vec<Check> {
     let run_state = view.run_state;
-    let is_long = view.timing().step.get().max(longest_pass(view)) >= view.timeouts().late_max / 2;
+    // This visits every participant, which an ordinary commit must not.
+    let is_long =
+        || view.timing().step.get().max(longest_pass(view)) >= view.timeouts().late_max / 2;
     let has_batch = run_state.contributors();
     let will_be_new = |&group: &GroupId| {
         next.moves.iter().any(|to| to.slot.group == group)
@@ -39,7 +41,8 @@ pub fn trials(view: View, step: &StepResults, next: &Membership, may_die: &Group
     let has_had_trial = |&by: &GroupId| {
         run_state.reviews().on_trial.contains(by) && counterpart(view, step, by).is_some()
     };
-    let saves_a_pass = is_long
+    let saves_a_pass = !new.is_empty()
+        && is_long()
         && !samples_every_step(run_state)
         && old.len() >= view.quorum()
         && !new.iter().any(has_had_trial)
