@@ -44,3 +44,19 @@ A stream always copies once for the body, because it keeps the batch for a repea
 
 **What is not copied.** A batch may refer to the model, its parameters and buffers, an optimizer or a `Dataset`, and these stay themselves. So does a read-only array, which is the way to pass a large table.
 An object with `__del__` stays too, since dropping its copy would close the original's file. What only a function or a generator in the batch can reach is out of sight.
+
+**What a review found.** Somebody who had not written it passed ordinary containers through it.
+
+| Batch | What happened | Now |
+|---|---|---|
+| A wrapper whose `__getattr__` forwards, or a dict that refuses assignment | `copy.copy` raised, so the batch stayed shared in silence, and a write reached the dataset. | The shallow copy is then made without the class's own methods. |
+| A class whose `__setstate__` adopts the dict | The copy shared its attributes with the source. | It gets a dict of its own. |
+| A dict with `self.__dict__ = self` | Items and attributes came apart: after `batch.x = f(batch.x)`, `batch["x"]` was the old one. | They stay one. |
+| A tuple with a constructor of its own | It came out nested in another. | Only the tuple's own constructor is used. |
+| A batch that refers to the model or to a read-only table | The warm-up's copy duplicated both, although the guide recommends such a table. | They stay themselves there too. |
+| Lists of 131,072 numpy integers, or of as many pairs | 450 and 580 ms a step | 4 and 52 ms. As many plain integers take 5 ms. |
+
+Dataclasses with slots, `BatchEncoding`, `ModelOutput` and `PackedSequence` held.
+
+A copy is another object, so `batch.task is SUMMARIZE` is false if that is an instance of a plain class, as it is with a loader's workers. We tried to let an object stay itself if it compares by identity and holds only numbers and strings.
+But a sample such as `Example(path, label)` looks the same, and a write to it would then differ between passes. So this is in the guide, and an `Enum` or a name does the job.

@@ -26,4 +26,14 @@ So the ramp stays where it was in the samples.
 - A fact of the run, as the loader's batch size is, would forbid the very edit that the refusal asks for.
 
 So each host keeps the sizes that it has used and its latest batch. Checkpoints and resyncs carry that outside the digest, and a host that has no such record compares with its warm-up.
-The record is only as new as the passes of the host that saved it. So an edit of a schedule's batches between that record and the end of the log is not noticed.
+The record is only as new as the passes of the host that saved it.
+
+## What a review found
+
+- **An edit for batches between that record and the end of the log was not noticed.** After a blackout, a change ten batches past the checkpoint passed over 72 samples, with status 0.
+  Now a record from another host is held against every batch before the one that is asked for. That alone would also refuse an edit that was made in time, if the run later goes back to an older checkpoint.
+  But the script is then unchanged, so the new processes first repeat the last logged passes, and other samples would show in their gradients. A pass that is compared therefore skips this rule.
+  What is left is a needless halt, if such a restore has no pass to repeat, as after a rewind or a second edit. The schedule in the log would end that, at the price of a new entry.
+- Two schedules for one length that begin alike were taken for one, and then refused. Each batch now keeps all that it has asked for.
+- A curriculum that passes another length in each batch added one record for each step. The latest 1,024 are kept.
+- A second size that first appears in a later batch, for the same length, is still refused. It cannot be told from one of two equal sizes that has changed.

@@ -50,3 +50,7 @@ and a wrong guess would halt its replay, or go unnoticed if no step had committe
 
 The first checkpoints of manifest format 2 note neither how the ranks read their data nor which batches were skipped. `data/unnoted.py` takes the ranks to have read as the new run's do if the model is divided alike, or
 each its own batch if every parameter was split by rows. It warns, because a skipped batch makes its group repeat one.
+
+## What a review tried
+
+It found nothing wrong with tied weights, with layers that the new script freezes, or with a changed non-persistent buffer, tensor or number of the model, as for another rotary base. Each held with and without `--weights-only`.

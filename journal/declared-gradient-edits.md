@@ -35,3 +35,9 @@ A pass that ends with a NaN is never repeated, because that [would hide its mach
 
 **What is not seen.** A change between two backward passes that reach the same parameter. `zero_grad()` there is how a GAN is written, and under DDP's `no_sync` that gradient is the rank's own too.
 Nor is a change of a sparse gradient seen, or an uncounted write that leaves the float32 norm as it was.
+A gradient that no hook has seen, as one from `torch.func.grad`, has no mark. It is refused if it has had a counted write, but a new tensor that was clipped on the way passes.
+To refuse all such gradients would also refuse zeros for an unused parameter, and every correct loop of that kind.
+
+**What a review found.** Plain accumulation was refused if the model concatenates or stacks its weights, as a fused projection or a layer of experts does. Their gradients are views of one tensor, and share one count of writes,
+which autograd raises for all of them when it adds to one. The count now belongs to the storage. And `clip_grad_norm_` passed in silence after `torch.func.grad`, or after `torch.autograd.grad` from a later step on.
+The forms of `zero_grad`, logged norms, a gradient penalty, reentrant checkpointing, weight normalization and `torch.compile` held, all with two backward passes where that applies.

@@ -25,3 +25,9 @@ Halting after a number of failures was rejected, because one bad host fails as o
 A host that fails alone and has no spare keeps trying, with the warning in the status.
 
 The counts are in the hosts' reports, so a change of leader loses none.
+
+## What a review found
+
+- **The early load changed a healthy run.** A schedule whose load applies its value to the model had it applied one step early. With an attribute or a rate that is a tensor, the run ended with other weights than plain PyTorch, and status 0.
+  With a buffer it was refused for a change that the loop had not made. All three are put back now. A load that writes to a parameter is not undone, and would fail in a restore too.
+- **An entry that follows from the weights was refused** in a restore, because it was read back before the later shards had brought them. The verdict now waits for the whole state, and passes over an entry that has changed meanwhile.

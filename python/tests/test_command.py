@@ -165,7 +165,7 @@ def test_a_copy_of_the_folder_leaves_the_originals_store_alone(cluster: Cluster)
 
 
 def test_a_folder_from_another_file_system_keeps_its_store_on_an_operators_word(cluster: Cluster):
-    cluster.start(f"--groups 2 --coordinators 1 --store {cluster.out / 'store'} --weights-only")
+    cluster.start(f"--groups 2 --coordinators 1 --store {cluster.out / 'store'}")
     cluster.train(groups=2)
     cluster.stop()
     cluster.dir = Path(shutil.copytree(cluster.dir, cluster.out / "moved"))

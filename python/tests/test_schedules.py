@@ -226,6 +226,17 @@ def test_a_stored_run_that_counts_from_1_keeps_its_schedule(
     assert train(closure(length), steps).rates == [first_rate - n / length for n in range(steps)]
 
 
+@pytest.mark.parametrize(("length", "first_rate"), [(8, 6 / 8), (16, 1)])
+def test_a_stored_run_that_counts_from_1_needs_no_record_of_the_function(
+    stub, monkeypatch, length, first_rate
+):
+    with monkeypatch.context() as patch:
+        patch.setattr("spareline.state.schedules.Schedules.describe", lambda _: [])
+        train(closure(8), 2)
+    start_from_store(monkeypatch, stub, takes="state")
+    assert train(closure(length), 2).rates == [first_rate, first_rate - 1 / length]
+
+
 @pytest.mark.parametrize("takes", ["weights", "state"])
 def test_a_run_that_counts_from_1_does_not_climb_a_cosine_that_has_ended(stub, monkeypatch, takes):
     cosine = partial(CosineAnnealingLR, eta_min=0.25)
