@@ -99,6 +99,8 @@ class Loop:
         self._waiting: Task | None = None
         #: The step in which this host's latest pass has raised, and so has not reached `step`.
         self._raised_in: int | None = None
+        #: The latest step for whose sum this host has had a batch. In a trial it only checks one.
+        self._trained_in: int | None = None
 
     def passes(
         self, data: Data, steps: int | None, epochs: int | None, connect: Connect
@@ -182,6 +184,8 @@ class Loop:
     def _compute(self, task: Task.Compute) -> Pass | None:
         self._stage, position, sharding = Stage.COMPUTE, self.position, self.trainer.sharding
         position.group = position.assigned_group = task.members.group
+        if not task.is_check:
+            self._trained_in = task.step
         self.checks.before_step(task, self.trainer.last_step)
         if sharding is not None and not sharding.agrees_on(task):
             self._answer(Done.Failed())
@@ -286,7 +290,11 @@ class Loop:
             self.trainer.gradients.set_aside(task.step)
         elif isinstance(task, Task.Repeat):
             self.trainer.gradients.set_aside(task.step + 1)
-        return isinstance(task, Task.Apply) and task.is_participant
+        return isinstance(task, Task.Apply) and self._is_for_body(task)
+
+    def _is_for_body(self, task: Task.Apply) -> bool:
+        has_part = task.step == self._trained_in or task.is_first_participant
+        return task.is_participant and has_part
 
     def _answer(self, done: Done) -> None:
         """For the task that has led to this stage."""
@@ -321,7 +329,7 @@ class Loop:
 
     def _needs_loop(self, task: Task) -> bool:
         if isinstance(task, Task.Apply):
-            return task.is_participant and task.step == self._raised_in
+            return self._is_for_body(task) and task.step == self._raised_in
         if isinstance(task, Task.Rendezvous):
             return self._meeting is not None and bool(task.members.peers)
         return isinstance(task, Task.Compute | Task.Repeat | Task.End)
