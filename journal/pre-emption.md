@@ -43,6 +43,12 @@ counts the start of its save as progress. The status has a count of shards inste
 
 Hosts that are started without a launcher have only the leaders' limits.
 
+## What a second reader tried
+
+With SIGTERM to every process, a replay from stored sums is finished and saved. At a step that cannot be replayed, nothing is rolled back and the launcher exits with 1.
+A leader that is killed just after the signals costs nothing. But [a host that alone outlives the signals](bugs/a-lone-host-with-a-signal-saves-nothing.md) saves nothing.
+Relays were not tried.
+
 ## Tests
 
 `crates/cli/tests/by_hand/preemption.rs`, `python/tests/test_preemption.py`, and the cancelled jobs in `deploy/tests`, on a real Slurm and with stand-ins.

@@ -51,8 +51,29 @@ If even stored sums lead to other weights, as after a change of the optimizer, t
 
 **An exact replay from step 0 is left alone.** It is no rollback, and takes any checkpoint that comes back. The status now says that `--from-store` is quicker.
 
+## What a second reader found
+
+Each of these was staged first, and its test fails without the fix.
+
+| Counterexample | What happened | The rule now |
+|---|---|---|
+| `spareline run --roll-back` is left in a job script, and a stop's checkpoint cannot be read at the next start | It rolled back to step 0 at once. | The flag counts only if the log has met such a step since the last commit or confirmation. |
+| An order is not needed, since the sums come. The run is held, and then saved or stopped. | The order stood until the next commit, and gave up that save at the next blackout. | A confirmation ends it. |
+| A run was stopped under a release without rollbacks | Nothing counted as confirmed, and no host as a holder. | The upgrade confirms its newest checkpoint. |
+| The holders of a sum come back, fail again before it is fetched, and return five minutes later | A rollback with the sum at hand, because its two minutes of retries were used up. | They begin anew once it has been missing. |
+| A second blackout, 30 minutes after the first impasse and before any commit | No wait at all | The wait begins anew when the hosts lose the replay's state. So the 30 minutes count from each load. |
+| The script has changed, and holders are absent | The status promised a rollback and suggested `roll-back`, which overrides the halt. | It names the change. |
+| The script changes while the run waits, and the job is killed and restarted | The earlier processes' comparison stood. | A new process in a group that made it has it made again. |
+| The loss has fallen since the rollback's target | The running means stayed, so with a spike factor sound batches would be skipped. | They are forgotten, as at a rewind. |
+
+These held: two rollbacks among resizes, skips and absences; a lost checkpoint that a rollback has pinned, beside a drain and a stop; both trainers against the plain ones;
+rollbacks before and after a `--from-store`, with a loader and a stream; an export from the store alone; and a changed update at the last step of a held run.
+Owed evaluations, `run.stop()` and the size of the log's record of passes were only read. That record has at most 10,000 steps of 8 bytes for each group, and one more step for each checkpoint.
+
 ## What remains
 
 - The wait's clock is the leader's own. An election begins it anew, which errs towards waiting.
+- An order that was not needed stands in a held run until a save, a stop or a commit. A pin does not end it.
+- A run that is continued from the store does not know which later batches a rollback's abandoned steps had skipped, and has to find them again.
 - One faulty machine can make the comparison fail, and halt the run.
 - A replay from over 10,000 steps back, or from an old pin, compares only its first step. The later ones are applied if the hosts say that they are exact, and are checked once the log has digests again.

@@ -152,3 +152,43 @@ def test_a_launcher_fails_in_time_if_the_last_save_gets_nowhere(
         time.sleep(6)
     assert launcher.wait(PATIENCE_S) == 1, machines.output()
     assert ("has not stopped in time" in machines.output()) == has_new_leaders, machines.output()
+
+
+@pytest.mark.parametrize("has_sums", [True, False], ids=["replay", "impasse"])
+def test_signals_before_a_replay_has_ended_save_the_last_step_or_say_that_they_have_not(
+    machines: Machines,  # noqa: F811
+    script,
+    has_sums,
+):
+    store, sums = machines.dir / "store", "auto" if has_sums else "off"
+    settings = "groups=2", "checkpoint_every_steps=0", f"store={store}", f"stored_sums={sums}"
+    machines.begin(*settings)
+    first = machines.add("a", 2, script, "fork")
+    machines.train(groups=2, steps=100)
+    machines.command("hold", "--wait")
+    for pid in family(first.pid):
+        os.kill(pid, signal.SIGKILL)
+    first.wait()
+    loads = len(machines.events("restored"))
+    shutil.rmtree(machines.out / "a.keys")
+    launcher = machines.add("a", 2, script, "fork")
+    if has_sums:
+        machines.until("both had loaded", lambda: len(machines.events("restored")) >= loads + 2)
+    else:
+        machines.until("it waited", lambda: "cannot be replayed" in machines.status()["summary"])
+    last = machines.status()["step"]
+    terminate([machines.launcher.pid, *family(launcher.pid)], gap_s=0)
+    statuses = [it.wait(PATIENCE_S) for it in (launcher, machines.launcher)]
+    assert statuses == [0 if has_sums else 1, 0], machines.output()
+    assert stored_step(machines) == last * has_sums
+    assert not machines.events("plan")
+
+
+def test_the_last_step_is_saved_although_the_leader_dies_with_the_signals(cluster: Cluster, script):
+    cluster.launch("--groups 2 --set checkpoint_every_steps=0", script, "fork")
+    cluster.train(groups=2)
+    leader = cluster.pids()[cluster.leader()]
+    terminate(family(cluster.launcher.pid), gap_s=0.02)
+    os.kill(leader, signal.SIGKILL)
+    cluster.finish(130)
+    assert stored_step(cluster) == max(cluster.commits())

@@ -273,3 +273,24 @@ def test_the_store_alone_exports_no_weights_that_a_rollback_has_abandoned(cluste
     cluster.export()
     with safe_open(cluster.out / "export.safetensors", "pt") as exported:
         assert exported.metadata()["spareline.step"] == older
+
+
+@pytest.mark.parametrize("source", [(), ("--stream",)], ids=["loader", "stream"])
+def test_rollbacks_before_and_after_a_start_from_the_store_lose_no_sample(cluster: Cluster, source):
+    options = "--groups 2 --min-groups 2 --checkpoint-every 0 --stored-sums off"
+    store = cluster.out / "first" / "store"
+    for more in ("", f" --from-store {store}"):
+        start(cluster, options + more, *source)
+        cluster.train(groups=2)
+        cluster.command("checkpoint", "save", "--durable")
+        cluster.train(groups=2)
+        lose_disks(cluster)
+        start(cluster, options + more, *source)
+        cluster.until("it had rolled back", lambda: cluster.events("plan"))
+        cluster.train(groups=2)
+        cluster.stop()
+        if not more:
+            cluster.dir.rename(store.parent)
+    weight = cluster.export()["weight"][0]
+    updates = int((cluster.out / "shown").read_text().split()[-2])
+    assert (weight * 2).round().tolist() == [1] * (2 * updates) + [0] * (len(weight) - 2 * updates)

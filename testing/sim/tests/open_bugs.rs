@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use crate::staging::{FOR_GOOD, at_step, holder};
-use spareline_coordinator_core::run_state::Change;
+use spareline_coordinator_core::run_state::{Change, Tier};
 use spareline_protocol::{Command, GroupId, Step};
 use spareline_sim::{Detail, Disk, Fault, Flaw, Node, Shape, World};
 
@@ -165,4 +165,19 @@ fn a_drain_on_a_narrow_link_keeps_no_group_out_of_a_step() {
         assert!(summed.len() == 3, "reader-e4");
     }
     assert_ne!(holder(&world, "g1r0"), drained);
+}
+
+/// A host that is still starting dies of the signal, so the job may be ending all the same.
+#[test]
+#[should_panic(expected = "stops-g1")]
+fn the_only_host_that_outlives_the_signals_saves_to_the_store() {
+    let mut shape = without_spares(2, 1);
+    (shape.spec.min_groups, shape.spec.checkpoint_every_steps) = (1, 0);
+    shape.spec.store = Some("store".into());
+    let mut world = at_step(shape, 0, 3);
+    let [first, second] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
+    world.inflict(crash(second, Disk::Kept), FOR_GOOD);
+    world.inflict(Fault::Terminate(first), FOR_GOOD);
+    let newest = |it: &World| it.run_state().unwrap().catalog().newest_in(Tier::Store);
+    assert!(world.run_until(secs(60), |it| newest(it) >= Some(Step(3))).unwrap(), "stops-g1");
 }
