@@ -1,4 +1,4 @@
-//! Counts the tries of a step that hangs. `hangs` says what follows from them.
+//! Counts the tries of a step that hangs. `faults/hangs.rs` says what follows from them.
 
 use spareline_protocol::{HostPhase, Now};
 
