@@ -63,7 +63,7 @@ pub struct Args {
     /// Go back to the checkpoint of this step before resuming, as `spareline rewind` does
     #[arg(long, value_name = "STEP")]
     pub(super) rewind_to: Option<u64>,
-    /// The durable tier: a folder or an s3:// URL [default: DIR/store]
+    /// The durable tier: a folder, or an s3://, gs:// or az:// URL [default: DIR/store]
     #[arg(long, value_name = "URL")]
     store: Option<String>,
     /// Resume the run. If its last job met a step that cannot be replayed, give `spareline roll-back` first
