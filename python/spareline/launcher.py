@@ -216,6 +216,12 @@ def is_fault_of_a_machine(error: BaseException) -> bool:
     return is_from_a_peer or any(map(_is_from_hardware, _causes(error)))
 
 
+def is_failure_of_io(error: BaseException) -> bool:
+    """Whether a connection or a disk has failed, which says nothing about the bytes on it."""
+    is_cut_off = any(isinstance(it, ConnectionError | TimeoutError) for it in _causes(error))
+    return is_cut_off or is_fault_of_a_machine(error)
+
+
 def _is_from_hardware(error: BaseException) -> bool:
     is_device_fault = isinstance(error, RuntimeError) and _DEVICE_FAULTS.search(str(error))
     return bool(is_device_fault) or (isinstance(error, OSError) and error.errno in _DISK_FAULTS)

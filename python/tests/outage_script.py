@@ -40,7 +40,9 @@ def load(batch_id: spareline.BatchId) -> torch.Tensor:
 
 
 def build(shard: spareline.StreamShard) -> Iterator[torch.Tensor]:
-    return (read(it)[None] for it in count(shard.index, shard.count))
+    if kind == "cached":
+        yield torch.full((1, 4), float(shard.index))
+    yield from (read(it)[None] for it in count(shard.index, shard.count))
 
 
 torch.manual_seed(0)
@@ -59,7 +61,7 @@ def train_step(batch: torch.Tensor) -> None:
     run.step(loss)
 
 
-if kind == "stream":
+if kind in ("stream", "cached"):
     run.train(train_step, spareline.Stream(build))
 elif kind == "workers":
     run.train(train_step, DataLoader(Samples(), 2, shuffle=True, num_workers=2))

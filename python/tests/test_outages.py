@@ -54,6 +54,7 @@ def begin_outage(cluster: Cluster) -> None:
         ("function", "key", 1, 1),
         ("workers", "eio", 2, 1),
         ("stream", "refused", 2, 1),
+        ("cached", "refused", 2, 1),
         ("sharded", "refused", 2, 2),
     ],
 )

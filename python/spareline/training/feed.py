@@ -195,14 +195,21 @@ class Feed:
         except SparelineError:
             raise
         except outage.SourceDown as down:
-            launcher.report_error(down.__cause__ or down, launcher.FAULTED, is_caught=True)
-            _log.warning("no batch can be loaded, and the run waits for that: %r", down.__cause__)
-            self.failure = Done.SourceDown()
+            self._await_source(down.__cause__ or down)
         except (LoaderTimeout, Exception) as error:
-            report_bad_batch("loading", batch_id, error)
-            self.failure = Done.Raised(can_skip=stream is None)
+            # A cache may serve all that a stream can try instead, and it could not skip anyway.
+            if stream is not None and not is_check and launcher.is_failure_of_io(error):
+                self._await_source(error)
+            else:
+                report_bad_batch("loading", batch_id, error)
+                self.failure = Done.Raised(can_skip=stream is None)
         is_needed = self.failure is None or trainer.sharding is not None
         return self.warmup_pass().batch if is_needed else None
+
+    def _await_source(self, error: BaseException) -> None:
+        launcher.report_error(error, launcher.FAULTED, is_caught=True)
+        _log.warning("no batch can be loaded, and the run waits for that: %r", error)
+        self.failure = Done.SourceDown()
 
     @contextmanager
     def _loading(self, *, is_timed: bool) -> Iterator[None]:
