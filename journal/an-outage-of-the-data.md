@@ -29,3 +29,11 @@ If the source returns between a group's try and another's check, that group is e
 That looked like a hung pass, so every checker of a batch that never loads was evicted, and the batch was never skipped.
 
     pytest python/tests/test_outages.py
+
+## A second look
+
+- **A lone group never skipped six bad batches in a row.** Two tries in five hit another bad batch and looked like an outage, and each of those set the clock of `step_retry_s` back. An outage now only stops that clock.
+- **A stream halted at once** if a cache had the other shard's beginning, or if only some shards' servers were away. A stream can skip nothing, so a wrong guess costs no data either way. Its errors of a connection or a disk are now waited out.
+  To wait for every error would need no classes, but a job with one corrupt sample would then never end. An HTTP status from behind a cache still halts.
+
+With real processes, these held: a stream's dead mount on one machine, an outage for two groups of four, and a kill during an outage, with and without a spare.

@@ -82,3 +82,21 @@ Each of these is a sentence of [the contract](../docs/GUARANTEES.md#what-is-not-
 - **An error that all compared machines share** (reader-e1). One group always gets A. The other gets B at first, and then A. Either A is wrong and the second machine has caught the same fault, or B was a fault that has passed. The reports are the same.
   To demand a third opinion would halt every run of two groups without a spare at each passing fault.
 - **A subtly wrong gradient in a step that is not checked.** It is finite and no outlier, so some other batch could have given it. Only computing every batch twice would show it, which `sample_share = 1` does at half the throughput.
+
+## A second look
+
+**Three models that were written before this default** were measured by the leader's own formula, on four ranks, with additions in a random order. In percent:
+
+| Mixture of experts | Steps | Median | Worst | Steps over 1% |
+|---|--:|--:|--:|--:|
+| 3 layers, 8 experts | 592 | 0.13 | 1.0 | 1 |
+| 12 layers, 8 experts | 110 | 0.09 | 3.0 | 2 |
+| 12 layers, 16 experts | 78 | 0.12 | 1.1 | 1 |
+
+So 1% is too narrow for models that nobody had tuned, and 5% holds. But the margin is under two, and not four. The test with real processes has too few steps to meet that tail: it shows that the parts fit, and does not guard the default.
+
+**"A real outlier whose noise is above 1% costs a retry" was wrong.** In a loss spike all gradients are outliers. With 16 or 48 groups some batch was beyond 1% in every try, and in six of six runs a healthy host was evicted,
+because two of its three results were close by chance. The narrow bound now only says whether two outliers need a third. Three within `tolerance` confirm each other, and no difference within it is anybody's fault.
+Our first version counted any three, so a fourth that was wrong went unnamed. Two older tests showed that.
+
+Left as it is: one host whose kernels are not exact widens the default for the whole step.

@@ -74,3 +74,14 @@ To train on it would take a wait of up to `load_batch_s` for all, which a hang w
 - Random seeds found that the other ranks of a late group were given up at the quorum, and a panic in the replay of a run that had shrunk.
 
     cargo test -p spareline-sim --test suite lateness
+
+## A second look
+
+A grid of 210 runs crossed seven shapes with passes of 1 to 30 s, one long batch, and a change of leader or an outage. No batch within `late_max_s` was skipped. It and the seeds found three faults:
+
+- **At the quorum, spares took turns.** Each began the batch anew, and was replaced by the host before it. A batch 40 s too long halted the run, and one that doubled a pass of 12 s stalled it for 277 s. Without a spare both were trained.
+  A batch now changes hands twice at most. A third host that hangs in it is given up like any that the quorum needs.
+- A rewind during a long pass got its host blamed as hung.
+- So did a late rank that then waited for its mate in the update, under the short deadline that was meant for a late update.
+
+Left as it is: `late_max_s` does not grow with the step, so with passes of 30 s a batch of twice that length is skipped. And an outage that begins while a long batch is under way can count a few failures against sound hosts.

@@ -58,3 +58,12 @@ Only the storage could refuse the old writer, and Spareline does not know where 
 
 `testing/sim/tests/owed.rs` stages each case, and a third of the seeds have such a script, under a rule of the checker's own. `python/tests/test_follow_up.py` kills real processes in the body, in `on_step`,
 in a sharded group, in the repeat, before a restore and in the last step.
+
+## A second look
+
+- **A host that was moved to another group before it heard of its commit** still acted as the main one, beside the wrong ranks, and the step counted as finished. It is now an ordinary participant, so the step is handed over.
+- **A hung owner kept its slot for `user_code_s`** although another group had done its work. A spare now takes over.
+- **A main group that dies within a heartbeat of its commit** has not said that it has finished, even if there was nothing to do. That costs two passes, and so over 30 s with passes of 15 s. Left as it is.
+
+**Work that is left to a late owner cannot be owed again when that owner is given up.** Take two runs, in one of which the owner wakes after a minute. Up to then they look alike, so both must commit within 30 s, which replaces the weights in every other group.
+The only copy is then in the hung process. What remains is to repeat the work in both runs, which `run.on_takeover` asks for.

@@ -3,6 +3,8 @@
 import re
 from pathlib import Path
 
+import pytest
+
 from cluster import Cluster
 
 EXPERTS = Path(__file__).with_name("experts_script.py")
@@ -56,3 +58,31 @@ def test_noisy_hosts_that_all_lack_state_in_a_file_halt_the_run_after_a_stop(clu
     cluster.launch(f"{options} --resume --set checks.tolerance={tolerance}", *script)
     cluster.finish()
     assert 0.5 <= tolerance < 0.52 and max(cluster.commits()) == 12
+
+
+_MORE_EPOCHS = """
+import os, torch, spareline
+torch.manual_seed(0)
+model = torch.nn.Linear(1, 1, bias=False)
+run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.01))
+
+def build(shard):
+    return (torch.tensor([1 + shard.index / 9 + shard.epoch + it / 9]) for it in range(6))
+
+def step(batch):
+    model(batch).sum().backward()
+    run.step()
+
+run.train(step, spareline.Stream(build, epochs=int(os.environ["EPOCHS"])))
+"""
+
+
+def test_the_pass_after_the_end_of_a_stream_is_not_compared_with_a_further_epoch(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+):
+    (script := cluster.out / "script.py").write_text(_MORE_EPOCHS)
+    for epochs, resume in (1, ""), (2, "--resume"):
+        monkeypatch.setenv("EPOCHS", str(epochs))
+        cluster.launch(f"--groups 1 --spares 1 --coordinators 1 {resume}", script)
+        cluster.finish()
+        assert max(cluster.commits()) == 6 * epochs
