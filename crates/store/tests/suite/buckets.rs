@@ -52,7 +52,8 @@ impl Server {
             assert!(std::env::var_os("CI").is_none(), "moto_server is not on PATH");
             // Past the test harness, which would swallow it.
             let hint = "Put moto_server on PATH (pip install 'moto[server]')";
-            writeln!(io::stderr(), "\nSKIPPED: buckets are NOT tested. {hint}.").unwrap();
+            let message = format!("\nSKIPPED: buckets are NOT tested. {hint}.\n");
+            io::stderr().write_all(message.as_bytes()).unwrap();
             return None;
         };
         moto.put("bucket", &[]);
