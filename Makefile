@@ -137,14 +137,14 @@ test-outside: release $(VENV)/.ready
 	python testing/outside/audit.py --jobs $$(nproc) --only-breaches \
 		--program $(TARGET)/release/spareline
 
-# The cases in testing/bugs, with about three cores for each.
+# The slow tests of real processes, with about three cores for each. An open bug is marked `xfail`.
 BUG_CASES = SPARELINE_PROGRAM=$(abspath $(TARGET))/release/spareline \
-	pytest --numprocesses=$$((($$(nproc) + 2) / 3)) --dist=load --maxschedchunk=1 testing/bugs/test_bugs.py
+	pytest --numprocesses=$$((($$(nproc) + 2) / 3)) --dist=load --maxschedchunk=1 python/tests/slow
 test-open-bugs: extension release environments
-	$(BUG_CASES)::test_an_open_bug
+	$(BUG_CASES) -m xfail
 
 test-fixed-bugs: extension release environments
-	$(BUG_CASES)::test_a_fixed_bug
+	$(BUG_CASES) testing/bugs/test_bugs.py -m 'not xfail'
 
 # What clients are told while nodes fail, against each promise. A seed takes two to five minutes.
 PROMISE_SEEDS ?= 0..20

@@ -37,7 +37,7 @@ The checker now waits for a worker before it gives that order. Those promises th
 | D75 | 5 | 0 |
 
 The first 40 seeds did not exercise D37, D61 to D64, D67, D68, D73 or D74. Every promise that is not named on this page held.
-B13, B16, D24 and D63 had been broken only by hand, so the checker's word adds little there. Their cases are in `testing/bugs/promises/`.
+B13, B16, D24 and D63 had been broken only by hand, so the checker's word adds little there. Their cases are now [tests](one-harness-for-the-python-tests.md#promises).
 
 ## Three new families
 

@@ -11,7 +11,7 @@ import pytest
 import torch
 
 import strikes
-from cluster import PATIENCE_S, SPARELINE, Cluster, _is_running
+from cluster import PATIENCE_S, SPARELINE, Cluster, is_running
 from test_launchers import FOREVER, Machines, machines  # noqa: F401
 
 SCRIPT = Path(__file__).with_name("ending_script.py")
@@ -204,7 +204,7 @@ def test_a_launcher_that_is_told_to_go_lets_the_save_finish(machines: Machines):
 def test_a_save_that_a_signal_handler_ends_has_not_finished(machines: Machines):  # noqa: F811
     (launcher,) = begin_save(machines, 2, kind="handler").values()
     os.kill(saver := int((machines.out / "savers").read_text()), SIGTERM)
-    machines.until("it had exited", lambda: not _is_running(saver))
+    machines.until("it had exited", lambda: not is_running(saver))
     (machines.out / "slow").unlink()
     assert launcher.wait(PATIENCE_S) == 0, machines.output()
     assert torch.load(machines.out / "model.pt")
@@ -341,7 +341,7 @@ def test_a_script_behind_a_shell_dies_with_its_launcher(machines: Machines):  # 
     machines.train(groups=2)
     processes = descendants(launcher.pid)
     launcher.kill()
-    machines.until("they had died", lambda: not any(map(_is_running, processes)))
+    machines.until("they had died", lambda: not any(map(is_running, processes)))
 
 
 def test_a_shell_does_not_hide_that_the_save_was_killed(machines: Machines):  # noqa: F811

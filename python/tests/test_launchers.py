@@ -2,7 +2,6 @@
 
 import os
 import re
-import subprocess
 import sys
 from contextlib import closing
 from pathlib import Path
@@ -11,35 +10,11 @@ from signal import SIGKILL, SIGTERM
 import pytest
 import torch
 
-from cluster import PATIENCE_S, SPARELINE, Cluster, SecuredCluster
+from cluster import PATIENCE_S, Cluster, Machines
 
 ERRORS = Path(__file__).with_name("errors_script.py")
 RANKS = Path(__file__).with_name("rank_script.py")
 FOREVER = "1000000"
-
-
-class Machines(SecuredCluster):
-    """A coordinator, and launchers that have only a host's credentials."""
-
-    def begin(self, *settings: str) -> None:
-        self.start_coordinator(*settings)
-        self.command("init")
-
-    def start_coordinator(self, *settings: str) -> None:
-        self.launcher = self._spawn(
-            "c0", SPARELINE, "coordinator", *(f"--set={it}" for it in settings)
-        )
-
-    def add(self, name: str, hosts: int, *script: object) -> subprocess.Popen:
-        (keys := self.out / f"{name}.keys").mkdir()
-        for file in ("ca.pem", "host.pem"):
-            (keys / file).symlink_to(self.out / "keys" / file)
-        options = ["--machine", name, "--hosts", str(hosts), "--credentials", keys]
-        return self._spawn(name, SPARELINE, "launch", *options, "--record", self.dir, *script)
-
-    def processes(self, machine: str) -> set[int]:
-        pid = self.nodes[machine].pid
-        return set(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
 
 
 @pytest.fixture

@@ -20,7 +20,7 @@ pytestmark = pytest.mark.skipif(
     "FULL_FAULTS" not in os.environ, reason="`make test-struck-loops` runs it"
 )
 
-PLAIN = Path(__file__).parents[2] / "testing/bugs/scripts/plain.py"
+PLAIN = Path(__file__).with_name("plain_pytorch.py")
 OPTIONS = "--groups 2 --min-groups 2 --spares 0 --coordinators 1 --checkpoint-every 10"
 BEFORE = f"""
 import os, pathlib, signal

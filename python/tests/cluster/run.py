@@ -3,18 +3,18 @@
 import json
 import os
 import signal
-import socket
 import subprocess
-import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import TYPE_CHECKING
 
-from safetensors.torch import load_file
-from torch import Tensor
+from .processes import SPARELINE, is_running
 
-SPARELINE = Path(sys.executable).with_name("spareline")
-SCRIPT = Path(__file__).with_name("script.py")
+if TYPE_CHECKING:
+    from torch import Tensor
+
+SCRIPT = Path(__file__).parents[1] / "script.py"
 # Only a bound on a failing test. Several interpreters importing torch on two cores take a while.
 PATIENCE_S = 180
 
@@ -26,10 +26,12 @@ def lines(path: Path) -> list:
 
 
 class Cluster:
-    def __init__(self, out: Path) -> None:
+    def __init__(self, out: Path, folder: str = "run") -> None:
         self.out = out
-        self.dir = out / "run"
+        self.dir = out / folder
         self.launcher: subprocess.Popen | None = None
+        #: What precedes `spareline run`.
+        self.prefix: list = []
         #: How an operator's command finds the run.
         self.access = {"SPARELINE_CONFIG": str(self.dir / "run.toml")}
 
@@ -37,7 +39,7 @@ class Cluster:
         self.launch(options, SCRIPT, self.out, *script_options.split())
 
     def launch(self, options: str, *script: object) -> None:
-        command = [SPARELINE, "run", "--dir", self.dir, *options.split(), *script]
+        command = [*self.prefix, SPARELINE, "run", "--dir", self.dir, *options.split(), *script]
         with open(self.out / "output", "w") as output:
             self.launcher = subprocess.Popen(command, stdout=output, stderr=output)
 
@@ -112,7 +114,7 @@ class Cluster:
         """Kills every process at once. The launcher takes the others with it."""
         pids = self.pids().values()
         self.close()
-        while any(_is_running(pid) for pid in pids):
+        while any(is_running(pid) for pid in pids):
             time.sleep(0.05)
 
     def stop(self) -> None:
@@ -125,7 +127,10 @@ class Cluster:
     def log(self) -> list[list[int]]:
         return [line["groups"] for line in lines(self.dir / "steps.jsonl")]
 
-    def export(self) -> dict[str, Tensor]:
+    def export(self) -> "dict[str, Tensor]":
+        # Tests with simulated hosts do without PyTorch.
+        from safetensors.torch import load_file
+
         file = self.out / "export.safetensors"
         self.command("checkpoint", "export", file, "--store", self.dir / "store")
         return load_file(file)
@@ -134,62 +139,3 @@ class Cluster:
         if self.launcher is not None:
             self.launcher.kill()
             self.launcher.wait()
-
-
-class SecuredCluster(Cluster):
-    """Nodes that are started one by one, with credentials, as on separate machines."""
-
-    def __init__(self, out: Path) -> None:
-        super().__init__(out)
-        self.nodes: dict[str, subprocess.Popen] = {}
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            address = f"127.0.0.1:{free.getsockname()[1]}"
-        self.access = {"SPARELINE_COORDINATORS": f"c0={address}"}
-        self.access["SPARELINE_CREDENTIALS"] = str(out / "keys")
-        subprocess.run([SPARELINE, "credentials", out / "keys"], check=True, capture_output=True)
-        (self.dir / "history").mkdir(parents=True)
-
-    def deploy(self, hosts: int, script_options: str, **run: int) -> None:
-        """`run` has the keys of the `[run]` table."""
-        described = {"groups": run["groups"], "ranks": 1, "min_groups": 1}
-        (self.dir / "run.json").write_text(json.dumps(described))
-        options = [f"--store={self.dir / 'store'}", *(f"--set={k}={v}" for k, v in run.items())]
-        self.launcher = self._spawn("c0", SPARELINE, "coordinator", *options)
-        self.command("init")
-        for index in range(hosts):
-            self._spawn(f"h{index}", sys.executable, SCRIPT, self.out, *script_options.split())
-
-    def _spawn(self, name: str, *command: object) -> subprocess.Popen:
-        environment = os.environ | self.access | {"OMP_NUM_THREADS": "1"}
-        environment |= {"SPARELINE_NAME": name, "SPARELINE_DOMAIN": name}
-        environment["SPARELINE_DIR"] = str(self.dir / "nodes" / name)
-        environment["SPARELINE_HISTORY"] = str(self.dir / f"history/{name}.jsonl")
-        with open(self.out / "output", "a") as log:
-            self.nodes[name] = subprocess.Popen(command, env=environment, stdout=log, stderr=log)
-        return self.nodes[name]
-
-    def pids(self) -> dict[str, int]:
-        return {name: node.pid for name, node in self.nodes.items()}
-
-    def thread_names(self, node: str) -> set[str]:
-        threads = Path(f"/proc/{self.nodes[node].pid}/task").glob("*/comm")
-        return {thread.read_text().strip() for thread in threads}
-
-    def stop(self) -> None:
-        self.command("stop", "--wait")
-        (self.dir / "steps.jsonl").write_text(self.command("log", "--json"))
-        for node in self.nodes.values():
-            if node is not self.launcher:
-                assert node.wait(PATIENCE_S) in (0, -signal.SIGKILL), self.output()
-
-    def close(self) -> None:
-        for node in self.nodes.values():
-            node.kill()
-            node.wait()
-
-
-def _is_running(pid: int) -> bool:
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
-    except OSError:
-        return False

@@ -1,6 +1,6 @@
 """Runs a script on plain PyTorch: one process for each group, and the body once for each step.
 
-    python plain.py GROUPS SCRIPT
+    python plain_pytorch.py GROUPS SCRIPT
 
 It stands in for the `spareline` package, which only names the batches and the seeds.
 """

@@ -1,0 +1,16 @@
+"""Disks that hang, are slow or full, or behave as NFS does. disk.c describes each mode."""
+
+import subprocess
+from pathlib import Path
+
+from .processes import Lab
+
+
+def faulty_disk(lab: Lab, mode: str, under: Path, sync_ms: int = 0) -> tuple[dict[str, str], Path]:
+    """The variables that give a process this fault, and the file whose existence turns it on."""
+    shim, flag = lab.dir / "disk.so", lab.dir / "fault"
+    source = Path(__file__).with_suffix(".c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-w", "-o", shim, source, "-ldl"], check=True)
+    env = {"LD_PRELOAD": shim, "DISK_MODE": mode, "DISK_UNDER": under, "DISK_FLAG": flag}
+    env["DISK_SYNC_MS"] = sync_ms
+    return {name: str(value) for name, value in env.items()}, flag
