@@ -49,7 +49,12 @@ fn secs(seconds: u64) -> Duration {
 
 /// Four groups of which two are a quorum, after step 10. With collectives, a pass can be called off.
 fn four_groups(has_collectives: bool) -> World {
-    let mut shape = Shape { has_collectives, ..Shape::plain(4, 1 + u32::from(has_collectives)) };
+    four_groups_with(has_collectives, 1)
+}
+
+fn four_groups_with(has_collectives: bool, spares_per_domain: u32) -> World {
+    let ranks = 1 + u32::from(has_collectives);
+    let mut shape = Shape { has_collectives, spares_per_domain, ..Shape::plain(4, ranks) };
     shape.spec.min_groups = 2;
     at_step(shape, 0, 10)
 }
@@ -58,6 +63,13 @@ fn four_groups(has_collectives: bool) -> World {
 fn train(world: &mut World, steps: u64) {
     let target = Step(world.committed().0 + steps);
     assert_eq!(world.run_until(secs(600), |it| it.committed() >= target), Ok(true));
+}
+
+/// Hangs a host in the middle of a pass, so that nothing can call that off.
+fn hang_in_next_pass(world: &mut World, node: Node) {
+    train(world, 1);
+    assert_eq!(world.run_for(Duration::from_millis(500)), Ok(()));
+    world.inflict(Fault::Hang { node, is_deaf: true }, FOR_GOOD);
 }
 
 fn causes(changes: &[Change]) -> Vec<Cause> {
@@ -96,8 +108,10 @@ fn longest_gap(world: &mut World, steps: u64) -> Duration {
 
 #[test]
 fn long_batches_are_trained_on_and_leave_no_mark_on_their_host() {
-    for (has_collectives, extra_s) in [(false, 2), (false, 15), (true, 2), (true, 15)] {
-        let mut world = four_groups(has_collectives);
+    let kinds = [(false, false), (false, true), (true, true)];
+    let rows = kinds.into_iter().flat_map(|kind| [1, 2, 15].map(|extra_s| (kind, extra_s)));
+    for ((has_collectives, has_spares), extra_s) in rows {
+        let mut world = four_groups_with(has_collectives, has_spares.into());
         // Two come in a row, and the others after the limits have forgotten those.
         for ahead in [1, 2, 20, 40, 60] {
             world.lengthen(G1, ahead, secs(extra_s));
@@ -109,8 +123,52 @@ fn long_batches_are_trained_on_and_leave_no_mark_on_their_host() {
             |it: &&Change| matches!(it, Change::Participants { left, .. } if !left.is_empty());
         assert!((1..=5).contains(&changes.iter().filter(is_eviction).count()));
         assert!(causes(&changes).iter().all(|&it| it == Cause::Late));
-        assert!(!has_moves(&changes) && failures(&world) == 0);
+        // Only a pass that goes on for over two steps, and cannot be called off, costs a slot.
+        let gives_way = has_spares && extra_s > 1 && !has_collectives;
+        assert_eq!((has_moves(&changes), failures(&world)), (gives_way, 0));
     }
+}
+
+#[test]
+fn a_spare_soon_takes_over_from_a_pass_that_cannot_be_called_off() {
+    for has_collectives in [false, true] {
+        let mut world = four_groups(has_collectives);
+        let node = holder(&world, "g1r0");
+        hang_in_next_pass(&mut world, node);
+        let is_replaced = |it: &World| holder(it, "g1r0") != node;
+        assert_eq!(world.run_until(secs(3), is_replaced), Ok(true));
+        assert!(longest_gap(&mut world, 4) < secs(3));
+        assert!(world.run_state().unwrap().contributors().contains(G1));
+    }
+}
+
+#[test]
+fn spares_soon_take_over_from_all_ranks_of_a_group_that_hang_together() {
+    let mut shape = Shape { has_collectives: false, ..Shape::plain(4, 2) };
+    (shape.spec.min_groups, shape.spec.borrow_spares) = (2, true);
+    let mut world = at_step(shape, 0, 10);
+    let nodes = ["g1r0", "g1r1"].map(|slot| holder(&world, slot));
+    hang_in_next_pass(&mut world, nodes[0]);
+    world.inflict(Fault::Hang { node: nodes[1], is_deaf: true }, FOR_GOOD);
+    train(&mut world, 6);
+    assert!(world.run_state().unwrap().contributors().contains(G1));
+}
+
+#[test]
+fn a_host_that_gave_way_in_a_long_batch_is_a_spare_as_soon_as_its_pass_ends() {
+    let mut world = four_groups(false);
+    // The spare of g1's domain is the only one left.
+    for spare in [1, 5, 7] {
+        world.inflict(Fault::Pause(world.host_nodes().nth(spare).unwrap()), FOR_GOOD);
+    }
+    let first = holder(&world, "g1r0");
+    world.lengthen(G1, 1, secs(10));
+    train(&mut world, 12);
+    let second = holder(&world, "g1r0");
+    assert_ne!(first, second);
+    assert_eq!((failures(&world), causes(&world.take_changes())), (0, vec![Cause::Late]));
+    world.inflict(Fault::Pause(second), FOR_GOOD);
+    assert_eq!(world.run_until(secs(4), |it| holder(it, "g1r0") == first), Ok(true));
 }
 
 #[test]
@@ -120,10 +178,12 @@ fn a_long_batch_does_not_count_against_a_host_that_has_failed_before() {
     world.inflict(Fault::Hang { node, is_deaf: false }, secs(2));
     train(&mut world, 30);
     assert_eq!((failures(&world), causes(&world.take_changes())), (1, vec![Cause::Late]));
-    world.lengthen(G1, 1, secs(3));
-    train(&mut world, 30);
-    assert_eq!((failures(&world), causes(&world.take_changes())), (1, vec![Cause::Late]));
-    assert_eq!(holder(&world, "g1r0"), node);
+    for (extra_s, keeps_slot) in [(1, true), (3, false)] {
+        world.lengthen(G1, 1, secs(extra_s));
+        train(&mut world, 30);
+        assert_eq!((failures(&world), causes(&world.take_changes())), (1, vec![Cause::Late]));
+        assert_eq!(holder(&world, "g1r0") == node, keeps_slot);
+    }
 }
 
 #[test]
@@ -290,14 +350,18 @@ fn spares_do_not_take_turns_at_a_long_batch_that_the_quorum_needs() {
 }
 
 #[test]
-fn a_rewind_waits_for_a_long_pass_that_cannot_be_called_off() {
-    let mut shape = Shape::plain(4, 1);
-    shape.spec.checkpoint_every_steps = 5;
-    let mut world = at_step(shape, 0, 10);
-    world.lengthen(G1, 1, secs(10));
-    train(&mut world, 1);
-    assert_eq!(world.run_for(Duration::from_millis(500)), Ok(()));
-    world.command(Command::Plan(PlanChange::Rewind { to: Step(10) }));
-    assert_eq!(world.run_for(secs(12)), Ok(()));
-    assert!(world.counts().rewinds > 0 && causes(&world.take_changes()).is_empty());
+fn a_rewind_blames_no_host_for_a_long_pass_that_cannot_be_called_off() {
+    // A spare meets the long batch again while its first host is still at it.
+    for (spares_per_domain, expected) in [(0, vec![]), (1, vec![Cause::Late])] {
+        let mut shape = Shape { spares_per_domain, ..Shape::plain(4, 1) };
+        shape.spec.checkpoint_every_steps = 5;
+        let mut world = at_step(shape, 0, 10);
+        world.lengthen(G1, 1, secs(10));
+        train(&mut world, 1);
+        assert_eq!(world.run_for(Duration::from_millis(500)), Ok(()));
+        world.command(Command::Plan(PlanChange::Rewind { to: Step(10) }));
+        assert_eq!(world.run_for(secs(12)), Ok(()));
+        assert!(world.counts().rewinds > 0);
+        assert_eq!((failures(&world), causes(&world.take_changes())), (0, expected));
+    }
 }

@@ -417,6 +417,7 @@ impl Scheduler<'_> {
                 Health::Failed
             }
             Presence::Alive if self.suspicions.iter().any(is_stuck) => Health::Failed,
+            Presence::Alive if view.gives_way_to_spare(host) => Health::Failed,
             Presence::Alive => Health::Healthy,
         }
     }

@@ -5,10 +5,14 @@ use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{Activity, GroupId, HostId, HostPhase};
 
+use super::is_busy;
 use crate::{
     leader::{View, hosts::votes::Votes},
     run_state::{Cause, Evidence, Fault, HostRecord, LatePass, Membership},
 };
+
+/// A pass of up to so many steps keeps its slot, which saves a spare's resync.
+const STEPS_BEFORE_TAKEOVER: u32 = 2;
 
 impl View<'_> {
     /// Whether the group works on a batch that has been late, as its own or in a check.
@@ -76,7 +80,32 @@ impl View<'_> {
         phase == HostPhase::Compute && waits_for.is_none()
     }
 
-    /// How long an evicted host may stay in a pass that may only be long, and keep its slot. Most
+    /// Whether a spare should take this evicted host's slot, because its pass goes on and may be a
+    /// hang. That blames nobody. The ranks that are still in the pass give way together.
+    pub(in crate::leader) fn gives_way_to_spare(&self, host: HostId) -> bool {
+        let members = || self.group(host).into_iter().flat_map(|group| self.members(group));
+        let grace = self.heartbeat_timeout + self.timing().step.get() * STEPS_BEFORE_TAKEOVER;
+        let goes_on = |host| {
+            let Activity { elapsed, cancelled_for, .. } = self.activity(host);
+            self.is_at_own_pace(host)
+                && cancelled_for.is_some_and(|it| it > self.heartbeat_timeout)
+                && elapsed > grace
+                // It could otherwise be given a slot again at once.
+                && is_busy(*self, host)
+        };
+        // Such a batch stays where it is, or it would hold up the run once for every spare.
+        let has_had_late_max = |host| {
+            let HostRecord { blamed, evidence, .. } = *self.run_state.assignments().host(host);
+            blamed.is_some()
+                && matches!(evidence, Evidence::Overdue { limit, .. } if limit >= self.timeouts().late_max)
+        };
+        self.activity(host).cancelled_for.is_some()
+            && self.time_to_end_late_pass(host).is_some()
+            && members().any(goes_on)
+            && !members().any(has_had_late_max)
+    }
+
+    /// How long an evicted host may stay in a pass that may only be long, before it is blamed. Most
     /// passes cannot be interrupted. After a batch's first overrun, `fatal_batches` moves the slots.
     pub(super) fn time_to_end_late_pass(&self, host: HostId) -> Option<Duration> {
         let (assignments, group) = (self.run_state.assignments(), self.group(host)?);
