@@ -55,10 +55,26 @@ Seconds from the fault, with 4 and with 16 groups:
 | Twice as slow | 2.25, 1.95 | 5.15, 4.70 | 5.15, 4.70 |
 | Ten times as slow | 2.25, 1.95 | 5.25, 4.70 | 5.35, 4.70 |
 | A hang that can be called off | 1.20, 0.85 | 3.95, 3.65 | 4.05, 3.65 |
-| A hang that cannot | 1.20, 0.85 | 2.00, 1.65 | **21.1, 20.75** |
+| A hang that cannot | 1.20, 0.85 | 2.00, 1.65 | 2.30, 2.40 |
 
-The last row is the price of letting a host keep its slot: until the pass ends, it looks exactly like that hang. The other groups train meanwhile, so one of 48 loses 0.4 s of the run's time.
-A host that waits in a collective, or hangs outside its pass, is replaced as soon as before.
+Until its pass ends, a host in a long batch looks exactly like that last hang, which is every hang in PyTorch. The first version let it keep its slot for `late_max_s`, on the wrong guess
+that one absent group costs little. A hung group was then out for 21 s, and the outside drill `hang-spares` ended a group short.
+
+But to lose a slot is not blame. A ready spare now takes over without a fault being logged, and the batch keeps its `late_max_s` on the new host. The options differ in how long the pass may last first.
+Each cell has 4 and 16 groups. The loads were drawn anew, and none counted a failure against a host.
+
+| A spare takes over after | Hung host replaced, s | Its group back, s | 1% twice as long: batches | Resyncs | 0.3% eight times as long: batches | Resyncs |
+|---|--:|--:|--:|--:|--:|--:|
+| `late_max_s` | 20.95, 20.60 | 22.80, 22.55 | 2,137, 8,027 | 0, 0 | 2,063, 6,701 | 0, 0 |
+| A heartbeat timeout, as before this entry | 1.85, 1.50 | 3.15, 2.80 | 2,137, 8,010 | 0, 11 | 2,087, 6,780 | 7, 12 |
+| **That, in a pass of over two steps** | 2.30, 2.40 | 4.15, 3.85 | 2,137, 8,027 | 0, 0 | 2,084, 6,859 | 7, 14 |
+| That, in a pass of over three steps | 3.30, 3.50 | 5.20, 4.90 | 2,137, 8,027 | 0, 0 | 2,077, 6,844 | 7, 14 |
+
+The other three loads gave the same batches under every option, with at most four resyncs. Two steps cost a hung group one step more, and spare a batch of twice the usual length a resync,
+which is nearly free in the simulator but not with a large model. These loads chose that constant.
+
+A pass that has had `late_max_s` already stays on its host, or it would hold up the run once for every spare. The ranks of a group give way together:
+when each went by itself, the first move made the others look like a second try, and they stayed.
 
 At the quorum nobody is evicted, and a spare that is ready still takes over from a late host, unblamed. To wait there would make every hang cost 20 s for all groups.
 
