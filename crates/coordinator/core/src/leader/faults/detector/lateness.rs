@@ -32,7 +32,7 @@ impl View<'_> {
 
     /// Whether two hosts have been late with this late pass's batch before. A further spare would only
     /// begin it anew, so a run that needs the group waits for the pass.
-    pub(in crate::leader) fn has_been_tried_elsewhere(&self, fault: Fault) -> bool {
+    pub(crate) fn has_been_tried_elsewhere(&self, fault: Fault) -> bool {
         let batches = self.group(fault.host).map(|it| self.run_state.batches_in_hand(it));
         let is_tried = |&of: &_| self.run_state.late_batches().passes(of).len() > 1;
         fault.is_late_pass() && batches.iter().flatten().any(is_tried)
@@ -82,7 +82,7 @@ impl View<'_> {
 
     /// Whether a spare should take this evicted host's slot, because its pass goes on and may be a
     /// hang. That blames nobody. The ranks that are still in the pass give way together.
-    pub(in crate::leader) fn gives_way_to_spare(&self, host: HostId) -> bool {
+    pub(crate) fn gives_way_to_spare(&self, host: HostId) -> bool {
         let members = || self.group(host).into_iter().flat_map(|group| self.members(group));
         let grace = self.heartbeat_timeout + self.timing().step.get() * STEPS_BEFORE_TAKEOVER;
         let goes_on = |host| {
