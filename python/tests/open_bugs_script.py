@@ -52,7 +52,9 @@ factors = array("d", range(1, 99))
 if trouble == "late-slow":
     factors = array("d", [1 + n / 64 for n in range(99)])
 if trouble.startswith("late-wobble"):
-    factors = array("d", [1 + n * n % 11 / 64 for n in range(99)])
+    # Any two that differ do so by more than the default tolerance for such kernels.
+    parts = 10 if trouble.endswith("noisy") else 64
+    factors = array("d", [1 + n * n % 11 / parts for n in range(99)])
 # These stand for kernels that are not deterministic.
 rounding = array("d", [1 + n % 2 / 1024 for n in range(99)])
 run = spareline.Run(model, torch.optim.SGD([model.weight], lr=1.0))

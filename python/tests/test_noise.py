@@ -37,9 +37,9 @@ def test_hidden_state_beside_noisy_kernels_halts_the_run_until_it_is_declared(cl
     assert "every pass of the script" in cluster.output()
     assert max(cluster.commits()) == 7
 
-    # The script's factors are up to 9/64 apart.
-    assert 0.01 < advised_tolerance(cluster) < 0.16
-    cluster.launch(f"{options} --resume --set checks.tolerance=0.15", *script)
+    # The script's factors are up to 0.9 apart.
+    assert 0.05 < advised_tolerance(cluster) < 0.93
+    cluster.launch(f"{options} --resume --set checks.tolerance=0.92", *script)
     cluster.finish()
     assert max(cluster.commits()) == 12
 

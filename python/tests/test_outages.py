@@ -62,6 +62,9 @@ def test_an_outage_costs_no_batch(cluster: Cluster, kind: str, error: str, group
     options = f"--groups {groups} --hosts-per-group {ranks} {OPTIONS}"
     cluster.launch(options, SCRIPT, cluster.out, kind, error)
     cluster.train(groups=groups, steps=20)
+    # A host that is still in its warm-up would fail in it, and be restarted.
+    hosts = [it for it in cluster.pids() if it.startswith("h")]
+    cluster.until("all hosts were there", lambda: len(cluster.status()["hosts"]) == len(hosts))
     begin_outage(cluster)
     status = cluster.status()
     assert status["awaits_data"] and "its data cannot be loaded" in status["summary"]
