@@ -54,6 +54,17 @@ Suppose that the owner has begun to write a file, and falls silent. If it is dea
 The others see the same in both cases, so they must act alike: to wait breaks promise 3, and to repeat gives two writers. No check in the owner helps, since the pause may come between the check and the write.
 Only the storage could refuse the old writer, and Spareline does not know where a hook writes. So the contract is "at least once, and perhaps in two processes at a time". The trainers' own saves are fenced by a rename.
 
+## What a review found
+
+- A repeat of `on_step` advanced an attribute of the model twice, such as a temperature, and the run then halted for a change that the loop had not made. The state learns of attributes only in an update, so the repeat now puts them back itself.
+- In the last step, a repeat stepped a `OneCycleLR` past its end, and the finished job failed. An exception that comes while the repeat's changes stand is now logged, and the body still gets the step. What `on_step` would have done after that line is lost.
+- A state that was sent in one piece lacked its step's figures, so its host would have returned a loss of NaN and left `on_step` out.
+- By reading: an `on_step` that keeps `run.is_main` in a variable, advances an average, and then saves outside `run.evaluating()`, saves an average that has advanced twice. Only the state before the update would mend that, and no host keeps it. The guide says where to read it.
+
+These held: buffers, frozen weights, rates, modes and an `AveragedModel` through a repeat of `on_step`, and a body with batch normalization, dropout and a scheduler.
+So did real kills in a `for` loop whose quorum needs every group, sharded too, and a blackout, an operator's stop or `run.stop()` in the evaluation. A body's own count of commits is one higher for each repeat, as it already was after a replay.
+Both trainers had the plain ones' weights and checkpoints after one to four such steps. Hugging Face's line with the training loss is not made up for, as its guide says.
+
 ## Tests
 
 `testing/sim/tests/owed.rs` stages each case, and a third of the seeds have such a script, under a rule of the checker's own. `python/tests/test_follow_up.py` kills real processes in the body, in `on_step`,
