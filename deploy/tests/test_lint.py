@@ -6,24 +6,45 @@ from pathlib import Path
 
 import kubernetes_validate
 import pytest
-import yaml
+from chart import CHART, needs_helm, render
 
 DEPLOY = Path(__file__).parents[1]
 TOOLS = Path(sys.executable).parent
-OBJECTS = [
-    manifest
-    for path in sorted(DEPLOY.glob("kubernetes/*.yaml"))
-    for manifest in yaml.safe_load_all(path.read_text())
-]
+EVERY_OPTION = {
+    "imagePullSecrets": [{"name": "pull"}],
+    "priorityClassName": "training",
+    "from": {"store": "s3://bucket/old", "run": "old", "step": 5, "weightsOnly": True},
+    "env": [{"name": "AWS_REGION", "value": "north"}],
+    "envFrom": [{"secretRef": {"name": "store"}}],
+    "volumes": [{"name": "corpus", "persistentVolumeClaim": {"claimName": "corpus"}}],
+    "volumeMounts": [{"name": "corpus", "mountPath": "/corpus"}],
+    "hosts": {
+        "gpus": 8,
+        "rdma": {"rdma/hca": 1},
+        "domainLabel": "example.com/rack",
+        "storage": {"className": "nvme"},
+        "nodeSelector": {"pool": "gpu"},
+        "tolerations": [{"key": "gpu", "operator": "Exists"}],
+        "podAnnotations": {"networks": "fabric"},
+    },
+}
 
 
-@pytest.mark.parametrize("manifest", OBJECTS, ids=lambda m: f"{m['kind']}-{m['metadata']['name']}")
-def test_a_manifest_fits_its_schema(manifest):
-    kubernetes_validate.validate(manifest, "1.33", strict=True)
+@needs_helm
+@pytest.mark.parametrize("values", [{}, EVERY_OPTION], ids=["defaults", "every option"])
+def test_every_object_fits_its_schema(values):
+    for manifest in render(values).values():
+        kubernetes_validate.validate(manifest, "1.33", strict=True)
 
 
+@needs_helm
+def test_the_chart_passes_helm_lint():
+    subprocess.run(["helm", "lint", "--strict", CHART], check=True)
+
+
+@needs_helm
 def test_a_misspelled_field_would_be_caught():
-    manifest = next(manifest for manifest in OBJECTS if manifest["kind"] == "StatefulSet")
+    manifest = render()["StatefulSet/spareline-host"]
     misspelled = manifest | {"spec": manifest["spec"] | {"replica": 3}}
     with pytest.raises(kubernetes_validate.ValidationError):
         kubernetes_validate.validate(misspelled, "1.33", strict=True)

@@ -1,5 +1,6 @@
-"""Runs the manifests' own commands and probes as processes, each pod on a loopback address."""
+"""Runs the chart's own commands and probes as processes, each pod on a loopback address."""
 
+import functools
 import json
 import os
 import re
@@ -9,20 +10,28 @@ import sys
 from pathlib import Path
 
 import pytest
-import yaml
+from chart import CHART, needs_helm, render
 
-pytestmark = pytest.mark.skipif(
-    sys.platform != "linux" or not shutil.which("curl"), reason="needs all of 127/8, and curl"
-)
+pytestmark = [
+    needs_helm,
+    pytest.mark.skipif(
+        sys.platform != "linux" or not shutil.which("curl"), reason="needs all of 127/8, and curl"
+    ),
+]
 
-MANIFESTS = Path(__file__).parents[1] / "kubernetes"
+objects = functools.cache(render)
+WORKLOADS = [
+    "StatefulSet/spareline-coordinator",
+    "StatefulSet/spareline-host",
+    "Deployment/spareline-operator",
+]
 # Another network for each process, so that two test runs do not meet at the fixed ports.
 NETWORK = f"127.{os.getpid() % 250 + 2}.{os.getpid() // 250 % 250}"
 
 
-def manifest(file: str, kind: str) -> dict:
-    objects = yaml.safe_load_all((MANIFESTS / file).read_text())
-    return next(found for found in objects if found["kind"] == kind)
+def replicas(workload: dict) -> int:
+    asked_of_the_keeper = workload["metadata"].get("annotations", {}).get("spareline/replicas")
+    return int(asked_of_the_keeper or workload["spec"].get("replicas", 1))
 
 
 def without_dns(text: str) -> str:
@@ -45,10 +54,11 @@ class Pod:
         self.command = [spareline, *map(self.expand, self.container["args"])]
         self.process = subprocess.Popen(self.command, env=self.env)
 
-    def restart_with_an_empty_volume(self) -> None:
+    def restart(self, *, with_an_empty_volume: bool) -> None:
         self.process.kill()
         self.process.wait()
-        shutil.rmtree(self.expand("/var/lib/spareline/data"))
+        if with_an_empty_volume:
+            shutil.rmtree(self.expand("/var/lib/spareline/data"))
         self.process = subprocess.Popen(self.command, env=self.env)
 
     def mount(self, volumes: list[dict], keys: Path) -> None:
@@ -62,11 +72,12 @@ class Pod:
             for item in source.get("secret", {}).get("items", []):
                 shutil.copy(keys / item["key"], folder / item["path"])
             if "configMap" in source:
-                for file, text in manifest("run.yaml", "ConfigMap")["data"].items():
+                files = objects()[f"ConfigMap/{source['configMap']['name']}"]["data"]
+                for file, text in files.items():
                     (folder / file).write_text(without_dns(text))
 
     def expand(self, text: str) -> str:
-        text = text.replace("/opt/spareline", str(MANIFESTS.parents[1]))
+        text = text.replace("/opt/spareline", str(CHART.parents[2]))
         text = re.sub(r"/(etc|var/lib)/spareline", lambda match: f"{self.root}{match[0]}", text)
         text = re.sub(r"\$\((\w+)\)", lambda match: self.env[match[1]], text)
         return without_dns(text).replace("0.0.0.0", self.ip)
@@ -82,9 +93,9 @@ def pods(spareline, tmp_path):
     subprocess.run([spareline, "credentials", tmp_path / "keys"], check=True)
     pods: list[Pod] = []
     try:
-        workloads = [manifest(file, "StatefulSet") for file in ["coordinators.yaml", "hosts.yaml"]]
-        for workload in [*workloads, manifest("init.yaml", "Job")]:
-            for nth in range(workload["spec"].get("replicas", 1)):
+        # Of the operator's pod, this runs the command with which its keeper begins the run.
+        for workload in (objects()[name] for name in WORKLOADS):
+            for nth in range(replicas(workload)):
                 ip = f"{NETWORK}.{len(pods) + 1}"
                 pods.append(Pod(spareline, tmp_path / "keys", workload, nth, ip))
         yield {pod.name: pod for pod in pods}
@@ -110,7 +121,7 @@ def test_the_pods_train_pass_their_probes_and_leave_on_sigterm(
         return now.get("state") == "training" and now["step"] > step
 
     wait_until("it trains", lambda: trains_beyond(3))
-    assert pods["spareline-init-0"].process.wait(timeout=120) == 0
+    assert pods["spareline-operator-0"].process.wait(timeout=120) == 0
     for pod in (pod for pod in pods.values() if "coordinator" in pod.name):
         wait_until(f"{pod.name} is ready", lambda pod=pod: pod.passes("readinessProbe"))
         assert pod.passes("livenessProbe")
@@ -130,8 +141,17 @@ def test_the_pods_train_pass_their_probes_and_leave_on_sigterm(
     wait_until("it has stopped", lambda: status().get("state") == "stopped")
 
     coordinators = [pod for pod in pods.values() if "coordinator" in pod.name]
-    for pod in coordinators:
-        pod.process.kill()
-    for pod in coordinators:
-        pod.restart_with_an_empty_volume()
+
+    def restart_the_coordinators(*, with_empty_volumes: bool) -> None:
+        for pod in coordinators:
+            pod.process.kill()
+        for pod in coordinators:
+            pod.restart(with_an_empty_volume=with_empty_volumes)
+
+    # The keeper brings hosts back only when a leader has taken `spareline resume`.
+    restart_the_coordinators(with_empty_volumes=False)
+    wait_until("one leads without any host", lambda: status().get("leader"))
+    assert status()["state"] == "stopped"
+
+    restart_the_coordinators(with_empty_volumes=True)
     wait_until("they wait, and do not begin anew", lambda: status().get("has_no_log"))

@@ -1,6 +1,7 @@
 """The files in deploy/ and the tutorial's commands, run as they are written."""
 
 import contextlib
+import functools
 import json
 import os
 import random
@@ -140,18 +141,21 @@ def watch_a_lost_run(c):
     c.note("log-lost", t0=began, status=c.ask("status", "--json", limit=10)["value"])
 
 
-def manifest(file, kind):
+@functools.cache
+def manifest(name, kind):
     import yaml
 
-    objects = yaml.safe_load_all((ROOT / "deploy/kubernetes" / file).read_text())
-    return next(it for it in objects if it["kind"] == kind)
+    command = ["helm", "template", "spareline", ROOT / "deploy/helm/spareline"]
+    objects = filter(None, yaml.safe_load_all(subprocess.check_output(command)))
+    wanted = (kind, f"spareline-{name}")
+    return next(it for it in objects if (it["kind"], it["metadata"]["name"]) == wanted)
 
 
 class Pods(Cluster):
     """Each node is a pod with its manifest's arguments and variables. Only the script is ours."""
 
     def write_config(self):
-        self.config.write_text(self.expand(manifest("run.yaml", "ConfigMap")["data"]["run.toml"]))
+        self.config.write_text(self.expand(manifest("config", "ConfigMap")["data"]["run.toml"]))
 
     def expand(self, text, name=None, env=None):
         text = re.sub(r"\$\((\w+)\)", lambda found: env[found[1]], text)
@@ -166,10 +170,8 @@ class Pods(Cluster):
         return text
 
     def command_of(self, name):
-        file, kind = {"c": ("coordinators", "StatefulSet"), "h": ("hosts", "StatefulSet")}.get(
-            name[0], ("init", "Job")
-        )
-        workload = manifest(f"{file}.yaml", kind)
+        role = {"c": "coordinator", "h": "host"}.get(name[0])
+        workload = manifest(role, "StatefulSet") if role else manifest("operator", "Deployment")
         container = workload["spec"]["template"]["spec"]["containers"][0]
         fields = {"metadata.name": f"{workload['metadata']['name']}-{name[1:]}"}
         fields |= {"status.podIP": self.ip[name], "spec.nodeName": name}
@@ -229,7 +231,7 @@ class Kubernetes:
 
     def run(self):
         c = self.c
-        c.start(*c.coordinators, *c.hosts, "o1")  # The last is the Job that begins the run.
+        c.start(*c.coordinators, *c.hosts, "o1")  # The last is the keeper's `init`.
         for target in (c.supervise, self.watch):
             threading.Thread(target=target, daemon=True).start()
         self.trains("the start")
