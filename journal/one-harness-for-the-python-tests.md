@@ -26,7 +26,7 @@ Faults, workloads and limits are the same. A set-up that fails and a bug that sh
 - A control that was a run of its own is often a parameter now. Those of `scripts` ran only after a failure, and decided no pass, so they are gone.
 - The tests wait up to 180 s for a situation that they are about, where the cases had 120 to 240 s. The limits that decide a verdict are unchanged.
 
-The cases of `data`, `gradients`, `titan` and `gpu` have not moved yet.
+The cases of `gradients`, `titan` and `gpu` have not moved yet.
 
 ## From each case to its test
 
@@ -204,3 +204,48 @@ The files are in `python/tests/slow`.
 | `resume-after-failed-save` | `test_loop_endings.py` | `test_a_fault_at_the_end_loses_no_model_in_silence[resume-after-failed-save]` |
 | `last-evaluation-raises` | `test_loop_endings.py` | `test_a_fault_at_the_end_loses_no_model_in_silence[last-evaluation-raises]` |
 | `stop-is-lost` | `test_loop_endings.py` | `test_a_stop_outlives_the_main_group[stop-is-lost]` |
+
+### data
+
+| Case | File | Test |
+|---|---|---|
+| `killed-while-saving` | `test_job_endings.py` | `test_a_kill_in_the_final_save_leaves_no_torn_model_behind_a_success` |
+| `second-try-saves-nothing` | `test_job_endings.py` | `test_the_same_command_saves_after_a_save_that_failed` |
+| `hf-second-try-saves-nothing` | `test_huggingface.py` | `test_the_same_command_saves_the_model_after_a_save_that_failed` |
+| `hf-rewind-keeps-old-model` | `test_huggingface.py` | `test_a_finished_run_that_is_rewound_replaces_its_model` |
+| `stopped-stream-counts-as-finished` | `test_job_endings.py` | `test_a_stop_long_before_the_epochs_end_is_not_taken_for_that_end` |
+| `broken-host-kills-the-final-save` | `test_job_endings.py` | `test_a_host_that_cannot_start_does_not_cut_the_final_save_short` |
+| `closed-pipe` | `test_job_endings.py` | `test_ctrl_c_saves_although_it_has_ended_the_reader_of_the_output` |
+| `copied-folder-shares-the-store` | `test_run_folders.py` | `test_a_copy_of_a_folder_that_trains_on_saves_in_its_own_store` |
+| `slurm-resume-that-cannot-start` | `test_job_endings.py` | `test_a_slurm_job_that_resumes_and_cannot_start_fails` |
+| `slurm-failed-final-save` | `test_job_endings.py` | `test_a_slurm_job_whose_final_save_raises_fails` |
+| `slurm-stop-without-the-store` | `test_job_endings.py` | `test_a_slurm_job_that_stops_without_its_store_fails` |
+| `hf-rewind-overwrites-the-best-model` | `test_huggingface.py` | `test_a_rewind_does_not_pass_a_worse_model_off_as_the_best` |
+| `hf-two-processes-save` | `test_huggingface.py` | `test_one_process_runs_the_code_after_train` |
+| `hf-from-store-keeps-the-old-schedule` | `test_huggingface.py` | `test_a_run_from_anothers_weights_has_its_own_schedule` |
+| `lightning-from-store-freezes-the-average` | `test_lightning.py` | `test_a_run_from_anothers_weights_goes_on_averaging` |
+| `lightning-kill-leaves-a-deleted-best` | `test_lightning.py` | `test_the_best_model_exists_after_a_kill_that_follows_its_save` |
+| `frozen-main-at-the-last-step` | `test_huggingface.py` | `test_a_main_process_that_freezes_at_the_last_step_does_not_keep_the_job` |
+| `late-host-undoes-a-stop` | `test_job_endings.py` | `test_a_launchers_host_that_was_still_starting_leaves_a_stopped_run` |
+| `bad-sample-in-the-warmup-batch` | `test_data.py` | `test_a_damaged_sample_is_skipped` |
+| `skipped-batch-hides-a-step` | `test_data.py` | `test_a_skipped_batch_hides_no_step_from_the_main_process` |
+| `hf-skipped-batch-loses-an-evaluation` | `test_huggingface.py` | `test_a_skipped_batch_loses_no_evaluation` |
+| `hf-early-stop-is-for-ever` | `test_huggingface.py` | `test_a_run_that_a_callback_has_stopped_trains_on_without_that_callback` |
+| `empty-shard-finishes-the-run` | `test_data.py` | `test_a_group_without_a_file_of_the_stream_fails_the_job` |
+| `history-decides-who-is-killed` | `test_job_endings.py` | `test_a_save_is_not_cut_short_for_want_of_the_hosts_histories` |
+| `lightning-zombie-overwrites-the-best` | `test_lightning.py` | `test_a_process_that_wakes_in_its_save_does_not_overwrite_a_better_model` |
+| `lightning-dataset-hook-has-no-effect` | `test_lightning.py` | `test_a_hook_that_changes_the_dataset_has_its_effect_or_is_refused` |
+| `lightning-drop-last-loses-a-step` | `test_lightning.py` | `test_epochs_with_drop_last_have_as_many_steps_as_under_ddp` |
+| `coordinator-restart-reopens-a-finished-run` | `test_job_endings.py` | `test_a_rolling_restart_of_the_coordinators_does_not_reopen_a_finished_run` |
+| `stream-with-a-bad-sample` | `test_data.py` | `test_a_stream_with_a_bad_sample_loses_no_sound_batch` |
+| `lightning-new-host-lacks-the-metric` | `test_lightning.py` | `test_early_stopping_has_its_metric_after_a_restart_inside_the_last_epoch` |
+| `bug-in-the-last-evaluation` | `test_job_endings.py` | `test_a_bug_in_the_only_evaluation_fails_the_job` |
+| `check-corrupts-a-hugging-face-stream` | `test_data.py` | `test_a_pause_loses_no_sample_of_a_concatenated_hugging_face_stream` |
+| `check-spoils-the-resume-points` | `test_data.py` | `test_a_new_host_does_not_read_a_mapped_stream_from_its_start` |
+| `preemption-with-loader-workers` | `test_job_endings.py` | `test_sigterm_for_every_process_of_the_hosts_saves_inside_an_update` |
+| `two-batches-share-a-seed` | `test_data.py` | `test_no_two_of_800_000_batches_share_a_seed` |
+| `hf-kill-leaves-a-deleted-best` | `test_huggingface.py` | `test_a_kill_after_a_new_best_has_replaced_the_earlier_leaves_one_of_them` |
+| `check-evicts-healthy-hosts` | `test_data.py` | `test_a_check_that_reads_a_slow_stream_again_evicts_nobody` |
+| `wrapped-script-outlives-its-launcher` | `test_job_endings.py` | `test_a_script_behind_a_shell_does_not_outlive_its_launcher` |
+| `sys-exit-in-the-loop` | `test_job_endings.py` | `test_sys_exit_in_the_loop_ends_a_run_that_needs_that_group` |
+| `sys-exit-under-launch` | `test_job_endings.py` | `test_a_launcher_does_not_take_sys_exit_in_the_loop_for_the_runs_end` |
