@@ -73,7 +73,7 @@ in a sharded group, in the repeat, before a restore and in the last step.
 ## A second look
 
 - **A host that was moved to another group before it heard of its commit** still acted as the main one, beside the wrong ranks, and the step counted as finished. It is now an ordinary participant, so the step is handed over.
-- **A hung owner kept its slot for `user_code_s`** although another group had done its work. A spare now takes over.
+- **A hung owner kept its slot for `user_code_s`** although another group had done its work. A spare now takes over. A rank of a sharded model can still keep its slot, if the repeat ends before the leader has moved it (seed 407205).
 - **A main group that dies within a heartbeat of its commit** has not said that it has finished, even if there was nothing to do. That costs two passes, and so over 30 s with passes of 15 s. Left as it is.
 
 **Work that is left to a late owner cannot be owed again when that owner is given up.** Take two runs, in one of which the owner wakes after a minute. Up to then they look alike, so both must commit within 30 s, which replaces the weights in every other group.
