@@ -29,6 +29,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Long batches](long-batches.md) | A trial on another batch tells a slow machine from a long batch. |
 | [An outage of the data](an-outage-of-the-data.md) | Where an error strikes, and not its class, tells a source from a sample. |
 | [What follows a step is owed](what-follows-a-step-is-owed.md) | No step commits until a group has evaluated and saved the one before, and why not exactly once. |
+| [A leader made of parts](a-leader-made-of-parts.md) | From 44 fields to 12, and a summary for each group, with equal traces as the proof. |
 | **The log** | |
 | [The Raft library](raft-library.md) | One without I/O, so that it can be simulated. |
 | [A run begins only when an operator says so](beginning-a-run.md) | `spareline init`, and the store's veto. |
@@ -81,6 +82,8 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [The body declares its changes of `grad`](declared-gradient-edits.md) | One block in place of enlarged passes. |
 | [A batch size changes only by a schedule](a-schedule-of-batch-sizes.md) | Ramps in `indices`, and how any other change is caught. |
 | [One flat loop](one-flat-loop.md) | Named stages in place of nested generators, and the checks behind one observer. |
+| [Which part of which tensor a rank holds](layouts.md) | Each tensor has a `Layout`, so another way of sharding is one file. |
+| [A Helm chart](a-helm-chart.md) | Why hosts stay a StatefulSet, when an ended run loses its pods, and how a run begins only once. |
 | **Proof** | |
 | [The simulator, and what it found](simulation.md) | Some fifty bugs, each with its seed. |
 | [Random faults that reach the lost commits](random-faults.md) | A judge without excuses, shown on the old rule. |
@@ -116,6 +119,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Fresh seeds after the fixes](seeds-after-the-fixes.md) | Each campaign of the simulator, and the cause of each failure. |
 | [Three limits that stay](limits-that-stay.md) | A stop without a launcher, a disk that stays full and a lone machine that crashes, and why no rule is right for each. |
 | [Judging rollbacks and stored runs](judging-rollbacks.md) | What the outside judges accept, and how they were tested. |
+| [One harness for the Python tests](one-harness-for-the-python-tests.md) | Where each old case of a bug went. |
 | **Speed** | |
 | [The baseline, and where the time went](baseline.md) | From the first whole version to this one. |
 | [Buckets during the backward pass](buckets-during-backward.md) | Early buckets as checked guesses, over NCCL or Gloo. |
