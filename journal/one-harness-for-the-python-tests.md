@@ -26,7 +26,12 @@ Faults, workloads and limits are the same. A set-up that fails and a bug that sh
 - A control that was a run of its own is often a parameter now. Those of `scripts` ran only after a failure, and decided no pass, so they are gone.
 - The tests wait up to 180 s for a situation that they are about, where the cases had 120 to 240 s. The limits that decide a verdict are unchanged.
 
-The cases of `gradients`, `titan` and `gpu` have not moved yet.
+## Results
+
+195 cases became 208 tests. On a debug build, on four shared cores at a load of 50 to 200 on 32, they took about 30 minutes. The two cases with changed contracts failed until they were replaced, the open bug showed, and all others passed at their first run.
+That was before the day's later fixes and splits. No test was run against a commit that has its bug, and only their author has compared them with the cases.
+
+**Still in `testing/bugs`:** the 15 cases of `titan`, which take minutes of processor time each; the 13 of `gpu`, ten of which need a real GPU; and `gradients/unbatched-sends`, which needs PyTorch 2.11. A port that has not run proves nothing, so they stay, with two labs.
 
 ## From each case to its test
 
@@ -249,3 +254,20 @@ The files are in `python/tests/slow`.
 | `wrapped-script-outlives-its-launcher` | `test_job_endings.py` | `test_a_script_behind_a_shell_does_not_outlive_its_launcher` |
 | `sys-exit-in-the-loop` | `test_job_endings.py` | `test_sys_exit_in_the_loop_ends_a_run_that_needs_that_group` |
 | `sys-exit-under-launch` | `test_job_endings.py` | `test_a_launcher_does_not_take_sys_exit_in_the_loop_for_the_runs_end` |
+
+### gradients
+
+| Case | File | Test |
+|---|---|---|
+| `garbage-export` | `test_collectives.py` | `test_a_gather_in_an_evaluation_gives_no_garbage_when_a_rank_dies` |
+| `garbage-final` | `test_collectives.py` | `test_the_final_gather_gives_no_garbage_when_a_nic_dies` |
+| `garbage-stop` | `test_collectives.py` | `test_a_broken_all_reduce_of_a_held_out_loss_does_not_stop_the_run` |
+| `same-names` | `test_collectives.py` | `test_stages_with_the_same_names_lose_no_tensor_or_are_refused` |
+| `kept-gradient` | `test_collectives.py` | `test_an_optimizer_that_keeps_grad_trains_as_in_plain_pytorch` |
+| `clip-removed` | `test_collectives.py` | `test_a_replay_clips_as_the_step_did_whatever_the_new_clip_norm` |
+| `strided-state` | `test_collectives.py` | `test_a_column_major_optimizer_state_survives_a_resync_and_a_restore` |
+| `new-group` | `test_collectives.py` | `test_a_new_rank_joins_the_process_groups_that_each_evaluation_makes` |
+| `hang-after-the-loop` | `test_collectives.py` | `test_the_final_gather_ends_when_a_rank_dies` |
+| `functional-gradient` | `test_collectives.py` | `test_a_functional_all_reduce_of_grad_crashes_nothing` |
+| `gloo-network` | `test_collectives.py` | `test_the_loss_of_gloos_network_on_one_host_is_a_short_stall` |
+| `late-probe` | `test_collectives.py` | `test_a_dead_nic_costs_under_30_s_when_updates_take_most_of_a_step` |

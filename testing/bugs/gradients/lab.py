@@ -45,9 +45,6 @@ class Lab:
     def output(self):
         return (self.out / "output").read_text()
 
-    def logs(self):
-        return "".join(each.read_text() for each in sorted(self.dir.glob("logs/h*")))
-
     def command(self, *words):
         env = self.env | {"SPARELINE_CONFIG": str(self.dir / "run.toml")}
         return subprocess.run(
@@ -90,15 +87,6 @@ class Lab:
             raise SetupError(f"waited in vain until {what}: {self.output()[-1500:]}")
         return result
 
-    def train(self, groups, steps=3, seconds=240):
-        """Waits for this many more commits with exactly this many groups."""
-        known = self.step()
-
-        def new():
-            return [c for c in self.commits() if c["step"] > known and len(c["groups"]) == groups]
-
-        self.need(f"{groups} groups had trained", lambda: len(new()) >= steps, seconds)
-
     def has_ended(self):
         return self.launcher.poll() is not None
 
@@ -110,17 +98,6 @@ class Lab:
     def pids(self):
         nodes = json.loads((self.dir / "nodes.json").read_text())
         return {node["name"]: node["pid"] for node in nodes if node["pid"] is not None}
-
-    def holder(self, group, rank=0):
-        slot = {"group": group, "rank": rank}
-
-        def find():
-            return [h["name"] for h in self.status().get("hosts", []) if h["slot"] == slot]
-
-        return self.need(f"g{group}r{rank} was filled", find)[0]
-
-    def pid(self, group, rank=0):
-        return self.pids()[self.holder(group, rank)]
 
     def black_out(self):
         """Kills the launcher and every node."""
