@@ -35,7 +35,7 @@ CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 	test-outside-pytorch test-fakegpu-full test-fakegpu-soak test-older-torch test-struck-loops \
 	test-open-bugs test-fixed-bugs test-promises test-promises-short test-older-torch-short \
 	test-ports test-wheel fuzz build extension release environments wheel docs lint licenses \
-	advisories format golden
+	advisories format golden test-kubernetes
 
 quick: build extension
 	$(MAKE) --jobs=3 --keep-going --output-sync --old-file=extension lint quick-rust quick-python
@@ -130,6 +130,10 @@ test-torchtitan-full: extension $(TORCHTITAN)/.ready
 
 test-deploy: build extension
 	$(PYTEST) deploy/tests
+
+# The Helm chart on real pods, in about seven minutes. docs/DEPLOYMENT.md says what it needs.
+test-kubernetes: extension
+	testing/kubernetes/check.sh $$(mktemp -d)/cluster
 
 # A second checker, which sees the command only from outside. Stalls that depend on the machine's
 # load are printed, and only a broken promise fails.

@@ -9,7 +9,9 @@ repo=$(realpath "$(dirname "$0")/../..") dir=$(realpath -m "$1")
 for tool in etcd kube-{apiserver,controller-manager,scheduler} kube{let,ctl} helm coredns containerd runc busybox; do
     command -v "$tool" >/dev/null || { echo "$tool is missing: see docs/DEPLOYMENT.md" && exit 2; }
 done
-mkdir "$dir" && cd "$dir"
+mkdir "$dir"
+cd "$dir"
+echo "the logs are in $dir"
 # shellcheck source=/dev/null
 source "$repo/testing/kubernetes/cluster.sh"
 
@@ -21,13 +23,14 @@ await() {
     done
     echo "$SECONDS s: $what"
 }
-give() { kubectl exec deployment/gpt-operator -- spareline "$@"; }
+run=gpt
+give() { kubectl exec "deployment/$run-operator" -- spareline "$@"; }
 ask() { give status --json --hosts | python3 -c "import json, sys; print(eval(sys.argv[1], json.load(sys.stdin)))" "$1"; }
 holds() { [[ $(ask "$1") == True ]]; }
 trains_on() {
     await "$1" holds "state == 'training' and step > $2 and host_counts['training'] == 2 and host_counts['spare'] >= $3"
 }
-pods() { kubectl get pods -l "app.kubernetes.io/component in ($1)" --no-headers -o "custom-columns=:$2" "${@:3}"; }
+pods() { kubectl get pods -l "app.kubernetes.io/instance=$run,app.kubernetes.io/component in ($1)" --no-headers -o "custom-columns=:$2" "${@:3}"; }
 has_hosts() { (($(pods host .metadata.name | wc -l) == $1)); }
 has_left() { [[ -z $(pods host,coordinator .metadata.name --field-selector "spec.nodeName=$1") ]]; }
 is_upgraded() { [[ $(pods coordinator '.spec.containers[0].image' | sort -u) == spareline:next ]]; }
@@ -37,7 +40,7 @@ node_of_a_slot() {
     host=$(ask "next(it['name'] for it in hosts if it['slot'])")
     kubectl get pod "${host%-0}" -o 'jsonpath={.spec.nodeName}'
 }
-release() { helm upgrade --install gpt "$repo/deploy/helm/spareline" --values values.yaml "$@" >>logs/helm; }
+release() { helm upgrade --install "$run" "$repo/deploy/helm/spareline" --values values.yaml "$@" >>logs/helm; }
 
 cat >values.yaml <<END
 run: {groups: 2, min_groups: 1, checkpoint_every_steps: 100000, store: /store}
@@ -96,4 +99,12 @@ helm uninstall gpt --wait --cascade foreground
 release
 await "the uninstall has saved its step" has_saved "$step"
 trains_on "it trains on after a reinstall" "$((step + 3))" 2
+
+step=$(ask step) run=tuned
+release --set 'from.store=/store,from.run=gpt,from.weightsOnly=true,hosts.replicas=2' \
+    --set 'hosts.script={/opt/spareline/examples/gpt.py,--steps=20}'
+await "a second run finishes, from the first one's weights" holds "is_success and step == 20"
+await "a finished run has no hosts" has_hosts 0
+run=gpt
+trains_on "the first run has trained on" "$((step + 3))" 2
 echo passed
