@@ -52,8 +52,8 @@ factors = array("d", range(1, 99))
 if trouble == "late-slow":
     factors = array("d", [1 + n / 64 for n in range(99)])
 if trouble.startswith("late-wobble"):
-    # Any two that differ do so by more than the default tolerance for such kernels.
-    parts = 10 if trouble.endswith("noisy") else 64
+    # Any two that differ do so by over 1%, or by more than the default for noisy kernels.
+    parts = 10 if "wide" in trouble else 64
     factors = array("d", [1 + n * n % 11 / parts for n in range(99)])
 # These stand for kernels that are not deterministic.
 rounding = array("d", [1 + n % 2 / 1024 for n in range(99)])

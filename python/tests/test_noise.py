@@ -29,17 +29,23 @@ def test_a_sharded_mixture_of_experts_in_bfloat16_passes_every_check(cluster: Cl
     assert checks["retries"] == checks["caught"] == checks["inconclusive"] == 0, checks
 
 
-def test_hidden_state_beside_noisy_kernels_halts_the_run_until_it_is_declared(cluster: Cluster):
+# The script's factors are up to 9/64 apart, or up to 0.9.
+@pytest.mark.parametrize(
+    ("trouble", "tolerance", "passing"),
+    [("late-wobble-noisy", 0.01, 0.15), ("late-wobble-wide-noisy", None, 0.92)],
+)
+def test_hidden_state_beside_noisy_kernels_halts_the_run_until_it_is_declared(
+    cluster: Cluster, trouble: str, tolerance: float | None, passing: float
+):
     options = "--groups 2 --min-groups 2 --spares 1 --coordinators 1"
-    script = TROUBLES, cluster.out, "late-wobble-noisy", "12"
-    cluster.launch(options, *script)
+    script = TROUBLES, cluster.out, trouble, "12"
+    cluster.launch(options + f" --set checks.tolerance={tolerance}" * bool(tolerance), *script)
     cluster.finish(3)
     assert "every pass of the script" in cluster.output()
     assert max(cluster.commits()) == 7
 
-    # The script's factors are up to 0.9 apart.
-    assert 0.05 < advised_tolerance(cluster) < 0.93
-    cluster.launch(f"{options} --resume --set checks.tolerance=0.92", *script)
+    assert (tolerance or 0.05) < advised_tolerance(cluster) < passing + 0.01
+    cluster.launch(f"{options} --resume --set checks.tolerance={passing}", *script)
     cluster.finish()
     assert max(cluster.commits()) == 12
 
