@@ -35,7 +35,7 @@ CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 	test-outside-pytorch test-fakegpu-full test-fakegpu-soak test-older-torch test-struck-loops \
 	test-open-bugs test-fixed-bugs test-promises test-promises-short test-older-torch-short \
 	test-ports test-wheel fuzz build extension release environments wheel docs lint licenses \
-	advisories format golden test-kubernetes
+	advisories format golden test-kubernetes test-stores
 
 quick: build extension
 	$(MAKE) --jobs=3 --keep-going --output-sync --old-file=extension lint quick-rust quick-python
@@ -65,6 +65,10 @@ endif
 # The Rust tests start an S3 server from the environment.
 test-rust: build $(VENV)/.ready
 	$(CARGO_TEST) --no-fail-fast
+
+# Buckets on real servers. It needs `minio`, from conda-forge's minio-server, and npm's `azurite`.
+test-stores: build
+	$(CARGO_TEST) --test suite buckets:: -- --ignored
 
 TESTS ?= python/tests
 test-python: extension
@@ -153,7 +157,7 @@ test-fixed-bugs: extension release environments
 # What clients are told while nodes fail, against each promise. A seed takes two to five minutes.
 PROMISE_SEEDS ?= 0..20
 test-promises: extension release
-	status=0; for family in '' $(addprefix --family=,machines run launch losses restores \
+	status=0; for family in '' $(addprefix --family=,machines run launch losses restores rollbacks \
 		mistakes trainers slurm pods tutorial); do \
 		SPARELINE_PROGRAM=$(TARGET)/release/spareline python testing/promises/check.py $$family \
 			--seeds $(PROMISE_SEEDS) --jobs $$((($$(nproc) + 1) / 2)) || status=1; done; exit $$status
