@@ -31,23 +31,23 @@ printf '#!/bin/sh\nexec runc --rootless=true "$@"\n' >runtime && chmod +x runtim
 
 ip link set lo up
 # There is no kube-proxy, so the API listens at the address of its Service.
-ip addr add 10.78.0.1/32 dev lo
-ip link add nodes type bridge && ip addr add 10.77.0.1/24 dev nodes && ip link set nodes up
+ip addr add 10.211.0.1/32 dev lo
+ip link add nodes type bridge && ip addr add 10.210.0.1/24 dev nodes && ip link set nodes up
 sysctl -qw net.ipv4.ip_forward=1 net.ipv4.conf.all.send_redirects=0
 
-openssl req -x509 -newkey rsa:2048 -nodes -days 2 -subj /CN=api -addext subjectAltName=IP:10.77.0.1,IP:10.78.0.1 \
+openssl req -x509 -newkey rsa:2048 -nodes -days 2 -subj /CN=api -addext subjectAltName=IP:10.210.0.1,IP:10.211.0.1 \
     -keyout pki/api.key -out pki/api.crt 2>/dev/null
 openssl genrsa -out pki/sa.key 2048 2>/dev/null
 token=$(openssl rand -hex 16) && echo "$token,admin,1,system:masters" >pki/tokens.csv
 export KUBECONFIG=$dir/kubeconfig HOME=$dir
-kubectl config set-cluster it --server https://10.77.0.1 --certificate-authority "$dir/pki/api.crt" >/dev/null
+kubectl config set-cluster it --server https://10.210.0.1 --certificate-authority "$dir/pki/api.crt" >/dev/null
 kubectl config set-credentials it --token "$token" >/dev/null
 kubectl config set-context it --cluster it --user it >/dev/null && kubectl config use-context it >/dev/null
 
 etcd --data-dir etcd --unsafe-no-fsync >logs/etcd 2>&1 &
-kube-apiserver --etcd-servers http://127.0.0.1:2379 --advertise-address 10.77.0.1 --secure-port 443 \
+kube-apiserver --etcd-servers http://127.0.0.1:2379 --advertise-address 10.210.0.1 --secure-port 443 \
     --tls-cert-file pki/api.crt --tls-private-key-file pki/api.key --token-auth-file pki/tokens.csv \
-    --authorization-mode RBAC --service-cluster-ip-range 10.78.0.0/24 --service-account-issuer https://api \
+    --authorization-mode RBAC --service-cluster-ip-range 10.211.0.0/24 --service-account-issuer https://api \
     --service-account-key-file pki/sa.key --service-account-signing-key-file pki/sa.key \
     --kubelet-preferred-address-types InternalIP >logs/api 2>&1 &
 for _ in {1..120}; do kubectl get --raw /readyz >/dev/null 2>&1 && break || sleep 1; done
@@ -57,7 +57,7 @@ kube-scheduler --kubeconfig kubeconfig --leader-elect=false --secure-port 0 >log
 # The time to live and the cache are those that kubeadm installs.
 cat >Corefile <<END
 .:53 {
-  bind 10.77.0.1
+  bind 10.210.0.1
   kubernetes cluster.local in-addr.arpa ip6.arpa {
     kubeconfig $dir/kubeconfig it
     pods insecure
@@ -71,12 +71,12 @@ coredns -conf Corefile >logs/dns 2>&1 &
 for n in $(seq "$nodes"); do
     node=$dir/node$n && mkdir -p "$node"/{cni,log,lib}
     ip netns add "node$n" && ip link add "v$n" type veth peer name eth0 netns "node$n"
-    ip link set "v$n" master nodes up && ip route add "10.77.$n.0/24" via "10.77.0.$((n + 10))"
-    ip -n "node$n" addr add "10.77.0.$((n + 10))/24" dev eth0
-    ip -n "node$n" link set eth0 up && ip -n "node$n" link set lo up && ip -n "node$n" route add default via 10.77.0.1
+    ip link set "v$n" master nodes up && ip route add "10.210.$n.0/24" via "10.210.0.$((n + 10))"
+    ip -n "node$n" addr add "10.210.0.$((n + 10))/24" dev eth0
+    ip -n "node$n" link set eth0 up && ip -n "node$n" link set lo up && ip -n "node$n" route add default via 10.210.0.1
     cat >"$node/cni/pods.conflist" <<END
 {"cniVersion": "0.4.0", "name": "pods", "plugins": [{"type": "bridge", "bridge": "cni0", "isDefaultGateway": true,
- "ipam": {"type": "host-local", "subnet": "10.77.$n.0/24", "dataDir": "$node/ipam"}}]}
+ "ipam": {"type": "host-local", "subnet": "10.210.$n.0/24", "dataDir": "$node/ipam"}}]}
 END
     ctr oci spec | python3 -c "
 import json, sys
@@ -111,7 +111,7 @@ END
  authentication: {anonymous: {enabled: true}, webhook: {enabled: false}}, authorization: {mode: AlwaysAllow},
  cgroupsPerQOS: false, enforceNodeAllocatable: [], failSwapOn: false, oomScoreAdj: 0, makeIPTablesUtilChains: false,
  localStorageCapacityIsolation: false, evictionHard: {memory.available: 1Mi}, imageGCHighThresholdPercent: 100,
- clusterDNS: [10.77.0.1], clusterDomain: cluster.local, resolvConf: "", podLogsDir: "$node/log/pods",
+ clusterDNS: [10.210.0.1], clusterDomain: cluster.local, resolvConf: "", podLogsDir: "$node/log/pods",
  volumePluginDir: "$node/plugins"}
 END
     nsenter --net="/run/netns/node$n" unshare --mount --uts bash -c "
@@ -121,7 +121,7 @@ END
         until ctr -a $node/cri.sock version >/dev/null 2>&1; do sleep 0.2; done
         ctr -a $node/cri.sock -n k8s.io images import images.tar >logs/import$n 2>&1
         exec kubelet --config $node/kubelet.yaml --kubeconfig kubeconfig --root-dir $node/kubelet --cert-dir $node/pki \
-            --node-ip 10.77.0.$((n + 10)) --node-labels topology.kubernetes.io/zone=rack$(((n + 1) / 2)) >logs/kubelet$n 2>&1" &
+            --node-ip 10.210.0.$((n + 10)) --node-labels topology.kubernetes.io/zone=rack$(((n + 1) / 2)) >logs/kubelet$n 2>&1" &
     echo $! >"$node/pid"
 done
 
