@@ -86,6 +86,8 @@ To train on it would take a wait of up to `load_batch_s` for all, which a hang w
 - A spare that was late in its trial was excused each time, because the trial's batch committed and took the record with it: 272 evictions in ten minutes, where 12 are allowed.
 - Another new group's check ended the late group's trial. Its own batch then had the deadline of the check, and the run went round in that circle. All new groups of such a step now get a trial.
 - A trade of slots moved a host that was still in its long pass into a healthy group.
+- `late_min_s` was at first a floor of the limit for stragglers too. With a floor of 3 s, two tests on the fake GPU then kept a GPU that made every step many times as long, and one did so even at 4.9 s a step.
+  Probably a GPU's peers wait for it inside their own passes, so that it seems less far behind than it is. The floor now holds for deadlines only.
 - A long batch that had been waited for made its checker late. A check now gets the time that the owner took.
 - Random seeds found that the other ranks of a late group were given up at the quorum, and a panic in the replay of a run that had shrunk.
 

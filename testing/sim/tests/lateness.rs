@@ -255,8 +255,12 @@ fn late_min_is_a_floor_of_the_margin() {
     shape.spec.timeouts.late_min = secs(10);
     let mut world = at_step(shape, 0, 10);
     world.inflict(Fault::Slow(holder(&world, "g1r0"), 10), FOR_GOOD);
-    train(&mut world, 10);
+    // It misses no deadline. Only five such steps in a row make it a straggler.
+    let committed = world.committed().0;
+    assert_eq!(world.run_until(FOR_GOOD, |it| it.committed().0 == committed + 4), Ok(true));
     assert_eq!(causes(&world.take_changes()), []);
+    train(&mut world, 10);
+    assert_eq!(causes(&world.take_changes()), [Cause::Slow]);
 }
 
 #[test]

@@ -60,7 +60,7 @@ impl Stragglers {
         let change =
             |&(slot, took): &(Slot, Duration)| Some(self.passes.get(&slot.group)?.abs_diff(took));
         let unevenness = median(groups.iter().filter_map(change)).unwrap_or_default() * 2;
-        let least = Timeouts::STRAGGLER_MIN.max(run_state.spec().timeouts.late_min).max(unevenness);
+        let least = Timeouts::STRAGGLER_MIN.max(unevenness);
         let limit = peers_took + pays_from.max(peers_took / 4).max(least);
         let senders: Vec<_> = run_state.spec().ranks().filter_map(|it| votes.laggard(it)).collect();
         let earlier = std::mem::take(self).streaks;
