@@ -53,14 +53,9 @@ quick-python: extension
 test: build extension $(TORCHTITAN)/.ready
 	$(CARGO_TEST) --no-fail-fast
 	$(PYTEST) python/tests
-# Each of these two ends with a few long runs, which leave most of a large machine idle.
-ifdef IS_LARGE_MACHINE
-	$(MAKE) --old-file=extension --output-sync test-fakegpu test-torchtitan
-else
-	$(MAKE) --old-file=extension test-fakegpu
-	$(MAKE) --old-file=extension test-torchtitan
-endif
-	$(PYTEST) --maxprocesses=8 deploy/tests
+# Each of these ends with a few long runs, which leave most of a large machine idle.
+	$(MAKE) --jobs=$(if $(IS_LARGE_MACHINE),3,1) --old-file=build --old-file=extension --output-sync \
+		test-fakegpu test-torchtitan test-deploy
 
 # The Rust tests start an S3 server from the environment.
 test-rust: build $(VENV)/.ready
@@ -133,7 +128,7 @@ test-torchtitan-full: extension $(TORCHTITAN)/.ready
 	PYTHONPATH=$(TORCHTITAN) FULL_FAULTS=1 pytest -rP --show-capture=stdout $(TORCHTITAN_TESTS)
 
 test-deploy: build extension
-	$(PYTEST) deploy/tests
+	$(PYTEST) --maxprocesses=8 deploy/tests
 
 # The Helm chart on real pods, in about seven minutes. docs/DEPLOYMENT.md says what it needs.
 test-kubernetes: extension
