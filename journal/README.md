@@ -119,6 +119,8 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Fresh seeds after the fixes](seeds-after-the-fixes.md) | Each campaign of the simulator, and the cause of each failure. |
 | [Three limits that stay](limits-that-stay.md) | A stop without a launcher, a disk that stays full and a lone machine that crashes, and why no rule is right for each. |
 | [Judging rollbacks and stored runs](judging-rollbacks.md) | What the outside judges accept, and how they were tested. |
+| [What the five rules cost](what-the-five-rules-cost.md) | A step, drills and the leader before and after, and the promise check on fresh seeds. |
+| [Checking a change in five minutes](checking-a-change.md) | One build for each profile, `make quick`, and stages side by side. |
 | [One harness for the Python tests](one-harness-for-the-python-tests.md) | Where each old case of a bug went. |
 | **Speed** | |
 | [The baseline, and where the time went](baseline.md) | From the first whole version to this one. |

@@ -60,4 +60,4 @@ seeds 0 to 7:
 So the split costs 0.4%, and in clusters this small the summaries gain nothing and cost another 0.1%. What they gain in a large
 one has not been measured. We tried `spareline-bench control-plane` while the machine's load was 150 on 32 cores. At 8 groups of 512
 it failed before and after the change, because hosts missed steps. At 4 groups the leader used 0.09 cores before and 0.12 after the
-split, in one run each, and the summaries had no run. That must be repeated on a quiet machine.
+split, in one run each, and the summaries had no run. [On a quiet machine](what-the-five-rules-cost.md#drills-and-the-leader), with 4,608 hosts, it used 0.14 to 0.18 cores, and 0.15 to 0.18 before.
