@@ -33,3 +33,17 @@ def test_a_gradient_is_made_again_if_it_no_longer_fits(device, change):
     for parameter, gradient, view in zip(parameters, gradients, views.plain, strict=False):
         assert (gradient.dtype, gradient.stride()) == (parameter.dtype, parameter.stride())
         assert gradient.equal(view.to(parameter.dtype))
+
+
+def test_bfloat16_weights_that_ask_for_float32_gradients_get_them_unrounded(device):
+    weight = torch.zeros(3, 3, dtype=torch.bfloat16, device=device)
+    parameters = [nn.Parameter(weight), nn.Parameter(weight.t())]
+    bucketing = Bucketing(parameters)
+    flat = torch.zeros(bucketing.size_bytes, dtype=torch.uint8, device=device)
+    bucketing.gradients(flat).fill_(1.001)
+    for parameter in parameters:
+        parameter.grad_dtype = torch.float32
+    gradients = Views(bucketing, flat).as_gradients([1, 1])
+    for parameter, gradient in zip(parameters, gradients, strict=True):
+        parameter.grad = gradient
+        assert gradient.equal(torch.full((3, 3), 1.001, device=device))
