@@ -8,5 +8,6 @@
 // A test program cannot link to the interpreter that the bindings call.
 #[cfg(all(feature = "bindings", not(test)))]
 mod bindings;
+pub mod digest;
 pub mod passes;
 mod spread;

@@ -36,7 +36,7 @@ mod _native {
         roster::Roster,
         snapshot::{Snapshot, View},
         task::{Assignment, BuiltModel, Done, GroupMembers, Origin, Task},
-        tensors::{Sum, digest, fingerprints, read_shard},
+        tensors::{Sum, Words, fingerprints, read_shard},
         worker::take_sigterm_only_from_parent,
     };
 }

@@ -11,7 +11,7 @@ use super::{
     memory::{Bytes, Memory},
     tensors::{Metadata, Tensor},
 };
-use crate::passes;
+use crate::digest::digest_piece;
 
 /// One chunk of the live state. It is valid only until the state next changes.
 #[pyclass(frozen, module = "spareline._native")]
@@ -35,7 +35,7 @@ impl View {
         let of_tensors =
             write_tensors(&views, self.metadata.clone(), sink, |nth, offset, block| {
                 let Some((key, word_bytes)) = self.keys[nth] else { return Digest(0) };
-                Digest(passes::digest_piece(key, word_bytes, offset, block))
+                Digest(digest_piece(key, word_bytes, offset, block))
             })?;
         Ok(Label { digest: [self.label.digest, of_tensors].into_iter().sum(), ..self.label })
     }

@@ -7,18 +7,28 @@ use safetensors::SafeTensors;
 use spareline_host as host;
 
 use super::memory::{Bytes, Memory};
-use crate::passes;
+use crate::{digest::digest_all, passes};
 
 /// A tensor's name, safetensors type, shape and bytes.
 pub type Tensor<Data> = (String, String, Vec<usize>, Data);
 pub type Metadata = HashMap<String, String>;
 
-/// Each run is a key, the size of a word, and the words.
-#[pyfunction]
-pub fn digest(py: Python<'_>, runs: Vec<(u64, usize, Memory)>) -> u64 {
-    let runs: Vec<_> =
-        runs.iter().map(|(key, size, words)| (*key, *size, words.as_ref())).collect();
-    py.detach(|| passes::digest_all(&runs))
+/// Memory whose digest is taken again and again.
+#[pyclass(frozen, module = "spareline._native")]
+pub struct Words(Vec<(u64, usize, Memory)>);
+
+#[pymethods]
+impl Words {
+    /// Each run is a key, the size of a word, and the words.
+    #[new]
+    fn new(runs: Vec<(u64, usize, Memory)>) -> Self {
+        Self(runs)
+    }
+
+    fn digest(&self, py: Python<'_>) -> u64 {
+        // To get the GIL back from a busy thread can take milliseconds.
+        if self.0.is_empty() { 0 } else { py.detach(|| digest_all(&self.0)) }
+    }
 }
 
 /// A hash of each list of float32 tensors, then the squared norm and the sum of all elements.
