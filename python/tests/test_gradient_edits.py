@@ -1,16 +1,21 @@
 """The body changes `grad` only inside `run.scaling_gradients()`, or in ways known to be linear."""
 
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 import torch
 from torch.distributed._functional_collectives import AsyncCollectiveTensor
+from torch.utils.hooks import RemovableHandle
 
 import gradient_edits_script
 import spareline
 from cluster import Cluster
+from spareline import heuristics
+from spareline.checks import gradient_edits
 from trainer_faults import add_warmup_pass, use_stub
 
 TROUBLES = Path(__file__).with_name("open_bugs_script.py")
@@ -370,6 +375,124 @@ def test_accumulating_the_gradients_of_concatenated_weights_is_no_edit(is_clippe
     with pytest.raises(spareline.BadInputError, match=REFUSAL) if is_clipped else nullcontext():
         train(accumulate, model)
     torch.testing.assert_close(model.other, torch.full([1, 2], 0.0 if is_clipped else -2.0))
+
+
+def count_norms(monkeypatch) -> Mock:
+    monkeypatch.setattr(gradient_edits, "_norm", norms := Mock(wraps=gradient_edits._norm))
+    return norms
+
+
+@pytest.mark.parametrize("is_logged", [False, True])
+def test_only_a_gradient_that_the_script_holds_is_read(is_logged: bool, stub, monkeypatch):
+    def accumulate(run, model, inputs):
+        if run.current_step == 4:
+            norms.reset_mock()
+        for _ in range(7 - run.current_step):
+            model(inputs).sum().backward()
+        if is_logged:
+            assert model.weight.grad.norm() > 0
+
+    norms = count_norms(monkeypatch)
+    assert train(accumulate, zeros()) == USUAL_PASSES
+    assert norms.call_count == 2 * is_logged
+
+
+def test_a_step_registers_no_hook_and_leaves_grad_as_it_was(stub):
+    def note(run, model, inputs):
+        made.append(RemovableHandle.next_id)
+
+    made: list[int] = []
+    train(note, zeros(), steps=8)
+    assert made[-1] == made[-4]
+    assert "grad" not in vars(torch.Tensor)
+
+
+def clip_through_data(parameter: torch.Tensor) -> None:
+    parameter.grad.data.clamp_(-1, 1)
+
+
+def on_a_thread(parameter: torch.Tensor) -> None:
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(clip_through_data, parameter).result()
+
+
+def under_a_mode(parameter: torch.Tensor) -> None:
+    with torch.device("cpu"):
+        clip_through_data(parameter)
+
+
+FIRST_ACCESSES = {
+    "data": clip_through_data,
+    "private name": lambda it: it._grad.data.clamp_(-1, 1),
+    "dlpack": lambda it: torch.from_dlpack(it.grad).clamp_(-1, 1),
+    "assignment": lambda it: setattr(it, "grad", torch.ones_like(it)),
+    "deletion": lambda it: delattr(it, "grad"),
+    "thread": on_a_thread,
+    "mode": under_a_mode,
+    "compiled": lambda it: torch.compile(clip_through_data, backend="aot_eager")(it),
+    "as by native code": lambda it: torch.Tensor.grad.__get__(it).clamp_(-1, 1),
+}
+
+
+@pytest.mark.parametrize("way", FIRST_ACCESSES)
+def test_an_edit_is_refused_even_if_no_earlier_pass_has_held_the_gradient(way: str, stub):
+    def edit(run, model, inputs):
+        if run.current_step < 40:  # So the last pass is shorter than any before it.
+            (0 * model(inputs)).sum().backward()
+        else:
+            clip(model.weight)
+
+    clip = FIRST_ACCESSES[way]
+    with pytest.raises(spareline.BadInputError, match=REFUSAL):
+        train(edit, model := zeros(), steps=41)
+    assert model.bias.item() == pytest.approx(-3.9)
+
+
+def test_a_gradient_stays_held_through_later_backward_passes(stub):
+    def edit(run, model, inputs):
+        held = model.weight.grad.numpy() if run.current_step == 3 else None
+        (0 * model(inputs)).sum().backward()
+        if held is not None:
+            held.clip(-1, 1, out=held)
+
+    with pytest.raises(spareline.BadInputError, match=REFUSAL):
+        train(edit, model := zeros())
+    assert model.bias.item() == pytest.approx(-0.2)
+
+
+def test_a_gradient_that_a_hook_has_kept_is_held(stub, monkeypatch):
+    def edit(run, model, inputs):
+        if run.current_step == 3:
+            kept["gradient"].clamp_(-1, 1)
+
+    monkeypatch.setattr(heuristics, "_skipped", {heuristics.Check.HIDDEN_STATE})
+    model, kept = zeros(), {}
+    model.forward = lambda inputs: model.weight * inputs + model.bias / 2
+    model.weight.register_hook(lambda it: kept.update(gradient=it.data))
+    with pytest.raises(spareline.BadInputError, match=REFUSAL):
+        train(edit, model)
+    assert model.bias.item() == pytest.approx(-0.2)
+
+
+def test_a_parameters_own_hook_may_begin_to_edit_late(stub):
+    """Under DDP such a hook sees the rank's own gradient too."""
+
+    def clip(weight):
+        if weight[0, 0] < -0.25:
+            weight.grad.clamp_(-1, 1)
+
+    (model := zeros()).weight.register_post_accumulate_grad_hook(clip)
+    assert train(lambda *_: None, model) == USUAL_PASSES
+    torch.testing.assert_close(model.weight, torch.full([1, 2], -0.5))
+
+
+def test_compiled_code_may_read_a_gradient(stub):
+    def log(run, model, inputs):
+        if run.current_step > 1:
+            assert size(model.weight) == 2 * run.current_step
+
+    size = torch.compile(lambda it: it.grad.sum(), backend="aot_eager", fullgraph=True)
+    assert train(log, zeros()) == USUAL_PASSES
 
 
 SHARDED = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 0 --coordinators 1"

@@ -68,7 +68,7 @@ class Observer:
         #: The latest task with a batch, and whether its first pass is the one in progress.
         self._task: Task.Compute | None = None
         self._may_repeat = False
-        gradients.on_backward = body.switches.note_backward
+        gradients.on_backward = self._after_accumulation
         if group is not None:
             group.router.before_sum = probes.edits.begin_sum
 
@@ -90,6 +90,10 @@ class Observer:
     def before_pass(self, step: int | None, *, has_joined: bool) -> None:
         """A warm-up pass has no step."""
         self._body.begin_body(step, has_joined=has_joined)
+
+    def _after_accumulation(self, parameter: Tensor) -> None:
+        self._body.switches.note_backward()
+        self._probes.edits.note_accumulated(parameter)
 
     def after_pass(self, step: int) -> None:
         with self.halting():
