@@ -1,6 +1,8 @@
-"""A third form of layout, whose parts are plain tensors, needs no change to those who ask."""
+"""Parts that are plain tensors, and master weights."""
 
+import json
 from dataclasses import dataclass
+from itertools import combinations
 
 import pytest
 import torch
@@ -8,8 +10,8 @@ import torch.distributed as dist
 from torch import Tensor, nn
 from torch.distributed.tensor import Partial, distribute_tensor, init_device_mesh
 
-from spareline import BadInputError
-from spareline.layout import Layout, Ranges, layout_of
+from spareline import BadInputError, MasterWeights, Part
+from spareline.layout import Region, layout_of
 from spareline.parallel.topology import DataRank, Topology
 from spareline.state.model import facts
 from spareline.state.shard import Shard
@@ -19,48 +21,29 @@ WEIGHT = torch.arange(24.0).view(4, 6)
 
 
 @dataclass(frozen=True)
-class Box(Layout):
-    """Some rows and columns of a matrix, as hand-made tensor parallelism holds them."""
+class Box:
+    """Some rows and columns of the matrix, or a flat range of those."""
 
-    rows: tuple[int, int] = (0, 4)
-    columns: tuple[int, int] = (0, 6)
+    rows: tuple[range, ...] = (range(4),)
+    columns: range = range(6)
+    flat: range | None = None
 
-    def shape(self, tensor: Tensor) -> tuple[int, ...]:
-        return WEIGHT.shape
-
-    def ranges(self, tensor: Tensor, name: str) -> Ranges:
-        return (self.rows,), (self.columns,)
+    def declare(self, tensor: Tensor) -> None:
+        Part(WEIGHT.shape, {0: self.rows, 1: self.columns}, self.flat).declare(tensor)
 
     def cut(self, whole: Tensor) -> Tensor:
-        return whole[slice(*self.rows), slice(*self.columns)].clone()
+        box = whole[[row for rows in self.rows for row in rows]][:, self.columns]
+        return box if self.flat is None else box.flatten()[self.flat]
 
 
-@dataclass(frozen=True)
-class Flat(Layout):
-    """A range of a box's elements in a flat buffer, as a distributed optimizer holds it."""
-
-    box: Box
-    start: int
-    stop: int
-
-    def shape(self, tensor: Tensor) -> tuple[int, ...]:
-        return (WEIGHT.numel(),)
-
-    def ranges(self, tensor: Tensor, name: str) -> Ranges:
-        return (tuple((int(index), int(index) + 1) for index in self.cut(WEIGHT)),)
-
-    def cut(self, whole: Tensor) -> Tensor:
-        return self.box.cut(whole).flatten()[self.start : self.stop]
-
-
-LEFT, RIGHT = Box(columns=(0, 3)), Box(columns=(3, 6))
-QUARTERS = [Flat(box, *span) for box in (LEFT, RIGHT) for span in [(0, 5), (5, 12)]]
+LEFT, RIGHT = Box(columns=range(3)), Box(columns=range(3, 6))
+QUARTERS = [Box(it.rows, it.columns, at) for it in (LEFT, RIGHT) for at in [range(5), range(5, 12)]]
 
 
 class Rank(nn.Module):
     """With no layout it holds the whole weight."""
 
-    def __init__(self, layout: Box | Flat | None, values: Tensor = WEIGHT) -> None:
+    def __init__(self, layout: Box | None, values: Tensor = WEIGHT) -> None:
         super().__init__()
         self.cut = layout.cut if layout else Tensor.clone
         self.weight = nn.Parameter(self.cut(values))
@@ -69,7 +52,7 @@ class Rank(nn.Module):
             layout.declare(each)
 
 
-def state_of(layout: Box | Flat | None, *, is_trained: bool) -> State:
+def state_of(layout: Box | None, *, is_trained: bool) -> State:
     model = Rank(layout, WEIGHT * is_trained)
     optimizer = torch.optim.AdamW(model.parameters(), foreach=False)
     if is_trained:
@@ -90,8 +73,11 @@ def install(state: State, sources: list[State]) -> dict[str, Tensor]:
     [
         ([LEFT, RIGHT], None),
         ([None], RIGHT),
-        ([LEFT, RIGHT], Box(rows=(1, 3))),
-        (QUARTERS, Flat(Box(), 7, 20)),
+        ([LEFT, RIGHT], Box(rows=(range(1, 3),))),
+        (QUARTERS, Box(flat=range(7, 20))),
+        (QUARTERS, None),
+        (QUARTERS, Box((range(3, 4), range(2)), range(1, 5), range(2, 11))),
+        ([None], QUARTERS[3]),
     ],
 )
 def test_parts_load_in_another_layout_with_their_optimizer_state_and_buffers(saved, loaded):
@@ -112,7 +98,7 @@ def test_a_transfer_fills_the_parts_of_a_new_rank():
     new.refresh()
     assert new.digest().wait() == old.digest().wait()
     moment = Shard(new.outline()).pieces["optimizer.weight.exp_avg"]
-    assert (moment.shape, moment.ranges) == ((4, 6), (((0, 4),), ((3, 6),)))
+    assert (moment.shape, moment.region) == ((4, 6), Region((((0, 4),), ((3, 6),))))
 
 
 def test_equal_parts_are_replicas_and_other_parts_are_not():
@@ -121,6 +107,68 @@ def test_equal_parts_are_replicas_and_other_parts_are_not():
     found = [Topology.of_rank(rank, ranks) for rank in range(3)]
     assert [(it.replicas, it.first_index) for it in found] == [([], 0), ([], 12), (["weight"], 24)]
     assert "float32[4, 6] with the part (((0, 4),), ((3, 6),))" in dict(facts(models[1]))["weight"]
+
+
+def test_any_flat_range_gives_another_exactly_what_they_share():
+    whole = torch.arange(24).view(3, 2, 4)
+    ours, theirs = (((2, 3), (0, 1)), ((0, 2),), ((1, 3),)), (((0, 3),), ((1, 2),), ((0, 3),))
+    our_values, their_values = whole[[2, 0], :, 1:3].flatten(), whole[:, 1:, :3].flatten()
+    for into in combinations(range(9), 2):
+        for span in combinations(range(10), 2):
+            wanted, source = our_values[slice(*into)], their_values[slice(*span)]
+            target, is_shared = torch.full_like(wanted, -1), torch.isin(wanted, source)
+            Region(ours, into).copy(target, Region(theirs, span), source)
+            assert target.equal(wanted.where(is_shared, -1))
+            assert Region(ours, into).shares_elements(Region(theirs, span)) == is_shared.any()
+
+
+@pytest.mark.parametrize(
+    "parts", [QUARTERS[:3], [*QUARTERS, LEFT], [LEFT, Box(columns=range(2, 5))]]
+)
+def test_parts_with_a_gap_or_an_overlap_are_refused(parts):
+    ranks = [Topology.describe({"weight": Rank(it).weight}, DataRank(0, 1), 0) for it in parts]
+    with pytest.raises(BadInputError, match="the parts of `weight` overlap, or leave out"):
+        Topology.of_rank(0, json.loads(json.dumps(ranks)))
+
+
+@pytest.mark.parametrize(
+    ("indices", "flat", "cause"),
+    [
+        ({2: range(2)}, None, "cuts dimension 2"),
+        ({0: range(3, 5)}, None, r"has range\(3, 5\) of 4"),
+        ({0: range(0, 4, 2)}, None, "a step of 1"),
+        ({0: slice(2)}, None, "give it ranges"),
+        ({0: [range(1), range(1)]}, None, "do not overlap"),
+        ({0: range(2)}, range(13), "of 12 indices"),
+        ({0: range(3)}, None, r"declared for a Tensor of the shape \[2, 6\]"),
+    ],
+)
+def test_a_part_that_does_not_fit_is_refused(indices, flat, cause):
+    with pytest.raises(BadInputError, match=cause):
+        Part((4, 6), indices, flat).declare(torch.zeros(2, 6))
+
+
+def test_a_load_refills_the_weights_that_follow_from_the_masters():
+    def state(values: Tensor, cache: Tensor) -> State:
+        masters = MasterWeights(on_change=lambda: cache.copy_(values))
+        masters.add("blocks.0.weight", values, torch.zeros_like(values))
+        return State(masters, [torch.optim.SGD(masters.parameters())], {})
+
+    cache = torch.ones(4, 6, dtype=torch.bfloat16)
+    found = install(state(torch.zeros(4, 6), cache), [state(WEIGHT, cache.clone())])
+    assert list(found) == ["blocks.0.weight"] and cache.equal(WEIGHT.bfloat16())
+
+
+def test_mistakes_in_master_weights_are_refused():
+    masters = MasterWeights()
+    masters.add("a.b", torch.zeros(2), torch.zeros(2))
+    for name in "a", "a.b", "a.b.c":
+        with pytest.raises(BadInputError, match=f"`{name}` is taken"):
+            masters.add(name, torch.zeros(2), None)
+    with pytest.raises(BadInputError, match=r"but its gradient has \[3\]"):
+        masters.add("c", torch.zeros(2), torch.zeros(3))
+    with pytest.raises(BadInputError, match="only a part of the model"):
+        State(nn.Sequential(masters), [], {})
 
 
 def test_optimizer_state_of_another_shape_than_a_part_is_refused():

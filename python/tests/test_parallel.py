@@ -20,7 +20,8 @@ from torch.distributed.tensor.placement_types import _StridedShard
 
 from spareline import BadInputError
 from spareline._native import Peer
-from spareline.layout import dtensor, overlaps, shape_of
+from spareline.layout import dtensor
+from spareline.layout.ranges import overlaps, shape_of
 from spareline.parallel import lockstep
 from spareline.parallel.communicator import Backends, Communicator, PeerLostError
 from spareline.parallel.process_group import Call, Flow, Subgroup

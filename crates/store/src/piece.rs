@@ -7,7 +7,8 @@ use safetensors::{Dtype, SafeTensors};
 use serde::Deserialize;
 
 /// The metadata key under which a shard says where its pieces belong, as
-/// `{"NAME": {"shape": [6, 4], "ranges": [[[0, 1], [3, 4]], [[0, 2]]]}}`.
+/// `{"NAME": {"shape": [6, 4], "ranges": [[[0, 1], [3, 4]], [[0, 2]]]}}`. A piece that has only some
+/// of those elements adds their positions in row-major order, as `"flat": [1, 3]`.
 pub const PIECES_KEY: &str = "spareline.pieces";
 
 /// The part of one tensor that one rank holds.
@@ -22,6 +23,8 @@ pub struct Piece<'a> {
     /// For each dimension, the indices that the piece has, in its own order. One range in each
     /// dimension makes a box. A strided shard has several.
     pub ranges: Vec<Vec<Range<usize>>>,
+    /// Unless it has all of those elements, the positions among them that it has.
+    pub flat: Option<Range<usize>>,
     /// The piece's elements in row-major order.
     pub data: &'a [u8],
 }
@@ -30,6 +33,7 @@ pub struct Piece<'a> {
 struct Place {
     shape: Vec<usize>,
     ranges: Vec<Vec<(usize, usize)>>,
+    flat: Option<(usize, usize)>,
 }
 
 impl Piece<'_> {
@@ -60,19 +64,45 @@ impl Piece<'_> {
                 _ => runs.into_iter().flatten().flat_map(within).collect(),
             };
         }
+        if let Some(flat) = &self.flat {
+            runs = at_positions(runs, flat);
+        }
         scaled(runs, self.element_bytes())
     }
 
     fn fits(&self, local_shape: &[usize]) -> bool {
-        let covers = |((ranges, &side), &local): ((&Vec<Range<usize>>, &usize), &usize)| {
-            ranges.iter().all(|range| range.start <= range.end && range.end <= side)
-                && ranges.iter().try_fold(0, |sum, range| range.len().checked_add(sum))
-                    == Some(local)
+        let length = |(ranges, &side): (&Vec<Range<usize>>, &usize)| {
+            let are_inside =
+                ranges.iter().all(|range| range.start <= range.end && range.end <= side);
+            ranges
+                .iter()
+                .try_fold(0, |sum, range| range.len().checked_add(sum))
+                .filter(|_| are_inside)
+        };
+        let sides: Option<Vec<_>> = self.ranges.iter().zip(&self.shape).map(length).collect();
+        let has_shape = |sides: Vec<usize>| match &self.flat {
+            None => sides == local_shape,
+            Some(flat) => {
+                let elements = sides.into_iter().try_fold(1, usize::checked_mul);
+                flat.start <= flat.end && Some(flat.end) <= elements && local_shape == [flat.len()]
+            }
         };
         self.whole_bytes().is_some()
-            && [self.ranges.len(), local_shape.len()] == [self.shape.len(); 2]
-            && self.ranges.iter().zip(&self.shape).zip(local_shape).all(covers)
+            && self.ranges.len() == self.shape.len()
+            && sides.is_some_and(has_shape)
     }
+}
+
+/// What the `runs` have at these positions, if they are laid end to end.
+fn at_positions(runs: Vec<Range<usize>>, positions: &Range<usize>) -> Vec<Range<usize>> {
+    let mut passed = 0;
+    let cut = |run: Range<usize>| {
+        let index = |position: usize| run.start + position.saturating_sub(passed).min(run.len());
+        let kept = index(positions.start)..index(positions.end);
+        passed += run.len();
+        kept
+    };
+    runs.into_iter().map(cut).filter(|run| !run.is_empty()).collect()
 }
 
 fn scaled(runs: Vec<Range<usize>>, factor: usize) -> Vec<Range<usize>> {
@@ -90,9 +120,10 @@ pub fn pieces(shard: &[u8]) -> anyhow::Result<Vec<Piece<'_>>> {
     let tensors: BTreeMap<_, _> = header.tensors().into_iter().collect();
     let mut pieces = Vec::new();
     for (name, tensor) in tensors {
-        let Place { shape, ranges } = places.remove(&name).unwrap_or_else(|| Place {
+        let Place { shape, ranges, flat } = places.remove(&name).unwrap_or_else(|| Place {
             shape: tensor.shape.clone(),
             ranges: tensor.shape.iter().map(|&side| vec![(0, side)]).collect(),
+            flat: None,
         });
         let to_ranges =
             |pairs: Vec<_>| pairs.into_iter().map(|(start, stop)| start..stop).collect();
@@ -100,7 +131,8 @@ pub fn pieces(shard: &[u8]) -> anyhow::Result<Vec<Piece<'_>>> {
         let data = data.get(tensor.data_offsets.0..tensor.data_offsets.1);
         let data = data.with_context(|| format!("`{name}` lies outside the shard"))?;
         ensure!(tensor.dtype.bitsize() % 8 == 0, "the elements of `{name}` are not whole bytes");
-        let piece = Piece { name, dtype: tensor.dtype, shape, ranges, data };
+        let flat = flat.map(|(start, stop)| start..stop);
+        let piece = Piece { name, dtype: tensor.dtype, shape, ranges, flat, data };
         ensure!(
             piece.fits(&tensor.shape),
             "the piece of `{}` at {:?} does not fit its shape {:?}",

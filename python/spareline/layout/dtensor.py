@@ -10,14 +10,14 @@ from torch import Tensor
 from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.layout.form import Layout
-from spareline.layout.ranges import Ranges, shape_of, whole
+from spareline.layout.ranges import Ranges, Region, shape_of, whole
 
 
 class DTensorLayout(Layout):
     def shape(self, tensor: Tensor) -> tuple[int, ...]:
         return tensor.shape
 
-    def ranges(self, tensor: Any, name: str) -> Ranges:
+    def region(self, tensor: Any, name: str) -> Region:
         mesh, placements = tensor.device_mesh, tuple(tensor.placements)
         coordinate = mesh.get_coordinate()
         if coordinate is None:
@@ -33,13 +33,13 @@ class DTensorLayout(Layout):
         ranges = _ranges(tuple(tensor.shape), placements, tuple(mesh.shape), tuple(coordinate))
         piece = torch_compat.local_tensor(tensor)
         if piece.numel() == 0:  # PyTorch gives empty shards various shapes.
-            return whole((0,) * tensor.dim())
+            return Region(whole((0,) * tensor.dim()))
         if (expected := list(shape_of(ranges))) != (found := list(piece.shape)):
             raise refusal(
                 f"this rank holds {found} of `{name}`, but {placements} give {expected}",
                 "create it with distribute_tensor, or pass DTensor.from_local its global shape",
             )
-        return ranges
+        return Region(ranges)
 
     def adopt(self, like: Any, other: Tensor) -> bool:
         if (placements := getattr(other, "placements", None)) is None:

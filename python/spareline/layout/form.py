@@ -8,7 +8,7 @@ from torch import Tensor
 
 from spareline import torch_compat
 from spareline.errors import refusal
-from spareline.layout.ranges import Ranges
+from spareline.layout.ranges import Region
 
 #: The attribute of a tensor that has its declared layout.
 DECLARED = "spareline_layout"
@@ -17,8 +17,7 @@ DECLARED = "spareline_layout"
 class Layout(ABC):
     """How a tensor of this rank's lies in a whole one. The methods take a tensor that has it.
 
-    The defaults are right for a plain tensor that is a part of a larger one. Such a form needs only
-    `shape` and `ranges`, and must `declare` its parameters and buffers before the `Run` is built.
+    The defaults are right for a plain tensor that is a part of a larger one.
     """
 
     @abstractmethod
@@ -26,7 +25,7 @@ class Layout(ABC):
         """That of the whole tensor."""
 
     @abstractmethod
-    def ranges(self, tensor: Tensor, name: str) -> Ranges:
+    def region(self, tensor: Tensor, name: str) -> Region:
         """Where the local values lie in the whole. The `name` is for a refusal."""
 
     def declare(self, tensor: Tensor) -> None:

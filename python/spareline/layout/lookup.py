@@ -7,7 +7,7 @@ from torch import Tensor
 from spareline.layout.dtensor import DTensorLayout
 from spareline.layout.form import DECLARED, Layout
 from spareline.layout.one_process import WholeLayout
-from spareline.layout.ranges import Ranges
+from spareline.layout.ranges import Region
 
 _WHOLE, _DTENSOR = WholeLayout(), DTensorLayout()
 
@@ -28,5 +28,5 @@ def whole_shape(tensor: Tensor) -> tuple[int, ...]:
     return layout_of(tensor).shape(tensor)
 
 
-def ranges_of(tensor: Tensor, name: str) -> Ranges:
-    return layout_of(tensor).ranges(tensor, name)
+def region_of(tensor: Tensor, name: str) -> Region:
+    return layout_of(tensor).region(tensor, name)

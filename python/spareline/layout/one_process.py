@@ -3,15 +3,15 @@
 from torch import Tensor
 
 from spareline.layout.form import Layout
-from spareline.layout.ranges import Ranges, whole
+from spareline.layout.ranges import Region, whole
 
 
 class WholeLayout(Layout):
     def shape(self, tensor: Tensor) -> tuple[int, ...]:
         return tensor.shape
 
-    def ranges(self, tensor: Tensor, name: str) -> Ranges:
-        return whole(tensor.shape)
+    def region(self, tensor: Tensor, name: str) -> Region:
+        return Region(whole(tensor.shape))
 
     def adopt(self, like: Tensor, other: Tensor) -> bool:
         """State of any shape can be saved beside a whole parameter."""

@@ -166,6 +166,7 @@ class Sharding:
         self._needs_warmup = True
         for saved in self._before_first_pass:
             saved.reset()
+        self._state.masters.aborted()
         return True
 
     def end_warmup(self) -> None:

@@ -19,7 +19,7 @@ from torch.utils.data import DistributedSampler
 from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.heuristics import Check
-from spareline.layout import layout_of, local, ranges_of, shape_of, whole_shape
+from spareline.layout import Part, Region, layout_of, local, region_of, whole_shape
 from spareline.parallel.process_group import STATISTICS_MAX, Call, Flow, ProxyGroup
 from spareline.state import digest
 from spareline.torch_compat import FsdpGroup, fsdp_groups, fsdp_modules, fsdp_phases
@@ -35,8 +35,10 @@ _ROUNDING = 0.01
 #: A gradient below this share of the rank's whole may be nothing but rounding, as a key's bias is.
 _NEGLIGIBLE = 1e-3
 _SKETCH_SUMS = 13
+_PARTS_SHOWN = 8
 _FSDP = f"{torch.__path__[0]}/distributed/fsdp/"
 _NAME_THE_LAYERS = "if the ranks hold different layers, give each layer its name in the whole model"
+_DECLARE = "if it is sharded, make it a DTensor or declare its spareline.Part"
 _SAY_WHICH = (
     'pass Run(data_parallel=mesh["dp"]), with the mesh dimensions along which batches differ'
 )
@@ -191,12 +193,13 @@ class Topology:
     ) -> Any:
         """One rank's input to `of_rank`, as JSON. `seed` is the one that the script had set."""
         held = {
-            name: [list(whole_shape(p)), ranges_of(p, name), digest.of_tensors({name: p})]
+            name: [list(whole_shape(p)), region_of(p, name), digest.of_tensors({name: p})]
             for name, p in parameters.items()
         }
         with_gradient = {name: p.grad for name, p in parameters.items() if p.grad is not None}
         return {
             "parameters": held,
+            "declared": [name for name, p in parameters.items() if isinstance(layout_of(p), Part)],
             "gradients": {name: digest.of_tensors({name: g}) for name, g in with_gradient.items()},
             "sketches": {name: _sketch(gradient) for name, gradient in with_gradient.items()},
             "data": data,
@@ -209,6 +212,8 @@ class Topology:
         _check_data_ranks([DataRank(*each["data"]) for each in ranks])
         ours = ranks[rank]
         floor = _NEGLIGIBLE * hypot(*(sketch[0] for sketch in ours["sketches"].values()))
+        for name in ours["declared"]:
+            _check_parts(name, ours, ranks)
         for name in ours["gradients"]:
             _check_averaged(name, ours, ranks)
             _check_replicas(name, rank, ranks, floor)
@@ -223,7 +228,21 @@ class Topology:
 
 
 def _count(held: Any) -> int:
-    return prod(shape_of(held[1]))
+    return prod(Region(*held[1]).shape)
+
+
+def _check_parts(name: str, ours: Any, ranks: Sequence[Any]) -> None:
+    """A checkpoint would lack an element that is in no part, and a norm count one in two twice."""
+    shape, own, _ = ours["parameters"][name]
+    held = [each["parameters"][name] for each in ranks if name in each["parameters"]]
+    regions, own = {Region.from_json(*each[1]) for each in held}, Region.from_json(*own)
+    is_complete = sum(prod(each.shape) for each in regions) == prod(shape)
+    if not is_complete or any(map(own.shares_elements, regions - {own})):
+        raise refusal(
+            f"the parts of `{name}` overlap, or leave out some of its shape {shape}: "
+            + ", ".join(sorted(map(str, regions))[:_PARTS_SHOWN]),
+            "declare each element in one Part, which several ranks may hold",
+        )
 
 
 def _first_holder(name: str, rank: int, ranks: Sequence[Any]) -> int:
@@ -236,8 +255,7 @@ def _first_holder(name: str, rank: int, ranks: Sequence[Any]) -> int:
             raise refusal(
                 f"ranks {other} and {rank} hold different tensors as the same part of `{name}`, "
                 "so a checkpoint could keep only one of them",
-                f"if it is sharded, make it a DTensor; {_NAME_THE_LAYERS}; if it is replicated, "
-                "seed the ranks alike",
+                f"{_DECLARE}; {_NAME_THE_LAYERS}; if it is replicated, seed the ranks alike",
             )
         return other
     return rank
@@ -278,8 +296,8 @@ def _check_replicas(name: str, rank: int, ranks: Sequence[Any], floor: float) ->
         Check.REPLICAS.refuse(
             f"ranks {rank} and {other} both hold `{name}`, but {how}, so their copies would drift "
             "apart and a checkpoint could keep only one",
-            f"{_NAME_THE_LAYERS}; if it is sharded, make it a DTensor; if it is replicated or "
-            "tied, all-reduce its gradient before run.step()",
+            f"{_NAME_THE_LAYERS}; {_DECLARE}; if it is replicated or tied, all-reduce its "
+            "gradient before run.step()",
         )
 
 
@@ -287,7 +305,7 @@ def _are_untied_stages(held: Any, ours: Any, other: int) -> bool:
     """Stages can have equal first gradients too, as when each block begins as the identity."""
     sent = [tuple(shape) for peer, shape in ours["sends"] if peer == other]
     is_summed = any(other in ranks and size >= _count(held) for ranks, size in ours["collectives"])
-    return bool(sent) and not is_summed and tuple(shape_of(held[1])) not in sent
+    return bool(sent) and not is_summed and Region(*held[1]).shape not in sent
 
 
 def _sketch(gradient: torch.Tensor) -> list[float]:

@@ -43,6 +43,7 @@ class InitialState:
         self._file.seek(0)
         for size in self._sizes:
             self._state.install(_native.Bytes(self._file.read(size)))
+        self._state.masters.changed()
 
     def close(self) -> None:
         self._file.close()

@@ -7,7 +7,7 @@ from torch import Tensor, nn
 
 from spareline import torch_compat
 from spareline.errors import refusal
-from spareline.layout import is_sharded, ranges_of, whole_shape
+from spareline.layout import is_sharded, region_of, whole_shape
 from spareline.state import digest
 from spareline.tree import check_savable
 
@@ -123,7 +123,7 @@ def _describe(name: str, tensor: Tensor) -> str:
     if isinstance(tensor, nn.Parameter) and not tensor.requires_grad:
         words.insert(0, "frozen")
     if is_sharded(tensor):
-        words.append(f"with the part {ranges_of(tensor, name)}")
+        words.append(f"with the part {region_of(tensor, name)}")
     if not tensor.is_meta:
         words.append(f"with initial digest {digest.of_tensors({name: tensor}):016x}")
     return " ".join(words)

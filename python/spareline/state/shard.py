@@ -11,16 +11,7 @@ from torch import Tensor
 
 from spareline import _native
 from spareline.errors import refusal
-from spareline.layout import (
-    Ranges,
-    is_sharded,
-    local,
-    overlaps,
-    ranges_of,
-    shape_of,
-    whole,
-    whole_shape,
-)
+from spareline.layout import Region, is_sharded, local, region_of, whole, whole_shape
 from spareline.state import digest
 from spareline.tensors import (
     DTYPE_NAMES,
@@ -78,11 +69,7 @@ def view(
     The file also gets the `caches`, as tensors of bytes that its digest does not cover.
     """
     copies = staging.to_host([local(tensor) for tensor in content.tensors.values()])
-    pieces = {
-        name: {"shape": list(whole_shape(tensor)), "ranges": ranges_of(tensor, name)}
-        for name, tensor in content.tensors.items()
-        if is_sharded(tensor)
-    }
+    pieces = {name: _place(it, name) for name, it in content.tensors.items() if is_sharded(it)}
     tensors = [
         (
             (name, DTYPE_NAMES[copy.dtype], _shape(content.tensors[name], name), memory(copy)),
@@ -105,7 +92,7 @@ def view(
 def outline(content: Content, awaited: Collection[str]) -> Content:
     """`content`, with only a description of the `awaited` tensors."""
     described = [
-        (name, DTYPE_NAMES[tensor.dtype], list(whole_shape(tensor)), ranges_of(tensor, name))
+        (name, DTYPE_NAMES[tensor.dtype], list(whole_shape(tensor)), region_of(tensor, name))
         for name, tensor in ((name, content.tensors[name]) for name in awaited)
     ]
     rest = {name: tensor for name, tensor in content.tensors.items() if name not in awaited}
@@ -118,39 +105,42 @@ def _with_strides_noted(content: Content) -> dict[str, Any]:
 
 
 def _shape(tensor: Tensor, name: str) -> list[int]:
-    return list(shape_of(ranges_of(tensor, name)))
+    return list(region_of(tensor, name).shape)
+
+
+def _place(tensor: Tensor, name: str) -> dict[str, Any]:
+    ranges, flat = region_of(tensor, name)
+    return {"shape": list(whole_shape(tensor)), "ranges": ranges} | ({"flat": flat} if flat else {})
 
 
 class Piece(NamedTuple):
-    """The elements within `ranges` of a tensor of this `shape`."""
+    """The elements within a `region` of a tensor of this `shape`."""
 
     name: str
     dtype: torch.dtype
     shape: tuple[int, ...]
-    ranges: Ranges
+    region: Region
     data: Memory
     #: Those that the piece had in the writer's memory. Earlier versions did not note them.
     strides: Sequence[int] | None
 
     def copy_to(self, target: Tensor) -> Tensor:
         """Overwrites those local elements of `target` that the piece has."""
-        ours = ranges_of(target, self.name)
-        if ours == self.ranges:
+        ours = region_of(target, self.name)
+        if ours == self.region:
             overwrite(local(target), 0, self.data)
-        elif shared := list(overlaps(ours, self.ranges)):
-            source = self.elements()
-            for in_target, in_source in shared:
-                local(target)[in_target].copy_(source[in_source])
+        elif ours.shares_elements(self.region):
+            ours.copy(local(target), self.region, self.elements())
         return target
 
     def elements(self) -> Tensor:
         """A copy of the piece alone, on the CPU."""
-        elements = torch.empty(shape_of(self.ranges), dtype=self.dtype, device="cpu")
+        elements = torch.empty(self.region.shape, dtype=self.dtype, device="cpu")
         overwrite(elements, 0, self.data)
         return elements
 
     def to_tensor(self, device: torch.device | str) -> Tensor:
-        if self.ranges != whole(self.shape):
+        if self.region != Region(whole(self.shape)):
             raise refusal(
                 f"`{self.name}` is sharded in the checkpoint, but not as its parameter is",
                 "use an optimizer whose state is sharded like its parameters, such as AdamW",
@@ -185,7 +175,7 @@ class Shard:
                 name,
                 DTYPES[dtype],
                 tuple(place["shape"]),
-                _ranges(place["ranges"]),
+                Region.from_json(place["ranges"], place.get("flat")),
                 as_memory(data),
                 strides.get(name),
             )
@@ -195,12 +185,8 @@ class Shard:
         #: Empty unless the file is an `outline`.
         self.awaited = [
             AwaitedPiece(
-                name, DTYPES[dtype], tuple(shape), _ranges(ranges), nothing, strides.get(name)
+                name, DTYPES[dtype], tuple(shape), Region.from_json(*at), nothing, strides.get(name)
             )
-            for name, dtype, shape, ranges in self.values.pop(_AWAITED, [])
+            for name, dtype, shape, at in self.values.pop(_AWAITED, [])
         ]
         self.pieces.update((piece.name, piece) for piece in self.awaited)
-
-
-def _ranges(lists: Any) -> Ranges:
-    return tuple(tuple((a, b) for a, b in dimension) for dimension in lists)

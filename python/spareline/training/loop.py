@@ -238,6 +238,7 @@ class Loop:
             trainer.overlap.end_pass()
             self._feed.source.private.warn_of_writes()
             self.checks.after_pass(position.step)
+            trainer.state.masters.attach()
             trainer.state.resume_points.sizes.end_pass(is_warmup=batch_id is None)
             match self._stage:
                 case Stage.COMPUTE:

@@ -63,6 +63,24 @@ fn strided_rows_and_single_columns_join_into_a_plain_tensor() {
 }
 
 #[test]
+fn flat_ranges_of_columns_join_into_a_plain_tensor() {
+    let piece = |column: u8, start: u8, stop: u8| {
+        let data: Vec<u8> = (start..stop).map(|at| at / 2 * 4 + column + at % 2).collect();
+        let ranges = json!([[[0, 3]], [[column, column + 2]]]);
+        let places = json!({"weight": {"shape": [3, 4], "ranges": ranges, "flat": [start, stop]}});
+        let tensors = [("weight", TensorView::new(Dtype::U8, vec![data.len()], &data).unwrap())];
+        safetensors::serialize(tensors, Some([(PIECES_KEY.into(), places.to_string())].into()))
+            .unwrap()
+    };
+    let shards = [piece(0, 0, 3), piece(2, 1, 6), piece(0, 3, 6), piece(2, 0, 1)];
+    let bytes = export(&shards, Contents::Model).unwrap();
+    let weight = SafeTensors::deserialize(&bytes).unwrap().tensor("weight").unwrap();
+    assert_eq!((weight.shape(), weight.data()), (&[3, 4][..], &Vec::from_iter(0..12)[..]));
+    assert!(export(&shards[..3], Contents::Model).is_err());
+    assert!(pieces(&piece(0, 3, 7)).is_err());
+}
+
+#[test]
 fn a_gap_or_a_piece_out_of_bounds_is_an_error() {
     let error = export(&[shard(0..2), shard(3..5)], Contents::Model).unwrap_err();
     assert_eq!(error.to_string(), "no shard has byte 16 of `weight`");
