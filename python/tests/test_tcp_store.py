@@ -5,12 +5,16 @@ import select
 import socket
 import struct
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import torch
+import torch.distributed as dist
 
 from spareline import tcp_store
 from spareline._native import Peer, Roster
 from spareline.gradients.lane import Lanes
+from spareline.parallel import backends
 from spareline.parallel.backends import Backends
 
 
@@ -46,3 +50,24 @@ def test_no_client_of_a_host_that_has_left_the_lane_is_kept():
         lanes.follow(Roster((0, generation, 1), None, (hosts, 0), [], []))
     lanes.close()
     assert client(stays) is clients[0] and client(leaves) is not clients[1]
+
+
+def test_the_keys_that_a_rank_names_to_start_nccl_do_not_grow_with_the_ranks(monkeypatch):
+    def nccl(store, rank, *_):
+        return Mock(get_reconfigure_handle=lambda: f'handle "{rank}",')
+
+    stub = SimpleNamespace(ProcessGroupNCCL2=nccl, ReconfigureOptions=SimpleNamespace)
+    monkeypatch.setattr(backends, "c10d", stub)
+    server = tcp_store.StoreServer("127.0.0.1")
+
+    def keys_named(rank: int, size: int) -> int:
+        store = Mock(wraps=dist.PrefixStore(str(size), dist.TCPStore("127.0.0.1", server.port)))
+        backends.Nccl._connect(backend := Mock(), store, rank, size, Mock(), None)
+        [members] = backend.native.reconfigure.call_args.args
+        assert members.handles == [f'handle "{each}",' for each in range(size)]
+        keys = [call.args[0] for call in store.method_calls]
+        return sum(len(each) if isinstance(each, list) else 1 for each in keys)
+
+    with ThreadPoolExecutor(32) as pool:
+        few, many = (max(pool.map(keys_named, range(size), [size] * size)) for size in (2, 32))
+    assert many == few
