@@ -10,6 +10,9 @@ use super::{Move, Occupancy};
 
 pub(super) fn fill(occupancy: &Occupancy, broken: &[Broken]) -> Vec<Move> {
     let (mut moves, mut pool) = grant_hints(occupancy);
+    if pool.rest().next().is_none() {
+        return moves;
+    }
     let granted: BTreeSet<_> = moves.iter().map(|granted| granted.slot).collect();
     let open = |segment| {
         occupancy.slots(segment).filter(|s| occupancy.is_open(*s) && !granted.contains(s))

@@ -1,6 +1,9 @@
 //! The run's hosts, and the slots that they are assigned to.
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::OnceLock,
+};
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
@@ -181,6 +184,16 @@ pub struct Assignments {
     replacements: BTreeMap<Slot, HostId>,
     group_versions: Vec<u64>,
     lane_versions: Vec<u64>,
+    /// Worked out when it is first needed after a change.
+    #[serde(skip)]
+    shortlists: OnceLock<Shortlists>,
+}
+
+/// These spare a decision the search among all hosts.
+#[derive(Clone, Debug, Default)]
+struct Shortlists {
+    unassigned: Vec<HostId>,
+    drained: Vec<HostId>,
 }
 
 /// Equal run states must encode to equal bytes, and a hash map's order differs between processes.
@@ -204,6 +217,7 @@ impl Assignments {
             replacements: BTreeMap::new(),
             group_versions: vec![0; groups],
             lane_versions: vec![0; ranks],
+            shortlists: OnceLock::new(),
         }
     }
 
@@ -215,6 +229,27 @@ impl Assignments {
     /// Every host that has ever joined, including dismissed ones, in the order of their IDs.
     pub fn hosts(&self) -> impl ExactSizeIterator<Item = (HostId, &HostRecord)> {
         self.hosts.iter().enumerate().map(|(index, record)| (HostId(index as u32), record))
+    }
+
+    /// Those of [`Self::hosts`] that hold no slot.
+    pub fn unassigned(&self) -> impl Iterator<Item = (HostId, &HostRecord)> {
+        self.shortlists().unassigned.iter().map(|&host| (host, self.host(host)))
+    }
+
+    /// The hosts that an operator has drained, in the order of their IDs.
+    pub fn drained(&self) -> &[HostId] {
+        &self.shortlists().drained
+    }
+
+    fn shortlists(&self) -> &Shortlists {
+        self.shortlists.get_or_init(|| {
+            let mut lists = Shortlists::default();
+            for (host, record) in self.hosts() {
+                lists.unassigned.extend(record.slot().is_none().then_some(host));
+                lists.drained.extend(record.draining.then_some(host));
+            }
+            lists
+        })
     }
 
     /// The host with this name.
@@ -301,7 +336,9 @@ impl Assignments {
 
     pub(super) fn join(&mut self, identity: Identity, script_version: u32, index: u64) -> HostId {
         let Identity { name, domain, machine, peer, placement_hint, .. } = identity;
-        let known = self.domains.iter().position(|known| *known == domain);
+        self.shortlists.take();
+        // The hosts of a domain arrive together.
+        let known = self.domains.iter().rposition(|known| *known == domain);
         let domain = DomainId(known.unwrap_or_else(|| {
             self.domains.push(domain);
             self.domains.len() - 1
@@ -351,6 +388,7 @@ impl Assignments {
 
     /// Changes a host's role. If the new role has a slot, that slot must already be vacant.
     pub(super) fn set_role(&mut self, host: HostId, role: Role, index: u64) {
+        self.shortlists.take();
         match std::mem::replace(&mut self.hosts[host.index()].role, role) {
             Role::Assigned { slot, .. } => self.set_holder(slot, None, index),
             Role::Replacement(slot) => drop(self.replacements.remove(&slot)),
@@ -513,6 +551,7 @@ impl Assignments {
     }
 
     pub(super) fn drain(&mut self, host: HostId, is_forced: bool) {
+        self.shortlists.take();
         let record = &mut self.hosts[host.index()];
         record.draining = true;
         record.is_forced_out |= is_forced;

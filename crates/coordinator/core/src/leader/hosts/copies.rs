@@ -4,39 +4,59 @@
 //! A host loses its copy only by taking another rank or by being dismissed. A host that merely
 //! loses its slot keeps the copy until the run moves on, and serves as a recovery source meanwhile.
 
-use std::collections::BTreeSet;
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet},
+    iter,
+};
 
 use spareline_protocol::{HostId, Rank};
 
 use super::View;
 use crate::run_state::Role;
 
-/// The live copies of each slice.
+/// The live copies of each slice. Most questions are settled by the first hosts of a lane.
 pub(crate) struct Copies<'a> {
     view: View<'a>,
-    by_rank: Vec<BTreeSet<HostId>>,
+    unassigned: OnceCell<BTreeMap<Rank, Vec<HostId>>>,
+    released: BTreeSet<HostId>,
 }
 
 impl<'a> Copies<'a> {
     pub fn of(view: View<'a>) -> Self {
-        let mut by_rank = vec![BTreeSet::new(); view.run_state.spec().hosts_per_group as usize];
-        for (host, _) in
-            view.run_state.assignments().hosts().filter(|&(host, _)| view.is_alive(host))
-        {
-            if let Some(lane) = view.copy(host).and_then(|rank| by_rank.get_mut(rank.index())) {
-                lane.insert(host);
+        Self { view, unassigned: OnceCell::new(), released: BTreeSet::new() }
+    }
+
+    fn live_copy(&self, host: HostId) -> Option<Rank> {
+        self.view.copy(host).filter(|_| self.view.is_alive(host))
+    }
+
+    /// The hosts that have a copy of this rank, those with a slot first.
+    fn lane(&self, rank: Rank) -> impl Iterator<Item = HostId> {
+        let assignments = self.view.run_state.assignments();
+        let by_rank = || {
+            let mut lanes = BTreeMap::<_, Vec<_>>::new();
+            for (host, _) in assignments.unassigned() {
+                self.live_copy(host)
+                    .into_iter()
+                    .for_each(|it| lanes.entry(it).or_default().push(host));
             }
-        }
-        Self { view, by_rank }
+            lanes
+        };
+        let assigned = assignments.lane_hosts(rank).filter(|&it| self.live_copy(it).is_some());
+        let unassigned = iter::once_with(move || self.unassigned.get_or_init(by_rank).get(&rank));
+        assigned
+            .chain(unassigned.flatten().flatten().copied())
+            .filter(|it| !self.released.contains(it))
     }
 
     pub fn has_every_rank(&self) -> bool {
-        self.by_rank.iter().all(|lane| !lane.is_empty())
+        self.view.run_state.spec().ranks().all(|rank| self.lane(rank).next().is_some())
     }
 
     /// Whether some other host has a copy of this rank.
     pub fn has_other(&self, rank: Rank, host: HostId) -> bool {
-        self.by_rank[rank.index()].iter().any(|&other| other != host)
+        self.lane(rank).any(|other| other != host)
     }
 
     /// Whether `host` may take the rank `next`, or be dismissed if `next` is `None`. If so, its
@@ -49,25 +69,22 @@ impl<'a> Copies<'a> {
         let view = self.view;
         let lost =
             view.copy(host).filter(|&rank| Some(rank) != next && !view.run_state.is_loading());
-        let Some(lane) = lost.and_then(|rank| self.by_rank.get_mut(rank.index())) else {
+        let Some(rank) = lost.filter(|rank| rank.0 < view.run_state.spec().hosts_per_group) else {
             return true;
         };
-        let has_applied = |&other: &HostId| {
-            view.holding(other).is_some_and(|held| held.step == view.run_state.position())
-        };
-        let may_go = !lane.contains(&host) || lane.iter().filter(|&&h| h != host).any(has_applied);
-        if may_go {
-            lane.remove(&host);
-        }
+        let has_applied =
+            |other| view.holding(other).is_some_and(|held| held.step == view.run_state.position());
+        let may_go = !view.is_alive(host)
+            || self.released.contains(&host)
+            || self.lane(rank).filter(|&other| other != host).any(has_applied);
+        self.released.extend(may_go.then_some(host));
         may_go
     }
 
     /// The hosts that have a copy and no slot, if no assigned host has one.
     pub fn unassigned_sources(&self, rank: Rank) -> impl Iterator<Item = HostId> {
-        let lane = &self.by_rank[rank.index()];
-        let is_assigned = |&host| self.view.run_state.assignments().host(host).slot().is_some();
-        let is_needed = !lane.iter().any(is_assigned);
-        lane.iter().copied().filter(move |_| is_needed)
+        let assignments = self.view.run_state.assignments();
+        self.lane(rank).take_while(|&host| assignments.host(host).slot().is_none())
     }
 }
 

@@ -7,6 +7,7 @@
 mod announcement;
 mod built;
 pub(super) mod copies;
+mod exceptions;
 mod group;
 mod hang_count;
 mod sessions;

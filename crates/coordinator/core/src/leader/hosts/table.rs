@@ -1,6 +1,6 @@
 //! The one owner of the hosts' sessions. Other modules read them, and change them only through it.
 
-use std::{ops::Index, time::Duration};
+use std::{collections::BTreeSet, ops::Index, time::Duration};
 
 use spareline_protocol::{
     Activity, Blocker, Digest, GroupId, Hello, HostId, Now, PassOutcome, Passes, PhaseProgress,
@@ -28,6 +28,7 @@ pub(crate) struct HostTable {
     /// By [`GroupId`].
     groups: Vec<GroupSummary>,
     votes: Votes,
+    once_signalled: BTreeSet<HostId>,
     /// `None` if it must be worked out again.
     link_ranks: Option<LinkRanks>,
     pub timing: TimingStats,
@@ -52,6 +53,7 @@ impl HostTable {
             groups: run_state.spec().group_ids().map(summary).collect(),
             sessions,
             votes: Votes::new(run_state),
+            once_signalled: BTreeSet::new(),
             link_ranks: None,
             timing: TimingStats::new(now, run_state.spec(), run_state.timings()),
             built: BuiltModels::default(),
@@ -68,6 +70,11 @@ impl HostTable {
         let is_connecting =
             |it: &&Session| !it.relayed && now < it.since + Timeouts::RELAY_WAIT_MAX;
         self.sessions.iter().filter(is_connecting).count()
+    }
+
+    /// The hosts that have at some time asked this leader to leave.
+    pub fn once_signalled(&self) -> impl Iterator<Item = HostId> {
+        self.once_signalled.iter().copied()
     }
 
     pub fn group(&self, group: GroupId) -> &GroupSummary {
@@ -277,6 +284,7 @@ impl HostTable {
     }
 
     fn summarize(&mut self, run_state: &RunState, host: HostId) {
+        self.once_signalled.extend(self[host].report.leaving.then_some(host));
         if let Some(slot) = run_state.assignments().host(host).slot() {
             self.groups[slot.group.index()].note_report(slot, &self.sessions[host.index()]);
         }
@@ -337,6 +345,7 @@ impl HostTable {
 #[cfg(test)]
 impl std::ops::IndexMut<HostId> for HostTable {
     fn index_mut(&mut self, host: HostId) -> &mut Session {
+        self.once_signalled.insert(host);
         &mut self.sessions[host.index()]
     }
 }

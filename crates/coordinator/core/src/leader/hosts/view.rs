@@ -254,6 +254,11 @@ impl<'a> View<'a> {
         session.report.leaving && is_settled() || self.run_state.assignments().host(host).draining
     }
 
+    /// The hosts whose latest reports ask to leave.
+    pub(crate) fn signalled(self) -> impl Iterator<Item = HostId> + use<'a> {
+        self.hosts.once_signalled().filter(move |&host| self.session(host).report.leaving)
+    }
+
     pub(crate) fn is_asked_to_stop(&self) -> bool {
         self.run_state.hold().is_some_and(|hold| hold.then_stop)
     }
@@ -342,6 +347,6 @@ impl<'a> View<'a> {
     }
 
     pub(crate) fn alive_hosts(&self) -> usize {
-        self.run_state.assignments().hosts().filter(|&(host, _)| self.is_alive(host)).count()
+        self.hosts.count() - self.absent_hosts().count()
     }
 }

@@ -126,9 +126,9 @@ pub(crate) fn lone_group_warning(view: View) -> Option<String> {
 pub(crate) fn quorum_warnings(view: View) -> Vec<String> {
     let assignments = view.run_state.assignments();
     let is_unreplaced = |slot| !assignments.replacements().contains_key(&slot);
-    let drained =
-        assignments.hosts().filter(|(_, it)| it.draining && it.slot().is_some_and(is_unreplaced));
-    let warning = |(_, it): (_, &HostRecord)| {
+    let drained = assignments.drained().iter().map(|&host| assignments.host(host));
+    let drained = drained.filter(|it| it.slot().is_some_and(is_unreplaced));
+    let warning = |it: &HostRecord| {
         format!("{} stays because the quorum needs its group; start another host", it.name)
     };
     let warnings: Vec<_> = drained.take(WARNINGS_MAX).map(warning).collect();

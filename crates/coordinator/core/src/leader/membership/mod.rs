@@ -62,9 +62,8 @@ impl Roster {
             });
             return may_move.then(|| reconfigure(run_state, membership));
         }
-        let view = cx.view();
         self.unreplaced =
-            run_state.participants().iter().filter(|&group| is_unreplaced(view, group)).collect();
+            unreplaced(cx.view()).filter(|&it| run_state.participants().contains(it)).collect();
         None
     }
 
@@ -109,8 +108,9 @@ impl Roster {
         faults.evict_at_commit(view, has_faster_spare, &mut membership);
         // If a host wants to leave and has no replacement, its group leaves the participants, as
         // long as a quorum remains.
+        let still_unreplaced: GroupSet = unreplaced(view).collect();
         for group in self.unreplaced.iter() {
-            if is_unreplaced(view, group) && membership.participants.len() > view.quorum() {
+            if still_unreplaced.contains(group) && membership.participants.len() > view.quorum() {
                 membership.participants.remove(group);
             }
         }
@@ -157,13 +157,9 @@ impl Roster {
     }
 }
 
-/// Whether a host of the group wants to leave, and no replacement is preparing for its slot.
-fn is_unreplaced(view: View, group: GroupId) -> bool {
+/// The group of each host that wants to leave, and for whose slot no replacement is preparing.
+fn unreplaced(view: View) -> impl Iterator<Item = GroupId> {
     let assignments = view.run_state.assignments();
-    let mut slots = view
-        .run_state
-        .spec()
-        .members(group)
-        .filter(|it| !assignments.replacements().contains_key(it));
-    slots.any(|slot| assignments.holder(slot).is_some_and(|host| view.is_leaving(host)))
+    let slots = view.leavers().into_iter().filter_map(|host| assignments.host(host).slot());
+    slots.filter(|slot| !assignments.replacements().contains_key(slot)).map(|slot| slot.group)
 }

@@ -37,11 +37,7 @@ impl Scheduler<'_> {
         let view = self.view;
         let run_state = view.run_state;
         let is_whole = run_state.participants().len() == run_state.spec().groups as usize;
-        let leavers = run_state
-            .assignments()
-            .hosts()
-            .filter(|&(host, record)| record.role != Role::Dismissed && view.is_leaving(host));
-        let leavers: Vec<_> = leavers.map(|(host, _)| host).collect();
+        let leavers = Vec::from_iter(view.leavers());
         let has_replacements = !run_state.assignments().replacements().is_empty();
         if is_whole && leavers.is_empty() && self.suspicions.is_empty() && !has_replacements {
             return;
@@ -50,10 +46,10 @@ impl Scheduler<'_> {
         // Each entry has only one kind of change, so that no change can undo another.
         let mut copies = Copies::of(view);
         if !self.review_replacements(&copies, membership) {
-            let mut occupancy = self.occupancy(&copies);
             if !is_whole {
                 // Failed hosts are replaced before slow ones, and by any spare.
-                let mut moves = occupancy.fill();
+                let mut moves =
+                    if self.has_open_slot() { self.occupancy().fill() } else { Vec::new() };
                 if moves.is_empty() {
                     moves = self.swaps_for_speed(&copies);
                 }
@@ -70,15 +66,14 @@ impl Scheduler<'_> {
             // No host is dismissed while the run is stopping, because the last save needs their
             // disks.
             if membership.moves.is_empty() && !self.is_stopping() {
-                occupancy.spares.retain(|spare| !view.is_leaving(spare.host));
-                self.replace_or_dismiss(&occupancy, &leavers, &mut copies, membership);
+                self.replace_or_dismiss(&leavers, &mut copies, membership);
             }
         }
     }
 
     /// Whether a faster host could take this slot if its group left the participants.
     pub fn has_faster_spare(&self, slot: Slot) -> bool {
-        let mut occupancy = self.without_slow_spares(self.occupancy(&Copies::of(self.view)));
+        let mut occupancy = self.without_slow_spares(self.occupancy());
         occupancy.training = self.view.run_state.spec().group_ids().collect::<GroupSet>();
         occupancy.training.remove(slot.group);
         self.give_up_on(&mut occupancy, slot);
@@ -99,7 +94,7 @@ impl Scheduler<'_> {
         if slow.is_empty() || view.is_paused() {
             return Vec::new();
         }
-        let mut occupancy = self.without_slow_spares(self.occupancy(copies));
+        let mut occupancy = self.without_slow_spares(self.occupancy());
         slow.into_iter().for_each(|slot| self.give_up_on(&mut occupancy, slot));
         occupancy.fill()
     }
@@ -116,6 +111,21 @@ impl Scheduler<'_> {
     fn without_slow_spares<'a>(&self, mut occupancy: Occupancy<'a>) -> Occupancy<'a> {
         occupancy.spares.retain(|spare| !self.view.is_known_slow(spare.host));
         occupancy
+    }
+
+    fn without_leaving_spares(&self) -> Occupancy<'_> {
+        let mut occupancy = self.occupancy();
+        occupancy.spares.retain(|spare| !self.view.is_leaving(spare.host));
+        occupancy
+    }
+
+    /// A group is out for minutes, and has all its hosts for nearly all of that time.
+    fn has_open_slot(&self) -> bool {
+        let (view, grace) = (self.view, replacement_timeout(self.view));
+        view.absent_groups().flat_map(|group| view.run_state.spec().members(group)).any(|slot| {
+            let holder = view.run_state.assignments().holder(slot);
+            holder.is_none_or(|host| self.health(host, slot, grace) == Health::Failed)
+        })
     }
 
     fn is_working(&self, slot: Slot) -> bool {
@@ -179,7 +189,6 @@ impl Scheduler<'_> {
     /// dismisses the leaving hosts that are no longer needed.
     fn replace_or_dismiss(
         &self,
-        occupancy: &Occupancy,
         leavers: &[HostId],
         copies: &mut Copies,
         membership: &mut Membership,
@@ -188,8 +197,10 @@ impl Scheduler<'_> {
         // These hosts are slow to start, or would have been evicted if the quorum could spare them.
         let suspects = self.suspicions.iter().filter(|it| it.severity != Severity::Failed);
         let suspects = suspects.map(|it| (it.fault.host, it.fault.cause == Cause::Slow));
+        let occupancy = LazyCell::new(|| self.without_leaving_spares());
         let faster = LazyCell::new(|| self.without_slow_spares(occupancy.clone()));
-        let best_for = |slot, is_slow| if is_slow { &faster } else { occupancy }.replacements(slot);
+        let best_for =
+            |slot, is_slow| if is_slow { &*faster } else { &*occupancy }.replacements(slot);
         for (host, is_slow) in leavers.iter().map(|&host| (host, false)).chain(suspects) {
             let slot = assignments.host(host).slot();
             if let Some(slot) = slot
@@ -217,7 +228,7 @@ impl Scheduler<'_> {
         let mut has_taken_spare = false;
         let mut can_do_without = |host, slot| {
             let is_replaceable =
-                || !has_taken_spare && !self.successors(occupancy, slot).is_empty();
+                || !has_taken_spare && !self.successors(&occupancy, slot).is_empty();
             let is_needless = has_quorum || self.must_go(host);
             let takes_spare = !is_needless && is_replaceable();
             has_taken_spare |= takes_spare;
@@ -261,11 +272,7 @@ impl Scheduler<'_> {
         let groups = unreplaced.iter().filter(|&it| membership.participants.contains(it));
         let mut slots = groups.flat_map(|it| view.run_state.spec().members(it));
         let needs_group = |it| view.needs_group(it) != NeedsGroup::ToCompute;
-        let occupancy = LazyCell::new(|| {
-            let mut occupancy = self.occupancy(&Copies::of(view));
-            occupancy.spares.retain(|spare| !view.is_leaving(spare.host));
-            occupancy
-        });
+        let occupancy = LazyCell::new(|| self.without_leaving_spares());
         let moves = slots.find_map(|slot| {
             assignments.holder(slot).filter(|&it| view.is_leaving(it) && needs_group(it))?;
             Some(occupancy.replacements(slot)).filter(|moves| !moves.is_empty())
@@ -308,11 +315,11 @@ impl Scheduler<'_> {
         }
     }
 
-    fn occupancy(&self, copies: &Copies) -> Occupancy<'_> {
+    fn occupancy(&self) -> Occupancy<'_> {
         let (view, run_state) = (self.view, self.view.run_state);
         let (spec, assignments) = (run_state.spec(), run_state.assignments());
         let assigned = || assignments.hosts().filter(|(_, record)| record.slot().is_some());
-        let grace = replacement_timeout(view);
+        let (grace, copies) = (replacement_timeout(view), &Copies::of(view));
 
         let occupant = |slot: Slot| {
             let host = assignments.holder(slot)?;
@@ -337,7 +344,7 @@ impl Scheduler<'_> {
                 && view.now < view.timing().round_began_at + Timeouts::RESTART_WAIT_MAX
                 && *has_new_holder
         };
-        let idle = assignments.hosts().filter(|&(host, record)| {
+        let idle = assignments.unassigned().filter(|&(host, record)| {
             record.role == Role::Spare
                 && view.is_alive(host)
                 && !view.is_quarantined(host)
@@ -369,15 +376,17 @@ impl Scheduler<'_> {
     }
 
     fn health(&self, host: HostId, slot: Slot, grace: Duration) -> Health {
+        if self.is_working(slot) {
+            return Health::Healthy;
+        }
         let view = self.view;
         let (session, record) = (view.session(host), view.run_state.assignments().host(host));
-        let grace = if view.is_muted(host) { grace * 3 } else { grace };
+        let grace = || if view.is_muted(host) { grace * 3 } else { grace };
         let is_stuck = |it: &Suspicion| it.fault.host == host && it.is_lasting();
         // A paused run needs every host, so it has no quarantine.
         let kept_out_until =
-            if view.is_paused() { session.quarantine.0 } else { view.quarantined_until(host) };
+            || if view.is_paused() { session.quarantine.0 } else { view.quarantined_until(host) };
         match view.presence(host) {
-            _ if self.is_working(slot) => Health::Healthy,
             // At the end of an outage, a connection may deliver its backlog and then close although
             // its host is alive.
             Presence::Closed | Presence::Silent if self.expects_returns => Health::Suspect,
@@ -391,7 +400,7 @@ impl Scheduler<'_> {
                 Health::Suspect
             }
             Presence::Closed => Health::Failed,
-            Presence::Silent if session.silent_for(view.now) > grace => Health::Failed,
+            Presence::Silent if session.silent_for(view.now) > grace() => Health::Failed,
             Presence::Silent | Presence::Awaited => Health::Suspect,
             // The loss of a rank would abort the collectives of an evaluation that may yet finish.
             Presence::Alive
@@ -406,7 +415,7 @@ impl Scheduler<'_> {
             Presence::Alive
                 if record.is_unfit()
                     && !record.is_blamed_for_slowness()
-                    && view.now < kept_out_until + grace =>
+                    && view.now < kept_out_until() + grace() =>
             {
                 Health::Failed
             }

@@ -1,7 +1,7 @@
 //! Decides how a pause ends: with the groups that are ready, or by restoring a checkpoint. `restores`
 //! goes on from there.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{cell::LazyCell, collections::BTreeSet, ops::Range, time::Duration};
 
 use spareline_protocol::{Activity, GroupSet, HostId, HostPhase, Now, Rank, Timeouts};
 
@@ -104,7 +104,6 @@ impl Pause {
         // A copy may have moved since the last reports, so three more heartbeats are awaited. Hosts
         // verify their shards meanwhile.
         let is_sure = |since| view.now > since + view.run_state.spec().heartbeat() * 3;
-        let is_away = |(host, _)| !view.is_alive(host);
         // The wait for a copy is bounded, because a corrupt one is fetched again and again.
         let is_copy_near = |since| {
             // What a source has sent before its death may still be in the network.
@@ -117,8 +116,7 @@ impl Pause {
                 && lost_lanes(view, view.timeouts().outage).all(is_near)
         };
         self.lost_since.is_some_and(|since| is_sure(since) && !is_copy_near(since))
-            && !(self.expects_returns(view.now)
-                && view.run_state.assignments().hosts().any(is_away))
+            && !(self.expects_returns(view.now) && view.absent_hosts().next().is_some())
     }
 }
 
@@ -170,9 +168,10 @@ fn was_resyncing(view: View, rank: Rank) -> bool {
 
 /// Those of the live hosts that have this rank, or are taking it over.
 fn lane_sessions(view: View<'_>, rank: Rank) -> impl Iterator<Item = &Session> {
-    let hosts = view.run_state.assignments().hosts();
-    let lane = hosts.filter(move |(_, it)| it.role.target_slot().is_some_and(|at| at.rank == rank));
-    lane.filter(move |&(host, _)| view.is_alive(host)).map(move |(host, _)| view.session(host))
+    let assignments = view.run_state.assignments();
+    let replacements = assignments.replacements().iter().filter(move |(at, _)| at.rank == rank);
+    let lane = assignments.lane_hosts(rank).chain(replacements.map(|(_, &host)| host));
+    lane.filter(move |&host| view.is_alive(host)).map(move |host| view.session(host))
 }
 
 /// Whether a restore would end in a rollback, and silent hosts may yet make it needless. A pause must
@@ -193,7 +192,7 @@ pub(crate) fn may_wake_with_state(view: View) -> bool {
 /// `patience` is how long a silent host is expected back.
 fn lost_lanes(view: View, patience: Duration) -> impl Iterator<Item = Rank> {
     let assignments = view.run_state.assignments();
-    let may_have_copy = |host: HostId| {
+    let may_have_copy = move |host: HostId| {
         let silent_for = view.session(host).silent_for(view.now);
         let has_copy = view.copy(host).is_some();
         match view.presence(host) {
@@ -206,12 +205,14 @@ fn lost_lanes(view: View, patience: Duration) -> impl Iterator<Item = Rank> {
             }
         }
     };
-    let possible_copies = assignments.hosts().filter(|&(host, _)| may_have_copy(host));
-    let possible_copies: BTreeSet<_> = possible_copies
-        .filter_map(|(host, record)| {
+    let of_unassigned = LazyCell::new(move || {
+        let hosts = assignments.unassigned().filter(|&(host, _)| may_have_copy(host));
+        BTreeSet::from_iter(hosts.filter_map(|(host, record)| {
             let rank = record.role.target_slot().map(|slot| slot.rank);
             rank.or(view.copy(host)).or(view.run_state.former_rank(host))
-        })
-        .collect();
-    view.run_state.spec().ranks().filter(move |rank| !possible_copies.contains(rank))
+        }))
+    });
+    view.run_state.spec().ranks().filter(move |&rank| {
+        !assignments.lane_hosts(rank).any(may_have_copy) && !of_unassigned.contains(&rank)
+    })
 }

@@ -1,0 +1,23 @@
+//! The few hosts that are not simply at work. A decision that starts from these lists, and not from
+//! all hosts, costs no more in a large run than in a small one.
+
+use std::collections::BTreeSet;
+
+use spareline_protocol::HostId;
+
+use super::View;
+
+impl<'a> View<'a> {
+    /// Every host that is not [alive](Self::is_alive).
+    pub(crate) fn absent_hosts(self) -> impl Iterator<Item = HostId> + use<'a> {
+        let hosts = self.run_state.assignments().hosts().map(|(host, _)| host);
+        hosts.filter(move |&host| !self.is_alive(host))
+    }
+
+    /// The hosts that [are leaving](Self::is_leaving), and have not been dismissed yet.
+    pub(crate) fn leavers(self) -> BTreeSet<HostId> {
+        let drained = self.run_state.assignments().drained().iter().copied();
+        let hosts = self.signalled().chain(drained);
+        hosts.filter(|&host| self.is_leaving(host) && !self.is_dismissed(host)).collect()
+    }
+}
