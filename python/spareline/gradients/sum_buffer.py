@@ -162,8 +162,14 @@ class SumBuffer:
         assert self._handed_over is not None
         return self._handed_over if self._mirrored is None else self._staging(self._handed_over)
 
-    def load(self, total: _native.Sum) -> Tensor:
-        """The bytes of `total` on the device, for an update to read and to overwrite.
+    def staged_on_cpu(self, total: _native.Sum) -> Tensor | None:
+        """The memory of `total`, if this host has built it there. It must only be read."""
+        block = self._handed_over if self._on_gpu is None else None
+        is_it = block is not None and total.is_view_of(_native.Bytes(block.numpy()))
+        return block if is_it else None
+
+    def load(self, total: _native.Sum, start: int = 0) -> Tensor:
+        """The bytes of `total` from `start` on, on the device. An update may overwrite them.
 
         They are valid until the next call of `begin` or `load`. No round may be running.
         """
@@ -179,7 +185,7 @@ class SumBuffer:
             is_idle.synchronize()
         self._forget_unshown()
         block = self._take() if self._block is None else self._block
-        total.copy_into(block.numpy(), 0)
+        total.copy_into(block.numpy()[start:], start)
         self._block = None
         self._free.append(block)
         return self._staging(block).copy_(block)
