@@ -221,3 +221,18 @@ os._exit(router.methods != ["allreduce"])
 
 def test_an_all_reduce_after_a_broken_batch_of_sends_still_runs():
     assert subprocess.run([sys.executable, "-c", _BROKEN_BATCH], timeout=PATIENCE_S).returncode == 0
+
+
+def test_only_the_scripts_thread_sets_variables(connect, monkeypatch):
+    setters, putenv = set(), os.putenv
+
+    def noting(name: bytes, value: bytes) -> None:
+        setters.add(threading.current_thread())
+        putenv(name, value)
+
+    monkeypatch.setattr(os, "putenv", noting)
+    monkeypatch.delenv("TORCH_NCCL_ASYNC_ERROR_HANDLING", raising=False)
+    Backends.named("nccl")
+    all_reduce(*connect(1), GPUS[0])
+    assert os.environ["TORCH_NCCL_ASYNC_ERROR_HANDLING"] == "0"
+    assert setters == {threading.current_thread()}

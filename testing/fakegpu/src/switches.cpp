@@ -1,5 +1,7 @@
 #include "switches.h"
 
+#include <dlfcn.h>
+#include <pthread.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -20,13 +22,26 @@ constexpr auto kFaultsStaleAfter = std::chrono::milliseconds(5);
 
 std::atomic<long> violation_count;
 
+// `setenv` may free the array that `getenv` is reading. A real device reads no variables, so the
+// model's own reads must not add that danger to a process.
+std::mutex environment_mutex;
+[[maybe_unused]] const int held_during_fork =
+    pthread_atfork([] { environment_mutex.lock(); }, [] { environment_mutex.unlock(); },
+                   [] { environment_mutex.unlock(); });
+
+// glibc never frees a value, so the result stays valid.
+const char* variable(const std::string& name) {
+  std::lock_guard lock(environment_mutex);
+  return getenv(name.c_str());
+}
+
 std::optional<long> fault_file(const std::string& name, long otherwise) {
   // Never destroyed, because the streams' threads outlive `main`.
   static auto& mutex = *new std::mutex;
   static auto& files = *new std::map<std::string, std::optional<long>>;
   static Clock::time_point read_at;
 
-  const char* folder = getenv("FAKEGPU_FAULTS");
+  const char* folder = variable("FAKEGPU_FAULTS");
   if (!folder) return std::nullopt;
   std::lock_guard lock(mutex);
   if (Clock::now() - read_at > kFaultsStaleAfter) {
@@ -48,7 +63,7 @@ std::optional<long> fault_file(const std::string& name, long otherwise) {
 }  // namespace
 
 long setting(const char* name, long otherwise) {
-  const char* value = getenv((std::string("FAKEGPU_") + name).c_str());
+  const char* value = variable(std::string("FAKEGPU_") + name);
   return value ? atol(value) : otherwise;
 }
 
@@ -88,3 +103,9 @@ void violation(const std::string& text) {
 long violations() { return violation_count; }
 
 }  // namespace fakegpu
+
+extern "C" int setenv(const char* name, const char* value, int overwrite) noexcept {
+  static const auto next = reinterpret_cast<decltype(&setenv)>(dlsym(RTLD_NEXT, "setenv"));
+  std::lock_guard lock(fakegpu::environment_mutex);
+  return next(name, value, overwrite);
+}
