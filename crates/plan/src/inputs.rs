@@ -64,7 +64,9 @@ const ROWS: &[Row] = rows! {
     cluster.spare_warmup_s: Assumed, Some([30.0, 240.0]), "building and compiling a model";
     cluster.link_gbit: Assumed, None, "one RDMA link for each accelerator";
     cluster.ethernet_gbit: Assumed, None, "one front-end link for each machine";
+    cluster.memory_gb_s: Assumed, Some([4300.0, 2000.0]), "three quarters of an H100's";
     cluster.disk_gb_s: Assumed, None, "one SSD for each machine";
+    cluster.disk_gb: Assumed, None, "one SSD for each machine";
     cluster.store_gb_s: Assumed, None, "an object store";
     faults.hosts_per_day: Assumed, None, "the reference cluster's rate";
     faults.machine_fraction: Assumed, None, "the others take one accelerator";
@@ -75,10 +77,10 @@ const ROWS: &[Row] = rows! {
     faults.blackouts_per_day: Assumed, None, "one in six weeks";
     faults.repair_hours: Assumed, None, "a public trace's median is 20 hours";
     faults.coordinator_repair_hours: Assumed, None, "any machine will do";
-    overhead.exchange_s: Assumed, Some([0.002, 0.08]), "a pipeline exposes the exchange";
-    overhead.host_s: Assumed, Some([0.01, 0.13]), "1,134 tensors after the commit, on a fake GPU";
-    overhead.device_s: Assumed, Some([0.01, 0.025]), "about 40 GB read at 2.5 TB/s";
-    overhead.stored_sum_s: Assumed, Some([0.0, 0.05]), "8 ms for a quarter of the stripe, on CPUs";
+    overhead.host_s: Measured, Some([0.065, 0.13]), "1,134 tensors, on a fake GPU";
+    overhead.report_s: Assumed, Some([0.0005, 0.01]), "a small all-gather among 48 hosts";
+    overhead.slower_exchange_fraction: Measured, Some([0.0, 0.3]), "Gloo, on a full link";
+    overhead.device_gradients: Measured, None, "counted on a fake GPU";
     overhead.commit_s: Measured, Some([0.025, 0.15]), "27,648 stub hosts on shared VMs";
     overhead.checks_s: Measured, None, "0.2% of a step, on CPUs";
     costs.silence_s: Measured, None, "the leader's rule on a quiet cluster";
@@ -92,6 +94,7 @@ const ROWS: &[Row] = rows! {
     costs.reconnect_s: Assumed, Some([1.0, 12.0]), "NCCL, with 47 peers for each rank";
     costs.rendezvous_s: Assumed, Some([15.0, 45.0]), "NCCL, with 512 ranks";
     costs.rejoin_steps: Measured, None, "scenarios/one-group.toml";
+    costs.check_steps: Measured, None, "another group computes the batch again";
     costs.bulk_fraction: Measured, Some([0.9, 0.5]), "resyncs and restores over TCP";
     costs.transfer_fraction: Assumed, Some([0.9, 0.3]), "NCCL, from 47 senders";
     costs.bulk_gb_s: Measured, Some([2.4, 1.3]), "a slice of 8 GB on loopback";
@@ -112,16 +115,11 @@ impl Row {
         *(self.field)(&mut plan.clone())
     }
 
-    /// `measured` may name a key or its whole table.
-    fn is_named(&self, name: &str) -> bool {
-        self.key == name || self.key.split_once('.').is_some_and(|(table, _)| table == name)
-    }
-
     /// What is known about a default says nothing about a value that the user has set.
     fn describe(&self, plan: &Plan) -> Input {
         let (key, value) = (self.key, self.value(plan));
         let given = |source| Input { key, value, source, range: None, basis: "set by the plan" };
-        if plan.measured.iter().any(|name| self.is_named(name)) {
+        if plan.measured.iter().any(|name| names(name, key)) {
             given(Measured)
         } else if value == self.value(&Plan::default()) {
             Input { key, value, source: self.source, range: self.range, basis: self.basis }
@@ -129,6 +127,11 @@ impl Row {
             given(Assumed)
         }
     }
+}
+
+/// `measured` may name a key or its whole table.
+fn names(name: &str, key: &str) -> bool {
+    key == name || key.split_once('.').is_some_and(|(table, _)| table == name)
 }
 
 pub(crate) fn describe(plan: &Plan) -> Vec<Input> {
@@ -159,13 +162,21 @@ impl Plan {
     /// Refuses a plan whose cluster is impossible, or whose numbers are out of range.
     pub fn validate(&self) -> Result<(), Refusal> {
         self.cluster.validate()?;
-        if let Some(name) = self.measured.iter().find(|name| !ROWS.iter().any(|r| r.is_named(name)))
-        {
-            let cause = format!("measured names {name}, which is no figure of a plan");
+        let figures = ROWS.iter().map(|row| (row.key, row.value(self)));
+        let others = [
+            ("days", Some(self.days)),
+            ("overhead.exchange_s", self.overhead.exchange_s),
+            ("overhead.device_s", self.overhead.device_s),
+            ("overhead.stored_sum_s", self.overhead.stored_sum_s),
+        ];
+        let others = others.into_iter().filter_map(|(key, value)| Some((key, value?)));
+        let figures: Vec<_> = figures.chain(others).collect();
+        let is_known = |name: &str| figures.iter().any(|(key, _)| names(name, key));
+        if let Some(name) = self.measured.iter().find(|name| !is_known(name)) {
+            let cause = format!("measured names {name}, which is no figure of this plan");
             return Err(Refusal::new(cause, "name a table, or a key such as cluster.step_s"));
         }
-        let figures = ROWS.iter().map(|row| (row.key, row.value(self)));
-        for (key, value) in figures.chain([("days", self.days)]) {
+        for (key, value) in figures {
             let may_be_zero = !NEVER_ZERO.iter().any(|end| key.ends_with(end));
             let most = if key.ends_with("_fraction") { 1.0 } else { *FIGURES.end() };
             if !(FIGURES.contains(&value) && value <= most || value == 0.0 && may_be_zero) {

@@ -1,7 +1,7 @@
 //! The input of a projection: a cluster, how often it fails, and how long the run lasts.
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{Refusal, RunSpec};
+use spareline_protocol::{Refusal, RunSpec, StoredSumsMode};
 
 use crate::{Costs, Overhead};
 
@@ -61,6 +61,10 @@ pub struct Cluster {
     pub state_gb: f64,
     /// A step of plain PyTorch.
     pub step_s: f64,
+    /// The backward passes of a step.
+    pub microbatches: u32,
+    /// The run's setting of that name.
+    pub stored_sums: StoredSumsMode,
     /// The steps between checkpoints, or 0 for no periodic ones.
     pub checkpoint_every_steps: u64,
     /// The time from power-on or a crash until the trainers' processes are up.
@@ -71,8 +75,12 @@ pub struct Cluster {
     pub link_gbit: f64,
     /// One machine's Ethernet, which carries checkpoints, in Gbit/s.
     pub ethernet_gbit: f64,
+    /// One accelerator's memory, in GB/s.
+    pub memory_gb_s: f64,
     /// One machine's disks, in GB/s.
     pub disk_gb_s: f64,
+    /// Their capacity.
+    pub disk_gb: f64,
     /// The object store, for all hosts together, in GB/s.
     pub store_gb_s: f64,
 }
@@ -146,12 +154,16 @@ impl Default for Cluster {
             borrowed_link_s: 0.02,
             state_gb: 6000.0,
             step_s: 5.0,
+            microbatches: 16,
+            stored_sums: StoredSumsMode::Auto,
             checkpoint_every_steps: 10,
             start_s: 60.0,
             spare_warmup_s: 90.0,
             link_gbit: 400.0,
             ethernet_gbit: 200.0,
+            memory_gb_s: 2500.0,
             disk_gb_s: 2.0,
+            disk_gb: 3840.0,
             store_gb_s: 50.0,
         }
     }
@@ -215,7 +227,15 @@ impl Cluster {
         self.state_gb / f64::from(self.hosts_per_group)
     }
 
+    /// The size of one host's gradient.
+    pub fn gradient_gb(&self) -> f64 {
+        self.slice_gb() / 3.0
+    }
+
     pub(crate) fn validate(&self) -> Result<(), Refusal> {
+        if self.microbatches == 0 {
+            return Err(Refusal::new("microbatches is 0", "a step has at least 1"));
+        }
         let machine = ("hosts_per_machine", self.hosts_per_machine);
         for ((whole_key, whole), (part_key, part)) in [
             (machine, ("hosts_per_block", self.hosts_per_block)),

@@ -8,7 +8,9 @@ use spareline_protocol::Refusal;
 use crate::faults::check_count;
 use crate::losses::Meter;
 use crate::saves::Saves;
-use crate::{Fault, Input, Loss, Plan, Policy, Restores, inputs, rollback, run};
+use crate::{
+    Fault, Footprint, Input, Loss, Plan, Policy, Restores, StepParts, inputs, rollback, run,
+};
 
 /// The projected goodput of a plan.
 #[derive(Clone, Debug, Serialize)]
@@ -21,6 +23,10 @@ pub struct Projection {
     pub share_of_plain_range: [f64; 2],
     /// What Spareline adds to a step without faults.
     pub step_overhead_s: f64,
+    /// The parts of that.
+    pub step_parts: StepParts,
+    /// Memory, traffic and writes.
+    pub footprint: Footprint,
     /// The plan's own policy.
     pub policy: Policy,
     /// The number of faults in the run.
@@ -96,7 +102,9 @@ impl Projection {
                 worst.spareline.goodput.min(kept),
                 best.spareline.goodput.max(kept),
             ],
-            step_overhead_s: plan.overhead.total_s(),
+            step_overhead_s: plan.step_parts().total_s(),
+            step_parts: plan.step_parts(),
+            footprint: plan.footprint(),
             policy,
             faults: faults.len(),
             resync_s: plan.resync_s(),

@@ -10,13 +10,11 @@ const TOLERATED_STEPS: f64 = 0.25;
 impl Plan {
     /// The time from one commit to the next.
     pub(crate) fn period_s(&self) -> f64 {
-        self.cluster.step_s + self.overhead.total_s()
+        self.cluster.step_s + self.step_parts().total_s()
     }
 
     fn exchange_s(&self) -> f64 {
-        let groups = f64::from(self.cluster.groups);
-        let sent_gb = 2.0 * (groups - 1.0) / groups * self.cluster.slice_gb() / 3.0;
-        sent_gb * 8.0 / self.cluster.link_gbit + self.overhead.total_s()
+        self.all_reduce_s() + self.step_parts().total_s()
     }
 
     /// How late a host may be before its group is fenced, which loses about two of its steps.
@@ -91,6 +89,14 @@ impl Plan {
         let copy_s = self.cluster.slice_gb() * 4.0 / 3.0 / link_gb_s;
         let limit_s = Timeouts::default().transfer.as_secs_f64().max(self.period_s());
         (copy_s <= limit_s).then_some(copy_s + self.costs.reconnect_s / 2.0)
+    }
+
+    /// How long all groups wait for a group that returns. With long steps it gets a trial in place
+    /// of the check, for which nobody waits.
+    pub(crate) fn return_s(&self) -> f64 {
+        let has_trial = self.period_s() >= Timeouts::default().late_max.as_secs_f64() / 2.0;
+        let check_s = if has_trial { 0.0 } else { self.costs.check_steps * self.cluster.step_s };
+        self.transfer_s().unwrap_or(0.0) + check_s
     }
 
     /// How long a host takes to receive its slice from its peers. For a transfer that is the step

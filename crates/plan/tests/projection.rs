@@ -14,7 +14,8 @@ fn small() -> Plan {
         cluster = { groups = 4, hosts_per_group = 4, hosts_per_domain = 2, min_groups = 2, \
                     spares_per_domain = 1, hosts_per_machine = 1, hosts_per_block = 1, \
                     state_gb = 1e-9, step_s = 1, spare_warmup_s = 0, borrowed_link_s = 0 }
-        costs = { rejoin_steps = 2, reconnect_s = 0, rendezvous_s = 0, transfer_fraction = 0 }";
+        costs = { rejoin_steps = 2, reconnect_s = 0, rendezvous_s = 0, transfer_fraction = 0, \
+                  check_steps = 0 }";
     Plan { days: 1000.0 / DAY_S, overhead: Overhead::of(0.0), ..Plan::parse(text).unwrap() }
 }
 
@@ -145,6 +146,47 @@ fn a_step_pays_its_overhead_and_the_link_of_a_borrowed_block() {
 }
 
 #[test]
+fn the_parts_of_a_step_follow_from_sizes_links_disks_and_microbatches() {
+    let parts = |keys: &str| {
+        let overhead = "report_s = 0, slower_exchange_fraction = 0.5, device_gradients = 10";
+        let text = format!("overhead = {{ {overhead} }}\n[cluster]\nstate_gb = 6144\n{keys}");
+        Plan::parse(&text).unwrap().step_parts()
+    };
+    // A gradient has 4 GB, and a machine writes 2 GB of sums in a step of 5 s.
+    assert_near(parts("memory_gb_s = 2000").device_s, 0.02, 1e-9);
+    assert_near(parts("stored_sums = 'sync'\nmicrobatches = 10").stored_sum_s, 2.0 / 3.0, 1e-9);
+    assert_near(parts("stored_sums = 'sync'\nmicrobatches = 1").stored_sum_s, 0.0, 1e-9);
+    assert_near(parts("").stored_sum_s, 0.0, 1e-9);
+    assert_near(parts("disk_gb_s = 0.25").stored_sum_s, 3.0, 1e-9);
+    assert_near(parts("disk_gb_s = 0.25\nstored_sums = 'off'").stored_sum_s, 0.0, 1e-9);
+    assert_near(parts("microbatches = 1").exchange_s, 0.0, 1e-9);
+    assert_near(parts("link_gbit = 47").exchange_s, 0.5 * 4.0 / 3.0, 1e-9);
+
+    let measured = Plan::parse("measured = ['overhead.device_s']\noverhead.device_s = 0.5");
+    assert_near(measured.unwrap().step_parts().device_s, 0.5, 1e-9);
+}
+
+#[test]
+fn a_days_writes_count_the_sums_and_the_checkpoints() {
+    let mut plan = Plan { days: 0.1, overhead: Overhead::of(0.0), ..Plan::default() };
+    plan.cluster.state_gb = 6144.0;
+    // In each step 2 GB of sums, and in every tenth 4 GB of shards.
+    let footprint = project(plan).footprint;
+    assert_near(footprint.written_tb_per_day, 2.4 * 17.28, 1e-9);
+    assert_near(footprint.drive_writes_per_day, 10.8, 1e-9);
+}
+
+#[test]
+fn all_groups_wait_for_the_check_of_one_that_returns() {
+    let kept = |check_steps| {
+        let mut plan = small();
+        plan.costs.check_steps = check_steps;
+        Projection::new(plan, &[crash(500.0, Target::AnySlot, 1e9)]).unwrap().share_of_plain
+    };
+    assert_near(kept(0.0) - kept(1.0), 1e-3, 1e-6);
+}
+
+#[test]
 fn one_accelerator_takes_its_whole_block_out_of_use_and_a_machine_all_of_its_blocks() {
     let spares_used = |hosts_per_block, target| {
         let mut plan = Plan { days: 0.1, ..Plan::default() };
@@ -208,6 +250,8 @@ fn bad_input_is_refused_by_name() {
         ("[cluster]\nhosts_per_block = 3", "hosts_per_block"),
         ("[faults]\nmachine_fraction = 2", "machine_fraction"),
         ("measured = ['step']", "step"),
+        ("cluster.microbatches = 0", "microbatches"),
+        ("overhead.device_s = -1", "device_s"),
     ] {
         let refusal = Plan::parse(text).and_then(|plan| plan.draw_faults()).unwrap_err();
         assert!(refusal.cause.contains(name), "{refusal}");

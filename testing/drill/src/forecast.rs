@@ -46,9 +46,14 @@ impl Scenario {
             store_gb_s: capped(spec.store_mbit, 8e3).unwrap_or(base.cluster.disk_gb_s),
             ..base.cluster
         };
-        // Simulated hosts keep their connections open, and resync in chunks.
-        let mut costs =
-            Costs { reconnect_s: 0.0, rendezvous_s: 0.0, transfer_fraction: 0.0, ..base.costs };
+        // Simulated hosts keep their connections open, resync in chunks, and are not checked.
+        let mut costs = Costs {
+            reconnect_s: 0.0,
+            rendezvous_s: 0.0,
+            transfer_fraction: 0.0,
+            check_steps: 0.0,
+            ..base.costs
+        };
         costs.bulk_gb_s = costs.bulk_gb_s.min(capped(spec.resync_mbit, 8e3).unwrap_or(f64::MAX));
         let seconds = self.run.seconds.or(self.run.steps.map(|steps| steps as f64 * step_s));
         let (name, days) = (self.name.clone(), seconds.unwrap_or_default() / 86_400.0);

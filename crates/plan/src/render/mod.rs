@@ -6,7 +6,7 @@ mod terminal;
 use std::collections::BTreeSet;
 
 use crate::{
-    Breakdown, Input, Loss, Outcome, Projection, Source,
+    Breakdown, Footprint, Input, Loss, Outcome, Projection, Source, StepParts,
     units::{DAY_S, HOUR_S},
 };
 
@@ -34,7 +34,7 @@ impl Projection {
         )
     }
 
-    fn headlines(&self) -> [(&'static str, String); 5] {
+    fn headlines(&self) -> [(&'static str, String); 9] {
         let restore = |restore: crate::Restore| {
             let [total, start, load, replay] =
                 [restore.total_s, restore.start_s, restore.load_s, restore.replay_s].map(time);
@@ -44,6 +44,16 @@ impl Projection {
             (percent(self.share_of_plain), self.share_of_plain_range.map(percent));
         let policy = self.policy.describe();
         let (overhead, step) = (time(self.step_overhead_s), time(self.plan.cluster.step_s));
+        let StepParts { exchange_s, host_s, device_s, stored_sum_s, commit_s, checks_s } =
+            self.step_parts;
+        let [exchange, host, device, sum, commit, checks] =
+            [exchange_s, host_s, device_s, stored_sum_s, commit_s, checks_s].map(time);
+        let parts = format!(
+            "exchange {exchange}, host {host}, device {device}, stored sum {sum}, \
+             commit {commit}, checks {checks}"
+        );
+        let Footprint { state_gb, extra_device_gb, sent_gb, .. } = self.footprint;
+        let Footprint { written_tb_per_day: tb, drive_writes_per_day: writes, .. } = self.footprint;
         [
             (
                 "Goodput",
@@ -52,6 +62,13 @@ impl Projection {
                 ),
             ),
             ("Overhead", format!("{overhead} on a step of {step}")),
+            ("Its parts", parts),
+            (
+                "A host holds",
+                format!("{state_gb:.1} GB of state, and {extra_device_gb:.1} GB more"),
+            ),
+            ("A host sends", format!("{sent_gb:.1} GB to other groups in a step")),
+            ("Disk writes", format!("{tb:.1} TB a day on each machine: {writes:.1} drive writes")),
             ("Resync", time(self.resync_s)),
             ("Restore, disks", restore(self.restore.from_disks)),
             ("Restore, store", restore(self.restore.from_store)),

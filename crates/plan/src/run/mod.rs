@@ -106,7 +106,7 @@ pub(crate) fn simulate(plan: &Plan, policy: Policy, faults: &[Fault]) -> Record 
         run.handle(event);
     }
     run.advance(run_s);
-    run.record.meter.lose_throughout(Loss::Overhead, plan.overhead.total_s() / plan.period_s());
+    run.record.meter.lose_throughout(Loss::Overhead, plan.step_parts().total_s() / plan.period_s());
     Record { groups_at_end: run.fleet.occupancy.training.len(), ..run.record }
 }
 
@@ -169,9 +169,7 @@ impl<'a> Run<'a> {
             Event::Rejoin(group) if self.rejoining.get(&group) == Some(&self.now_s) => {
                 self.rejoining.remove(&group);
                 self.fleet.occupancy.training.insert(group);
-                if let Some(for_s) = self.plan.transfer_s() {
-                    self.stall(Loss::Stalls, for_s);
-                }
+                self.stall(Loss::Stalls, self.plan.return_s());
             }
             Event::Rejoin(_) | Event::Resume => {}
         }
