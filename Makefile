@@ -23,6 +23,9 @@ PYTEST := SPARELINE_PROGRAM=$(TARGET)/debug/spareline \
 # and take precedence in its tests only.
 TORCHTITAN := $(CURDIR)/$(VENV)/torchtitan
 TORCHTITAN_TESTS := --disable-plugin-autoload -p xdist python/tests/test_torchtitan*.py
+# Megatron needs CUDA, so it runs on the fake GPU, which has no compiled kernels.
+MEGATRON := $(CURDIR)/$(VENV)/megatron
+ON_MEGATRON := PYTHONPATH=$(MEGATRON) TORCHDYNAMO_DISABLE=1 testing/fakegpu/run env
 IS_LARGE_MACHINE := $(shell test $$(nproc) -ge 24 && echo yes)
 # The tests with "cuda" or "gpu" in their names run on a model of CUDA and NCCL.
 FAKEGPU_TESTS := testing/fakegpu/run env $(PYTEST) --maxprocesses=8 -k 'cuda or gpu' \
@@ -35,7 +38,7 @@ CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 	test-outside-pytorch test-fakegpu-full test-fakegpu-soak test-older-torch test-struck-loops \
 	test-open-bugs test-fixed-bugs test-promises test-promises-short test-older-torch-short \
 	test-ports test-wheel fuzz build extension release environments wheel docs lint licenses \
-	advisories format golden test-kubernetes test-stores
+	advisories format golden test-kubernetes test-stores test-megatron test-megatron-full
 
 quick: build extension
 	$(MAKE) --jobs=3 --keep-going --output-sync --old-file=extension lint quick-rust quick-python
@@ -50,12 +53,12 @@ quick-rust:
 quick-python: extension
 	$(PYTEST) --quiet -rfE --numprocesses=$$(nproc) -m 'not e2e or quick' python/tests
 
-test: build extension $(TORCHTITAN)/.ready
+test: build extension $(TORCHTITAN)/.ready $(MEGATRON)/.ready
 	$(CARGO_TEST) --no-fail-fast
 	$(PYTEST) python/tests
 # Each of these ends with a few long runs, which leave most of a large machine idle.
-	$(MAKE) --jobs=$(if $(IS_LARGE_MACHINE),3,1) --old-file=build --old-file=extension --output-sync \
-		test-fakegpu test-torchtitan test-deploy
+	$(MAKE) --jobs=$(if $(IS_LARGE_MACHINE),4,1) --old-file=build --old-file=extension --output-sync \
+		test-fakegpu test-torchtitan test-megatron test-deploy
 
 # The Rust tests start an S3 server from the environment.
 test-rust: build $(VENV)/.ready
@@ -126,6 +129,14 @@ test-torchtitan: extension $(TORCHTITAN)/.ready
 # Every layout, with three groups. It prints how far each is from plain torchtitan.
 test-torchtitan-full: extension $(TORCHTITAN)/.ready
 	PYTHONPATH=$(TORCHTITAN) FULL_FAULTS=1 pytest -rP --show-capture=stdout $(TORCHTITAN_TESTS)
+
+test-megatron: extension $(MEGATRON)/.ready
+	if $(CAN_FAKE_A_GPU); then $(ON_MEGATRON) $(PYTEST) --maxprocesses=2 python/tests/test_megatron.py; \
+		else echo "SKIPPED: Megatron needs the fake GPU"; test -z "$$CI"; fi
+
+# Every layout, a blackout, a rewind and a change of layout. It prints how far each is from Megatron.
+test-megatron-full: extension $(MEGATRON)/.ready
+	$(ON_MEGATRON) FULL_FAULTS=1 pytest -rP --show-capture=stdout python/tests/test_megatron.py
 
 test-deploy: build extension
 	$(PYTEST) --maxprocesses=8 deploy/tests
@@ -266,4 +277,12 @@ $(TORCHTITAN)/.ready: $(VENV)/.ready
 	rm -rf $(TORCHTITAN)
 	printf '%s\n' torch numpy nvidia-cutlass-dsl | $(VENV)/bin/uv pip install --excludes /dev/stdin \
 		--quiet --compile-bytecode --target $(TORCHTITAN) --requirements pyproject.toml --extra torchtitan
+	touch $@
+
+# Its wheel is for Python 3.12, but the tests use none of its compiled code.
+$(MEGATRON)/.ready: $(VENV)/.ready
+	rm -rf $(MEGATRON)
+	printf '%s\n' torch numpy safetensors | $(VENV)/bin/uv pip install --excludes /dev/stdin --quiet \
+		--compile-bytecode --python-version 3.12 --target $(MEGATRON) --requirements pyproject.toml \
+		--extra megatron
 	touch $@

@@ -228,3 +228,18 @@ def test_an_abort_frees_the_communicator():
     before = fakegpu.resources().communicators
     held = on_ranks(1, lambda nccl, _: fakegpu.resources().communicators)
     assert (held, fakegpu.resources().communicators) == ([before + 1], before)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("norm", [torch.nn.functional.layer_norm, torch.nn.functional.rms_norm])
+def test_a_norm_has_the_gradients_that_the_cpu_gives_in_float32(norm, dtype):
+    torch.manual_seed(0)
+    *inputs, of_output = (torch.randn(shape).to(dtype) for shape in [(2, 3, 8), (8,), (2, 3, 8)])
+
+    def results(*to) -> list[torch.Tensor]:
+        x, weight = (each.to(*to, copy=True).requires_grad_() for each in inputs)
+        output = norm(x, (8,), weight, eps=1e-5)
+        output.backward(of_output.to(*to))
+        return [each.to("cpu", dtype) for each in (output, x.grad, weight.grad)]
+
+    torch.testing.assert_close(results("cuda"), results(torch.float32))

@@ -10,6 +10,7 @@
 #include <ATen/ops/empty.h>
 #include <ATen/ops/from_blob.h>
 #include <c10/util/ScopeExit.h>
+#include <c10/util/accumulate.h>
 #include <torch/library.h>
 
 #include <set>
@@ -29,6 +30,12 @@ const std::set<std::string> kUntouched = {
 // The shape of these operators' results depends on the data, so they wait for the device.
 const std::set<std::string> kSynchronous = {"_unique2", "bincount", "equal", "masked_select",
                                             "nonzero"};
+
+// A GPU computes these in float32 whatever their inputs' type, and keeps their statistics so
+// (ATen/native/cuda/layer_norm_kernel.cu).
+const std::set<std::string> kNorms = {"aten::_fused_rms_norm", "aten::_fused_rms_norm_backward",
+                                      "aten::native_layer_norm",
+                                      "aten::native_layer_norm_backward"};
 
 // The same memory, seen as CPU tensors.
 IValue on_cpu(const IValue& value, bool is_written) {
@@ -84,9 +91,30 @@ void drop_out(const Stack& inputs, const Stack& results, const at::Generator& ge
   results[0].toTensor().copy_(inputs[0].toTensor().mul(mask).mul_(kept ? 1 / kept : 0));
 }
 
+// `_fused_rms_norm_backward`, which the CPU lacks.
+Stack rms_norm_gradients(const Stack& inputs) {
+  const auto width = c10::multiply_integers(inputs[2].toIntVector());
+  const at::Tensor of_output = inputs[0].toTensor().reshape({-1, width});
+  const at::Tensor scale = inputs[3].toTensor().reshape({-1, 1});
+  const at::Tensor normed = inputs[1].toTensor().reshape({-1, width}).mul(scale);
+  const at::Tensor weight = inputs[4].toOptional<at::Tensor>().value_or(at::Tensor());
+  const at::Tensor of_normed = weight.defined() ? of_output.mul(weight.flatten()) : of_output;
+  const at::Tensor along = normed.mul(of_normed.mul(normed).mean(1, true));
+  return {of_normed.sub(along).mul(scale), of_output.mul(normed).sum(0)};
+}
+
 void run_on_cpu(const c10::OperatorHandle& op, Stack stack, const Stack& results) {
   try {
-    op.callBoxed(stack);
+    if (kNorms.count(op.schema().name())) {
+      for (IValue& each : stack) {
+        if (each.isTensor() && each.toTensor().defined()) each = each.toTensor().to(at::kFloat);
+      }
+    }
+    if (op.schema().name() == "aten::_fused_rms_norm_backward") {
+      stack = rms_norm_gradients(stack);
+    } else {
+      op.callBoxed(stack);
+    }
     for (size_t i = 0; i < results.size(); i++) copy_result(results[i], stack[i]);
   } catch (const c10::Error& error) {
     // What the CPU checks in the data, such as an index, a GPU checks with an assert in the kernel.

@@ -1,0 +1,11 @@
+"""Megatron-Core under Spareline. docs/MEGATRON.md is the guide.
+
+- `run` has the `Run` that a script uses, and `config` refuses what that cannot honour.
+- `weights` gives the run the optimizer's masters, and fills Megatron's own weights from them.
+- `places` says where each of those lies in the whole model.
+- `experts` moves the routers' biases by the loads of all groups.
+"""
+
+from spareline.integrations.megatron.run import MegatronRun
+
+__all__ = ["MegatronRun"]

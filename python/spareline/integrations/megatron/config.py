@@ -1,0 +1,106 @@
+"""Refuses, by name, each of Megatron's settings that a run could not honour."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from megatron.core.distributed import DistributedDataParallel
+from megatron.core.optimizer import ChainedOptimizer, MegatronOptimizer
+
+from spareline.errors import refusal
+
+_OWN_NETWORK = "it communicates outside torch.distributed, and could not reconnect after a fault"
+_LOSS_SCALE = "a loss scale would follow one group's gradients; train in bfloat16"
+_QUANTIZED = "quantized weights cannot be filled from their masters without a collective"
+_GRAPHS = "a CUDA graph would keep using the communicators from before a fault"
+_ONE_GROUP = "it would see only one group's tokens"
+_ONE_NORM = "the run clips all gradients by one norm"
+_ALONE = "a rank must be able to update without the others"
+
+_OVER_THE_GLOBAL_BATCH = ("global_aux_loss", "quantile_balancing")
+
+# These must have their defaults.
+_OF_MODEL = {
+    "fp16": _LOSS_SCALE,
+    "fp8_param": _QUANTIZED,
+    "fp4_param": _QUANTIZED,
+    "cuda_graph_impl": _GRAPHS,
+    "tp_comm_overlap": _OWN_NETWORK,
+    "symmetric_ar_type": _OWN_NETWORK,
+    "use_ring_exchange_p2p": _OWN_NETWORK,
+    "moe_megakernel_backend": _OWN_NETWORK,
+    "gtp_weight_remat_size": "its prefetches cannot be reset after a fault",
+    "expert_gtp_weight_remat_size": "its prefetches cannot be reset after a fault",
+    "qk_clip": _ONE_GROUP,
+    "mtp_detach_heads": _ONE_NORM,
+}
+_OF_DDP = {
+    "nccl_ub": _OWN_NETWORK,
+    "fp8_param_gather": _QUANTIZED,
+    "fp4_param_gather": _QUANTIZED,
+    "grad_buffer_offload": "the gradients must stay in their memory",
+}
+_OF_OPTIMIZER = {
+    "fp16": _LOSS_SCALE,
+    "loss_scale": _LOSS_SCALE,
+    "optimizer_cpu_offload": "that optimizer keeps its state where it would not be saved",
+    "optimizer_cuda_graph": "a resync gives the optimizer's state new memory",
+    "use_precision_aware_optimizer": "that optimizer reads no `grad`, and has masters of its own",
+    "use_layer_wise_distributed_optimizer": _ALONE,
+    "overlap_param_gather_with_optimizer_step": _ALONE,
+    "embedding_min_norm": _ALONE,
+    "dsa_indexer_clip_grad": _ONE_NORM,
+    "grad_norm_skip_threshold": "every committed step is applied",
+    "log_num_zeros_in_grad": "nothing would count them",
+}
+
+
+def check_model(chunks: Sequence[Any]) -> None:
+    for chunk in chunks:
+        if not isinstance(chunk, DistributedDataParallel):
+            raise refusal(
+                f"the model is a {type(chunk).__name__}",
+                "wrap each chunk in megatron.core.distributed.DistributedDataParallel",
+            )
+        config = chunk.config
+        _check(config, _OF_MODEL)
+        _check(chunk.ddp_config, _OF_DDP)
+        if config.moe_token_dispatcher_type == "flex":
+            _refuse(config, "moe_token_dispatcher_type", _OWN_NETWORK)
+        if config.fp8 and config.fp8_recipe == "delayed":
+            _refuse(config, "fp8_recipe", "its history of scales would not be saved")
+        if any(it in config.moe_router_load_balancing_type for it in _OVER_THE_GLOBAL_BATCH):
+            _refuse(config, "moe_router_load_balancing_type", _ONE_GROUP)
+        if config.finalize_model_grads_func is None:
+            raise refusal(
+                "finalize_model_grads_func is not set, so the schedule would reduce no gradient",
+                "set it to finalize_model_grads in the model's config, and remove your own call",
+            )
+
+
+def checked_optimizers(optimizer: Any) -> list[Any]:
+    """Those that are chained in it."""
+    if not isinstance(optimizer, MegatronOptimizer):
+        raise refusal(
+            f"the optimizer is a {type(optimizer).__name__}", "build it by get_megatron_optimizer"
+        )
+    chained = optimizer.chained_optimizers if type(optimizer) is ChainedOptimizer else [optimizer]
+    for each in chained:
+        _check(each.config, _OF_OPTIMIZER)
+        if isinstance(each, ChainedOptimizer) or each.config.optimizer not in ("adam", "sgd"):
+            _refuse(each.config, "optimizer", "only Adam and SGD are supported")
+        if each.config.clip_grad != chained[0].config.clip_grad:
+            _refuse(each.config, "clip_grad", "another optimizer of the chain has another")
+    return list(chained)
+
+
+def _check(config: Any, reasons: Mapping[str, str]) -> None:
+    for name, reason in reasons.items():
+        if getattr(config, name) != getattr(type(config), name):
+            _refuse(config, name, reason)
+
+
+def _refuse(config: Any, name: str, reason: str) -> None:
+    raise refusal(
+        f"{type(config).__name__}.{name} is {getattr(config, name)!r}, but {reason}",
+        "change that setting; docs/MEGATRON.md lists what is supported",
+    )

@@ -1,0 +1,42 @@
+"""Megatron moves each router's bias by one group's loads. It must follow those of all groups."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from megatron.core import parallel_state
+from torch import Tensor
+
+from spareline import Commit
+
+
+class ExpertBiases:
+    def __init__(self, chunks: Sequence[Any]) -> None:
+        modules = (module for chunk in chunks for module in chunk.modules())
+        routers = [it for it in modules if getattr(it, "expert_bias", None) is not None]
+        self._routers = [it for it in routers if not getattr(it, "frozen_expert_bias", False)]
+        for router in routers:
+            router._maintain_float32_expert_bias()  # The first pass would replace the buffer.
+        self._name = f"tokens_per_expert/{parallel_state.get_pipeline_model_parallel_rank()}"
+
+    def clear_loads(self) -> None:
+        for router in self._routers:
+            router.local_tokens_per_expert.zero_()
+
+    def take_loads(self) -> dict[str, Tensor]:
+        """The `stats` of this pass. Megatron then finds no loads, and leaves the biases alone."""
+        if not self._routers:
+            return {}
+        loads = torch.stack([it.local_tokens_per_expert for it in self._routers]).long()
+        self.clear_loads()
+        # Of the ranks that share a batch, `stats` count only the first.
+        dist.all_reduce(loads, group=parallel_state.get_tensor_and_context_parallel_group())
+        return {self._name: loads}
+
+    def update(self, commit: Commit) -> None:
+        if self._routers:
+            loads = commit.stats[self._name]
+            signs = (loads.sum(-1, keepdim=True) - loads * loads.shape[-1]).sign()
+            for router, sign in zip(self._routers, signs, strict=True):
+                router.expert_bias.add_(sign * router.config.moe_router_bias_update_rate)

@@ -1,0 +1,175 @@
+"""A `Run` for Megatron-Core's model, schedules, optimizer and scheduler."""
+
+import traceback
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NoReturn
+
+import torch
+from megatron.core import parallel_state
+from megatron.core.pipeline_parallel import get_forward_backward_func
+from megatron.core.tensor_parallel.random import model_parallel_cuda_manual_seed
+from torch import Tensor, nn
+
+from spareline import Commit, Run
+from spareline.errors import refusal
+from spareline.integrations.megatron.config import check_model, checked_optimizers
+from spareline.integrations.megatron.experts import ExpertBiases
+from spareline.integrations.megatron.weights import Weights
+
+# Megatron adds a few thousand to a seed, for each of its generators.
+_SEEDS = 2**62
+
+
+class MegatronRun(Run):
+    """Trains a Megatron-Core model as one rank of a replica group.
+
+        run = MegatronRun(model, optimizer, scheduler, increment=global_batch_size)
+
+        def train_step(microbatches):
+            losses = run.forward_backward(forward_step_func=..., data_iterator=iter(microbatches))
+            run.step(mean_of(losses))
+
+        run.train(train_step, loader, steps=1000)
+
+    Args:
+        model: Megatron's `DistributedDataParallel`, or one for each chunk of this rank.
+        optimizer: From `get_megatron_optimizer`. Its `clip_grad` applies to the groups' average.
+        scheduler: An `OptimizerParamScheduler`.
+        increment: What the scheduler advances by after each update.
+        state: As for `Run`.
+        on_step: As for `Run`. Megatron's weights are not up to date in it, but `masters` are.
+        options: `Run`'s other arguments, except for `clip_norm` and `data_parallel`.
+    """
+
+    def __init__(
+        self,
+        model: nn.Module | Sequence[nn.Module],
+        optimizer: Any,
+        scheduler: Any = None,
+        *,
+        increment: int | None = None,
+        state: Mapping[str, object] | None = None,
+        on_step: Callable[[Commit], object] | None = None,
+        **options: Any,
+    ) -> None:
+        self._chunks: list[Any] = [model] if isinstance(model, nn.Module) else list(model)
+        check_model(self._chunks)
+        optimizers = checked_optimizers(optimizer)
+        if (scheduler is None) != (increment is None):
+            raise refusal(
+                "MegatronRun was given only one of `scheduler` and `increment`",
+                "pass both: the increment is what the script gave to scheduler.step()",
+            )
+        self._experts = experts = ExpertBiases(self._chunks)
+        self._weights = Weights(self._chunks, optimizers)
+        #: This rank's part of the state.
+        self.masters = self._weights.masters
+        #: What the latest training pass has left for `step`: its tokens, and its expert loads.
+        self._counted: tuple[Tensor | None, dict[str, Tensor]] | None = None
+
+        def after_update(commit: Commit) -> None:
+            if scheduler is not None:
+                scheduler.step(increment)
+            experts.update(commit)
+            if on_step is not None:
+                on_step(commit)
+
+        super().__init__(
+            self.masters,
+            self._weights.optimizers,
+            state={
+                **(state or {}),
+                **({"megatron_scheduler": _Saved(scheduler)} if scheduler else {}),
+            },
+            clip_norm=max(optimizers[0].config.clip_grad, 0) or None,
+            on_step=after_update,
+            data_parallel=parallel_state.get_data_parallel_group(),
+            **{"partial_updates": on_step is None, **options},
+        )
+
+    def forward_backward(self, *, forward_only: bool = False, **arguments: Any) -> Any:
+        """Runs the schedule of `get_forward_backward_func()`, with all its arguments but `model`.
+
+        It first gathers the weights. For training it also zeroes the gradients, and seeds
+        Megatron's generators for the batch.
+        """
+        config = self._chunks[0].config
+        finalize = config.finalize_model_grads_func
+
+        def finalize_in_group(model: Any, tokens: Tensor | None = None, **others: Any) -> None:
+            self._counted = tokens, self._experts.take_loads()
+            finalize(model, None, **others)
+
+        if not forward_only:
+            model_parallel_cuda_manual_seed(torch.initial_seed() % _SEEDS)
+            self._experts.clear_loads()
+            for chunk in self._chunks:
+                chunk.zero_grad_buffer()
+        self._weights.gather(may_overlap=not forward_only)
+        config.finalize_model_grads_func = finalize_in_group
+        try:
+            schedule = get_forward_backward_func()
+            return schedule(model=self._chunks, forward_only=forward_only, **arguments)
+        except BaseException as error:
+            # A schedule enters `no_sync` by hand, which would otherwise end in some later pass.
+            traceback.clear_frames(error.__traceback__)
+            raise
+        finally:
+            config.finalize_model_grads_func = finalize
+
+    def step(
+        self,
+        loss: Tensor | float | None = None,
+        *,
+        divide_by: Tensor | float | None = None,
+        stats: Mapping[str, Tensor | float] | None = None,
+    ) -> Commit | None:
+        """In place of the optimizer's and the scheduler's `step`. See `Run.step`.
+
+        With `calculate_per_token_loss`, pass the sum of this rank's losses. The gradient and
+        `Commit.loss` are then divided by the tokens of all groups.
+        """
+        if self._counted is None:
+            raise refusal(
+                "run.step() was called without a training pass",
+                "call run.forward_backward() in place of Megatron's forward_backward_func",
+            )
+        (tokens, loads), self._counted = self._counted, None
+        if tokens is not None:
+            if divide_by is not None:
+                raise refusal(
+                    "calculate_per_token_loss already divides by the tokens", "leave divide_by out"
+                )
+            # The ranks have summed their gradients, but their losses and counts are averaged.
+            ranks = parallel_state.get_data_parallel_world_size(with_context_parallel=True)
+            loss = None if loss is None else loss * ranks
+            divide_by = tokens * ranks if parallel_state.is_pipeline_last_stage() else None
+        return super().step(loss, divide_by=divide_by, stats={**(stats or {}), **loads})
+
+    def gather_weights(self) -> None:
+        """Call it on all ranks before you read the model other than by `forward_backward`."""
+        self._weights.gather(may_overlap=False)
+
+    def train(self, step_fn: Callable[[Any], object], source: Any, **length: int | None) -> None:
+        """See `Run.train`. Megatron's model has the final weights afterwards."""
+        super().train(step_fn, source, **length)
+        self.gather_weights()
+
+    def batches(self, source: Any, **length: int | None) -> NoReturn:
+        raise refusal(
+            "a `for` loop would restart all ranks of a group whenever one of them is lost",
+            "make the loop's body a function, and pass it to run.train()",
+        )
+
+
+class _Saved:
+    """The scheduler's count. Its own `load_state_dict` adds that to the count that it has."""
+
+    def __init__(self, scheduler: Any) -> None:
+        self._scheduler = scheduler
+
+    def state_dict(self) -> Any:
+        return self._scheduler.state_dict()
+
+    def load_state_dict(self, state: Any) -> None:
+        vars(self._scheduler).update(state)

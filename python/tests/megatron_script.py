@@ -1,0 +1,123 @@
+"""The recipe of examples/megatron_gpt: under Spareline, as plain Megatron, or from an export.
+
+megatron_script.py OUT spareline|plain|export [the recipe's options]
+"""
+
+import json
+import os
+import sys
+from pathlib import Path
+from signal import SIGKILL, raise_signal
+
+import megatron_backports  # noqa: F401
+
+# isort: split
+import torch
+import torch.distributed as dist
+from megatron.core import parallel_state
+from megatron.core.pipeline_parallel import get_forward_backward_func
+from megatron.core.tensor_parallel.random import model_parallel_cuda_manual_seed
+from megatron.core.utils import unwrap_model
+from safetensors.torch import load_file
+
+import spareline
+from spareline.integrations.megatron import MegatronRun
+
+sys.path.append(str(Path(__file__).parents[2] / "examples/megatron_gpt"))
+import recipe
+
+GROUPS = 2
+
+
+def record(name: str, **values: object) -> None:
+    with open(out / f"{mode}-{name}.jsonl", "a") as file:
+        file.write(json.dumps(values) + "\n")
+
+
+def evaluate(schedule) -> None:
+    with torch.no_grad():
+        for chunk in chunks:
+            chunk.eval()
+        arguments = recipe.schedule_arguments(recipe.microbatches(0, 0), chunks)
+        if reports := schedule(**arguments, forward_only=True):
+            record("evaluations", loss=float(sum(it["sum"] for it in reports)))
+        for chunk in chunks:
+            chunk.train()
+
+
+def save(name: str) -> None:
+    ranks = (
+        parallel_state.get_tensor_model_parallel_rank(),
+        parallel_state.get_pipeline_model_parallel_rank(),
+        parallel_state.get_expert_model_parallel_rank(),
+    )
+    saved = torch.nn.ModuleList(map(unwrap_model, chunks)).state_dict().items()
+    tensors = {f"{ranks}{key}": it.float().cpu() for key, it in saved if it is not None}
+    if parallel_state.get_expert_data_parallel_rank() == 0:
+        torch.save(tensors, out / f"{name}-{ranks}.pt")
+
+
+def plain_schedule(**arguments):
+    return get_forward_backward_func()(model=chunks, **arguments)
+
+
+def train_plainly() -> None:
+    rank = parallel_state.get_data_parallel_rank()
+    ranks = parallel_state.get_data_parallel_world_size() // GROUPS
+    save("initial")
+    for step, number in enumerate(json.loads((out / "batches.json").read_text()), 1):
+        batch = spareline.BatchId(rank // ranks, number, rank % ranks, GROUPS, ranks, 0)
+        stream = parallel_state.get_pipeline_model_parallel_rank() or ""
+        model_parallel_cuda_manual_seed(batch.seed_for(f"compute{stream}") % 2**62)
+        optimizer.zero_grad()
+        for chunk in chunks:
+            chunk.zero_grad_buffer()
+        plain_schedule(**recipe.schedule_arguments(recipe.microbatches(number, rank), chunks))
+        record("steps", step=step, norm=float(optimizer.step()[1]))
+        scheduler.step(1)
+    for chunk in chunks if args.zero else ():
+        chunk.start_param_sync(force_sync=True)
+    save(mode)
+    evaluate(plain_schedule)
+
+
+def train_with_spareline() -> None:
+    run = MegatronRun(chunks, optimizer, scheduler, increment=1)
+    record("starts", rank=dist.get_rank())
+
+    def strike(_: torch.Tensor) -> None:
+        order = out / f"kill-{run.current_step}-{run.group}-{dist.get_rank()}"
+        if not run.is_warmup_pass and order.exists():
+            order.unlink()
+            raise_signal(SIGKILL)
+
+    def train_step(tokens: torch.Tensor) -> None:
+        batch = run.batch_id.batch
+        reports = run.forward_backward(**recipe.schedule_arguments(tokens, chunks))
+        if commit := run.step(recipe.loss_of(args, reports)):
+            record("steps", step=commit.step, norm=commit.grad_norm, loss=commit.loss, batch=batch)
+
+    def load(batch: spareline.BatchId) -> torch.Tensor:
+        return recipe.microbatches(batch.batch, batch.group * batch.ranks + batch.rank)
+
+    next(chunks[0].parameters()).register_hook(strike)
+    run.train(train_step, load, steps=args.steps)
+    if run.is_main_group:
+        save(mode)
+        evaluate(run.forward_backward)
+
+
+if __name__ == "__main__":
+    out, mode, args = Path(sys.argv[1]), sys.argv[2], recipe.parser.parse_args(sys.argv[3:])
+    torch.cuda.set_device(int(os.environ["LOCAL_RANK"]))
+    (spareline if mode == "spareline" else dist).init_process_group("nccl")
+    chunks, optimizer, scheduler = recipe.build(args)
+    if mode == "spareline":
+        train_with_spareline()
+    elif mode == "plain":
+        train_plainly()
+        dist.destroy_process_group()
+    else:
+        unwrap_model(chunks[0]).load_state_dict(load_file(out / "export.safetensors"))
+        evaluate(plain_schedule)
+        dist.destroy_process_group()

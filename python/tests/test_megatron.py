@@ -1,0 +1,180 @@
+"""Megatron-Core under Spareline must train as it does alone with twice the data-parallel size.
+
+`make test-megatron` runs the short form on the fake GPU, and `make test-megatron-full` all of it.
+"""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import torch
+import torch.distributed as dist
+
+from cluster import PATIENCE_S, Cluster, lines
+from megatron_script import parallel_state, recipe
+from spareline import BadInputError
+from spareline.integrations.megatron import MegatronRun, config
+from test_gpu_faults import OPTIONS
+
+SCRIPT = Path(__file__).with_name("megatron_script.py")
+IS_FULL = "FULL_FAULTS" in os.environ
+GROUPS, STEPS = 2, 10
+
+
+def launch(cluster: Cluster, ranks: int, case: str, steps: int = STEPS, flags: str = "") -> None:
+    shape = f"--groups {GROUPS} --min-groups {GROUPS} --hosts-per-group {ranks} --spares 1 --seed 0"
+    script = [SCRIPT, cluster.out, "spareline", f"--steps={steps}", *case.split()]
+    cluster.launch(f"{shape} {OPTIONS} --checkpoint-every 5 {flags}", *script)
+
+
+def torchrun(cluster: Cluster, processes: int, arguments: str) -> None:
+    command = [Path(sys.executable).with_name("torchrun"), "--standalone", "--local-addr=127.0.0.1"]
+    done = subprocess.run(
+        [*command, f"--nproc-per-node={processes}", SCRIPT, cluster.out, *arguments.split()],
+        env=os.environ | {"GLOO_SOCKET_IFNAME": "lo"},
+        capture_output=True,
+        text=True,
+        timeout=2 * PATIENCE_S,
+    )
+    assert done.returncode == 0, done.stderr
+
+
+def saved(cluster: Cluster, name: str) -> dict[str, torch.Tensor]:
+    return {k: v for file in cluster.out.glob(f"{name}-*.pt") for k, v in torch.load(file).items()}
+
+
+def recorded(cluster: Cluster, name: str) -> list[dict]:
+    return lines(cluster.out / f"{name}.jsonl")
+
+
+def compare(cluster: Cluster, ranks: int, case: str, batches: list[int]) -> None:
+    """With plain Megatron on these batches, and the export with a model without parallelism."""
+    (cluster.out / "batches.json").write_text(json.dumps(batches))
+    torchrun(cluster, GROUPS * ranks, f"plain {case}")
+    ours, plain, initial = (saved(cluster, it) for it in ("spareline", "plain", "initial"))
+    assert plain and ours.keys() == plain.keys()
+    # In bfloat16 the last bit of a master can decide how its weight is rounded.
+    limit = 2e-2 if "bf16" in case else 1e-4
+    errors = {k: float((ours[k] - it).norm() / (initial[k] - it).norm()) for k, it in plain.items()}
+    largest = max(float((ours[name] - it).abs().max()) for name, it in plain.items())
+    print(f"{case}: a weight is off by {largest:.1e}, and a change by {max(errors.values()):.1e}")
+    assert all(error < limit for error in errors.values()), errors
+    steps = (recorded(cluster, f"{mode}-steps") for mode in ("spareline", "plain"))
+    norms, plain_norms = ({it["step"]: it["norm"] for it in each} for each in steps)
+    assert [norms[it] for it in plain_norms] == pytest.approx([*plain_norms.values()], rel=limit)
+
+    cluster.export()
+    whole = [it for it in case.split() if not it.startswith(("--tp", "--pp", "--ep", "--chunks"))]
+    torchrun(cluster, 1, " ".join(["export", *whole]))
+    expected = recorded(cluster, "plain-evaluations")[-1]
+    for mode in "spareline", "export":
+        found = recorded(cluster, f"{mode}-evaluations")[-1]
+        assert found == pytest.approx(expected, rel=1e-4 if "bf16" in case else 1e-5)
+
+
+SHORT = [
+    (2, "--tp=2 --bf16 --dropout=0.1"),
+    (2, "--pp=2 --tied"),
+    (2, "--ep=2 --experts=4 --zero --overlap --per-token"),
+]
+LONG = [
+    (1, "--bf16 --norm=LayerNorm"),
+    (2, "--tp=2"),
+    (2, "--tp=2 --width=1024 --overlap"),
+    (2, "--pp=2 --per-token"),
+    (2, "--pp=2 --chunks=2 --layers=4 --tied --dropout=0.1"),
+    (2, "--zero --overlap --width=512"),
+    (4, "--tp=2 --pp=2 --bf16"),
+    (4, "--tp=2 --bf16 --zero --overlap"),
+    (4, "--pp=2 --tied --zero --overlap"),
+]
+
+
+@pytest.mark.parametrize(("ranks", "case"), SHORT + LONG * IS_FULL)
+def test_a_kill_in_the_backward_pass_changes_no_weight(cluster: Cluster, ranks: int, case: str):
+    orders = [f"kill-4-1-{ranks - 1}", *["kill-7-0-0"] * IS_FULL]
+    for order in orders:
+        (cluster.out / order).touch()
+    launch(cluster, ranks, case)
+    cluster.finish()
+    assert not list(cluster.out.glob("kill-*"))
+    assert cluster.log() == [list(range(GROUPS))] * STEPS
+    starts = recorded(cluster, "spareline-starts")
+    assert len(starts) == GROUPS * ranks + len(orders), "a healthy rank must keep its process"
+    assert 4 < recorded(cluster, "spareline-steps")[0]["loss"] < 6, "a mean over tokens"
+    compare(cluster, ranks, case, list(range(STEPS)))
+
+
+@pytest.mark.skipif(not IS_FULL, reason="`make test-megatron-full` runs it")
+def test_a_blackout_a_rewind_and_another_tensor_parallel_size_change_no_weight(cluster: Cluster):
+    case = "--zero --overlap --tp=2"
+    launch(cluster, 4, case, steps=1000)
+    cluster.train(groups=GROUPS, steps=7)
+    cluster.black_out()
+    launch(cluster, 4, case, steps=1000)
+    cluster.train(groups=GROUPS, steps=2)
+    target = cluster.command("checkpoint", "save").split()[-1]
+    cluster.command("checkpoint", "pin", target)
+    cluster.train(groups=GROUPS, steps=2)
+    cluster.command("rewind", "--to", target, "--wait")
+    cluster.train(groups=GROUPS, steps=2)
+    cluster.stop()
+    steps = recorded(cluster, "spareline-steps")[-1]["step"]
+    for tp in 1, 2:
+        store, cluster.dir, steps = cluster.dir / "store", cluster.out / f"tp{tp}", steps + 3
+        launch(cluster, 2 * tp, f"{case} --tp={tp}", steps, f"--from-store {store}")
+        cluster.finish()
+        assert len(cluster.log()) == 3
+    batches = {it["step"]: it["batch"] for it in recorded(cluster, "spareline-steps")}
+    compare(cluster, 4, case, [batches[step] for step in range(1, steps + 1)])
+
+
+@pytest.mark.skipif(not IS_FULL, reason="`make test-megatron-full` runs it")
+def test_the_example_trains(cluster: Cluster, monkeypatch):
+    folders = [SCRIPT.parent, Path(recipe.__file__).parent, os.environ["PYTHONPATH"]]
+    monkeypatch.setenv("PYTHONPATH", os.pathsep.join(map(str, folders)))
+    (script := cluster.out / "example.py").write_text("import megatron_backports, train")
+    cluster.launch(f"--groups 2 --hosts-per-group 2 {OPTIONS}", script, "--tp=2", "--steps=3")
+    cluster.finish()
+    assert cluster.export()["decoder.layers.1.mlp.linear_fc1.weight"].shape == (256, 32)
+
+
+@pytest.fixture
+def built():
+    """The model, the optimizer and the scheduler, in this process."""
+    dist.init_process_group("nccl", store=dist.HashStore(), rank=0, world_size=1)
+    yield recipe.build(recipe.parser.parse_args([]))
+    parallel_state.destroy_model_parallel()
+    dist.destroy_process_group()
+
+
+def test_a_setting_that_cannot_be_honoured_is_refused_by_name(built, monkeypatch):
+    (chunk,), optimizer, _ = built
+    monkeypatch.setattr(chunk.config, "fp8", "hybrid")
+    monkeypatch.setattr(chunk.config, "fp8_recipe", "tensorwise")
+    for owner, name, value in [
+        *((chunk.config, name, 2) for name in config._OF_MODEL),
+        *((chunk.ddp_config, name, 2) for name in config._OF_DDP),
+        *((optimizer.config, name, 2) for name in config._OF_OPTIMIZER),
+        (chunk.config, "fp8_recipe", "delayed"),
+        (chunk.config, "moe_token_dispatcher_type", "flex"),
+        (chunk.config, "moe_router_load_balancing_type", ["aux_loss", "global_aux_loss"]),
+        (chunk.config, "finalize_model_grads_func", None),
+        (optimizer.config, "optimizer", "muon"),
+    ]:
+        with monkeypatch.context() as patch, pytest.raises(BadInputError, match=f"{name} is "):
+            patch.setattr(owner, name, value)
+            MegatronRun(chunk, optimizer)
+
+
+def test_wrong_arguments_are_refused(built):
+    (chunk,), optimizer, scheduler = built
+    with pytest.raises(BadInputError, match="the model is a GPTModel"):
+        MegatronRun(chunk.module, optimizer)
+    with pytest.raises(BadInputError, match="the optimizer is a AdamW"):
+        MegatronRun(chunk, optimizer.optimizer)
+    with pytest.raises(BadInputError, match="only one of `scheduler` and `increment`"):
+        MegatronRun(chunk, optimizer, scheduler)
