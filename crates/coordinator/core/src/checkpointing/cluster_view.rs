@@ -1,6 +1,6 @@
 //! The input and the output of the checkpoint manager.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{
     CheckpointCommand, Digest, DomainId, GroupId, GroupSet, HostId, LogId, MachineId, Peer, Rank,
@@ -46,10 +46,8 @@ pub struct ClusterView<'a> {
     pub stopping: bool,
     /// How long steps take at present.
     pub step_time: Duration,
-    /// How many hosts have ever joined.
-    pub host_count: usize,
-    /// Those hosts, by [`HostId`]. The first call visits them all, and most steps and polls make none.
-    pub hosts: &'a dyn Fn() -> &'a [HostView],
+    /// Every host that has ever joined.
+    pub hosts: &'a dyn Hosts,
     /// The logged digest of each rank's state after a step. It is known once the next step has
     /// committed, or the run is held.
     pub digests: &'a dyn Fn(Step) -> Option<&'a [Digest]>,
@@ -63,6 +61,51 @@ pub struct ClusterView<'a> {
     pub undealt: &'a dyn Fn(Step, Vec<u64>) -> Vec<u64>,
     /// Its `used_batches`, from the same.
     pub used: &'a dyn Fn(Step, Vec<u64>) -> Vec<Vec<u64>>,
+}
+
+/// The hosts, looked up one by one. A list of them all would take a large run longer to build than a
+/// commit may take.
+pub trait Hosts {
+    /// How many there are. Their IDs count from 0.
+    fn count(&self) -> usize;
+    /// One of them.
+    fn get(&self, host: HostId) -> HostView;
+    /// Its [`HostView::alive`].
+    fn is_alive(&self, host: HostId) -> bool {
+        self.get(host).alive
+    }
+    /// The host that holds a slot.
+    fn holder(&self, slot: Slot) -> Option<HostId>;
+    /// Those that are absent, are leaving or hold no slot, in ascending order.
+    fn unusual(&self) -> &[HostId];
+    /// Changes whenever a slot gets another holder.
+    fn slots_version(&self) -> u64;
+}
+
+/// The hosts as they would be after some have taken other slots. Only their own views show that.
+pub(super) struct AfterMoves<'a>(pub &'a dyn Hosts, pub BTreeMap<HostId, Slot>);
+
+impl Hosts for AfterMoves<'_> {
+    fn count(&self) -> usize {
+        self.0.count()
+    }
+
+    fn get(&self, host: HostId) -> HostView {
+        let view = self.0.get(host);
+        HostView { slot: self.1.get(&host).copied().or(view.slot), ..view }
+    }
+
+    fn holder(&self, slot: Slot) -> Option<HostId> {
+        self.0.holder(slot)
+    }
+
+    fn unusual(&self) -> &[HostId] {
+        self.0.unusual()
+    }
+
+    fn slots_version(&self) -> u64 {
+        self.0.slots_version()
+    }
 }
 
 /// One host as the checkpoint manager sees it.
@@ -134,34 +177,49 @@ impl ClusterView<'_> {
         &self.spec.timeouts
     }
 
-    pub(super) fn hosts(&self) -> &[HostView] {
-        (self.hosts)()
+    /// Visits them all, so a caller should soon find what it seeks, or be rare.
+    pub(super) fn hosts(&self) -> impl Iterator<Item = (HostId, HostView)> + Clone {
+        self.host_ids().map(|host| (host, self.hosts.get(host)))
     }
 
-    pub(super) fn host(&self, host: HostId) -> Option<&HostView> {
-        self.hosts().get(host.index())
+    pub(super) fn host_ids(&self) -> impl Iterator<Item = HostId> + Clone + use<> {
+        (0..self.hosts.count() as u32).map(HostId)
+    }
+
+    pub(super) fn unusual(&self) -> impl Iterator<Item = (HostId, HostView)> {
+        self.hosts.unusual().iter().map(|&host| (host, self.hosts.get(host)))
+    }
+
+    pub(super) fn host(&self, host: HostId) -> Option<HostView> {
+        (host.index() < self.hosts.count()).then(|| self.hosts.get(host))
     }
 
     pub(super) fn has_two_disks(&self) -> bool {
-        self.host_count > 1
+        self.hosts.count() > 1
     }
 
     pub(super) fn is_alive(&self, host: HostId) -> bool {
-        self.host(host).is_some_and(|view| view.alive)
+        host.index() < self.hosts.count() && self.hosts.is_alive(host)
     }
 
     pub(super) fn is_leaving(&self, host: HostId) -> bool {
         self.host(host).is_some_and(|view| view.leaving)
     }
 
-    pub(super) fn living(&self) -> impl Iterator<Item = (HostId, &HostView)> {
-        (0..).map(HostId).zip(self.hosts()).filter(|(_, view)| view.alive)
+    pub(super) fn living(&self) -> impl Iterator<Item = (HostId, HostView)> {
+        self.hosts().filter(|(_, view)| view.alive)
     }
 
-    /// The ranks in which a live host that holds or is taking over a slot meets the condition.
-    pub(super) fn ranks_where(&self, holds: impl Fn(&HostView) -> bool) -> BTreeSet<Rank> {
-        let hosts = self.living().filter(|(_, view)| holds(view));
-        hosts.filter_map(|(_, view)| Some(view.target_slot()?.rank)).collect()
+    pub(super) fn living_count(&self) -> usize {
+        self.hosts.count() - self.hosts.unusual().iter().filter(|&&it| !self.is_alive(it)).count()
+    }
+
+    /// The live holders of a rank, from the group `turn` on and around.
+    pub(super) fn lane(&self, rank: Rank, turn: usize) -> impl Iterator<Item = (HostId, HostView)> {
+        let groups = self.spec.groups as usize;
+        let slot = move |nth| Slot { group: GroupId(((turn + nth) % groups) as u32), rank };
+        let holders = (0..groups).filter_map(move |nth| self.hosts.holder(slot(nth)));
+        holders.map(|host| (host, self.hosts.get(host))).filter(|(_, view)| view.alive)
     }
 
     pub(super) fn peers(&self, hosts: &[HostId]) -> Vec<Peer> {

@@ -11,13 +11,11 @@ use std::{collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{HostId, Job, Now, Source, Step};
 
-use super::{CheckpointManager, ClusterView, spread::Separation};
+use super::{CheckpointManager, ClusterView, pace, spread::Separation};
 use crate::run_state::{CatalogEntry, PlacedShard, Tier};
 
 /// The most copies that are under way at once, because they share the network with training.
 const COPIES_MAX: usize = 256;
-/// A pass visits every shard of every checkpoint, so passes are less frequent in a larger cluster.
-const PASS_GAP_PER_HOST: Duration = Duration::from_micros(400);
 /// Periodic saves wait this long at most for the shards of leaving hosts to be copied.
 const SAVE_DELAY_MAX: Duration = Duration::from_secs(60);
 
@@ -35,10 +33,10 @@ impl CheckpointManager {
         }
         self.departures.without_taker.clear();
         let since = self.departures.copying_since.take().unwrap_or(now);
-        if !cluster.living().any(|(_, view)| view.leaving) {
+        if !cluster.unusual().any(|(_, view)| view.alive && view.leaving) {
             return;
         }
-        self.departures.next_pass_at = now + PASS_GAP_PER_HOST * cluster.host_count as u32;
+        self.departures.next_pass_at = now + pace::disk_scan_gap(cluster);
         let (separation, copying) = (Separation::of(cluster), self.copying());
         let is_anyone_staying = cluster.living().any(|(_, view)| !view.leaving);
         let mut allowed = COPIES_MAX.saturating_sub(copying.len());

@@ -9,7 +9,9 @@ use crate::run_state::PlacedShard;
 
 #[derive(Default)]
 pub struct Inventories {
-    /// The inventories of the hosts that have sent one in their current session.
+    /// By host, whether it has sent an inventory in its current session.
+    has_reported: Vec<bool>,
+    /// Those of the inventories that list any shard.
     disks: BTreeMap<HostId, HostDisk>,
     holders: BTreeMap<Shard, Vec<HostId>>,
     /// Downloaded shards that are only in a host's memory. A restore can use them, but they do not
@@ -43,7 +45,11 @@ impl Inventories {
         let in_memory = inventory.in_memory.clone();
         in_memory.iter().for_each(|shard| self.in_memory.entry(*shard).or_default().push(host));
         let (saved, damaged) = (inventory.saved.clone(), inventory.damaged.clone());
-        self.disks.insert(host, HostDisk { shards, in_memory, saved, damaged });
+        if shards.len() + in_memory.len() + saved.len() + damaged.len() > 0 {
+            self.disks.insert(host, HostDisk { shards, in_memory, saved, damaged });
+        }
+        self.has_reported.resize(self.has_reported.len().max(host.index() + 1), false);
+        self.has_reported[host.index()] = true;
         if let Some(trouble) = &inventory.disk_trouble {
             self.troubles.insert(host, trouble.clone());
         }
@@ -53,6 +59,7 @@ impl Inventories {
     pub fn forget(&mut self, host: HostId) {
         self.version += 1;
         self.troubles.remove(&host);
+        self.has_reported.get_mut(host.index()).into_iter().for_each(|it| *it = false);
         let Some(disk) = self.disks.remove(&host) else { return };
         disk.shards.iter().for_each(|shard| unlist(&mut self.holders, host, shard));
         disk.in_memory.iter().for_each(|shard| unlist(&mut self.in_memory, host, shard));
@@ -92,7 +99,7 @@ impl Inventories {
     }
 
     pub fn has_reported(&self, host: HostId) -> bool {
-        self.disks.contains_key(&host)
+        self.has_reported.get(host.index()) == Some(&true)
     }
 
     /// The file that the host last made of its own state under this ID.

@@ -1,31 +1,38 @@
 //! Which hosts have been told where the shards of the checkpoint that is being restored are.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use spareline_protocol::{CheckpointCommand, HostId, Peer, Rank, RestoreId, Shard, Source, Step};
+use spareline_protocol::{
+    CheckpointCommand, DomainId, HostId, Peer, Rank, RestoreId, Shard, Source, Step,
+};
 
 use super::{CheckpointAction, ClusterView, HostView};
+
+/// One call of [`LoadSources::send`] visits hosts and lists shards up to this number in all.
+const WORK_MAX: usize = 50_000;
 
 /// The shard locations that have been sent to hosts for the current restore.
 #[derive(Default)]
 pub struct LoadSources {
     /// The restore and the checkpoint that they are for.
-    pub target: Option<(RestoreId, Step)>,
-    pub lanes: BTreeMap<Rank, LaneSources>,
+    target: Option<(RestoreId, Step)>,
+    /// Each lane's list, with a number that no other list has had.
+    lanes: BTreeMap<Rank, (u64, Holders)>,
+    last_number: u64,
+    /// By host, the number of the list that it has. A host keeps only the latest.
+    told: Vec<u64>,
+    /// The host with which the next call goes on.
+    next: usize,
+    /// Whether the last call has stopped short of the last host.
+    pub is_unfinished: bool,
 }
 
 /// Each shard of a slice, with the hosts to ask for it.
-pub type Holders = Vec<(Shard, Vec<(HostId, Peer)>)>;
-
-#[derive(Default)]
-pub struct LaneSources {
-    pub holders: Holders,
-    pub told: BTreeSet<HostId>,
-}
+pub type Holders = Vec<(Shard, Vec<(DomainId, Peer)>)>;
 
 impl LoadSources {
     pub fn forget(&mut self, host: HostId) {
-        self.lanes.values_mut().for_each(|lane| _ = lane.told.remove(&host));
+        self.told.get_mut(host.index()).into_iter().for_each(|number| *number = 0);
     }
 
     pub fn set_target(&mut self, restore: RestoreId, step: Step) {
@@ -34,51 +41,53 @@ impl LoadSources {
         }
     }
 
-    /// Sends the shard locations to each host that needs a state and does not have the current
-    /// list.
-    pub fn send(
-        &mut self,
-        restore: RestoreId,
-        cluster: &ClusterView,
-        actions: &mut Vec<CheckpointAction>,
-    ) {
-        for (host, view) in cluster.living() {
-            let rank = view.target_slot().filter(|_| view.needs_state).map(|slot| slot.rank);
-            let Some(lane) = rank.and_then(|rank| self.lanes.get_mut(&rank)) else {
-                continue;
-            };
-            if lane.told.insert(host) {
-                let sources = lane.holders.iter().map(|(shard, holders)| Source {
+    pub fn has_lane(&self, rank: Rank) -> bool {
+        self.lanes.contains_key(&rank)
+    }
+
+    pub fn set_lane(&mut self, rank: Rank, holders: Holders) {
+        if self.lanes.get(&rank).is_none_or(|(_, known)| *known != holders) {
+            self.last_number += 1;
+            self.lanes.insert(rank, (self.last_number, holders));
+        }
+    }
+
+    /// Sends the shard locations to the next hosts that need a state and lack the current list.
+    pub fn send(&mut self, cluster: &ClusterView, actions: &mut Vec<CheckpointAction>) {
+        let Some((restore, _)) = self.target else { return };
+        self.told.resize(cluster.hosts.count(), 0);
+        let mut work = 0;
+        while self.next < self.told.len() && work < WORK_MAX {
+            let host = HostId(self.next as u32);
+            let view = cluster.hosts.get(host);
+            let slot = view.target_slot().filter(|_| view.alive && view.needs_state);
+            if let Some((number, lane)) = slot.and_then(|slot| self.lanes.get(&slot.rank))
+                && std::mem::replace(&mut self.told[self.next], *number) != *number
+            {
+                let sources = lane.iter().map(|(shard, holders)| Source {
                     shard: *shard,
-                    holders: nearest_first(cluster, host, view, holders),
+                    holders: nearest_first(&view, holders),
                 });
-                actions.push(CheckpointAction::Tell(
-                    host,
-                    CheckpointCommand::Load { restore, sources: sources.collect() },
-                ));
-                // A host keeps only the latest list, so it must be told again if it returns to a
-                // former rank.
-                let others = self.lanes.iter_mut().filter(|(other, _)| Some(**other) != rank);
-                others.for_each(|(_, lane)| _ = lane.told.remove(&host));
+                let load = CheckpointCommand::Load { restore, sources: sources.collect() };
+                actions.push(CheckpointAction::Tell(host, load));
+                work += lane.len();
             }
+            (self.next, work) = (self.next + 1, work + 1);
+        }
+        self.is_unfinished = self.next < self.told.len();
+        if !self.is_unfinished {
+            self.next = 0;
         }
     }
 }
 
 /// Orders the holders: the host itself, then its domain, then the rest. Equally near holders are
 /// rotated by group, to spread the load.
-fn nearest_first(
-    cluster: &ClusterView,
-    host: HostId,
-    view: &HostView,
-    holders: &[(HostId, Peer)],
-) -> Vec<Peer> {
+fn nearest_first(view: &HostView, holders: &[(DomainId, Peer)]) -> Vec<Peer> {
     let mut holders = holders.to_vec();
     let turn = view.slot.map_or(0, |slot| slot.group.index());
     let first = turn.checked_rem(holders.len()).unwrap_or(0);
     holders.rotate_left(first);
-    holders.sort_by_key(|&(holder, _)| {
-        (holder != host, cluster.host(holder).is_none_or(|other| other.domain != view.domain))
-    });
+    holders.sort_by_key(|&(domain, peer)| (peer != view.peer, domain != view.domain));
     holders.into_iter().map(|(_, peer)| peer).collect()
 }

@@ -8,7 +8,9 @@ use spareline_protocol::{
 };
 
 use super::{
-    CheckpointAction, CheckpointManager, ClusterView,
+    CheckpointAction, CheckpointManager, ClusterView, HostView,
+    cluster_view::AfterMoves,
+    pace,
     retention::{self, KEPT_ON_DISKS, TierEntry},
     spread::Separation,
 };
@@ -17,10 +19,8 @@ use crate::run_state::{CatalogEntry, Checkpoint, PlacedShard, Tier};
 /// The most copies that are made at once to replace lost ones, because they share the network with
 /// training.
 const REPAIRS_MAX: usize = 256;
-/// A scan visits every shard of every checkpoint. These gaps keep it to a small part of the
-/// leader's time while things change, and to almost none while they do not.
-const DISK_SCAN_GAP_PER_HOST: Duration = Duration::from_micros(400);
-const IDLE_DISK_SCAN_GAP_PER_HOST: Duration = Duration::from_millis(4);
+/// While nothing changes, scans of the disks are this many times as far apart.
+const IDLE_SCAN_FACTOR: u32 = 10;
 
 impl CheckpointManager {
     /// The shards of which a copy is being made, each with the host that makes it.
@@ -129,16 +129,18 @@ impl CheckpointManager {
 
     fn is_disk_scan_due(&mut self, now: Now, cluster: &ClusterView) -> bool {
         let (at, was) = self.last_disk_scan.unzip();
-        let has_passed =
-            |gap: Duration| at.is_none_or(|at| now >= at + gap * cluster.host_count as u32);
-        if !has_passed(DISK_SCAN_GAP_PER_HOST) {
+        let gap = pace::disk_scan_gap(cluster);
+        let has_passed = |gap| at.is_none_or(|at| now >= at + gap);
+        if !has_passed(gap) {
             return false;
         }
-        let hosts = cluster.hosts().iter().map(|view| match view.rank() {
+        let condition = |view: HostView| match view.rank() {
             _ if !view.alive => u64::from(view.absent_for < Timeouts::HOLDER_ABSENCE),
             None => 2,
             Some(rank) => 3 + u64::from(rank.0),
-        });
+        };
+        let hosts = cluster.unusual().flat_map(|(host, view)| [host.0.into(), condition(view)]);
+        let hosts = hosts.chain([cluster.hosts.slots_version()]);
         let checkpoints = cluster
             .catalog
             .iter()
@@ -147,7 +149,7 @@ impl CheckpointManager {
             (hash.rotate_left(5) ^ value).wrapping_mul(0x9e37_79b9_7f4a_7c15)
         };
         let fingerprint = hosts.chain(checkpoints).fold(self.inventories.version, mix);
-        let is_due = was != Some(fingerprint) || has_passed(IDLE_DISK_SCAN_GAP_PER_HOST);
+        let is_due = was != Some(fingerprint) || has_passed(gap * IDLE_SCAN_FACTOR);
         if is_due {
             self.last_disk_scan = Some((now, fingerprint));
         }
@@ -262,13 +264,13 @@ impl CheckpointManager {
         else {
             return true;
         };
-        let mut hosts = cluster.hosts().to_vec();
-        moves.iter().for_each(|&(host, slot)| hosts[host.index()].slot = Some(slot));
-        let after = ClusterView { hosts: &|| &hosts, digests: &|_| None, ..*cluster };
+        let hosts = AfterMoves(cluster.hosts, moves.iter().copied().collect());
+        let after = ClusterView { hosts: &hosts, digests: &|_| None, ..*cluster };
         let (separation, copying) = (Separation::of(cluster), self.copying());
         for &PlacedShard { shard, .. } in newest.shards.iter() {
             let holders = self.inventories.holders(cluster, &shard);
-            let is_crowded = separation.pair(cluster, &holders).is_some()
+            let is_crowded = holders.iter().any(|it| hosts.1.contains_key(it))
+                && separation.pair(cluster, &holders).is_some()
                 && separation.pair(&after, &holders).is_none();
             if is_crowded
                 && (copying.contains_key(&shard)

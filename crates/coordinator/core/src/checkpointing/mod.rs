@@ -14,6 +14,7 @@ mod load;
 mod load_sources;
 mod maintenance;
 mod model;
+mod pace;
 mod pending;
 mod proposals;
 mod restore;
@@ -35,7 +36,7 @@ use spareline_protocol::{
 };
 
 pub use self::{
-    cluster_view::{CheckpointAction, ClusterView, HostView},
+    cluster_view::{CheckpointAction, ClusterView, HostView, Hosts},
     model::{ModelShardStore, ModelStore},
     pending::{Choice, ShardWait},
 };
@@ -50,9 +51,6 @@ use self::{
 };
 use crate::run_state::{CatalogEntry, Checkpoint, RecordState, Tier};
 
-/// Each pass visits every shard that is being saved or uploaded, so passes are less frequent in a
-/// larger cluster.
-const ADVANCE_GAP_PER_HOST: Duration = Duration::from_micros(20);
 const ASK_FOR_INVENTORY_AFTER: Duration = Duration::from_secs(1);
 const INCIDENT_SHOWN_FOR: Duration = Duration::from_secs(300);
 const WARNINGS_OF_A_KIND_MAX: usize = 8;
@@ -68,7 +66,7 @@ pub struct CheckpointManager {
     restore: Option<RestoreId>,
     /// The last committed step at the previous call.
     committed: Option<Step>,
-    last_advanced: Option<Now>,
+    next_pass_at: Now,
     welcomed: BTreeSet<HostId>,
     unreported: BTreeMap<HostId, Unreported>,
     /// Since when enough hosts have been alive to make a quorum.
@@ -138,7 +136,7 @@ impl CheckpointManager {
             departures: Departures::default(),
             restore: None,
             committed: None,
-            last_advanced: None,
+            next_pass_at: now,
             welcomed: BTreeSet::new(),
             unreported: BTreeMap::new(),
             quorate_since: None,
@@ -227,16 +225,20 @@ impl CheckpointManager {
     pub fn poll(&mut self, now: Now, cluster: &ClusterView) -> Vec<CheckpointAction> {
         self.sync_with_log(now, cluster);
         let mut actions = Vec::new();
-        if self
-            .last_advanced
-            .is_none_or(|last| now >= last + ADVANCE_GAP_PER_HOST * cluster.host_count as u32)
-        {
+        if now >= self.next_pass_at {
             self.advance_all(now, cluster, &mut actions);
             if cluster.paused && now >= self.retry_at {
                 self.begin_save(now, cluster, &mut actions);
             }
+        } else if self.has_backlog() {
+            self.load_sources.send(cluster, &mut actions);
         }
         actions
+    }
+
+    /// Whether the manager has more to send than one call may, and should be polled again at once.
+    pub fn has_backlog(&self) -> bool {
+        self.load_sources.is_unfinished
     }
 
     /// Whether a stop may go ahead, because the current state is in the last tier that the run has
@@ -330,8 +332,13 @@ impl CheckpointManager {
         cluster: &ClusterView,
         actions: &mut Vec<CheckpointAction>,
     ) {
-        self.last_advanced = Some(now);
-        let is_quorate = cluster.living().count() >= cluster.spec.quorum_hosts();
+        let shards = cluster
+            .spec
+            .slot_count()
+            .min(pace::chunks_max(cluster) * cluster.spec.hosts_per_group as usize);
+        self.next_pass_at = now + pace::gap(cluster, shards);
+        self.load_sources.is_unfinished = false;
+        let is_quorate = cluster.living_count() >= cluster.spec.quorum_hosts();
         self.quorate_since = is_quorate.then(|| self.quorate_since.unwrap_or(now));
         self.incidents.retain(|(at, _)| now < *at + INCIDENT_SHOWN_FOR);
         for ended in self.jobs.take_ended(now, cluster) {
@@ -362,9 +369,10 @@ impl CheckpointManager {
         cluster: &ClusterView,
         actions: &mut Vec<CheckpointAction>,
     ) {
+        let commands = self.saves.iter().flat_map(Save::open_commands);
+        let missed = commands.filter(|(host, _)| self.welcomed.contains(host));
+        actions.extend(missed.map(|(host, command)| CheckpointAction::Tell(host, command)));
         for host in std::mem::take(&mut self.welcomed) {
-            let commands = self.saves.iter().filter_map(|save| save.command_for(host));
-            actions.extend(commands.map(|command| CheckpointAction::Tell(host, command)));
             if !self.inventories.has_reported(host) {
                 self.unreported.insert(host, Unreported { since: now, last_asked: now });
             }

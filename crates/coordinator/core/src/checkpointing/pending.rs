@@ -40,10 +40,10 @@ impl Save {
         own.for_each(|piece| piece.disk_error = Some(what));
     }
 
-    /// The save command that a host may have missed while it had no session.
-    pub fn command_for(&self, host: HostId) -> Option<CheckpointCommand> {
-        let piece = self.pieces.iter().find(|piece| piece.writer == host && piece.shard.is_none());
-        piece.map(|piece| CheckpointCommand::Save(piece.id))
+    /// The commands that hosts may have missed while they had no session.
+    pub fn open_commands(&self) -> impl Iterator<Item = (HostId, CheckpointCommand)> {
+        let unwritten = self.pieces.iter().filter(|piece| piece.shard.is_none());
+        unwritten.map(|piece| (piece.writer, CheckpointCommand::Save(piece.id)))
     }
 }
 

@@ -28,9 +28,9 @@ impl Proposals {
         let catalog = cluster.catalog;
         self.pending.retain(|(entry, _)| match *entry {
             CatalogEntry::Complete { step, ref shards, .. } => {
-                let hosts = cluster.hosts().iter().map(|it| it.logged_site(catalog));
+                let site = |host| cluster.hosts.get(host).logged_site(catalog);
                 catalog.may_list(step, shards)
-                    && are_apart(shards, cluster.spec.hosts_per_group, &Vec::from_iter(hosts))
+                    && are_apart(shards, cluster.spec.hosts_per_group, cluster.hosts.count(), site)
             }
             CatalogEntry::Durable { step } => catalog.get(step).is_some_and(|c| !c.is_durable()),
             CatalogEntry::Incomplete { step } => catalog.get(step).is_some_and(|c| c.is_durable()),

@@ -5,7 +5,7 @@
 //! checkpoint would take. A checkpoint that was passed over is not waited for again, but the leader
 //! keeps looking at it, and restores it if it becomes usable before the replay has got there.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{cell::LazyCell, collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{
     CheckpointCommand, HostId, Job, Now, Outcome, ShardId, Step, StorageTask, Timeouts,
@@ -222,15 +222,23 @@ impl CheckpointManager {
         checkpoint: &'a Checkpoint,
         is_loading: bool,
     ) -> Vec<&'a PlacedShard> {
-        let loaded = if is_loading {
-            &cluster.ranks_where(|view| !view.needs_state)
-                - &cluster.ranks_where(|view| view.needs_state)
-        } else {
-            BTreeSet::new()
+        let replacements = LazyCell::new(|| {
+            Vec::from_iter(cluster.unusual().filter(|(_, it)| it.alive && it.replaces.is_some()))
+        });
+        let has_loaded = |rank| {
+            let replacements =
+                replacements.iter().copied().filter(|(_, it)| it.rank() == Some(rank));
+            let mut lane = cluster.lane(rank, 0).chain(replacements).peekable();
+            lane.peek().is_some() && lane.all(|(_, view)| !view.needs_state)
         };
-        let needed = checkpoint.shards.iter().filter(|p| !loaded.contains(&p.shard.id.rank));
-        needed
-            .filter(|placed| self.inventories.sources(cluster, &placed.shard).is_empty())
+        let is_missing =
+            |it: &&PlacedShard| self.inventories.sources(cluster, &it.shard).is_empty();
+        let missing = Vec::from_iter(checkpoint.shards.iter().filter(is_missing));
+        let lanes = missing.chunk_by(|a, b| a.shard.id.rank == b.shard.id.rank);
+        lanes
+            .filter(|it| !(is_loading && has_loaded(it[0].shard.id.rank)))
+            .flatten()
+            .copied()
             .collect()
     }
 
@@ -335,10 +343,9 @@ impl CheckpointManager {
         let timeouts = cluster.timeouts();
         let limit =
             if patience.is_some() { timeouts.holder_wait } else { Timeouts::HOLDER_ABSENCE };
-        let mut hosts = (0..).map(HostId).zip(cluster.hosts());
+        let mut unheard = cluster.host_ids().filter(|&host| !self.inventories.has_reported(host));
         self.search.as_ref().is_some_and(|search| now < search.began + limit)
-            && hosts
-                .any(|(host, view)| !self.inventories.has_reported(host) && view.absent_for < limit)
+            && unheard.any(|host| cluster.hosts.get(host).absent_for < limit)
     }
 
     /// Waiting costs nothing while too few hosts are alive to replay. After a blackout, the absent

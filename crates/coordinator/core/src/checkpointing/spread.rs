@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use spareline_protocol::{HostId, Now};
 
-use super::{ClusterView, HostView, inventories::Inventories};
+use super::{ClusterView, HostView, inventories::Inventories, pace::SHARDS_MAX};
 use crate::run_state::{Site, Spread};
 
 /// The log's [`Spread`], made stricter by what only the leader knows: that a host is back, and
@@ -12,14 +12,14 @@ use crate::run_state::{Site, Spread};
 #[derive(Clone, Copy)]
 pub struct Separation(Spread);
 
-fn site_of(cluster: &ClusterView, view: &HostView) -> Site {
+fn site_of(cluster: &ClusterView, view: HostView) -> Site {
     let logged = view.logged_site(cluster.catalog);
     Site { rank: view.rank(), is_gone: logged.is_gone && !view.alive, ..logged }
 }
 
 impl Separation {
     pub fn of(cluster: &ClusterView) -> Self {
-        let sites = cluster.hosts().iter().map(|view| site_of(cluster, view));
+        let sites = cluster.hosts().map(|(_, view)| site_of(cluster, view));
         Self(Spread::of(cluster.spec.hosts_per_group, sites))
     }
 
@@ -56,8 +56,8 @@ impl Separation {
         let able = || cluster.living().map(|(host, _)| host).filter(is_able);
         let holder = site_of(cluster, cluster.host(*holders.first()?)?);
         let is_elsewhere = |&host: &HostId| {
-            let site = site_of(cluster, &cluster.hosts()[host.index()]);
-            cluster.hosts()[host.index()].slot.is_some()
+            let site = site_of(cluster, cluster.hosts.get(host));
+            cluster.hosts.get(host).slot.is_some()
                 && self.0.is_between(holder, Site { rank: None, ..site })
         };
         let first = able().find(is_elsewhere)?;
@@ -72,6 +72,23 @@ pub struct RoundRobin {
 }
 
 impl RoundRobin {
+    /// A large run has fewer shards than hosts. The hosts of a machine then queue far apart, so that
+    /// one checkpoint's copies are not all written to a few disks.
+    fn add_new_hosts(&mut self, cluster: &ClusterView) {
+        if self.queue.len() == cluster.hosts.count() {
+            return;
+        }
+        let laps = (cluster.hosts.count() / SHARDS_MAX).max(1);
+        let (mut by_lap, mut hosts_seen) = (vec![Vec::new(); laps], Vec::new());
+        for host in cluster.host_ids().skip(self.queue.len()) {
+            let machine = cluster.hosts.get(host).machine.index();
+            hosts_seen.resize(hosts_seen.len().max(machine + 1), 0);
+            by_lap[(machine + hosts_seen[machine]) % laps].push(host);
+            hosts_seen[machine] += 1;
+        }
+        self.queue.extend(by_lap.into_iter().flatten());
+    }
+
     /// The host that has waited longest among those far enough from one of `holders`, if any.
     ///
     /// A spare comes after the assigned hosts, since it may yet take the rank of the other copy.
@@ -84,7 +101,7 @@ impl RoundRobin {
         separation: Separation,
         holders: &[HostId],
     ) -> Option<HostId> {
-        self.queue.extend((self.queue.len()..cluster.host_count).map(|index| HostId(index as u32)));
+        self.add_new_hosts(cluster);
         let fits = |host: HostId| {
             cluster.is_alive(host)
                 && (holders.is_empty()

@@ -8,6 +8,7 @@ use spareline_protocol::{
 
 use super::{
     CheckpointManager, ClusterView,
+    pace::BATCH_MAX,
     pending::Upload,
     retention::{self, TierEntry},
     store_health::RETRY_AFTER,
@@ -208,7 +209,8 @@ impl CheckpointManager {
     /// Gives a job that needs only the store to some live host.
     pub(super) fn assign_store_job(&mut self, now: Now, cluster: &ClusterView, job: Job) {
         let able = cluster.living().map(|(host, _)| host);
-        let able: Vec<_> = able.filter(|&host| self.inventories.has_reported(host)).collect();
+        let able: Vec<_> =
+            able.filter(|&host| self.inventories.has_reported(host)).take(BATCH_MAX).collect();
         if let Some(turn) = self.store.failure_count.checked_rem(able.len()) {
             self.jobs.assign(now, cluster, able[turn], job);
         }

@@ -245,14 +245,17 @@ impl RunState {
     }
 
     fn are_apart(&self, shards: &[PlacedShard]) -> bool {
-        let hosts = self.assignments.hosts().map(|(_, it)| Site {
-            domain: it.domain,
-            machine: it.machine,
-            rank: it.role.target_slot().map(|at| at.rank),
-            is_dismissed: it.role == Role::Dismissed,
-            is_gone: self.catalog.gone().contains(&it.peer.incarnation),
-        });
-        super::are_apart(shards, self.spec.hosts_per_group, &Vec::from_iter(hosts))
+        let site = |host| {
+            let it = self.assignments.host(host);
+            Site {
+                domain: it.domain,
+                machine: it.machine,
+                rank: it.role.target_slot().map(|at| at.rank),
+                is_dismissed: it.role == Role::Dismissed,
+                is_gone: self.catalog.gone().contains(&it.peer.incarnation),
+            }
+        };
+        super::are_apart(shards, self.spec.hosts_per_group, self.assignments.hosts().len(), site)
     }
 
     fn contradicts(&self, digests: &[Digest]) -> bool {

@@ -53,12 +53,17 @@ impl Spread {
 }
 
 /// Whether each shard has two holders that are still in the run, and as far apart as the cluster
-/// allows. `sites` has every host, by id.
-pub fn are_apart(shards: &[PlacedShard], ranks: u32, sites: &[Site]) -> bool {
-    let spread = Spread::of(ranks, sites.iter().copied());
+/// allows.
+pub fn are_apart(
+    shards: &[PlacedShard],
+    ranks: u32,
+    hosts: usize,
+    site: impl Fn(HostId) -> Site,
+) -> bool {
+    let spread = Spread::of(ranks, (0..hosts as u32).map(HostId).map(&site));
     shards.iter().all(|placed| {
         let [a, b] = placed.holders[..] else { return true };
-        let [a, b] = [a, b].map(|host: HostId| sites[host.index()]);
+        let [a, b] = [a, b].map(&site);
         !a.is_dismissed && !b.is_dismissed && spread.is_between(a, b)
     })
 }

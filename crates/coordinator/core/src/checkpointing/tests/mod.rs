@@ -1,4 +1,5 @@
 mod departures;
+mod large;
 mod races;
 mod restores;
 mod rig;

@@ -281,7 +281,7 @@ fn a_host_that_reconnects_is_asked_only_for_its_own_shard_and_only_if_that_is_un
     rig.deaf = vec![5];
     rig.run_to(11);
     let save = &rig.checkpoint_manager.saves[0];
-    let asked = (0..12).filter(|&host| save.command_for(HostId(host)).is_some());
+    let asked = (0..12).filter(|&host| save.open_commands().any(|it| it.0 == HostId(host)));
     assert_eq!(Vec::from_iter(asked), [5]);
 }
 

@@ -1,10 +1,15 @@
 //! A checkpoint manager with model shard stores. The promises are checked at every tick.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    cell::Cell,
+    collections::BTreeMap,
+    hash::{DefaultHasher, Hash, Hasher},
+    time::Duration,
+};
 
 use spareline_protocol::{
     CheckpointCommand, Digest, DomainId, HostId, Incarnation, Job, JobId, MachineId, Now, Peer,
-    RestoreId, RunId, RunSpec, Shard, ShardId, Source, Step,
+    RestoreId, RunId, RunSpec, Shard, ShardId, Slot, Source, Step,
 };
 
 use crate::{
@@ -46,6 +51,9 @@ pub struct Rig {
     pub downloads: Vec<ShardId>,
     pub sources: BTreeMap<HostId, Vec<Source>>,
     pub restore: RestoreId,
+    pub hosts_visited: usize,
+    /// The most actions that one call has returned.
+    pub actions_max: usize,
     snapshots: Vec<(usize, ShardId)>,
     proposed: Vec<CatalogEntry>,
     due: BTreeMap<JobId, Now>,
@@ -62,7 +70,7 @@ impl Rig {
             store: Some("store".into()),
             ..RunSpec::default()
         };
-        let view = |(nth, slot): (u64, spareline_protocol::Slot)| HostView {
+        let view = |(nth, slot): (u64, Slot)| HostView {
             peer: Peer {
                 incarnation: Incarnation(nth),
                 address: ([127, 0, 0, 1], nth as u16).into(),
@@ -106,6 +114,8 @@ impl Rig {
             downloads: Vec::new(),
             sources: BTreeMap::new(),
             restore: RestoreId(0),
+            hosts_visited: 0,
+            actions_max: 0,
             snapshots: Vec::new(),
             proposed: Vec::new(),
             due: BTreeMap::new(),
@@ -118,6 +128,7 @@ impl Rig {
     ) -> T {
         let logged = vec![Digest(1); self.spec.hosts_per_group as usize];
         let (position, paused) = (self.position, self.paused);
+        let hosts = ListedHosts::of(&self.spec, &self.hosts);
         let cluster = ClusterView {
             spec: &self.spec,
             run: RunId(1),
@@ -136,8 +147,7 @@ impl Rig {
             is_at_impasse: false,
             paused,
             step_time: TICK * TICKS_PER_STEP,
-            host_count: self.hosts.len(),
-            hosts: &|| &self.hosts,
+            hosts: &hosts,
             digests: &|step| (step < position || paused).then_some(&logged[..]),
             step_log: &|_| Vec::new(),
             updates: &|step| step.0,
@@ -145,7 +155,9 @@ impl Rig {
             undealt: &|_, _| Vec::new(),
             used: &|_, _| Vec::new(),
         };
-        question(&mut self.checkpoint_manager, self.now, &cluster)
+        let answer = question(&mut self.checkpoint_manager, self.now, &cluster);
+        self.hosts_visited += hosts.visits.get();
+        answer
     }
 
     pub fn run_to(&mut self, step: u64) {
@@ -221,14 +233,16 @@ impl Rig {
     }
 
     pub fn can_fetch(&self, source: &Source) -> bool {
-        self.hosts.iter().zip(&self.shard_stores).any(|(view, shard_store)| {
-            view.alive
-                && source.holders.contains(&view.peer)
-                && shard_store.can_serve(&source.shard)
+        source.holders.iter().any(|peer| {
+            let host = usize::from(peer.address.port());
+            self.hosts[host].alive
+                && self.hosts[host].peer == *peer
+                && self.shard_stores[host].can_serve(&source.shard)
         })
     }
 
     fn obey(&mut self, actions: Vec<CheckpointAction>) {
+        self.actions_max = self.actions_max.max(actions.len());
         for action in actions {
             match action {
                 CheckpointAction::Propose(_) if self.loses_proposals => {}
@@ -282,7 +296,7 @@ impl Rig {
         let living = self.shard_stores.iter().zip(&self.hosts).filter(|(_, view)| view.alive);
         let jobs = living.flat_map(|(shard_store, _)| shard_store.open_jobs());
         let rates: Vec<_> = jobs.filter_map(|(_, job)| rate_of(job)).collect();
-        assert!(rates.len() <= 64);
+        assert!(rates.len() <= (self.hosts.len() / 32).max(64));
         assert!(rates.iter().sum::<u64>() <= self.spec.store_mbit * 125_000, "{rates:?}");
         assert!(self.spec.store_mbit == 0 || !rates.contains(&0));
     }
@@ -385,5 +399,49 @@ fn rate_of(job: &Job) -> Option<u64> {
     match job {
         Job::Upload { bytes_per_s, .. } | Job::Download { bytes_per_s, .. } => Some(*bytes_per_s),
         _ => None,
+    }
+}
+
+struct ListedHosts<'a> {
+    spec: &'a RunSpec,
+    views: &'a [HostView],
+    holders: Vec<Option<HostId>>,
+    unusual: Vec<HostId>,
+    visits: Cell<usize>,
+}
+
+impl<'a> ListedHosts<'a> {
+    fn of(spec: &'a RunSpec, views: &'a [HostView]) -> Self {
+        let (mut holders, mut unusual) = (vec![None; spec.slot_count()], Vec::new());
+        for (host, view) in (0..).map(HostId).zip(views) {
+            view.slot.into_iter().for_each(|slot| holders[spec.slot_index(slot)] = Some(host));
+            unusual.extend((!view.alive || view.leaving || view.slot.is_none()).then_some(host));
+        }
+        Self { spec, views, holders, unusual, visits: Cell::new(0) }
+    }
+}
+
+impl Hosts for ListedHosts<'_> {
+    fn count(&self) -> usize {
+        self.views.len()
+    }
+
+    fn get(&self, host: HostId) -> HostView {
+        self.visits.update(|it| it + 1);
+        self.views[host.index()]
+    }
+
+    fn holder(&self, slot: Slot) -> Option<HostId> {
+        self.holders[self.spec.slot_index(slot)]
+    }
+
+    fn unusual(&self) -> &[HostId] {
+        &self.unusual
+    }
+
+    fn slots_version(&self) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        self.holders.hash(&mut hasher);
+        hasher.finish()
     }
 }

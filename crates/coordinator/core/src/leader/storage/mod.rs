@@ -1,19 +1,20 @@
 //! What is on the hosts' disks: checkpoints, which the [`CheckpointManager`] decides about, and stored
 //! sums. Nearly every part asks about those, so they come with the context.
 
+mod host_lookup;
 mod stored_sums;
 mod sum_holders;
 
-use std::{cell::LazyCell, collections::BTreeSet};
+use std::collections::BTreeSet;
 
 use spareline_protocol::{HostId, Now, SumReport};
 
 pub(super) use self::sum_holders::keepers;
-use self::{stored_sums::SumTracker, sum_holders::SumHolders};
+use self::{host_lookup::HostLookup, stored_sums::SumTracker, sum_holders::SumHolders};
 use super::View;
 use crate::{
-    checkpointing::{CheckpointAction, CheckpointManager, ClusterView, HostView},
-    run_state::{Change, Entry, Phase, Role},
+    checkpointing::{CheckpointAction, CheckpointManager, ClusterView},
+    run_state::{Change, Entry, Phase},
 };
 
 pub(super) struct Storage {
@@ -90,30 +91,7 @@ impl Storage {
         view: View,
         look: impl FnOnce(&mut CheckpointManager, &ClusterView) -> T,
     ) -> T {
-        let View { now, run_state, .. } = view;
-        let hosts = run_state.assignments().hosts().map(|(host, record)| {
-            let (slot, is_working) = (record.slot(), view.participates(host));
-            HostView {
-                peer: record.peer,
-                domain: record.domain,
-                machine: record.machine,
-                dismissed: record.role == Role::Dismissed,
-                slot,
-                replaces: record.role.target_slot().filter(|_| slot.is_none()),
-                state_rank: view.holding(host).map(|held| held.rank),
-                alive: view.is_alive(host)
-                    && record.role != Role::Dismissed
-                    && !self.going.contains(&host),
-                leaving: view.is_leaving(host),
-                absent_for: view.session(host).silent_for(now),
-                current: is_working || slot.is_some() && view.is_current(host),
-                unsaved: view.session(host).report.unsaved,
-                needs_state: record.role.target_slot().is_some()
-                    && !is_working
-                    && !view.has_copy(host),
-            }
-        });
-        let hosts = LazyCell::new(|| Vec::from_iter(hosts));
+        let (run_state, hosts) = (view.run_state, HostLookup::new(view, &self.going));
         let cluster = ClusterView {
             spec: run_state.spec(),
             run: run_state.run(),
@@ -132,8 +110,7 @@ impl Storage {
             paused: view.is_paused(),
             stopping: run_state.phase() == Phase::Stopping,
             step_time: view.timing().step.get(),
-            host_count: run_state.assignments().hosts().len(),
-            hosts: &|| &hosts,
+            hosts: &hosts,
             digests: &|step| run_state.steps().digests(step),
             step_log: &|step| run_state.steps().spans_with_batches(step),
             updates: &|step| run_state.updates_after(step),
