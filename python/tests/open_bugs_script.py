@@ -46,7 +46,8 @@ if is_sharded:
 if trouble == "flip":
     Lane.all_to_all = flipping(Lane.all_to_all, 1, 27)
 if trouble == "flip-low":
-    Lane.all_reduce = flipping(Lane.all_reduce, 0, 6)
+    # The lowest bit that is beyond the rounding of two groups' 64 ones.
+    Lane.all_reduce = flipping(Lane.all_reduce, 0, 11)
 # Each pass from step 5 on takes the next of these.
 factors = array("d", range(1, 99))
 if trouble == "late-slow":

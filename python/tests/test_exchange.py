@@ -23,9 +23,10 @@ from torch import nn
 from conftest import NEEDS_GPU
 from spareline import RestartRequired, timeouts
 from spareline._native import BadInputError, Bytes, Done, Peer, Roster, Sum
-from spareline.gradients import bucketing, probe, reduction, transfer
+from spareline.gradients import bucketing, probe, transfer
 from spareline.gradients.averaging import Gradients
 from spareline.gradients.lane import Lane as Collectives
+from spareline.gradients.passes import NativePasses, Passes
 from spareline.gradients.reduction import Reduction
 from spareline.gradients.rounds import Rounds
 from spareline.gradients.stream import SideStream
@@ -139,7 +140,9 @@ class Lane:
         squares = sum(each.double().square().sum() for each in expected if each is not None)
         assert len({(bytes(done.total), done.norm_squared) for done in results}) == 1
         for host, done in zip(self.hosts, results, strict=True):
-            assert done.norm_squared == pytest.approx(float(squares), rel=1e-12)
+            # A GPU adds each row of 64 in float32.
+            precision = 1e-12 if host.last.is_cpu else 1e-7
+            assert done.norm_squared == pytest.approx(float(squares), rel=precision)
             copy = bytes(done.total)
             # First the host's own staged sum, then the same as a standby would receive it.
             for blocks in [done.total], [Bytes(copy[:7004]), Bytes(copy[7004:])]:
@@ -253,6 +256,21 @@ def test_a_steady_loop_sends_every_bucket_once_and_before_its_step(lane_of, pass
         assert sorted(host.sends) == [(index, True) for index in range(count)]
 
 
+def test_gradients_that_a_trainer_announces_leave_as_autograds_do(lane_of):
+    def body(host: Host) -> None:
+        for layer in reversed(host.model[:4]):
+            for parameter in layer.parameters():
+                parameter.grad = torch.randn_like(parameter)
+            host.gradients.note_ready(layer.parameters())
+        host.wait_for_guesses()
+
+    lane = lane_of(2)
+    for _ in range(3):
+        lane.run_step(body)
+    count = len(lane.hosts[0].gradients.bucketing.buckets)
+    assert sorted(lane.hosts[0].sends) == [(index, True) for index in range(count)]
+
+
 def test_buckets_leave_in_the_order_of_the_backward_pass(lane_of):
     def in_reverse(host: Host) -> None:
         inputs = torch.randn(3, 50, device=host.last.device)
@@ -339,32 +357,86 @@ def test_any_bit_that_flips_in_a_block_is_sent_again(lane_of, workers, wire_dtyp
             lane.run_step(workers=workers)
 
 
-@pytest.mark.parametrize(("call", "bit"), [(0, 30), (0, 31), (0, 2), (1, 2)])
-def test_any_bit_that_flips_in_the_backends_sum_is_sent_again(lane_of, call, bit, monkeypatch):
-    def body(host: Host) -> None:
-        host.backward()
-        for parameter in host.model.parameters():
-            parameter.grad.fill_(1)
+def before_each(monkeypatch, method: str, act) -> None:
+    """Calls `act` with the arguments of this method of the passes."""
 
+    def wrap(call):
+        return lambda *arguments, **options: (act(*arguments), call(*arguments, **options))[1]
+
+    for passes in (Passes, NativePasses):
+        monkeypatch.setattr(passes, method, wrap(getattr(passes, method)))
+
+
+def fill_with_ones(host: Host) -> None:
+    host.backward()
+    for parameter in host.model.parameters():
+        parameter.grad.fill_(1)
+
+
+# The slices here have up to 2,000 ones from each host, and bit 20 is worth an eighth of one.
+@pytest.mark.parametrize("bit", [31, 30, 23, 20])
+def test_a_flip_that_shows_in_the_total_of_the_backends_sum_is_sent_again(
+    lane_of, bit, monkeypatch
+):
     lane = lane_of(2)
     lane.is_ordered = False
-    flip_in_calls(monkeypatch, "all_reduce", [call], bit)
-    lane.run_step(body)
+    flip_in_calls(monkeypatch, "all_reduce", [0], bit)
+    lane.run_step(fill_with_ones)
+
+
+@pytest.mark.parametrize("workers", [[0, 1, 2], [0, 0, 2, 2]])
+def test_any_bit_in_which_the_backends_sums_differ_is_sent_again(lane_of, workers, monkeypatch):
+    def flip(passes, of, result):
+        if passes._rank == 1 and of.number == 2:
+            result.view(torch.int32)[-1].bitwise_xor_(4)
+
+    before_each(monkeypatch, "finish_all_reduce", flip)
+    lane = lane_of(3)
+    lane.is_ordered = False
+    lane.run_step(workers=workers)
+
+
+def test_the_backend_reduces_each_slice_once(lane_of, monkeypatch):
+    all_reduce, floats = Collectives.all_reduce, []
+
+    def counting(lane: Collectives, tensor: torch.Tensor, *options: bool):
+        floats.append(tensor.numel() * tensor.is_floating_point())
+        return all_reduce(lane, tensor, *options)
+
+    monkeypatch.setattr(Collectives, "all_reduce", counting)
+    lane = lane_of(2)
+    lane.is_ordered = False
+    lane.run_step(fill_with_ones)
+    assert sum(floats) == 2 * lane.hosts[0].gradients.bucketing.gradient_floats
 
 
 @pytest.mark.parametrize("workers", [None, [0, 0, 2, 2]])
-def test_a_backend_that_never_repeats_its_sum_holds_up_no_step(lane_of, workers, monkeypatch):
-    all_reduce, shifts = Collectives.all_reduce, count(1)
+def test_a_backend_whose_sum_is_always_wrong_holds_up_no_step(lane_of, workers, monkeypatch):
+    all_reduce = Collectives.all_reduce
 
-    def vary(lane: Collectives, tensor: torch.Tensor):
+    def spoil(lane: Collectives, tensor: torch.Tensor, *options: bool):
         if tensor.is_floating_point() and lane.rank == 0:
-            tensor.mul_(1 + next(shifts) * 1e-6)
-        return all_reduce(lane, tensor)
+            tensor.add_(1)
+        return all_reduce(lane, tensor, *options)
 
     lane = lane_of(3)
     lane.is_ordered = False
-    monkeypatch.setattr(Collectives, "all_reduce", vary)
+    monkeypatch.setattr(Collectives, "all_reduce", spoil)
     lane.run_step(workers=workers)
+
+
+@pytest.mark.parametrize("method", ["average", "note_received"])
+def test_any_bit_that_flips_in_a_block_that_has_come_is_sent_again(lane_of, method, monkeypatch):
+    flips = [1]
+
+    def flip(passes, *arguments):
+        if passes._rank == 1 and flips:
+            blocks = next(each for each in arguments if isinstance(each, torch.Tensor))
+            blocks.view(torch.int32)[5].bitwise_xor_(16 * flips.pop())
+
+    before_each(monkeypatch, method, flip)
+    lane_of(3).run_step(fill_with_ones)
+    assert not flips
 
 
 @pytest.mark.parametrize("is_ordered", [True, False])
@@ -570,13 +642,18 @@ def test_a_gradient_that_is_not_finite_is_reported(lane_of, value):
 
 
 @pytest.mark.parametrize("is_ordered", [True, False])
-def test_finite_gradients_that_add_up_to_infinity_give_no_sum(lane_of, is_ordered):
+def test_finite_gradients_that_add_up_to_infinity_give_no_sum(lane_of, kind, is_ordered):
     lane = lane_of(3)
     lane.is_ordered = is_ordered
     results = lane.exchange(
         lane.announce(), lambda host: (host.backward(), host.last.grad[7, 7].fill_(-3e38))
     )
-    assert all(isinstance(done, Done.Overflowed) for done in results)
+    if kind == "cuda-nccl" and not is_ordered:  # NCCL divides before it adds.
+        floats = lane.hosts[0].gradients.bucketing.gradient_floats
+        least = [np.frombuffer(done.total, np.float32, floats).min() for done in results]
+        assert least == [pytest.approx(-3e38)] * 3
+    else:
+        assert all(isinstance(done, Done.Overflowed) for done in results)
 
 
 def test_survivors_of_a_host_that_stands_still_send_the_same_gradients_again(lane_of):
@@ -749,7 +826,8 @@ def test_a_round_that_lags_on_the_gpu_cannot_overwrite_the_sum_of_its_peers(lane
     ("kind", "then"), [("cpu", "update"), pytest.param("cuda", "round", marks=NEEDS_GPU)]
 )
 def test_a_bucket_that_is_being_packed_cannot_overwrite_a_later_sum(lane_of, then, monkeypatch):
-    lane, is_packing, pack = lane_of(2), threading.Event(), reduction._pack
+    passes = NativePasses if then == "update" else Passes
+    lane, is_packing, pack = lane_of(2), threading.Event(), passes.pack
 
     def slowly(*arguments: list) -> list:
         if threading.current_thread().name == "spareline exchange":
@@ -758,7 +836,7 @@ def test_a_bucket_that_is_being_packed_cannot_overwrite_a_later_sum(lane_of, the
         return pack(*arguments)
 
     lane.run_step()
-    monkeypatch.setattr(reduction, "_pack", slowly)
+    monkeypatch.setattr(passes, "pack", slowly)
     host = lane.hosts[0]
     lane.announce()
     host.compute(lane.step, 0)

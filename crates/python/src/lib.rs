@@ -9,5 +9,6 @@
 #[cfg(all(feature = "bindings", not(test)))]
 mod bindings;
 pub mod digest;
+pub mod exchange;
 pub mod passes;
 mod spread;

@@ -5,7 +5,8 @@ Start with `averaging`, which follows one gradient from the backward pass to the
 - `bucketing`, which gives each gradient its place in a flat buffer, and cuts that into buckets.
 - `schedule`, which learns when each bucket is ready, so that a lane can agree on when it leaves.
 - `rounds`, which follows the leader, and aborts whatever waits for a round that has ended.
-- `reduction`, the arithmetic and the collectives of one round, which ends with a `report`.
+- `reduction`, the collectives of one round, which ends with a `report`.
+- `passes`, the arithmetic between those.
 - `checksums`, which find a bit that has flipped on the way.
 - `lane`, the communicator, and `probe`, which finds the broken path when that does not work.
 - `ports`, which finds the host whose port is dead or slow when an exchange is late.

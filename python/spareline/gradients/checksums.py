@@ -1,101 +1,76 @@
 """Finds bits that flip while gradients are exchanged. `torch.distributed` has no checksum.
 
 The blocks of the ordered exchange are compared exactly, as integers, between the two ends of each
-path. An addition rounds, so a slice's average is compared with its parts only up to the most that
-rounding could explain. The backend's own all-reduce is done twice, and its two results count as
-the ends of a path from each host to itself.
+path. The result of the backend's all-reduce counts as a block that every host has sent to every
+other, so it must be the same on all of them. An addition rounds, so a slice's average is compared
+with its parts only up to the most that rounding could explain. `passes` takes these figures.
 """
 
-from collections.abc import Sequence
-from functools import reduce
+from typing import NamedTuple
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 
-_WORDS = {1: torch.uint8, 2: torch.int16, 4: torch.int32}
+from spareline.gradients.bucketing import ROW_FLOATS, Bucketing
+
+_EPS = float(np.finfo(np.float32).eps)
+
+
+class Findings(NamedTuple):
+    #: The sender and the receiver of each damaged block.
+    damaged_paths: list[list[int]]
+    has_wrong_sum: bool
+    is_finite: bool
 
 
 class Checksums:
     """Those of one host, in one round. Nothing here waits for a GPU."""
 
-    def __init__(self, hosts: int, device: torch.device, wire_dtype: torch.dtype) -> None:
-        self._hosts, self._device, self._wire = hosts, device, torch.finfo(wire_dtype)
-        #: The words that went to each peer since the last report, and those that came from it.
-        self._paths: Tensor | None = None
-        #: By slice: the sum of this host's elements, that of their magnitudes, and their number.
-        self._parts: dict[int, Tensor] = {}
-        #: By slice: the sum of the elements of the average, times the number of gradients.
-        self._totals: dict[int, Tensor] = {}
-
-    @property
-    def sent(self) -> Tensor:
-        return self._open_paths()[0]
-
-    @property
-    def received(self) -> Tensor:
-        return self._open_paths()[1]
-
-    def note_parts(self, start: int, parts: Sequence[Tensor]) -> None:
-        figures = torch.zeros(3, dtype=torch.float64, device=self._device)
-        for part in parts:
-            size = torch.linalg.vector_norm(part, 1).double()
-            own = [_sum(part, torch.float64), size, torch.full_like(size, len(part))]
-            figures += torch.stack(own).to(self._device)
-        self._parts[start] = figures
-
-    def note_average(self, start: int, average: Tensor, gradients: int) -> None:
-        self._totals[start] = _sum(average, torch.float64).view(1) * gradients
+    def __init__(
+        self, bucketing: Bucketing, hosts: int, device: torch.device, wire_dtype: torch.dtype
+    ) -> None:
+        self._bucketing, self._hosts, self._wire = bucketing, hosts, torch.finfo(wire_dtype)
+        lengths = [hosts, hosts, 3 * len(bucketing.slice_lengths)]
+        self._words = torch.zeros(sum(lengths), dtype=torch.int64, device=device)
+        #: The checksums of what went to each peer since the last report, and of what came from it.
+        self.sent, self.received, totals = self._words.split(lengths)
+        #: For each slice: the sum of this host's elements, that of their magnitudes, and the sum
+        #: of this host's block of the average.
+        self.totals = totals.view(torch.float64).view(-1, 3)
 
     def take(self) -> Tensor:
         """As int32, for the report. What is sent again afterwards starts with a clean slate."""
-        paths, self._paths = self._open_paths(), None
-        slices = [it[start] for start in sorted(self._parts) for it in (self._parts, self._totals)]
-        return torch.cat([each.view(-1).view(torch.int32) for each in (paths, *slices)])
+        words = self._words.clone()
+        self._words[: 2 * self._hosts].zero_()
+        return words.view(torch.int32)
 
-    def compare(self, rows: Tensor, gradients: int) -> tuple[list[list[int]], bool]:
-        """From each host's `take`: the paths that damaged a block, and whether a sum is wrong."""
-        words, hosts = rows.numpy(), self._hosts
-        paths = words[:, : 4 * hosts].copy().view(np.int64)
-        damaged = np.argwhere(paths[:, :hosts] != paths[:, hosts:].T).tolist()
-        slices = words[:, 4 * hosts :].copy().view(np.float64).reshape(hosts, -1, 4)
+    def compare(self, rows: NDArray[np.int32], gradients: int) -> Findings:
+        """From each host's `take`."""
+        words, hosts = rows.copy().view(np.int64), self._hosts
+        damaged = np.argwhere(words[:, :hosts] != words[:, hosts : 2 * hosts].T).tolist()
+        totals = words[:, 2 * hosts :].view(np.float64)
+        # Each addition rounds, and so do the wire's type and the division. So does `size`, which is
+        # why this is four times what they can lose. A GPU also adds each row in float32.
+        share = 2 * gradients * _EPS + 4 * self._wire.eps
+        share += 0 if self._words.is_cpu else ROW_FLOATS * _EPS
+        underflow = 4 * self._wire.tiny * gradients * self._bucketing.slice_lengths
         with np.errstate(all="ignore"):
-            expected, size, elements = slices[..., :3].sum(0).T
-            # Each addition rounds, and so do the wire's type and the division. So does `size`,
-            # which is why this is four times what they can lose.
-            share = 2 * gradients * np.finfo(np.float32).eps + 4 * self._wire.eps
-            is_near = (
-                abs(slices[..., 3] - expected) <= share * size + 4 * self._wire.tiny * elements
-            )
+            expected, size, average = totals.sum(0).reshape(-1, 3).T
+            is_near = abs(average * gradients - expected) <= share * size + underflow
         may_overflow = ~(size < self._wire.max / 4)
-        return damaged, not (is_near | may_overflow).all()
-
-    def _open_paths(self) -> Tensor:
-        if self._paths is None:
-            self._paths = torch.zeros(2, self._hosts, dtype=torch.int64, device=self._device)
-        return self._paths
+        is_right = (is_near | may_overflow).all()
+        return Findings(damaged, not is_right, bool(np.isfinite(average).all()))
 
 
-def of_words(tensor: Tensor) -> Tensor:
-    """The sum of the words along the last dimension, in int64."""
-    return _sum(tensor.view(_WORDS[tensor.itemsize]), torch.int64)
+def of_words(words: Tensor) -> Tensor:
+    """The sum along the last dimension. It wraps, because a wider type would take a copy."""
+    return words.sum(-1, dtype=words.dtype)
 
 
-def add_blocks(totals: Tensor, flat: Tensor, width: int) -> None:
-    """Adds `of_words` of each block to its place in `totals`. The last blocks may be short."""
-    if len(flat):
-        whole = len(flat) // width
-        totals[:whole] += of_words(flat[: whole * width].view(whole, width))
-        if whole * width < len(flat):
-            totals[whole] += of_words(flat[whole * width :])
-
-
-def _sum(tensor: Tensor, dtype: torch.dtype) -> Tensor:
-    if not tensor.is_cpu:
-        # A GPU converts its input first. Beside a copy in the wire's type there is room for half.
-        parts = tensor.tensor_split(1 if tensor.itemsize == 4 else 2, -1)
-        return reduce(torch.add, (each.sum(-1, dtype=dtype) for each in parts))
-    # Torch would first convert the whole tensor, and such temporaries make the heap grow.
-    with np.errstate(all="ignore"):
-        total = tensor.numpy().sum(-1, dtype=np.float64 if dtype.is_floating_point else np.int64)
-    return torch.from_numpy(np.asarray(total))
+def of_bytes(data: Tensor) -> Tensor:
+    """One int32."""
+    whole = len(data) // 4 * 4
+    rest = data[whole:].sum(dtype=torch.int32)
+    return of_words(data[:whole].view(torch.int32)) + rest if whole else rest

@@ -4,53 +4,64 @@ The leader also compares a replay of the last committed step by them, so they mu
 process. A GPU and a CPU need not give the same hash.
 """
 
-from collections.abc import Sequence
-from itertools import chain
+from collections.abc import Iterable, Sequence
+from itertools import chain, compress
 from operator import attrgetter
 
-import numpy as np
 import torch
 from torch import Tensor
 
 from spareline import _native, torch_compat
+from spareline.gradients.bucketing import Bucketing
+from spareline.gradients.gradient import Offer
 from spareline.state import device_digest
-from spareline.tensors import Memory
 
 _SUMMED_ONE_IN = 8
 
-_Buckets = Sequence[Sequence[Tensor]]
 
-
-def fingerprint(bucket: Sequence[Tensor], device: torch.device) -> Tensor:
-    """One int64 on the device, of these contiguous float32 tensors. It does not wait for a GPU."""
+def fingerprint(bucketing: Bucketing, index: int, offer: Offer, device: torch.device) -> Tensor:
+    """One int64 on the device. It does not wait for a GPU."""
     if device.type == "cpu":
-        return torch.tensor(_native.fingerprints(_as_memory([bucket]))[0][0], device=device)
-    return device_digest.hash_each([bucket], device)[0]
+        return _on_cpu(bucketing, [[sources_of(bucketing, index, offer)]])[0][0]
+    return device_digest.hash_each([offer.as_floats()], device)[0]
 
 
-def inspect(buckets: _Buckets, device: torch.device, step: int) -> tuple[Tensor, Tensor]:
+def inspect(
+    bucketing: Bucketing, offers: Sequence[Offer], device: torch.device, step: int
+) -> tuple[Tensor, Tensor]:
     """The `fingerprint` of each bucket, and the squared norm and the sum of all elements."""
-    tensors = list(chain.from_iterable(buckets))
-    dtypes = set(map(attrgetter("dtype"), tensors))
     # One call is much the cheapest. But copies take memory, so they are made bucket by bucket.
-    is_plain = dtypes <= {torch.float32} and all(map(Tensor.is_contiguous, tensors))
-    calls = [buckets] if is_plain else ([[t.float().contiguous() for t in b]] for b in buckets)
+    numbered = list(enumerate(offers))
+    calls = [numbered] if all(each.is_plain for each in offers) else [[it] for it in numbered]
     if device.type == "cpu":
-        results = [_native.fingerprints(_as_memory(call)) for call in calls]
-        hashes = torch.tensor([each for hashes, *_ in results for each in hashes], device=device)
-        moments = torch.tensor([it for _, *it in results], dtype=torch.float64, device=device)
-        return hashes, moments.view(-1, 2).sum(0)
-    tensors = list(filter(Tensor.numel, tensors)) or [torch.zeros(1, device=device)]
+        return _on_cpu(bucketing, ([sources_of(bucketing, *it) for it in call] for call in calls))
+    tensors = list(filter(Tensor.numel, chain.from_iterable(each.present for each in offers)))
+    tensors = tensors or [torch.zeros(1, device=device)]
     # For float64, CUDA would first convert every gradient, and move five times the bytes.
-    dtype = torch.float64 if torch.float64 in dtypes else torch.float32
+    is_wide = torch.float64 in set(map(attrgetter("dtype"), tensors))
+    dtype = torch.float64 if is_wide else torch.float32
     norms = torch.stack(torch_compat.foreach_norm(tensors, 2, dtype=dtype)).double()
     # No single kernel sums many tensors, so each step takes another few of them.
     summed = tensors[step % min(len(tensors), _SUMMED_ONE_IN) :: _SUMMED_ONE_IN]
     sums = torch.stack([each.sum(dtype=torch.float32) for each in summed])
     moments = torch.stack([norms.square().sum(), sums.double().sum()])
-    return torch.cat([device_digest.hash_each(call, device) for call in calls]), moments
+    lists = ([offer.as_floats() for _, offer in call] for call in calls)
+    return torch.cat([device_digest.hash_each(each, device) for each in lists]), moments
 
 
-def _as_memory(buckets: _Buckets) -> list[list[Memory]]:
-    """Unlike torch's views, numpy's do not hand Python's lock to another thread."""
-    return [[t.numpy().reshape(-1).view(np.uint8) for t in b if t.numel()] for b in buckets]
+def sources_of(bucketing: Bucketing, index: int, offer: Offer) -> _native.Sources:
+    """One bucket's gradients on a CPU, for the native passes."""
+    floats = offer.as_floats()
+    offsets = list(compress(bucketing.buckets[index].offsets_bytes, offer.reached))
+    sizes = list(map(attrgetter("nbytes"), floats))
+    return _native.Sources(offsets, list(map(Tensor.data_ptr, floats)), sizes, floats)
+
+
+def _on_cpu(bucketing: Bucketing, calls: Iterable[list[_native.Sources]]) -> tuple[Tensor, Tensor]:
+    results = [_native.fingerprints(call, 4 * bucketing.slice_floats) for call in calls]
+    hashes = [each for hashes, *_ in results for each in hashes]
+    moments = [sum(it[1] for it in results), sum(it[2] for it in results)]
+    return (
+        torch.tensor(hashes, dtype=torch.int64, device="cpu"),
+        torch.tensor(moments, dtype=torch.float64, device="cpu"),
+    )

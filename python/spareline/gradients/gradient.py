@@ -2,8 +2,11 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
 from itertools import count
+from operator import attrgetter
 
+import torch
 from torch import Tensor
 
 from spareline.gradients.stream import Event
@@ -20,9 +23,27 @@ class Offer:
     #: Names the offer to those who must not keep its memory alive.
     serial: int = field(default_factory=count().__next__)
 
-    @property
+    @cached_property
     def reached(self) -> list[bool]:
         return [each is not None for each in self.tensors]
+
+    @cached_property
+    def present(self) -> list[Tensor]:
+        return [each for each in self.tensors if each is not None]
+
+    @cached_property
+    def is_plain(self) -> bool:
+        """Whether all are contiguous float32."""
+        dtypes = set(map(attrgetter("dtype"), self.present))
+        is_dense = all(map(Tensor.is_contiguous, self.present))
+        # The imaginary part of a conjugate is negated only when an operator reads it.
+        return dtypes <= {torch.float32} and is_dense and not any(map(Tensor.is_neg, self.present))
+
+    def as_floats(self) -> list[Tensor]:
+        """The present ones as contiguous float32, which may take copies."""
+        if self.is_plain:
+            return self.present
+        return [each.float().contiguous().resolve_neg() for each in self.present]
 
 
 @dataclass(frozen=True)

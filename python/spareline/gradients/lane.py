@@ -114,8 +114,12 @@ class Lane:
         arguments = with_split_sizes((into, of, list(expected), list(sent)), self.size)
         return self._launch(lambda group: group.alltoall_base, arguments, dist.AllToAllOptions())
 
-    def all_reduce(self, tensor: Tensor) -> dist.Work | None:
-        return self._launch(lambda group: group.allreduce, ([tensor],), dist.AllreduceOptions())
+    def all_reduce(self, tensor: Tensor, divides: bool = False) -> dist.Work | None:
+        """The sum, or the average if it `divides`, which only NCCL can."""
+        options = dist.AllreduceOptions()
+        if divides:
+            options.reduceOp = dist.ReduceOp.AVG
+        return self._launch(lambda group: group.allreduce, ([tensor],), options)
 
     def broadcast(self, tensor: Tensor, root: int) -> dist.Work | None:
         options = dist.BroadcastOptions()

@@ -33,9 +33,9 @@ from spareline._native import Peer, Roster
 from spareline.background import exiting, in_background
 from spareline.connection import Connection
 from spareline.gradients.lane import Lane
+from spareline.gradients.passes import Settings
 from spareline.gradients.paths import Paths
 from spareline.gradients.probe import Pair, all_pairs
-from spareline.gradients.reduction import Settings
 from spareline.gradients.stream import SideStream, wait_for_device
 from spareline.parallel.backends import Backends
 from spareline.parallel.communicator import PeerLostError

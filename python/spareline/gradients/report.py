@@ -1,46 +1,51 @@
 """The last message of a round, which every host of the lane sends to every other."""
 
 from dataclasses import dataclass
-from typing import NamedTuple
+from itertools import pairwise
+from typing import Generic, NamedTuple, TypeVar
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 
-from spareline.gradients.checksums import of_words
+from spareline.gradients.checksums import Findings, of_words
 from spareline.gradients.schedule import Schedule
 
 # Without this, zeroed memory would pass for a message.
 _SEAL = 0x5EA1ED
 
+_Words = TypeVar("_Words")
+
 
 def seal_of(message: Tensor) -> Tensor:
     """The last word of a message. It shows a flipped bit, and the garbage of an aborted call."""
-    return (of_words(message) + _SEAL).to(torch.int32)
+    return of_words(message) + _SEAL
 
 
-class Header(NamedTuple):
+class Header(NamedTuple, Generic[_Words]):
     """A host's message begins with these fields, in int32. The notes of its gradients follow."""
 
     #: For each bucket, 1 if what the host has sent is not its final gradient.
-    is_stale: Tensor
+    is_stale: _Words
     #: For each bucket, what the host wishes for in the next step's `Schedule`.
-    places: Tensor
-    turns: Tensor
-    #: 1 unless a part of the sum that the host has checked is infinite.
-    is_finite: Tensor
+    places: _Words
+    turns: _Words
     #: The checksum of the buffers that go with the host's first gradient.
-    carried: Tensor
+    carried: _Words
     #: `Checksums.take`.
-    checksums: Tensor
+    checksums: _Words
 
-    def encode(self) -> Tensor:
-        return torch.cat([each.to(torch.int32).view(-1) for each in self])
 
-    @classmethod
-    def decode(cls, rows: Tensor, buckets: int) -> "Header":
-        """The headers of all hosts at once. Each field has a row for each host."""
-        widths = [buckets, buckets, buckets, 1, 1]
-        return cls(*rows.split([*widths, rows.shape[1] - sum(widths)], dim=1))
+def encode(header: Header[Tensor], notes: list[Tensor]) -> Tensor:
+    message = torch.cat([*header, *(each.view(torch.int32) for each in notes)])
+    return torch.cat([message, seal_of(message).view(1)])
+
+
+def decode(headers: NDArray[np.int32], buckets: int) -> Header[NDArray[np.int32]]:
+    """Those of all hosts at once. Each field has a row for each host."""
+    edges = [0, buckets, 2 * buckets, 3 * buckets, 3 * buckets + 1, None]
+    return Header(*(headers[:, start:stop] for start, stop in pairwise(edges)))
 
 
 @dataclass(frozen=True)
@@ -61,20 +66,19 @@ class Report:
     @classmethod
     def of(
         cls,
-        headers: Header,
+        headers: Header[NDArray[np.int32]],
         rank: int,
         has_finite_notes: bool,
         norm_squared: float,
-        damaged_paths: list[list[int]],
-        has_wrong_sum: bool,
+        findings: Findings,
     ) -> "Report":
-        is_damaged = has_wrong_sum or bool(damaged_paths)
+        is_damaged = findings.has_wrong_sum or bool(findings.damaged_paths)
         return cls(
-            stale=(headers.is_stale.any(0) | is_damaged).nonzero().flatten().tolist(),
-            own_stale=headers.is_stale[rank].nonzero().flatten().tolist(),
-            schedule=Schedule(headers.places.amax(0).tolist(), headers.turns.amax(0).tolist()),
-            has_overflowed=not (has_finite_notes and headers.is_finite.all()),
+            stale=np.flatnonzero(headers.is_stale.any(0) | is_damaged).tolist(),
+            own_stale=np.flatnonzero(headers.is_stale[rank]).tolist(),
+            schedule=Schedule(headers.places.max(0).tolist(), headers.turns.max(0).tolist()),
+            has_overflowed=not (has_finite_notes and findings.is_finite),
             norm_squared=norm_squared,
-            damaged_paths=damaged_paths,
+            damaged_paths=findings.damaged_paths,
             is_damaged=is_damaged,
         )

@@ -23,9 +23,10 @@ from spareline.background import exiting, in_background
 from spareline.errors import RestartRequired
 from spareline.gradients.gradient import Gradient, Offer
 from spareline.gradients.lane import Lane, Lanes
+from spareline.gradients.passes import Settings
 from spareline.gradients.ports import PortWatch
 from spareline.gradients.probe import PathProbe
-from spareline.gradients.reduction import BackendAllReduce, OrderedExchange, Settings
+from spareline.gradients.reduction import BackendAllReduce, OrderedExchange
 from spareline.gradients.report import Report
 from spareline.gradients.schedule import Schedule
 from spareline.gradients.stream import Worker

@@ -1,4 +1,5 @@
 mod errors;
+mod exchange;
 mod exit;
 mod host;
 mod memory;
@@ -27,6 +28,7 @@ mod _native {
     #[pymodule_export]
     use super::{
         errors::{BadInputError, InternalError, RunHaltedError, SparelineError, UnavailableError},
+        exchange::{Sources, average_blocks, fingerprints, finish_slice},
         exit::terminate_handler,
         host::{Host, Options},
         main,
@@ -36,7 +38,7 @@ mod _native {
         roster::Roster,
         snapshot::{Snapshot, View},
         task::{Assignment, BuiltModel, Done, GroupMembers, Origin, Task},
-        tensors::{Sum, Words, fingerprints, read_shard},
+        tensors::{Sum, Words, read_shard},
         worker::take_sigterm_only_from_parent,
     };
 }

@@ -31,15 +31,6 @@ impl Words {
     }
 }
 
-/// A hash of each list of float32 tensors, then the squared norm and the sum of all elements.
-#[pyfunction]
-pub fn fingerprints(py: Python<'_>, lists: Vec<Vec<Memory>>) -> (Vec<i64>, f64, f64) {
-    let lists: Vec<Vec<_>> =
-        lists.iter().map(|it| it.iter().map(AsRef::as_ref).collect()).collect();
-    let (hashes, summary) = py.detach(|| passes::fingerprints(&lists));
-    (hashes.into_iter().map(u64::cast_signed).collect(), summary.norm_squared, summary.sum)
-}
-
 #[pyfunction]
 pub fn read_shard(file: Bytes) -> PyResult<(Vec<Tensor<Bytes>>, Metadata)> {
     let (header_bytes, header) = SafeTensors::read_metadata(&file.0).map_err(invalid)?;

@@ -1,0 +1,290 @@
+"""The passes over a slice between its collectives: packing, adding, and the checks of both.
+
+`Passes` has them in PyTorch's operators, for any device, any type on the wire and any replay. It
+converts nothing to a wider type, because CUDA would first write a copy of twice the size.
+`NativePasses` serves the usual round on a CPU, with one call and one pass over memory for each
+method. Both give the same average, norm, hashes and checksums.
+"""
+
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from spareline import _native, torch_compat
+from spareline.gradients.bucketing import ROW_FLOATS, Bucketing, Slice
+from spareline.gradients.checksums import Checksums, of_words
+from spareline.gradients.fingerprint import fingerprint, sources_of
+from spareline.gradients.gradient import Offer
+from spareline.gradients.sum_buffer import SumBuffer
+
+#: A block's length is a multiple of this. It then has whole words, and is aligned as NCCL likes.
+BLOCK_FLOATS_MIN = 8
+
+
+@dataclass(frozen=True)
+class Settings:
+    bucketing: Bucketing
+    buffer: SumBuffer
+    #: The type in which gradients travel.
+    wire_dtype: torch.dtype = torch.float32
+    #: The parameters whose averaged gradients count towards `Report.norm_squared`, by index.
+    measured: Collection[int] = ()
+
+    @cached_property
+    def measured_bytes(self) -> list[list[tuple[int, int]]]:
+        """Their ranges in each slice. Each costs launches, so neighbours are joined."""
+        spans: list[tuple[int, int]] = []
+        for first, last in sorted(self.bucketing.spans[index] for index in self.measured):
+            spans.append((spans.pop()[0] if spans and spans[-1][1] == first else first, last))
+        return [
+            [
+                (4 * (max(first, start) - start), 4 * (min(last, stop) - start))
+                for first, last in spans
+                if max(first, start) < min(last, stop)
+            ]
+            for slices in self.bucketing.slices
+            for _, start, stop in slices
+        ]
+
+
+def block_width(floats: int, hosts: int) -> int:
+    """Each host has one block of a slice. The last blocks may be shorter than this, or empty."""
+    return -(-floats // (hosts * BLOCK_FLOATS_MIN)) * BLOCK_FLOATS_MIN
+
+
+class Passes:
+    """Those of one host in one round, over `flat`, which `SumBuffer.begin` has given."""
+
+    def __init__(
+        self, settings: Settings, flat: Tensor, rank: int, hosts: int, gradients: int
+    ) -> None:
+        self._settings, self._bucketing, self.flat = settings, settings.bucketing, flat
+        self._rank, self._hosts, self._gradients = rank, hosts, gradients
+        self._floats = self._bucketing.gradients(flat)
+        self.checksums = Checksums(self._bucketing, hosts, flat.device, settings.wire_dtype)
+        #: For a lone gradient, the fingerprint of each bucket's packed copy. That is right even if
+        #: the loop raced the copy.
+        self.hashes = flat.new_zeros(len(self._bucketing.buckets), dtype=torch.int64)
+        #: For each slice, the squared norm of its measured parameters' average.
+        self.squares = flat.new_zeros(len(self._bucketing.slice_lengths), dtype=torch.float64)
+
+    @property
+    def is_alone(self) -> bool:
+        """Whether the packed gradient is the average already."""
+        return self._hosts == self._gradients == 1 and self._settings.wire_dtype == torch.float32
+
+    def pack(
+        self, index: int, offers: Sequence[Offer]
+    ) -> Iterator[tuple[Slice, list[Tensor], Tensor]]:
+        """Gives each slice of the bucket, each gradient's copy of it, and its place in the buffer.
+
+        That place is also the first copy. The loop's gradients stay as they are, so that a round
+        can be redone without a new pass.
+        """
+        bucketing, bucket = self._bucketing, self._bucketing.buckets[index]
+        target = self._floats[bucket.start : bucket.stop]
+        # The further gradients of a replay stay in host memory: the warm-up left no room for them.
+        further = [torch.zeros_like(target, device="cpu") for _ in offers[1:]]
+        for source, offer in zip(further, offers[1:], strict=True):
+            _copy(bucketing.views(source, bucket.members, bucket.start), offer)
+        if offers:
+            in_buffer = self._settings.buffer.views(self.flat).plain
+            copy = _copy([in_buffer[member] for member in bucket.members], offers[0])
+            if not further:
+                self.hashes[index] = fingerprint(bucketing, index, copy, target.device)
+        for each in bucketing.slices[index]:
+            place = slice(each.start - bucket.start, each.stop - bucket.start)
+            into = target[place]
+            parts = [into] * bool(offers) + [source[place] for source in further]
+            if not self.is_alone:
+                totals = self.checksums.totals[each.number].zero_()
+                for part in parts:
+                    size = torch.linalg.vector_norm(part.view(-1, ROW_FLOATS), 1, 1).sum()
+                    totals[:2].add_(torch.stack([_total(part), size.double()]).to(target.device))
+            yield each, parts, into
+
+    def note_sent(self, blocks: Tensor) -> None:
+        """A copy from `pack` is about to leave, one block for each host."""
+        self._add_checksums(self.checksums.sent, blocks)
+
+    def average(self, of: Slice, scratch: Tensor, width: int, senders: Sequence[int]) -> None:
+        """Adds the blocks that have come, and puts a copy of their mean for each host in `scratch`.
+
+        `senders` has a rank for each gradient, in the order of addition. The blocks lie in
+        `scratch` in the order of their senders, first every rank's first one, and so on.
+        """
+        blocks = scratch[: len(senders) * width].view(len(senders), width)
+        checksums = of_words(blocks.view(torch.int64))
+        if list(senders) == list(range(self._hosts)):
+            self.checksums.received.add_(checksums)
+            parts = list(blocks.unbind())
+        else:
+            turns = [(senders[:nth].count(rank), rank) for nth, rank in enumerate(senders)]
+            places = {turn: place for place, turn in enumerate(sorted(turns))}
+            for (_, rank), place in places.items():
+                self.checksums.received[rank].add_(checksums[place])
+            parts = [blocks[places[turn]] for turn in turns]
+        mean = add_up(parts) / self._divisor
+        rounded = scratch[: self._hosts * width].view(self._hosts, width).copy_(mean)[0]
+        self.checksums.sent.add_(of_words(rounded.view(torch.int64)))
+        self.checksums.totals[of.number, 2].add_(_total(rounded))
+
+    def note_received(self, blocks: Tensor) -> None:
+        """Every host's block of the average has come."""
+        self._add_checksums(self.checksums.received, blocks)
+
+    def average_alone(self, of: Slice, parts: Sequence[Tensor], into: Tensor) -> None:
+        """As a lane would, for a host that has all gradients."""
+        wire = self._settings.wire_dtype
+        torch.div(add_up([each.to(wire) for each in parts]), self._divisor, out=into)
+        self.checksums.totals[of.number, 2] = _total(into.copy_(into.to(wire)))
+
+    def finish(self, of: Slice, average: Tensor) -> None:
+        """Follows the slice's last `note_received`, or its packing if there is no other host."""
+        spans = self._settings.measured_bytes[of.number]
+        if spans and average.is_cpu:
+            figures = _native.finish_slice(_memory(average), 1, average.nbytes, (0, 0), spans)
+            self.squares[of.number] = figures[2]
+        elif spans:
+            rows = (average[first // 4 : last // 4].view(-1, ROW_FLOATS) for first, last in spans)
+            norms = torch.cat([torch.linalg.vector_norm(each, dim=1) for each in rows])
+            self.squares[of.number] = norms.double().square_().sum()
+
+    def finish_all_reduce(self, of: Slice, result: Tensor, *, is_divided: bool) -> None:
+        """In place of `note_sent` and all that follows it."""
+        if not is_divided:
+            result.div_(self._divisor)
+        checksum, width = of_words(result.view(torch.int64)), block_width(len(result), self._hosts)
+        self.checksums.sent.add_(checksum)
+        self.checksums.received.add_(checksum)
+        self.checksums.totals[of.number, 2] = _total(result[self._rank * width :][:width])
+        self.finish(of, result)
+
+    @cached_property
+    def _divisor(self) -> Tensor:
+        # Given a number, CUDA would multiply by its inverse, which rounds differently.
+        return self._floats.new_full((), self._gradients)
+
+    def _add_checksums(self, checksums: Tensor, blocks: Tensor) -> None:
+        words = blocks.view(torch.int64)
+        width = block_width(len(blocks), self._hosts) * blocks.itemsize // words.itemsize
+        whole = len(words) // width
+        checksums[:whole].add_(of_words(words[: whole * width].view(whole, width)))
+        if whole * width < len(words):
+            checksums[whole].add_(of_words(words[whole * width :]))
+
+
+class NativePasses(Passes):
+    """For float32 on a CPU, if each host has its own group's gradient and no slice must be split.
+
+    Each call of PyTorch's would also hand Python's lock to the loop's thread, and take it back.
+    """
+
+    def __init__(
+        self, settings: Settings, flat: Tensor, rank: int, hosts: int, gradients: int
+    ) -> None:
+        super().__init__(settings, flat, rank, hosts, gradients)
+        self._bytes, self._squares = flat.numpy(), self.squares.numpy()
+        self._totals = self.checksums.totals.numpy()
+        self._sent, self._received, self._hashes = (
+            each.numpy().view(np.uint64)
+            for each in (self.checksums.sent, self.checksums.received, self.hashes)
+        )
+        #: The checksums of the blocks of the slice that was packed last.
+        self._packed: list[int] = []
+
+    def pack(
+        self, index: int, offers: Sequence[Offer]
+    ) -> Iterator[tuple[Slice, list[Tensor], Tensor]]:
+        (offer,), bucketing, hashed = offers, self._bucketing, 0
+        sources = sources_of(bucketing, index, offer)
+        for each in bucketing.slices[index]:
+            offset = 4 * (each.start - bucketing.buckets[index].start)
+            packed = sources.pack(self._bytes_of(each), offset, self._block_bytes(each))
+            hashed, self._packed = hashed + packed[0], packed[1]
+            if not self.is_alone:
+                self._totals[each.number, :2] = packed[2:]
+            into = self._floats[each.start : each.stop]
+            yield each, [into], into
+        self._hashes[index] = hashed % 2**64
+
+    def note_sent(self, blocks: Tensor) -> None:
+        self._sent[: len(self._packed)] += np.array(self._packed, np.uint64)
+
+    def average(self, of: Slice, scratch: Tensor, width: int, senders: Sequence[int]) -> None:
+        blocks = _memory(scratch)[: 4 * self._hosts * width]
+        received, sent, self._totals[of.number, 2] = _native.average_blocks(blocks, self._hosts)
+        self._received += np.array(received, np.uint64)
+        self._sent += np.uint64(sent)
+
+    def note_received(self, blocks: Tensor) -> None:
+        """`finish` takes these checksums in its pass."""
+
+    def finish(self, of: Slice, average: Tensor) -> None:
+        if self.is_alone:
+            super().finish(of, average)
+            return
+        received, _ = self._finish(of, 1, (0, 0))
+        self._received[: len(received)] += np.array(received, np.uint64)
+
+    def finish_all_reduce(self, of: Slice, result: Tensor, *, is_divided: bool) -> None:
+        width, divisor = self._block_bytes(of), 1 if is_divided else self._gradients
+        own_block = self._rank * width, (self._rank + 1) * width
+        checksums, self._totals[of.number, 2] = self._finish(of, divisor, own_block)
+        checksum = np.uint64(sum(checksums) % 2**64)
+        self._sent += checksum
+        self._received += checksum
+
+    def _finish(self, of: Slice, divisor: int, summed: tuple[int, int]) -> tuple[list[int], float]:
+        spans = self._settings.measured_bytes[of.number]
+        checksums, total, self._squares[of.number] = _native.finish_slice(
+            self._bytes_of(of), divisor, self._block_bytes(of), summed, spans
+        )
+        return checksums, total
+
+    def _bytes_of(self, of: Slice) -> np.ndarray:
+        return self._bytes[4 * of.start : 4 * of.stop]
+
+    def _block_bytes(self, of: Slice) -> int:
+        return 4 * block_width(of.stop - of.start, self._hosts)
+
+
+def add_up(parts: Sequence[Tensor]) -> Tensor:
+    """The sum in float32, from the first to the last. It may overwrite the first."""
+    total = parts[0].float()
+    for part in parts[1:]:
+        total += part.to(total.device)
+    return total
+
+
+def _total(floats: Tensor) -> Tensor:
+    """The sum of the elements, in float64."""
+    if floats.is_cpu:
+        # Torch would first convert the whole tensor, and such temporaries make the heap grow.
+        with np.errstate(all="ignore"):
+            return torch.from_numpy(np.asarray(floats.float().numpy().sum(dtype=np.float64)))
+    whole = len(floats) // ROW_FLOATS * ROW_FLOATS
+    rows = floats[:whole].view(-1, ROW_FLOATS).sum(1, dtype=torch.float32)
+    total = rows.sum(dtype=torch.float64)
+    return total if whole == len(floats) else total + floats[whole:].sum(dtype=torch.float64)
+
+
+def _memory(floats: Tensor) -> np.ndarray:
+    """Unlike torch's views, numpy's do not hand Python's lock to another thread."""
+    return floats.numpy().view(np.uint8)
+
+
+def _copy(views: Sequence[Tensor], offer: Offer) -> Offer:
+    """Copies each gradient to its view, or zeroes that. Returns the views that got a gradient."""
+    pairs = list(zip(views, offer.reached, strict=True))
+    if unreached := [view for view, is_reached in pairs if not is_reached]:
+        torch_compat.foreach_zero_(unreached)
+    copy = Offer([view if is_reached else None for view, is_reached in pairs], None)
+    if copy.present:
+        # A gradient that was set aside is in host memory.
+        torch_compat.foreach_copy_(copy.present, offer.present)
+    return copy
