@@ -16,6 +16,7 @@ import spareline
 import workload
 from held import note_what_is_held
 from spareline.gradients import bucketing, transfer
+from spareline.training.trainer import Trainer
 
 parser = argparse.ArgumentParser()
 parser.add_argument("out", type=Path)
@@ -88,6 +89,15 @@ run = spareline.Run(
     on_step=count,
 )
 seen = open(args.out / f"{name}.seen.jsonl", "a", buffering=1)  # noqa: SIM115
+
+
+def apply_after_a_flip(trainer: Trainer, task, apply=Trainer._apply):
+    if task.is_participant and strikes("flip_after_vote"):
+        model.wide.data.view(torch.int32)[-1, -1] ^= 1 << 22
+    return apply(trainer, task)
+
+
+Trainer._apply = apply_after_a_flip
 
 
 @cache

@@ -1,0 +1,209 @@
+"""A prepared update has the bits of `optimizer.step()`, and the digests of whole passes."""
+
+import copy
+from collections.abc import Callable, Iterator
+from functools import partial
+
+import pytest
+import torch
+from torch import nn, optim
+
+import workload
+from spareline._native import Done, Sum, Task
+from spareline.state.state import State
+from spareline.training import prepared
+from spareline.training.metrics import Metrics, MetricsFormat
+from spareline.training.setup import Setup
+from spareline.training.trainer import Trainer
+
+DECAY = {"weight_decay": 0.1}
+UNFUSED = {
+    "adadelta": partial(optim.Adadelta, **DECAY),
+    "adafactor": partial(optim.Adafactor, **DECAY),
+    "adagrad": partial(optim.Adagrad, lr_decay=0.1),
+    "adam": partial(optim.Adam, amsgrad=True, maximize=True, **DECAY),
+    "adamax": optim.Adamax,
+    "adamw": optim.AdamW,
+    "asgd": partial(optim.ASGD, t0=1),
+    "nadam": optim.NAdam,
+    "radam": partial(optim.RAdam, **DECAY),
+    "rmsprop": partial(optim.RMSprop, momentum=0.5, centered=True),
+    "rprop": optim.Rprop,
+    "sgd": optim.SGD,
+    "nesterov": partial(optim.SGD, momentum=0.9, nesterov=True),
+}
+OPTIMIZERS = {
+    **{f"{name}-each": partial(it, foreach=False) for name, it in UNFUSED.items()},
+    **{f"{name}-foreach": partial(it, foreach=True) for name, it in UNFUSED.items()},
+    **{f"{it}-fused": partial(UNFUSED[it], fused=True) for it in ("adam", "adamw", "nesterov")},
+    "tensor-rate": partial(optim.AdamW, lr=torch.tensor(0.01), fused=True),
+    "muon": lambda parameters: optim.Muon([each for each in parameters if each.dim() == 2]),
+}
+SHAPES = [(), (5,), (37, 41), (3, 7), (64, 16), (9,), (2, 3)]
+
+
+@pytest.fixture(autouse=True)
+def small_batches(monkeypatch) -> Iterator[None]:
+    monkeypatch.setattr(prepared, "_BATCH_FLOATS", 256)
+    threads = torch.get_num_threads()
+    torch.set_num_threads(1)
+    yield
+    torch.set_num_threads(threads)
+
+
+class Host:
+    """A trainer beside plain PyTorch."""
+
+    def __init__(
+        self, folder, build: Callable = optim.AdamW, device="cpu", shapes=SHAPES, is_mixed=True
+    ) -> None:
+        torch.manual_seed(0)
+        is_mixed &= device == "cpu"
+        narrow = torch.randn(3, 201, dtype=torch.bfloat16 if is_mixed else torch.float32)
+        self.model = nn.ParameterList([*map(torch.randn, shapes), narrow]).to(device)
+        self.plain = copy.deepcopy(self.model)
+        self.optimizer, self.plain_optimizer = (
+            copy.deepcopy(build)(list(each)) for each in (self.model, self.plain)
+        )
+        self.plain_scheduler = optim.lr_scheduler.ExponentialLR(self.plain_optimizer, 0.9)
+        self.extras = {"scheduler": optim.lr_scheduler.ExponentialLR(self.optimizer, 0.9)}
+        self.trainer = Trainer(Setup(self.model, [self.optimizer], self.extras, 1.0), folder)
+        self.trainer.record_setup([])
+        self.step = 0
+
+    def compute(self, unreached=(), divide_by: float | None = None) -> tuple[int, Sum]:
+        """Every other step is clipped."""
+        self.step += 1
+        self.trainer.begin_pass()
+        for index, (ours, theirs) in enumerate(zip(self.model, self.plain, strict=True)):
+            gradient = (torch.randn(ours.shape) / 1e4 ** (self.step % 2)).to(ours)
+            theirs.grad = None
+            if index not in unreached:
+                ours.grad = gradient
+                theirs.grad = (gradient.float() / (divide_by or 1)).to(ours)
+        digest = self.trainer.finish(Metrics(0.0, divide_by=divide_by)).digest
+        return digest, self.trainer.gradients.sum_alone()
+
+    def apply(self, total: Sum) -> Done.Applied:
+        return self.trainer.serve(Task.Apply(self.step, total, 0.0, True, True, True))
+
+    def take_step(self, **options) -> None:
+        digest, total = self.compute(**options)
+        staged, left = (bytearray(self.trainer.gradients.bucketing.size_bytes) for _ in range(2))
+        total.copy_into(staged, 0)
+        applied = self.apply(total)
+        total.copy_into(left, 0)
+        assert left == staged, "the disk and the standbys still read the sum"
+        norm = nn.utils.clip_grad_norm_(self.plain.parameters(), 1.0)
+        self.plain_optimizer.step()
+        self.plain_scheduler.step()
+        assert self.trainer.commit.grad_norm == float(norm)
+        plain = State(self.plain, [self.plain_optimizer], {"scheduler": self.plain_scheduler})
+        ours = State(self.model, [self.optimizer], self.extras)
+        assert applied.before == digest
+        assert applied.after == self.trainer.state.digest().wait()
+        assert ours.digest().wait() == plain.digest().wait()
+
+
+@pytest.fixture
+def runs(monkeypatch) -> list[prepared.PreparedUpdate]:
+    seen, run = [], prepared.PreparedUpdate.run
+    monkeypatch.setattr(
+        prepared.PreparedUpdate, "run", lambda it, *a, **k: seen.append(it) or run(it, *a, **k)
+    )
+    return seen
+
+
+@pytest.mark.filterwarnings("error:Detected call of `lr_scheduler.step")
+@pytest.mark.parametrize("name", OPTIMIZERS)
+def test_each_optimizer_gets_the_bits_of_its_own_step(tmp_path, device, runs, name: str):
+    host = Host(
+        tmp_path, OPTIMIZERS[name], device, is_mixed=not name.startswith(("adafactor", "muon"))
+    )
+    # A fused SGD cannot add to its state.
+    late = [] if name == "nesterov-fused" else [4]
+    for unreached in late, late, late, [], [2, 3], [], []:
+        host.take_step(unreached=unreached)
+    assert len(runs) >= 5, "only a step that makes state is left to the optimizer"
+    assert len(set(runs)) <= 2
+
+
+@pytest.mark.parametrize("threads", [2, 3])
+@pytest.mark.parametrize("name", ["adam-each", "adamw-fused", "rmsprop-each"])
+def test_the_bits_are_the_same_on_several_threads(tmp_path, monkeypatch, runs, name, threads):
+    monkeypatch.setattr(prepared, "_BATCH_FLOATS", 1 << 15)
+    torch.set_num_threads(threads)
+    host = Host(tmp_path, OPTIMIZERS[name], shapes=[(601, 384), (230_003,)])
+    for _ in range(3):
+        host.take_step()
+    assert len(runs) == 2
+
+
+def test_a_sum_is_divided_before_it_is_clipped(tmp_path, runs):
+    host = Host(tmp_path)
+    floats = host.trainer.floats
+    floats.metrics = MetricsFormat(Metrics(0.0, divide_by=1), torch.device("cpu"))
+    host.trainer.gradients.make_room(floats.metrics.floats)
+    for divisor in 3, 7, 1, 11:
+        host.take_step(divide_by=divisor)
+    assert len(runs) == 3
+
+
+@pytest.mark.parametrize("moved", ["weights", "a moment", "an entry"])
+def test_a_tensor_that_the_loop_has_moved_is_updated_where_it_now_is(tmp_path, device, runs, moved):
+    host = Host(tmp_path, device=device)
+    for step in range(5):
+        if step == 2:
+            held = host.optimizer.state[host.model[2]]
+            if moved == "an entry":
+                held["exp_avg"] = held["exp_avg"].clone()
+            else:
+                tensor = host.model[2] if moved == "weights" else held["exp_avg"]
+                tensor.data = tensor.data.clone()
+        host.take_step()
+    assert len(set(runs)) == 2
+
+
+@pytest.mark.parametrize("cause", ["shared memory", "an epsilon from the first type"])
+def test_an_update_whose_order_matters_is_left_to_the_optimizer(tmp_path, runs, cause: str):
+    def build(parameters: list[nn.Parameter]) -> optim.Optimizer:
+        parameters[5].data = parameters[2].data[0, :9]
+        return optim.AdamW(parameters)
+
+    host = Host(tmp_path, build if cause == "shared memory" else optim.Adafactor)
+    for _ in range(3):
+        host.take_step()
+    assert not runs
+
+
+def test_a_hook_that_comes_late_sees_the_clipped_gradients(tmp_path, runs):
+    host, norms = Host(tmp_path), []
+    for _ in range(3):
+        host.take_step()
+    host.optimizer.register_step_pre_hook(
+        lambda *_: norms.append(float(nn.utils.get_total_norm([it.grad for it in host.model])))
+    )
+    host.take_step()
+    assert (len(runs), norms) == (2, [pytest.approx(1, 0.01)])
+
+
+@pytest.mark.parametrize("key", [None, "exp_avg", "step"])
+@pytest.mark.parametrize("element", [0, -1])
+def test_a_flip_after_the_vote_shows_in_any_batch(tmp_path, device, runs, key, element: int):
+    host = Host(tmp_path, device=device)
+    host.take_step()
+    digest, total = host.compute()
+    tensor = host.model[2] if key is None else host.optimizer.state[host.model[2]][key]
+    workload.flip(tensor.detach().view(-1)[element, None])
+    assert host.apply(total).before != digest
+    assert host.trainer.commit is None and len(runs) == 1
+
+
+def test_the_digest_before_an_update_covers_the_tensors_that_it_leaves_alone(tmp_path, runs):
+    host = Host(tmp_path)
+    host.take_step(unreached=[4])
+    for index in 3, 4:
+        digest, total = host.compute(unreached=[3, 4])
+        workload.flip(host.model[index])
+        assert host.apply(total).before != digest
+    assert len(runs) == 2
