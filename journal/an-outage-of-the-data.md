@@ -34,6 +34,8 @@ That looked like a hung pass, so every checker of a batch that never loads was e
 
 - **A lone group never skipped six bad batches in a row.** Two tries in five hit another bad batch and looked like an outage, and each of those set the clock of `step_retry_s` back. An outage now only stops that clock.
 - **A stream halted at once** if a cache had the other shard's beginning, or if only some shards' servers were away. A stream can skip nothing, so a wrong guess costs no data either way. Its errors of a connection or a disk are now waited out.
-  To wait for every error would need no classes, but a job with one corrupt sample would then never end. An HTTP status from behind a cache still halts.
+  To wait for every error would need no classes, but a job with one corrupt sample would then never end.
+- **An HTTP 503 from behind a cache still halted a stream.** The host now reads on in the other shard, for two seconds or until a little past its own position, so that any exception that strikes there too is an outage.
+  A lone group has no other shard, and a large cache outlasts two seconds. So the statuses 408, 429, 500 and 502 to 504 count as a failed connection does. A loader's worker keeps only an exception's type and text, so there only the first rule helps.
 
 With real processes, these held: a stream's dead mount on one machine, an outage for two groups of four, and a kill during an outage, with and without a spare.

@@ -27,6 +27,7 @@ Activity = dict[str, Any] | str | None
 
 # A faulty machine shows in Python as one of these. PyTorch's errors are all RuntimeErrors.
 _MAY_BE_MACHINE = (RuntimeError, OSError, MemoryError)
+_TRY_AGAIN = (408, 429, 500, 502, 503, 504)
 _DISK_FAULTS = (errno.EIO, errno.ENOSPC, errno.EROFS, errno.ENODEV, errno.ENXIO)
 _DEVICE_FAULTS = re.compile(
     r"^(CUDA|HIP|cuDNN) (driver )?error(?!.*(device-side assert|out of memory))"
@@ -217,9 +218,19 @@ def is_fault_of_a_machine(error: BaseException) -> bool:
 
 
 def is_failure_of_io(error: BaseException) -> bool:
-    """Whether a connection or a disk has failed, which says nothing about the bytes on it."""
+    """Whether a connection, a server or a disk has failed, which says nothing about the data."""
     is_cut_off = any(isinstance(it, ConnectionError | TimeoutError) for it in _causes(error))
-    return is_cut_off or is_fault_of_a_machine(error)
+    return is_cut_off or any(map(_is_from_a_server, _causes(error))) or is_fault_of_a_machine(error)
+
+
+def _is_from_a_server(error: BaseException) -> bool:
+    """Whether its HTTP status asks for another try. Each client keeps that in another place."""
+    response = getattr(error, "response", None)
+    names = "code", "status", "status_code"
+    statuses = [getattr(each, name, None) for each in (error, response) for name in names]
+    if isinstance(response, dict):
+        statuses.append(response.get("ResponseMetadata", {}).get("HTTPStatusCode"))
+    return any(isinstance(each, int) and each in _TRY_AGAIN for each in statuses)
 
 
 def _is_from_hardware(error: BaseException) -> bool:

@@ -4,8 +4,10 @@ import errno
 import sys
 import time
 from collections.abc import Iterator
+from email.message import Message
 from itertools import count
 from pathlib import Path
+from urllib.error import HTTPError
 
 import torch
 from torch.distributed.fsdp import fully_shard
@@ -17,6 +19,7 @@ out, kind = Path(sys.argv[1]), sys.argv[2]
 ERRORS = {
     "refused": ConnectionError("503 SlowDown"),
     "eio": OSError(errno.EIO, "Input/output error"),
+    "http": HTTPError("http://127.0.0.1/shard", 503, "Service Unavailable", Message(), None),
     "key": KeyError("no such shard"),
 }
 
