@@ -94,14 +94,8 @@ impl World {
         };
         let node = |me| {
             let addresses = vec!["c0".into(), "c1".into(), "c2".into()];
-            let (spec, snapshot_every_entries) = (spec.clone(), 4096);
-            let config = Config {
-                spec,
-                addresses,
-                started_unix_ms: 0,
-                known_ending: None,
-                snapshot_every_entries,
-            };
+            let spec = spec.clone();
+            let config = Config { spec, addresses, started_unix_ms: 0, known_ending: None };
             let replica = spareline_consensus::Config::new(ReplicaId(me), 3, u64::from(me) + 1);
             let coordinator =
                 Some(Coordinator::new(config, Replica::new(replica, Image::default())));

@@ -4,13 +4,18 @@ use std::{
     fs, io,
     panic::catch_unwind,
     path::{Path, PathBuf},
+    sync::{Arc, Weak},
+    thread,
+    time::Instant,
 };
 
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use redb::{
+    Database, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition, TableError,
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use spareline_consensus::{Image, Write};
+use spareline_consensus::{Image, Snapshot, Write};
 use spareline_node::{Hooks, write_atomically};
-use spareline_protocol::{Refusal, RunId, RunSpec};
+use spareline_protocol::{LogId, Refusal, RunId, RunSpec};
 
 /// The version of the file's format. Raise it with every change to the encoding of this file, of an
 /// entry or of the run state.
@@ -22,10 +27,17 @@ const ROOM_BYTES: usize = 1 << 20;
 /// The cache can be small, because the log is read only once, at the start.
 const CACHE_BYTES: usize = 8 << 20;
 
+/// A write to the log may have to wait for one part of a snapshot.
+const PART_BYTES: usize = 1000 << 10;
+/// Each write removes this many of the entries that the snapshot includes, and one for each that it adds.
+const REMOVALS_PER_WRITE: usize = 16;
+
+/// By index. It may begin with entries that the snapshot includes.
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
-/// Each of these values has its own table. Otherwise every write would copy the page that holds the
-/// snapshot.
+/// The data of the snapshot and of the next one, by the term and index of its last entry, and in order.
+const PARTS: TableDefinition<(u64, u64, u64), &[u8]> = TableDefinition::new("snapshot's parts");
 const STATE: Single = TableDefinition::new("state");
+/// The snapshot without its data.
 const SNAPSHOT: Single = TableDefinition::new("snapshot");
 const LABEL: Single = TableDefinition::new("label");
 const FORMAT: Single = TableDefinition::new("format");
@@ -40,9 +52,66 @@ pub struct RunLabel {
 }
 
 pub struct Disk {
-    database: Database,
+    database: Arc<Database>,
     folder: PathBuf,
     hooks: Hooks,
+}
+
+/// Writes a snapshot from another thread, before the log is compacted. It does not keep the file open.
+pub struct SnapshotWriter(Weak<Database>);
+
+impl SnapshotWriter {
+    /// Spares [`Disk::persist`] the writing of this data. The log stays as it is.
+    pub fn write_ahead(&self, log_id: LogId, data: &[u8]) -> Result<(), redb::Error> {
+        for (key, part) in parts_of(log_id, data) {
+            let began = Instant::now();
+            let Some(database) = self.0.upgrade() else { break };
+            let transaction = database.begin_write()?;
+            transaction.open_table(PARTS)?.insert(key, part)?;
+            transaction.commit()?;
+            drop(database);
+            // The file has one writer at a time, and its lock is not fair.
+            thread::sleep(began.elapsed());
+        }
+        Ok(())
+    }
+}
+
+fn parts_of(
+    LogId { term, index }: LogId,
+    data: &[u8],
+) -> impl ExactSizeIterator<Item = ((u64, u64, u64), &[u8])> {
+    data.chunks(PART_BYTES).enumerate().map(move |(nth, part)| ((term, index, nth as u64), part))
+}
+
+fn write_snapshot(
+    transaction: &redb::WriteTransaction,
+    snapshot: &Snapshot,
+) -> Result<(), redb::Error> {
+    let &Snapshot { log_id: log_id @ LogId { term, index }, ref data, ref term_ends } = snapshot;
+    let without_data = Snapshot { log_id, data: Vec::new(), term_ends: term_ends.clone() };
+    transaction.open_table(SNAPSHOT)?.insert((), &*encode(&without_data))?;
+    let (mut table, parts) = (transaction.open_table(PARTS)?, parts_of(log_id, data));
+    table.retain_in(..(term, index, 0), |_, _| false)?;
+    table.retain_in((term, index, parts.len() as u64).., |_, _| false)?;
+    // An entry's ID fixes the log up to it, and so the bytes of the parts that are there.
+    if table.len()? < parts.len() as u64 {
+        for (key, part) in parts {
+            table.insert(key, part)?;
+        }
+    }
+    Ok(())
+}
+
+fn read_snapshot(transaction: &redb::ReadTransaction) -> Result<Snapshot, redb::Error> {
+    let Some(mut snapshot) = read_single::<Snapshot>(transaction, SNAPSHOT)? else {
+        return Ok(Snapshot::default());
+    };
+    let LogId { term, index } = snapshot.log_id;
+    for row in transaction.open_table(PARTS)?.range((term, index, 0)..=(term, index, u64::MAX))? {
+        snapshot.data.extend(row?.1.value());
+    }
+    Ok(snapshot)
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -87,7 +156,10 @@ impl Disk {
         };
         // A new file's name must survive a power cut too.
         fs::File::open(folder)?.sync_all()?;
-        Ok((Self { database, folder: folder.into(), hooks: hooks.clone() }, contents))
+        Ok((
+            Self { database: database.into(), folder: folder.into(), hooks: hooks.clone() },
+            contents,
+        ))
     }
 
     /// Checks that the disk has free space. A successful write to the log would not show that,
@@ -111,8 +183,13 @@ impl Disk {
         transaction.open_table(STATE)?.insert((), &*encode(&write.state))?;
         let mut entries = transaction.open_table(ENTRIES)?;
         if let Some(snapshot) = &write.snapshot {
-            transaction.open_table(SNAPSHOT)?.insert((), &*encode(snapshot))?;
-            entries.retain_in(..=snapshot.log_id.index, |_, _| false)?;
+            write_snapshot(&transaction, snapshot)?;
+        }
+        if let Some(row) = transaction.open_table(SNAPSHOT)?.get(())? {
+            let included = decode::<Snapshot>(row.value())?.log_id.index;
+            let first = entries.first()?.map_or(0, |(index, _)| index.value());
+            let last = first + (REMOVALS_PER_WRITE + write.entries.len()) as u64;
+            entries.retain_in(..=included.min(last), |_, _| false)?;
         }
         if let Some(from) = write.truncate_from {
             entries.retain_in(from.., |_, _| false)?;
@@ -122,6 +199,10 @@ impl Disk {
         }
         drop(entries);
         commit(&self.database, transaction)
+    }
+
+    pub fn snapshot_writer(&self) -> SnapshotWriter {
+        SnapshotWriter(Arc::downgrade(&self.database))
     }
 
     pub fn label(&self, label: &RunLabel) -> Result<(), redb::Error> {
@@ -181,13 +262,13 @@ fn load(path: &Path) -> Result<(Database, SavedLog), OpenError> {
     let transaction = database.begin_read()?;
     let mut image = Image {
         state: read_single(&transaction, STATE)?.unwrap_or_default(),
-        snapshot: read_single(&transaction, SNAPSHOT)?.unwrap_or_default(),
+        snapshot: read_snapshot(&transaction)?,
         entries: Vec::new(),
     };
     match transaction.open_table(ENTRIES) {
         Err(TableError::TableDoesNotExist(_)) => {}
         table => {
-            for row in table?.iter()? {
+            for row in table?.range(image.snapshot.log_id.index.saturating_add(1)..)? {
                 image.entries.push(decode(row?.1.value())?);
             }
         }
@@ -274,8 +355,7 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, redb::Error> {
 
 #[cfg(test)]
 mod tests {
-    use spareline_consensus::{HardState, LogEntry, Snapshot};
-    use spareline_protocol::LogId;
+    use spareline_consensus::{HardState, LogEntry};
 
     use super::*;
 
@@ -320,6 +400,39 @@ mod tests {
         let temp = tempfile::tempdir().unwrap();
         let image = fill(temp.path()).1;
         assert_eq!(reopen(temp.path()), image);
+    }
+
+    #[test]
+    fn a_snapshot_counts_only_with_its_compaction_however_much_of_it_was_written_ahead() {
+        let log_id = |index| LogId { term: 2, index };
+        let data = Vec::from_iter((0..PART_BYTES * 5 / 2).map(|nth| (nth % 251) as u8));
+        for ahead in [0, PART_BYTES, data.len()] {
+            let temp = tempfile::tempdir().unwrap();
+            let (disk, mut image) = fill(temp.path());
+            let state = HardState { commit: 100, ..image.state };
+            let entry = |index| LogEntry { log_id: log_id(index), data: vec![1] };
+            let append =
+                Write { state, entries: (8..=100).map(entry).collect(), ..Write::default() };
+            disk.persist(&append).unwrap();
+            image.apply(&append);
+            disk.snapshot_writer().write_ahead(log_id(90), &data[..ahead]).unwrap();
+            disk.snapshot_writer().write_ahead(log_id(95), b"never used").unwrap();
+            drop(disk);
+            assert_eq!(reopen(temp.path()), image);
+
+            let snapshot =
+                Snapshot { log_id: log_id(90), data: data.clone(), ..Snapshot::default() };
+            for snapshot in [Some(snapshot), None, None, None, None, None] {
+                let write = Write { state, snapshot, ..Write::default() };
+                Disk::open(temp.path(), &Hooks::default()).unwrap().0.persist(&write).unwrap();
+                image.apply(&write);
+                assert!(reopen(temp.path()) == image);
+            }
+            let database = Database::open(temp.path().join(FILE)).unwrap();
+            let rows = database.begin_read().unwrap();
+            assert_eq!(rows.open_table(PARTS).unwrap().len().unwrap(), 3);
+            assert_eq!(rows.open_table(ENTRIES).unwrap().len().unwrap(), 10);
+        }
     }
 
     #[test]

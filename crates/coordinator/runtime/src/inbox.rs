@@ -5,7 +5,7 @@ use spareline_coordinator_core::machine::{LinkId, ReplicaMessage};
 use spareline_monitor::timeline::TimelineSnapshot;
 use spareline_net::Outbox;
 use spareline_node::StopSignal;
-use spareline_protocol::{Refusal, Up};
+use spareline_protocol::{LogId, Refusal, Up};
 use spareline_store::StoredRun;
 use tokio::sync::{mpsc, oneshot};
 
@@ -30,6 +30,8 @@ pub enum Input {
     Stored(Vec<StoredRun>),
     TimelineSnapshot(oneshot::Sender<TimelineSnapshot>),
     Signal(StopSignal),
+    /// A snapshot of the run state up to this entry.
+    Snapshot(LogId, Vec<u8>),
 }
 
 /// The driver's end of a host's connection. Dropping it closes the connection.

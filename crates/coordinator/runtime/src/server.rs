@@ -107,6 +107,7 @@ impl Server {
             peers.clone(),
             history,
             hooks.clone(),
+            inbox.clone(),
         )?;
         let labelled = peers.run.get().map(|&run| (run, driver.logged_store()));
         driver.leave_stores(place::settle(folder.path(), spec.store.as_deref(), labelled).await?);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use spareline_consensus::{self as consensus, CommitEvidence, Replica, ReplicaId};
 use spareline_coordinator_core::machine::{
-    Config, Coordinator, Effect, Event, LinkId, ReplicaMessage,
+    Config, Coordinator, Effect, Event, LinkId, ReplicaMessage, Snapshotter,
 };
 use spareline_protocol::{LogId, Now, Up};
 
@@ -60,9 +60,10 @@ impl World {
             addresses: (0..count).map(|index| format!("c{index}")).collect(),
             known_ending: known_ending.map(|(log_id, at)| (log_id, self.now - at)),
             started_unix_ms: FIRST_UNIX_MS + wall_clock.as_millis() as u64,
-            snapshot_every_entries: self.shape.snapshot_every_entries,
         };
+        let snapshotter = Snapshotter::new(self.shape.snapshot_every_entries);
         let coordinator = self.coordinator_mut(node);
+        coordinator.snapshotter = Some(snapshotter);
         let replica = Replica::new(replica, coordinator.disk.clone());
         coordinator.machine = Some(Coordinator::new(config, replica));
         self.after(Duration::ZERO, node, Local::ReadStore);
@@ -170,6 +171,15 @@ impl World {
                     self.processes[node.0].is_syncing = true;
                     let delay = self.rng.up_to(self.shape.sync_time * self.slowdown(node));
                     return self.after(delay, node, Local::Synced);
+                }
+                Effect::Applied(applied) => {
+                    let snapshotter = self.coordinator_mut(node).snapshotter.as_mut();
+                    if let Some((log_id, data)) = snapshotter.and_then(|it| it.follow(applied)) {
+                        // Long enough for elections and other snapshots to come between.
+                        let (delay, event) =
+                            (ms(log_id.index * 97 % 700), Event::Snapshot(log_id, data));
+                        self.after(delay, node, Local::Coordinator(Box::new(event)));
+                    }
                 }
                 Effect::ToReplica(to, message) => self.send_to_replica(node, to, message),
                 Effect::Down(LinkId(id), down) => {

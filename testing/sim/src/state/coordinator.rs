@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use spareline_consensus::{Image, Write};
-use spareline_coordinator_core::machine::{Coordinator, Effect};
+use spareline_coordinator_core::machine::{Coordinator, Effect, Snapshotter};
 use spareline_monitor::timeline::Timeline;
 use spareline_protocol::{LogId, Now};
 
@@ -18,6 +18,7 @@ const WRITES_LOST_TO_DAMAGE: usize = 2;
 #[derive(Default)]
 pub struct CoordinatorNode {
     pub machine: Option<Coordinator>,
+    pub snapshotter: Option<Snapshotter>,
     pub timeline: Timeline,
     /// When its metrics are read next, on its own clock.
     pub scrape_at: Now,

@@ -42,7 +42,6 @@ impl Cluster {
             addresses: Vec::new(),
             started_unix_ms: day * DAY_MS,
             known_ending: None,
-            snapshot_every_entries: 1000,
         };
         let replica = spareline_consensus::Config::new(ReplicaId(me as u32), 3, self.starts);
         let coordinator = Coordinator::new(config, Replica::new(replica, disk.clone()));

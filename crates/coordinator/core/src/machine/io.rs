@@ -5,6 +5,7 @@ use std::time::Duration;
 use spareline_consensus::{CommitEvidence, Message, Write};
 use spareline_protocol::{Down, HostId, IssuedCommand, LogId, Refusal, RunId, RunSpec, Step, Up};
 
+use super::replicated::Applied;
 pub use crate::leader::{CommandId, LinkId};
 use crate::run_state::Change;
 
@@ -18,8 +19,6 @@ pub struct Config {
     pub addresses: Vec<String>,
     /// The wall clock when `now` was zero. It only labels entries for operators.
     pub started_unix_ms: u64,
-    /// The log is compacted after this many entries.
-    pub snapshot_every_entries: u64,
     /// The latest ending that an earlier process of this coordinator has applied, and how long before
     /// `now` was zero.
     pub known_ending: Option<(LogId, Duration)>,
@@ -68,6 +67,8 @@ pub enum Event {
     },
     /// An operator accepts that the log may have lost its end.
     AcceptLoss,
+    /// The [`Snapshotter`](super::Snapshotter) has made a snapshot up to this entry.
+    Snapshot(LogId, Vec<u8>),
 }
 
 /// An output of a coordinator. The runtime must carry effects out in order.
@@ -75,6 +76,8 @@ pub enum Event {
 pub enum Effect {
     /// Write this to the disk, and sync it before carrying out any later effect.
     Persist(Write),
+    /// Pass this to the [`Snapshotter`](super::Snapshotter), without waiting for it.
+    Applied(Applied),
     /// Send a message to the coordinator with this index.
     ToReplica(usize, ReplicaMessage),
     /// Send a message to one host or relay.

@@ -6,73 +6,32 @@ mod clock_tests;
 mod ending_age;
 mod io;
 mod links;
+mod replicated;
 #[cfg(test)]
 mod tests;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use serde::{Deserialize, Serialize};
-use spareline_consensus::{CommitEvidence, Image, Output, Replica, ReplicaId};
+use spareline_consensus::{CommitEvidence, Output, Replica, ReplicaId};
 use spareline_protocol::{
     Down, Hello, Incarnation, LastSeen, LogId, Notice, Now, Refusal, RefusalKind, Request, RunId,
     Timeouts, Up,
 };
 
-pub use self::io::*;
 use self::{ending_age::EndingAge, links::HostLinks};
+pub use self::{
+    io::*,
+    replicated::{Applied, ReplicatedState, Snapshotter, StampedEntry, logged_store},
+};
 use crate::{
     leader::{Action, Leader},
-    run_state::{CatalogEntry, Change, Entry, RunState},
+    run_state::{CatalogEntry, Entry, RunState},
 };
 
 /// How often a follower tells the leader about the hosts that hear no leader.
 const LEADERLESS_CHECK_GAP: Duration = Duration::from_millis(100);
 /// A leader without a majority steps down well within this time.
 const DEPOSED_WITHIN: Duration = Duration::from_secs(3);
-
-/// An entry with its timestamp, as the Raft log stores it.
-#[derive(Serialize, Deserialize)]
-pub struct StampedEntry {
-    /// The leader's wall clock, for display. No decision reads it.
-    unix_ms: u64,
-    entry: Entry,
-}
-
-/// The result of applying the log. A Raft snapshot holds this.
-#[derive(Default, Serialize, Deserialize)]
-pub struct ReplicatedState {
-    /// `None` until the log's first entry.
-    run_state: Option<RunState>,
-    /// The index of the entry that last set the run's spec.
-    specified_index: u64,
-}
-
-impl ReplicatedState {
-    /// `None` until the log's first entry has been applied.
-    pub fn run_state(&self) -> Option<&RunState> {
-        self.run_state.as_ref()
-    }
-
-    /// Fills in what an earlier release has not stored, where no default would be safe.
-    pub fn upgraded(mut self) -> Self {
-        self.run_state.iter_mut().for_each(RunState::bound_rollbacks_of_earlier_release);
-        self
-    }
-}
-
-/// The store that a saved log names last, whether or not that entry has committed.
-pub fn logged_store(image: &Image) -> Option<String> {
-    let latest = image.entries.iter().rev().find_map(|it| {
-        match postcard::from_bytes::<StampedEntry>(&it.data).ok()?.entry {
-            Entry::Begin { spec, .. } | Entry::Amend(spec) => spec.store,
-            _ => None,
-        }
-    });
-    latest.or_else(|| {
-        let state: ReplicatedState = postcard::from_bytes(&image.snapshot.data).ok()?;
-        state.run_state?.spec().store.clone()
-    })
-}
 
 struct Leadership {
     term: u64,
@@ -99,7 +58,6 @@ pub struct Coordinator {
     leadership: Option<Leadership>,
     links: HostLinks,
     leaderless_check_at: Now,
-    entries_since_snapshot: u64,
     effects: Vec<Effect>,
 }
 
@@ -117,7 +75,6 @@ impl Coordinator {
             leadership: None,
             links: HostLinks::default(),
             leaderless_check_at: Now::ZERO,
-            entries_since_snapshot: 0,
             effects: Vec::new(),
         }
     }
@@ -197,6 +154,11 @@ impl Coordinator {
             Event::Init(run) => _ = self.replica.init(run),
             Event::HandOver => _ = self.replica.hand_over(None),
             Event::AcceptLoss => _ = self.replica.accept_loss(),
+            // The log may have been set aside while the snapshot was made.
+            Event::Snapshot(log_id, data) if self.replica.holds(log_id) => {
+                self.replica.compact(log_id.index, data)
+            }
+            Event::Snapshot(..) => {}
         }
         self.settle(now);
         // Hosts that met it without a run dial it again now, and not when it first leads.
@@ -425,12 +387,18 @@ impl Coordinator {
                 self.effects
                     .push(Effect::ToReplica(to.0 as usize, ReplicaMessage::Consensus(message)));
             }
-            Output::Committed { log_id, data } => self.apply(now, log_id, &data),
-            Output::Snapshot { data, .. } => {
-                self.state = postcard::from_bytes(&data).expect("a snapshot holds a run state");
-                self.entries_since_snapshot = 0;
+            Output::Committed { log_id, data } => {
+                self.apply(now, log_id, &data);
+                self.effects.push(Effect::Applied(Applied::Entry(log_id, data)));
             }
-            Output::Reset => self.state = ReplicatedState::default(),
+            Output::Snapshot { data, .. } => {
+                self.state = ReplicatedState::decode(&data);
+                self.effects.push(Effect::Applied(Applied::Snapshot(data)));
+            }
+            Output::Reset => {
+                self.state = ReplicatedState::default();
+                self.effects.push(Effect::Applied(Applied::Reset));
+            }
             Output::Leading { term } => {
                 self.leadership = Some(Leadership {
                     term,
@@ -499,37 +467,20 @@ impl Coordinator {
     }
 
     fn apply(&mut self, now: Now, log_id: LogId, data: &[u8]) {
-        // Skipping an entry would fork the run state, so one that cannot be read stops the process.
-        let StampedEntry { unix_ms, entry } =
-            postcard::from_bytes(data).expect("the log holds entries");
-        let changed = |change| Effect::Changed { log_id, unix_ms, change };
-        let is_amendment = matches!(entry, Entry::Amend(_));
-        if is_amendment || matches!(entry, Entry::Begin { .. }) {
-            self.state.specified_index = log_id.index;
-        }
-        let Some(run_state) = &mut self.state.run_state else {
-            if let Entry::Begin { run, spec } = entry {
-                self.state.run_state = Some(RunState::new(run, spec, log_id));
-                self.effects.push(changed(Change::Began));
-                self.start_leading(now);
-            }
-            return;
-        };
+        let StampedEntry { unix_ms, entry } = StampedEntry::decode(data);
+        let is_opening = matches!(entry, Entry::Amend(_)) || self.state.run_state.is_none();
         let is_catalog_entry = matches!(entry, Entry::Catalog(_));
-        let changes = run_state.apply(log_id, entry);
+        let changes = self.state.apply(log_id, entry);
         if let Some((leader, run_state)) = self.leading().filter(|_| !is_catalog_entry) {
             leader.on_applied(run_state, &changes);
         }
-        self.effects.extend(changes.into_iter().map(changed));
-        if is_amendment {
+        self.effects.extend(changes.into_iter().map(|change| Effect::Changed {
+            log_id,
+            unix_ms,
+            change,
+        }));
+        if is_opening {
             self.start_leading(now);
-        }
-
-        self.entries_since_snapshot += 1;
-        if self.entries_since_snapshot >= self.config.snapshot_every_entries {
-            self.entries_since_snapshot = 0;
-            let snapshot = postcard::to_stdvec(&self.state).expect("the run state always encodes");
-            self.replica.compact(log_id.index, snapshot);
         }
     }
 }

@@ -25,7 +25,6 @@ impl Rig {
             addresses: vec!["c0".into()],
             started_unix_ms: 0,
             known_ending: None,
-            snapshot_every_entries: 100,
         };
         let replica = spareline_consensus::Config::new(ReplicaId(0), 1, 0);
         let coordinator = Coordinator::new(config, Replica::new(replica, Image::default()));

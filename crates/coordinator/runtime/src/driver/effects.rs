@@ -53,6 +53,7 @@ impl Driver {
                     yield_now().await;
                     instance.disk.persist(&write)?;
                 }
+                (Effect::Applied(applied), _) => instance.snapshots.follow(applied).await,
                 (Effect::ToReplica(peer, message), _) => {
                     self.send_to_peer(peer, CoordinatorMessage::Replica(message));
                 }

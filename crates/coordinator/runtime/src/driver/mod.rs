@@ -10,6 +10,7 @@ mod known_ending;
 mod log_clock;
 mod requests;
 mod run_record;
+mod snapshots;
 mod start;
 mod startup;
 
@@ -30,12 +31,13 @@ use tokio::{
 };
 
 use self::{
-    admin_handler::AdminHandler, departure::Departure, log_clock::LogClock, startup::Startup,
+    admin_handler::AdminHandler, departure::Departure, log_clock::LogClock, snapshots::Snapshots,
+    startup::Startup,
 };
 use crate::{
     disk::{Disk, OpenError, SavedLog},
     first_term,
-    inbox::{CoordinatorMessage, Input, Plans},
+    inbox::{CoordinatorMessage, Inbox, Input, Plans},
     links::OpenLinks,
     peers::Peers,
     recorder::Recorder,
@@ -43,7 +45,6 @@ use crate::{
     upgrade,
 };
 
-const SNAPSHOT_EVERY_ENTRIES: u64 = 4096;
 /// A flood of messages can put off a decision no longer than this.
 const DRAIN_MAX: Duration = Duration::from_millis(50);
 const REOPEN_AFTER: Duration = Duration::from_millis(500);
@@ -58,6 +59,7 @@ pub struct Driver {
     /// The stores that the run has left, each with the one that it has now.
     former_stores: BTreeMap<String, String>,
     hooks: Hooks,
+    inbox: Inbox,
     peers: Arc<Peers>,
     /// By peer, the connection to it, or its refusal if it sent one.
     peer_links: Vec<Result<Outbox, Option<Refusal>>>,
@@ -91,6 +93,7 @@ pub struct Driver {
 struct Instance {
     coordinator: Coordinator,
     disk: Disk,
+    snapshots: Snapshots,
     began: Instant,
 }
 
@@ -113,6 +116,7 @@ impl Driver {
         peers: Arc<Peers>,
         history: History,
         hooks: Hooks,
+        inbox: Inbox,
     ) -> Result<Self, Refusal> {
         let mut driver = Self {
             spec,
@@ -121,6 +125,7 @@ impl Driver {
             logged_store: None,
             former_stores: BTreeMap::new(),
             hooks,
+            inbox,
             peer_links: peers.names.iter().map(|_| Err(None)).collect(),
             peers,
             has_met_a_peer: false,
@@ -308,6 +313,7 @@ impl Driver {
             Input::TimelineSnapshot(reply) => {
                 drop(reply.send(self.recorder.snapshot(self.log_clock.unix_s())))
             }
+            Input::Snapshot(log_id, data) => self.feed(Event::Snapshot(log_id, data)).await,
             Input::Signal(StopSignal::Interrupt) => self.begin_to_stop().await,
             Input::Signal(StopSignal::Terminate) if self.is_signalled() => {}
             Input::Signal(StopSignal::Terminate) => {
@@ -422,14 +428,14 @@ impl Driver {
             spec: self.spec.clone(),
             addresses: self.peers.addresses(),
             started_unix_ms: (unix_seconds() * 1000.0) as u64,
-            snapshot_every_entries: SNAPSHOT_EVERY_ENTRIES,
         };
         let (me, count) = (ReplicaId(self.peers.me as u32), self.peers.names.len() as u32);
         let mut replica = spareline_consensus::Config::new(me, count, rand::random());
         replica.bad_disks_max = self.spec.bad_coordinator_disks.unwrap_or(replica.bad_disks_max);
         let mut coordinator = Coordinator::new(config, Replica::new(replica, image));
         coordinator.leave_stores(self.former_stores.clone());
-        self.instance = Ok(Instance { coordinator, disk, began: Instant::now() });
+        let snapshots = Snapshots::start(disk.snapshot_writer(), self.inbox.clone());
+        self.instance = Ok(Instance { coordinator, disk, snapshots, began: Instant::now() });
         Ok(())
     }
 
