@@ -10,7 +10,7 @@ from pathlib import Path
 from signal import SIGINT, SIGKILL
 
 import pytest
-from safetensors.torch import load_model
+from safetensors.torch import load_file, load_model
 
 from cluster import PATIENCE_S, SCRIPT, SPARELINE, Cluster
 from test_faults import check
@@ -204,3 +204,18 @@ def test_a_run_begins_only_in_a_new_folder_and_only_once(cluster: Cluster):
 
     cluster.start(f"{options} --from-store {cluster.out / 'store'} --weights-only")
     cluster.train(groups=2)
+
+
+def test_a_module_runs_and_its_export_is_rounded_and_split(cluster: Cluster, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(EXAMPLES), prepend=os.pathsep)
+    monkeypatch.chdir(ROOT)
+    cluster.launch("--groups 1 --hosts-per-group 2 -m", "examples.zero", "--steps", "3")
+    cluster.finish()
+    folder, whole = cluster.out / "split", cluster.export()
+    options = "--dtype", "bfloat16", "--max-file-gb", "0.0001"
+    cluster.command("checkpoint", "export", folder, "--store", cluster.dir / "store", *options)
+    files = json.loads((folder / "model.safetensors.index.json").read_text())["weight_map"]
+    assert files.keys() == whole.keys() and len(set(files.values())) > 1
+    for name, file in files.items():
+        found = load_file(folder / file)[name]
+        assert found.itemsize == 2 and found.equal(whole[name].bfloat16())

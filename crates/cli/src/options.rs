@@ -1,6 +1,6 @@
 //! Groups of arguments that several commands share.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, ffi::OsString, path::PathBuf};
 
 use clap::builder::BoolishValueParser;
 use spareline_coordinator::admin::{Addressee, Client};
@@ -24,6 +24,36 @@ pub struct Cluster {
     /// Let nodes listen beyond loopback without credentials: whoever reaches them controls the run
     #[arg(long, env = "SPARELINE_INSECURE_NETWORK", value_parser = BoolishValueParser::new())]
     pub insecure_network: bool,
+}
+
+/// The training script, and how Python starts it.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Program {
+    /// The interpreter for the script
+    #[arg(long, env = "SPARELINE_PYTHON", default_value = "python3", value_name = "PROGRAM")]
+    python: PathBuf,
+    /// SCRIPT is a module, as for `python -m`
+    #[arg(short, long)]
+    module: bool,
+    /// The script, and its own arguments
+    #[arg(required = true, trailing_var_arg = true, value_name = "SCRIPT")]
+    pub script: Vec<OsString>,
+}
+
+impl Program {
+    pub fn check(&self) -> Result<(), Refusal> {
+        let script = PathBuf::from(&self.script[0]);
+        if !self.module && !script.is_file() {
+            let cause = format!("there is no script at {}", script.display());
+            return Err(Refusal::new(cause, "put the script after spareline's own options"));
+        }
+        Ok(())
+    }
+
+    pub fn command(&self) -> Vec<OsString> {
+        let python = [self.python.clone().into()].into_iter();
+        python.chain(self.module.then(|| "-m".into())).chain(self.script.clone()).collect()
+    }
 }
 
 /// What every long-running node takes.

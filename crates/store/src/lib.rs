@@ -4,7 +4,7 @@
 //! - The [`SumStore`] is part of every host too. It keeps the reduced gradients for a replay.
 //! - A [`Store`] is the durable tier: a shared folder or an S3 bucket.
 //! - A trainer writes a shard with [`snapshot`].
-//! - [`pieces`] reads a shard, and an [`Export`] joins shards into one plain file.
+//! - [`pieces`] reads a shard, and an [`Export`] joins shards into plain files.
 //! - [`read_origin`] gives a trainer the checkpoint that its run starts from.
 //!
 //! `docs/CHECKPOINTS.md` describes the files.
@@ -29,7 +29,7 @@ pub use crate::{
         RateLimit, RunIndex, Store, StoreError, StoredRun, absolute_store, check_location,
         is_same_store,
     },
-    export::{Contents, Export, Omissions},
+    export::{Contents, Dtype, Export, ExportOptions, Omissions},
     origin::read_origin,
     piece::{PIECES_KEY, Piece, pieces},
     shard_store::{ShardStore, ShardStoreEvent, check_local},

@@ -3,7 +3,6 @@
 use std::{
     collections::BTreeMap,
     env,
-    ffi::OsString,
     net::{SocketAddr, ToSocketAddrs},
     path::{self, PathBuf},
     time::{Duration, Instant},
@@ -17,7 +16,7 @@ use spareline_coordinator::{
 };
 use spareline_net::{Network, Role, Security};
 use spareline_node::{StopSignal, StopSignals, launch_time, local::Port};
-use spareline_protocol::{Refusal, RefusalKind, Timeouts};
+use spareline_protocol::{RefusalKind, Timeouts};
 use spareline_store::Store;
 use tokio::{sync::mpsc, time::timeout};
 
@@ -28,7 +27,7 @@ use crate::{
         HOSTS_MAX, HostPlace, Machine, Node, SILENCE_MAX, Script, StopDeadline, TICK,
         loopback_interfaces, machine_name, no_verdict,
     },
-    options::Cluster,
+    options::{Cluster, Program},
     runtime::block_on,
 };
 
@@ -71,23 +70,17 @@ pub struct Args {
     /// Show all that the hosts write to stderr, and not only each error once
     #[arg(long)]
     show_stderr: bool,
-    /// The interpreter for the script
-    #[arg(long, env = "SPARELINE_PYTHON", default_value = "python3", value_name = "PROGRAM")]
-    python: PathBuf,
     /// SCRIPT is a program, which needs no interpreter
-    #[arg(long)]
+    #[arg(long, conflicts_with = "module")]
     no_python: bool,
-    /// The script, and its own arguments
-    #[arg(required = true, trailing_var_arg = true, value_name = "SCRIPT")]
-    script: Vec<OsString>,
+    #[command(flatten)]
+    program: Program,
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
     let (variable, launched_at) = launch_time();
-    let script = PathBuf::from(&args.script[0]);
-    if !args.no_python && !script.is_file() {
-        let cause = format!("there is no script at {}", script.display());
-        return Err(Refusal::new(cause, "put the script after spareline's own options").into());
+    if !args.no_python {
+        args.program.check()?;
     }
     let file = args.cluster.resolve_for_node()?;
     let coordinators: Vec<_> = file.coordinators.values().cloned().collect();
@@ -292,9 +285,12 @@ impl Args {
             more.extend(loopback_interfaces());
         }
         more.push(("SPARELINE_MACHINE_HOSTS".into(), self.hosts.to_string().into()));
-        let python = (!self.no_python).then(|| self.python.clone().into());
         Ok(Script {
-            command: python.into_iter().chain(self.script.iter().cloned()).collect(),
+            command: if self.no_python {
+                self.program.script.clone()
+            } else {
+                self.program.command()
+            },
             run_name: status.run.clone(),
             coordinators,
             groups: status.initial_groups,

@@ -3,7 +3,7 @@ use std::{collections::HashMap, fs};
 use proptest::prelude::*;
 use safetensors::{Dtype, SafeTensors, tensor::TensorView};
 use serde_json::json;
-use spareline_store::{Contents, Export, PIECES_KEY, pieces};
+use spareline_store::{Contents, Export, ExportOptions, PIECES_KEY, pieces};
 use tempfile::tempdir;
 
 /// Some rows of a 5 × 2 weight and of its moment, and a whole flag that differs by rank.
@@ -20,13 +20,17 @@ fn shard(rows: std::ops::Range<usize>) -> Vec<u8> {
     safetensors::serialize(tensors, Some([(PIECES_KEY.into(), places)].into())).unwrap()
 }
 
+fn plain(contents: Contents) -> ExportOptions {
+    ExportOptions { contents, dtype: None, file_bytes_max: None }
+}
+
 fn export(shards: &[Vec<u8>], contents: Contents) -> anyhow::Result<Vec<u8>> {
     let dir = tempdir()?;
     let path = dir.path().join("model.safetensors");
-    let mut export = Export::begin(&path, contents)?;
+    let mut export = Export::begin(&path, plain(contents))?;
     shards.iter().try_for_each(|shard| export.add(shard))?;
-    export.finish(HashMap::new())?;
-    assert!(Export::begin(&path, contents).is_err(), "an export replaces nothing");
+    export.finish(&HashMap::new())?;
+    assert!(Export::begin(&path, plain(contents)).is_err(), "an export replaces nothing");
     assert_eq!(fs::read_dir(dir.path())?.count(), 1);
     Ok(fs::read(path)?)
 }
@@ -118,13 +122,44 @@ fn entries_that_are_no_tensors_are_kept_to_the_letter() {
 #[test]
 fn copies_of_a_parameter_must_agree() {
     let dir = tempdir().unwrap();
-    let mut export = Export::begin(&dir.path().join("model"), Contents::Model).unwrap();
+    let mut export = Export::begin(&dir.path().join("model"), plain(Contents::Model)).unwrap();
     for (byte, differing) in [(1, 0), (1, 0), (2, 1)] {
         export.add(&of_pytorch(&["w", "mean"], byte, r#"{"optimizer.w": {}}"#)).unwrap();
         let omissions = export.omissions();
         assert_eq!(Vec::from_iter(&omissions.parameters), ["w"][..differing]);
         assert_eq!(Vec::from_iter(&omissions.others), ["mean"][..differing]);
     }
+}
+
+#[test]
+fn large_tensors_go_into_several_files_and_only_parameters_change_their_type() {
+    let values = (0..9 << 20).map(|index| (index % 251) as f32);
+    let data: Vec<u8> = values.clone().flat_map(f32::to_le_bytes).collect();
+    let large = || TensorView::new(Dtype::F32, vec![9 << 20], &data).unwrap();
+    let small = TensorView::new(Dtype::F32, vec![1], &data[..4]).unwrap();
+    let tensors = [("bias", small), ("loads", large()), ("w", large())];
+    let trained = [("spareline.values".into(), r#"{"optimizer.w": {}}"#.into())];
+    let shard = safetensors::serialize(tensors, Some(trained.into())).unwrap();
+    let dir = tempdir().unwrap();
+    let (dtype, file_bytes_max) = (Some(Dtype::BF16), Some(40 << 20));
+    let options = ExportOptions { contents: Contents::Model, dtype, file_bytes_max };
+    let mut export = Export::begin(&dir.path().join("model"), options).unwrap();
+    export.add(&shard).and_then(|()| export.add(&shard)).unwrap();
+    assert!(export.omissions().parameters.is_empty() && !dir.path().join("model").exists());
+    export.finish(&HashMap::new()).unwrap();
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+
+    let read = |name: &str| fs::read(dir.path().join("model").join(name)).unwrap();
+    let index: serde_json::Value =
+        serde_json::from_slice(&read("model.safetensors.index.json")).unwrap();
+    let [first, second] = [1, 2].map(|nth| format!("model-0000{nth}-of-00002.safetensors"));
+    assert_eq!(index["weight_map"], json!({"bias": first, "loads": first, "w": second}));
+    let (first, second) = (read(&first), read(&second));
+    assert!(SafeTensors::deserialize(&first).unwrap().tensor("loads").unwrap() == large());
+    let halves: Vec<u8> =
+        values.flat_map(|it| ((it.to_bits() >> 16) as u16).to_le_bytes()).collect();
+    let weight = SafeTensors::deserialize(&second).unwrap().tensor("w").unwrap();
+    assert!(weight == TensorView::new(Dtype::BF16, vec![9 << 20], &halves).unwrap());
 }
 
 proptest! {

@@ -1,24 +1,30 @@
 use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::Context;
+use futures_util::{StreamExt, stream};
 use spareline_protocol::Refusal;
-use spareline_store::{Contents, Export, Omissions};
+use spareline_store::{Contents, Dtype, Export, ExportOptions, Omissions};
+use tokio::{sync::mpsc, task::spawn_blocking};
 
 use super::{
-    locator::{Location, describe},
+    locator::{Found, Location, Locator, describe},
     progress_bar::bytes_bar,
 };
 use crate::exit::Exit;
 
-/// Join a checkpoint into one plain safetensors file
+/// Two more are in memory while they are written.
+const SHARDS_IN_FLIGHT: usize = 4;
+
+/// Join a checkpoint into plain safetensors files
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   spareline checkpoint export model.safetensors --config run.toml
-  spareline checkpoint export all.safetensors --store runs/gpt/store --optimizer")]
+  spareline checkpoint export all.safetensors --store runs/gpt/store --optimizer
+  spareline checkpoint export model --store runs/gpt/store --dtype bfloat16 --max-file-gb 5")]
 pub struct Args {
-    /// The file to write. It must not exist yet
-    #[arg(value_name = "FILE")]
+    /// The file to write, or with --max-file-gb the folder. It must not exist yet
+    #[arg(value_name = "PATH")]
     out: PathBuf,
     #[command(flatten)]
     location: Location,
@@ -31,29 +37,47 @@ pub struct Args {
     /// If the ranks' copies of a parameter differ, take the lowest rank's
     #[arg(long)]
     first_copy: bool,
+    /// Convert the trained parameters to this type
+    #[arg(long, value_name = "TYPE")]
+    dtype: Option<Float>,
+    /// Write files of at most this size, with an index as Hugging Face has it
+    #[arg(long, value_name = "GB", value_parser = parse_gigabytes)]
+    max_file_gb: Option<f64>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Float {
+    Float32,
+    Bfloat16,
+    Float16,
+}
+
+fn parse_gigabytes(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|size| *size > 0.0).ok_or("it must be a positive number")
 }
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let out = args.out.display();
     let contents = if args.optimizer { Contents::Everything } else { Contents::Model };
-    let mut export = Export::begin(&args.out, contents).map_err(|error| {
+    let dtype = args.dtype.map(|float| match float {
+        Float::Float32 => Dtype::F32,
+        Float::Bfloat16 => Dtype::BF16,
+        Float::Float16 => Dtype::F16,
+    });
+    let file_bytes_max = args.max_file_gb.map(|size| (size * 1e9) as u64);
+    let options = ExportOptions { contents, dtype, file_bytes_max };
+    let export = Export::begin(&args.out, options).map_err(|error| {
         let hint = "name a new file in a folder that you may write to";
         Refusal::new(format!("cannot write {out}: {error}"), hint)
     })?;
     let locator = args.location.search().await?;
     let found = locator.pick(args.step, "--run")?;
 
-    let bar = bytes_bar(format!("exporting step {}", found.step), found.size_bytes());
-    for (nth, (shard, _)) in found.shards.iter().enumerate() {
-        let bytes = locator.read(found, nth).await;
-        let added = bytes.and_then(|bytes| export.add(&bytes));
-        added.with_context(|| {
-            let hint = "a live run keeps few checkpoints: hold it first, or try another --step";
-            format!("cannot export {}\n\nhint: {hint}", describe(shard))
-        })?;
-        bar.inc(shard.size_bytes);
-    }
-    bar.finish_and_clear();
+    // Dropping the export deletes what it has written.
+    let export = tokio::select! {
+        export = add_shards(export, &locator, found) => export?,
+        _ = tokio::signal::ctrl_c() => return Ok(Exit::Interrupted),
+    };
     let Omissions { parameters, others, extra_state } = export.omissions();
     if !parameters.is_empty() && !args.first_copy {
         let cause = format!("the ranks hold different copies of {}", some_of(parameters));
@@ -71,9 +95,42 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     // Loaders of PyTorch models look for `format`.
     let metadata = [("format", "pt"), ("spareline.run", &run), ("spareline.step", &step)];
     let metadata = metadata.map(|(key, value)| (key.to_owned(), value.to_owned()));
-    let count = export.finish(metadata.into()).with_context(|| format!("cannot write {out}"))?;
+    let count = export.finish(&metadata.into()).with_context(|| format!("cannot write {out}"))?;
     eprintln!("wrote step {step} of run {run} to {out} (tensors: {count})");
     Ok(Exit::Success)
+}
+
+/// Reads several shards at once, and adds them in their order meanwhile.
+async fn add_shards(
+    mut export: Export,
+    locator: &Locator,
+    found: &Found,
+) -> anyhow::Result<Export> {
+    let bar = bytes_bar(format!("exporting step {}", found.step), found.size_bytes());
+    let (sender, mut receiver) = mpsc::channel(1);
+    let reading = async move {
+        let reads = (0..found.shards.len()).map(|nth| locator.read(found, nth));
+        let mut reads = stream::iter(reads).buffered(SHARDS_IN_FLIGHT);
+        while let Some(bytes) = reads.next().await {
+            sender.send(bytes).await?;
+        }
+        Ok(())
+    };
+    let writing = async {
+        for (shard, _) in &found.shards {
+            let cause = || format!("cannot export {}", describe(shard));
+            let hint = "a live run keeps few checkpoints: hold it first, or try another --step";
+            let bytes = receiver.recv().await.with_context(cause)?;
+            let bytes = bytes.with_context(|| format!("{}\n\nhint: {hint}", cause()))?;
+            let added = spawn_blocking(move || export.add(&bytes).map(|()| export));
+            export = added.await?.with_context(cause)?;
+            bar.inc(shard.size_bytes);
+        }
+        anyhow::Ok(export)
+    };
+    let ((), export) = tokio::try_join!(reading, writing)?;
+    bar.finish_and_clear();
+    Ok(export)
 }
 
 fn some_of(names: &BTreeSet<String>) -> String {

@@ -1,11 +1,11 @@
 //! The flags of `spareline run`, and the settings that follow from them.
 
-use std::{ffi::OsString, path::PathBuf};
+use std::path::PathBuf;
 
 use spareline_net::{Role, Security};
 use spareline_protocol::{Refusal, RunSpec, StoredSumsMode};
 
-use crate::{commands::checkpoint::FromStore, machine::HOSTS_MAX};
+use crate::{commands::checkpoint::FromStore, machine::HOSTS_MAX, options::Program};
 
 /// Train a PyTorch script on this machine, and restart whatever dies.
 ///
@@ -79,12 +79,8 @@ pub struct Args {
     /// Let only the holders of these credentials talk to the run, and not every user of the machine
     #[arg(long, env = "SPARELINE_CREDENTIALS", value_name = "DIR")]
     pub(super) credentials: Option<PathBuf>,
-    /// The interpreter for the script
-    #[arg(long, env = "SPARELINE_PYTHON", default_value = "python3", value_name = "PROGRAM")]
-    pub(super) python: PathBuf,
-    /// The script, and its own arguments
-    #[arg(required = true, trailing_var_arg = true, value_name = "SCRIPT")]
-    pub(super) script: Vec<OsString>,
+    #[command(flatten)]
+    pub(super) program: Program,
     #[command(flatten)]
     pub(super) from_store: FromStore,
 }
@@ -95,11 +91,7 @@ fn parse_stored_sums(mode: &str) -> Result<StoredSumsMode, serde_json::Error> {
 
 impl Args {
     pub(super) fn check(&self) -> Result<(), Refusal> {
-        let script = PathBuf::from(&self.script[0]);
-        if !script.is_file() {
-            let cause = format!("there is no script at {}", script.display());
-            return Err(Refusal::new(cause, "put the script after spareline's own options"));
-        }
+        self.program.check()?;
         for role in Role::ALL {
             Security::from_flags(self.credentials.as_deref(), role, false)?;
         }

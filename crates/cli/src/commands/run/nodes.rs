@@ -31,7 +31,7 @@ pub fn coordinator(
 pub fn script(folder: &RunFolder, args: &Args) -> Script {
     let (variable, launched_at) = launch_time();
     Script {
-        command: [args.python.clone().into()].into_iter().chain(args.script.clone()).collect(),
+        command: args.program.command(),
         run_name: folder.spec.name.clone(),
         coordinators: folder.coordinators.values().cloned().collect(),
         groups: folder.spec.groups,
