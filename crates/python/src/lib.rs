@@ -12,3 +12,4 @@ pub mod digest;
 pub mod exchange;
 pub mod passes;
 mod spread;
+pub mod sweep;

@@ -14,14 +14,14 @@ The gradients are only read there, because the disk and the standbys are still r
 import inspect
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from itertools import accumulate, compress, pairwise
+from itertools import accumulate, compress, count, pairwise
 from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn, optim
 from torch.optim import Optimizer
 
-from spareline import torch_compat
+from spareline import _native, torch_compat
 from spareline.layout import local, local_piece, local_pieces
 from spareline.state import digest
 from spareline.state.state import State
@@ -69,7 +69,7 @@ class _Batch:
         keys = "exp_avg", "exp_avg_sq", "max_exp_avg_sq", "step"
         self._adam = [[each.state[key] for each in pieces if key in each.state] for key in keys]
         if scratch is not None:
-            self.read = digest.reader_of_parts(part for each in pieces for part in each.parts)
+            self.words = digest.words_of(part for each in pieces for part in each.parts)
             starts = list(accumulate(map(_room, pieces), initial=0))
             self._scratch = scratch[: starts[-1]]
             self._copies = [
@@ -138,9 +138,12 @@ class PreparedUpdate:
         if self._is_on_cpu:
             rooms = (sum(map(_room, it)) for each in groups for group in each for it in group)
             scratch = torch.empty(max(rooms, default=0), dtype=torch.float32, device="cpu")
-            left = (digest.Part(name, local(tensor)) for name, tensor in self._left.values())
-            self._read_left = digest.reader_of_parts(left)
         self._batches = [[[_Batch(it, scratch) for it in group] for group in of] for of in groups]
+        self._words: list[_native.Words] = []
+        if self._is_on_cpu:
+            self._words = [it.words for each in self._batches for group in each for it in group]
+            left = (digest.Part(name, local(tensor)) for name, tensor in self._left.values())
+            self._words.append(digest.words_of(left))
         self._wrappers = [each for each in parameters if local_piece(each) is not each]
         kinds = ((number, each.dtype) for number, each in enumerate(parameters))
         self._other_types = {number: kind for number, kind in kinds if kind != torch.float32}
@@ -169,10 +172,9 @@ class PreparedUpdate:
         reads_after: bool,
     ) -> Digests:
         """Steps the optimizers on the gradients times `factor`. A digest not taken is 0."""
-        reads_before, reads_after = self._is_on_cpu, self._is_on_cpu and reads_after
         if factor is not None and not self._is_on_cpu:
             torch_compat.foreach_mul_(list(gradients), float(factor) if factor.is_cpu else factor)
-        before = after = self._read_left() if reads_before else 0
+        sweep, numbers = _native.Sweep(self._words, reads_after), count()
         if self._counts:
             torch_compat.foreach_copy_(self._copied_counts, self._counts)
         for optimizer, groups in zip(self._optimizers, self._batches, strict=True):
@@ -181,14 +183,14 @@ class PreparedUpdate:
                     # Some of the `foreach` forms use the gradients as scratch memory.
                     must_copy = self._is_on_cpu and (factor is not None or group.get("foreach"))
                     for batch in batches:
-                        before += batch.read() if reads_before else 0
+                        sweep.reach(next(numbers))
                         own = batch.cut(gradients)
                         own = batch.scaled_copies(own, factor) if must_copy else own
                         batch.step(twin, group, own, flags)
-                        after += batch.read() if reads_after else 0
         # A cache of the weights in another type may go by this count.
         torch.autograd.graph.increment_version(self._wrappers)
-        return Digests(before, after * reads_after)
+        sweep.reach(next(numbers))
+        return Digests(*sweep.end())
 
     def _cut_group(self, optimizer: Optimizer, group: Mapping[str, Any]) -> Iterator[_Piece]:
         is_stateless = type(optimizer) is optim.SGD and not group["momentum"]

@@ -1,3 +1,4 @@
+mod digests;
 mod errors;
 mod exchange;
 mod exit;
@@ -27,6 +28,7 @@ fn main(py: Python<'_>, args: Vec<OsString>) -> u8 {
 mod _native {
     #[pymodule_export]
     use super::{
+        digests::{Sweep, Words},
         errors::{BadInputError, InternalError, RunHaltedError, SparelineError, UnavailableError},
         exchange::{Sources, average_blocks, fingerprints, finish_slice},
         exit::terminate_handler,
@@ -38,7 +40,7 @@ mod _native {
         roster::Roster,
         snapshot::{Snapshot, View},
         task::{Assignment, BuiltModel, Done, GroupMembers, Origin, Task},
-        tensors::{Sum, Words, read_shard},
+        tensors::{Sum, read_shard},
         worker::take_sigterm_only_from_parent,
     };
 }

@@ -7,29 +7,11 @@ use safetensors::SafeTensors;
 use spareline_host as host;
 
 use super::memory::{Bytes, Memory};
-use crate::{digest::digest_all, passes};
+use crate::passes;
 
 /// A tensor's name, safetensors type, shape and bytes.
 pub type Tensor<Data> = (String, String, Vec<usize>, Data);
 pub type Metadata = HashMap<String, String>;
-
-/// Memory whose digest is taken again and again.
-#[pyclass(frozen, module = "spareline._native")]
-pub struct Words(Vec<(u64, usize, Memory)>);
-
-#[pymethods]
-impl Words {
-    /// Each run is a key, the size of a word, and the words.
-    #[new]
-    fn new(runs: Vec<(u64, usize, Memory)>) -> Self {
-        Self(runs)
-    }
-
-    fn digest(&self, py: Python<'_>) -> u64 {
-        // To get the GIL back from a busy thread can take milliseconds.
-        if self.0.is_empty() { 0 } else { py.detach(|| digest_all(&self.0)) }
-    }
-}
 
 #[pyfunction]
 pub fn read_shard(file: Bytes) -> PyResult<(Vec<Tensor<Bytes>>, Metadata)> {

@@ -1,0 +1,52 @@
+//! The digests of tensors that are on the CPU. They are taken without the GIL.
+
+use std::sync::Arc;
+
+use pyo3::prelude::*;
+
+use super::memory::Memory;
+use crate::{digest::digest_all, spread::THREADS, sweep};
+
+/// For an update of fewer batches, starting a thread takes about as long as the digests.
+const BATCHES_PER_HELPER_MIN: usize = 4;
+
+/// Memory whose digest is taken again and again.
+#[pyclass(frozen, from_py_object, module = "spareline._native")]
+#[derive(Clone)]
+pub struct Words(Arc<[(u64, usize, Memory)]>);
+
+#[pymethods]
+impl Words {
+    /// Each run is a key, the size of a word, and the words.
+    #[new]
+    fn new(runs: Vec<(u64, usize, Memory)>) -> Self {
+        Self(runs.into())
+    }
+
+    fn digest(&self, py: Python<'_>) -> u64 {
+        // To get the GIL back from a busy thread can take milliseconds.
+        if self.0.is_empty() { 0 } else { py.detach(|| digest_all(&self.0)) }
+    }
+}
+
+/// A [`sweep::Sweep`].
+#[pyclass(module = "spareline._native")]
+pub struct Sweep(sweep::Sweep);
+
+#[pymethods]
+impl Sweep {
+    #[new]
+    fn new(batches: Vec<Words>, reads_after: bool) -> Self {
+        let count = batches.len();
+        let helpers = (*THREADS - 1).min(count / BATCHES_PER_HELPER_MIN);
+        Self(sweep::Sweep::begin(count, reads_after, helpers, move |it| digest_all(&batches[it].0)))
+    }
+
+    fn reach(&self, py: Python<'_>, batch: usize) {
+        py.detach(|| self.0.reach(batch));
+    }
+
+    fn end(&mut self, py: Python<'_>) -> (u64, u64) {
+        py.detach(|| self.0.end())
+    }
+}
