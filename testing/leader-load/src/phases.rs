@@ -80,7 +80,9 @@ impl World {
             timeline: &timeline,
             unix_s: 0.0,
         };
-        for (name, detail) in [("summary", Detail::Summary), ("with hosts", Detail::Hosts)] {
+        for (name, detail) in
+            [("summary", Detail::Summary), ("one answer with hosts", Detail::Hosts)]
+        {
             let began = cpu_time();
             let status = builder.status(detail);
             let took = cpu_time() - began;
@@ -90,7 +92,11 @@ impl World {
         }
         let began = cpu_time();
         let bytes = postcard::to_stdvec(coordinator.state()).expect("it encodes").len();
-        println!("snapshot: encoded in {:.1?}, {:.1} MB", cpu_time() - began, bytes as f64 / 1e6);
+        println!(
+            "snapshot, on its own thread: encoded in {:.1?}, {:.1} MB",
+            cpu_time() - began,
+            bytes as f64 / 1e6
+        );
     }
 
     pub fn phase(&mut self, name: &str) -> Row {
@@ -125,12 +131,12 @@ impl World {
                 let command = IssuedCommand { command: Command::Save, seen };
                 self.give(c, Event::Command(CommandId(self.serial), command));
                 self.until(|_, state| state.catalog().newest_in(Tier::Disks) >= Some(step))
-                    && self.steps(1)
             }
             "upload" => {
                 let before = self.uploads;
-                let is_done =
-                    self.until(|_, state| state.catalog().newest_in(Tier::Store).is_some());
+                let is_done = self.until(|_, state| {
+                    state.catalog().newest_in(Tier::Store) == state.catalog().newest_in(Tier::Disks)
+                });
                 outcome = format!("{} shards uploaded; ", self.uploads - before);
                 is_done
             }

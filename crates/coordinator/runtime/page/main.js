@@ -3,7 +3,7 @@
 import { drawChart } from "./chart.js";
 import { byId, capitalized, clock, count, counted, duration, html, slotName } from "./dom.js";
 import { drawIncidents } from "./incidents.js";
-import { drawMap } from "./map.js";
+import { chosenGroup, drawMap } from "./map.js";
 
 const POLL_MS = 1000;
 const TIMEOUT_MS = 5000;
@@ -77,7 +77,7 @@ function drawTiles(status, timeline) {
   );
 }
 
-function drawResyncs({ resyncs }) {
+function drawResyncs({ resyncs, host_counts }) {
   const item = ({ host, slot, recovery_source, progress }) =>
     html(
       "li",
@@ -91,7 +91,7 @@ function drawResyncs({ resyncs }) {
       ),
       html("progress", { value: progress }),
     );
-  const more = resyncs.length - RESYNCS_SHOWN_MAX;
+  const more = host_counts.resyncing - RESYNCS_SHOWN_MAX;
   const rest = more > 0 ? [html("li", { class: "faint" }, `and ${more} more`)] : [];
   byId("resyncs-card").hidden = resyncs.length === 0;
   byId("resyncs").replaceChildren(...resyncs.slice(0, RESYNCS_SHOWN_MAX).map(item), ...rest);
@@ -136,7 +136,8 @@ function drawSilence(error) {
   drawBanner("unreachable", "No answer", `This coordinator does not answer (${error.message})`, hint);
 }
 
-const refresh = () => Promise.all([get("status"), get("timeline")]).then((both) => draw(...both), drawSilence);
+const overview = () => get(chosenGroup() === undefined ? "overview" : `overview/${chosenGroup()}`);
+const refresh = () => Promise.all([overview(), get("timeline")]).then((both) => draw(...both), drawSilence);
 
 async function poll() {
   try {
@@ -147,4 +148,5 @@ async function poll() {
 }
 
 byId("range").addEventListener("change", refresh);
+window.addEventListener("hashchange", refresh);
 poll();

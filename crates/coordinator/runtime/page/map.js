@@ -1,11 +1,16 @@
-// Every slot of every group, set out by domain, and the hosts without a slot.
+// Every slot of every group, set out by domain, and the hosts without a slot. A large run shows
+// its groups, and the slots of the one that is chosen.
 
 import { byId, count, html, slotName } from "./dom.js";
 
 const CHIPS_MAX = 24;
+const CELLS_MAX = 4096;
 const CONDITIONS = ["training", "standby", "resyncing", "loading", "spare", "quarantined", "down", "left"];
 
 const describe = (host) => `${host.name} in ${host.domain}: ${host.condition}${host.fault ? `, as ${host.fault}` : ""}`;
+
+export const chosenGroup = () => location.hash.match(/^#g(\d{1,9})$/)?.[1];
+const isOut = (id, { participants }) => participants.length > 0 && !participants.includes(id);
 
 // A group with many hosts is drawn densely, with one column of cells for each domain.
 function scale(status) {
@@ -41,13 +46,19 @@ function group(id, status, assigned) {
   const blocks = Map.groupBy(slots, (slot) => Math.floor(slot.rank / status.hosts_per_domain));
   // A vacant slot is not shown as a failure before a run begins or after it ends.
   const absent = ["starting", "stopped"].includes(status.state) ? "left" : "down";
-  const out = status.participants.length > 0 && !status.participants.includes(id);
+  const out = isOut(id, status);
   return html(
     "div",
     { class: out ? "group out" : "group" },
     html("p", {}, html("span", {}, `g${id}`), out && html("span", {}, "out")),
     html("div", { class: "domains" }, ...[...blocks.values()].map((block) => domain(block, assigned, absent))),
   );
+}
+
+function groupLink(id, status) {
+  const out = isOut(id, status);
+  const label = html("p", {}, html("span", {}, `g${id}`), out && html("span", {}, "out"));
+  return html("a", { class: out ? "group out" : "group", href: `#g${id}`, title: "Show its hosts" }, label);
 }
 
 function pool(hosts) {
@@ -70,17 +81,21 @@ let drawn;
 
 export function drawMap(status) {
   // Redrawing thousands of cells each second would also dismiss the tooltip being read.
-  const picture = JSON.stringify([status.state, status.participants, status.hosts.map((h) => [h.name, h.slot, h.condition])]);
+  const picture = JSON.stringify([location.hash, status.state, status.groups, status.participants, status.host_counts, status.hosts.map((h) => [h.name, h.slot, h.condition])]);
   if (picture === drawn) return;
   drawn = picture;
 
-  const { dense, cell, group: groupWidth } = scale(status);
+  const total = CONDITIONS.reduce((sum, condition) => sum + status.host_counts[condition], 0);
+  const large = status.hosts.length < total || status.groups * status.hosts_per_group > CELLS_MAX;
+  const { dense, cell, group: groupWidth } = large ? { dense: false, cell: 10, group: 72 } : scale(status);
   const assigned = new Map(status.hosts.filter((h) => h.slot).map((h) => [slotName(h.slot), h]));
   const groups = byId("groups");
   groups.classList.toggle("dense", dense);
   groups.style.setProperty("--cell", `${cell}px`);
   groups.style.setProperty("--group", `${groupWidth}px`);
-  groups.replaceChildren(...Array.from({ length: status.groups }, (_, id) => group(id, status, assigned)));
+  groups.classList.toggle("large", large);
+  const draw = (_, id) => (large && id !== Number(chosenGroup()) ? groupLink : group)(id, status, assigned);
+  groups.replaceChildren(...Array.from({ length: status.groups }, draw));
 
   const unassigned = status.hosts.filter((host) => !host.slot);
   byId("pool-title").textContent = unassigned.length ? "Hosts without a slot, by domain" : "";

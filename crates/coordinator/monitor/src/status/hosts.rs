@@ -11,6 +11,10 @@ use super::{Condition, Detail, Eviction, HostCounts, HostStatus, Resync, Status}
 /// A step is overdue when it takes this much longer than three usual ones.
 const OVERDUE_S: f64 = 5.0;
 const EVICTIONS_IN_SUMMARY: usize = 5;
+/// These take about 15 ms to list and to encode.
+const HOSTS_PER_ANSWER_MAX: usize = 16_384;
+const HOSTS_ON_PAGE_MAX: usize = 4096;
+const RESYNCS_LISTED_MAX: usize = 4096;
 
 /// Fills in the hosts, their counts, the resyncs and the evictions. Without a leader's `view`, only
 /// the log is used.
@@ -18,7 +22,19 @@ pub fn count_hosts(status: &mut Status, run_state: &RunState, view: Option<View>
     let assignments = run_state.assignments();
     let mut host_counts =
         HostCounts { vacant_slots: run_state.spec().slot_count() as u32, ..HostCounts::default() };
-    for (host, record) in assignments.hosts() {
+    // The participants need no visit, and they are nearly all.
+    let mut others = Vec::from_iter(assignments.unassigned().map(|(host, _)| host));
+    for group in run_state.spec().group_ids() {
+        let members = assignments.members(group).iter().flatten();
+        if run_state.participants().contains(group) {
+            host_counts.training += members.count() as u32;
+        } else {
+            others.extend(members);
+        }
+    }
+    host_counts.vacant_slots -= host_counts.training;
+    for host in others {
+        let record = assignments.host(host);
         let condition = condition(run_state, view, host, record);
         *host_counts.count_of(condition) += 1;
         host_counts.vacant_slots -=
@@ -28,6 +44,7 @@ pub fn count_hosts(status: &mut Status, run_state: &RunState, view: Option<View>
             Some(view),
             Role::Assigned { slot, .. } | Role::Replacement(slot),
         ) = (condition, view, record.role)
+            && status.resyncs.len() < RESYNCS_LISTED_MAX
         {
             let report = &view.session(host).report;
             let recovery_source = report
@@ -41,19 +58,20 @@ pub fn count_hosts(status: &mut Status, run_state: &RunState, view: Option<View>
                     .map(|recovery_source| assignments.host(recovery_source).name.clone()),
             });
         }
-        if detail == Detail::Hosts {
-            status.hosts.push(HostStatus {
-                name: record.name.clone(),
-                domain: assignments.domain_name(record.domain).to_owned(),
-                slot: record.slot(),
-                condition,
-                is_draining: record.draining,
-                fault: record.blamed.map(|cause| record.evidence.explain(cause)),
-                address: Some(record.peer.address),
-                incarnation: Some(record.peer.incarnation.to_string()),
-                step: view.and_then(|view| view.holding(host)).map(|holding| holding.step),
-            });
-        }
+    }
+    for host in listed(run_state, detail) {
+        let record = assignments.host(host);
+        status.hosts.push(HostStatus {
+            name: record.name.clone(),
+            domain: assignments.domain_name(record.domain).to_owned(),
+            slot: record.slot(),
+            condition: condition(run_state, view, host, record),
+            is_draining: record.draining,
+            fault: record.blamed.map(|cause| record.evidence.explain(cause)),
+            address: Some(record.peer.address),
+            incarnation: Some(record.peer.incarnation.to_string()),
+            step: view.and_then(|view| view.holding(host)).map(|holding| holding.step),
+        });
     }
     let is_ready = |&group: &_| {
         run_state.participants().contains(group)
@@ -71,6 +89,21 @@ pub fn count_hosts(status: &mut Status, run_state: &RunState, view: Option<View>
         host: assignments.host(record.fault.host).name.clone(),
         reason: record.fault.reason(),
     }));
+}
+
+fn listed(run_state: &RunState, detail: Detail) -> Vec<HostId> {
+    let assignments = run_state.assignments();
+    let count = assignments.hosts().len();
+    let from = |first| (first..count as u32).take(HOSTS_PER_ANSWER_MAX).map(HostId).collect();
+    match detail {
+        Detail::Hosts => from(0),
+        Detail::HostsAfter(first) => from(first),
+        Detail::Overview(_) if count <= HOSTS_ON_PAGE_MAX => from(0),
+        Detail::Overview(Some(group)) => {
+            run_state.spec().members(group).filter_map(|slot| assignments.holder(slot)).collect()
+        }
+        Detail::Overview(None) | Detail::Summary => Vec::new(),
+    }
 }
 
 fn condition(
@@ -115,4 +148,45 @@ pub fn overdue_step(status: &Status, view: View) -> Option<String> {
         (Some((slot, host)), more) => format!("{slot} on {} and {more} more", host.name),
     };
     Some(format!("no step has committed for {waited_s:.0} s; waiting for {awaited}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_coordinator_core::run_state::Cause;
+    use spareline_protocol::RunSpec;
+
+    use super::*;
+    use crate::rig::Rig;
+
+    #[test]
+    fn the_answers_about_a_large_run_are_short_and_add_up_to_its_hosts_and_their_counts() {
+        let spec = RunSpec {
+            groups: 70,
+            min_groups: 9,
+            hosts_per_group: 512,
+            hosts_per_domain: 64,
+            ..RunSpec::default()
+        };
+        let mut rig = Rig::new(spec, 5.0);
+        rig.fail("g17r42", Cause::Closed, 1.0);
+        let answer = |detail| {
+            let mut status = Status::default();
+            count_hosts(&mut status, &rig.run_state, None, detail);
+            assert!(status.hosts.len() <= 16_384);
+            status
+        };
+        let mut status = answer(Detail::Hosts);
+        while let Some(rest) = status.rest() {
+            assert!(status.add_rest(&answer(rest)));
+        }
+        let names = rig.run_state.assignments().hosts().map(|(_, it)| &it.name);
+        assert!(names.eq(status.hosts.iter().map(|it| &it.name)));
+        for (condition, count) in status.host_counts.by_condition() {
+            assert_eq!(
+                status.hosts.iter().filter(|it| it.condition == condition).count(),
+                count as usize
+            );
+        }
+        assert_eq!((status.host_counts.down, status.host_counts.vacant_slots), (1, 1));
+    }
 }

@@ -86,7 +86,7 @@ pub struct Status {
     pub host_counts: HostCounts,
     /// Every host that has ever joined. Empty at [`Detail::Summary`].
     pub hosts: Vec<HostStatus>,
-    /// The resyncs in progress.
+    /// The resyncs in progress, up to 4,096 of them.
     pub resyncs: Vec<Resync>,
     /// The latest evictions, oldest first: 256 of them, or 5 at [`Detail::Summary`].
     pub evictions: Vec<Eviction>,
@@ -118,6 +118,18 @@ pub struct Status {
 }
 
 impl Status {
+    /// What to ask for next, while a status of [`Detail::Hosts`] lacks some hosts.
+    pub fn rest(&self) -> Option<Detail> {
+        let (listed, counts) = (self.hosts.len() as u32, self.host_counts.by_condition());
+        (listed < counts.map(|(_, count)| count).sum()).then_some(Detail::HostsAfter(listed))
+    }
+
+    /// Adds the answer to [`Self::rest`]. Returns false if that lists nobody, as after a restart.
+    pub fn add_rest(&mut self, rest: &Self) -> bool {
+        self.hosts.extend_from_slice(&rest.hosts);
+        !rest.hosts.is_empty()
+    }
+
     /// Whether the coordinator that this status is from counts towards a majority.
     pub fn is_from_a_voter(&self) -> bool {
         let own = self.coordinators.iter().find(|other| other.name == self.coordinator);
@@ -164,8 +176,13 @@ impl Skipped {
 pub enum Detail {
     /// Everything but the list of hosts, so that the size does not grow with the cluster.
     Summary,
-    /// Everything, including each host's status.
+    /// Everything, including each host's status. A coordinator lists only so many in one answer, so
+    /// that no commit waits for it, and a client asks for the [rest](Status::rest).
     Hosts,
+    /// The next hosts, after this many.
+    HostsAfter(u32),
+    /// What the page draws: all hosts of a small run, and of a large one those of this group.
+    Overview(Option<GroupId>),
 }
 
 /// What a run is doing, as operators are shown it.

@@ -98,16 +98,30 @@ impl Client {
     /// The leader's status. Without a leader, this returns the newest status that any coordinator
     /// has, in which [`Status::current`] is false.
     pub async fn status(&self, detail: Detail) -> Result<Status, Error> {
-        Ok(self.best_status(detail, Instant::now() + self.timeout).await?.1)
+        let (_, status) = self.best_status(detail, Instant::now() + self.timeout).await?;
+        self.complete(status, detail).await
     }
 
     /// The leader's status, for a caller that must not act on an old one.
     pub async fn current_status(&self, detail: Detail) -> Result<Status, Error> {
         match self.ask_leader(AdminRequest::Status(detail)).await? {
-            Reply::Status(status) if status.current => Ok(Arc::unwrap_or_clone(status)),
+            Reply::Status(status) if status.current => {
+                self.complete(Arc::unwrap_or_clone(status), detail).await
+            }
             Reply::Status(status) => Err(Error::Unavailable(status.summary.clone())),
             _ => Err(unexpected()),
         }
+    }
+
+    /// Asks for the hosts that did not fit into one answer.
+    async fn complete(&self, mut status: Status, detail: Detail) -> Result<Status, Error> {
+        while let Some(rest) = status.rest().filter(|_| detail == Detail::Hosts) {
+            let (_, rest) = self.best_status(rest, Instant::now() + self.timeout).await?;
+            if status.current && !rest.current || !status.add_rest(&rest) {
+                return Err(Error::Unavailable(rest.summary));
+            }
+        }
+        Ok(status)
     }
 
     /// Every step that had committed when this was called.

@@ -9,7 +9,7 @@ use std::{
 
 use axum::{Json, Router, routing::get};
 use spareline_coordinator_core::run_state::Cause;
-use spareline_protocol::{PlanEvent, PlanEventKind, RunSpec, Step};
+use spareline_protocol::{GroupId, PlanEvent, PlanEventKind, RunSpec, Step};
 use tokio::{net::TcpListener, process::Command};
 
 use spareline_monitor::{
@@ -21,9 +21,9 @@ use spareline_monitor::{
 };
 
 /// The document after its scripts have run.
-async fn visit(name: &str, router: Router) -> Option<String> {
+async fn visit(name: &str, router: Router, fragment: &str) -> Option<String> {
     let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}/", socket.local_addr().unwrap());
+    let url = format!("http://{}/{fragment}", socket.local_addr().unwrap());
     tokio::spawn(super::listener::serve(socket, None, router));
     let profile = tempfile::tempdir().unwrap();
     let mut chromium = Command::new("chromium");
@@ -133,9 +133,9 @@ async fn the_page_tells_the_snapshot_of_a_large_run() {
     (status.updates, status.checkpoints.pinned) = (status.step.0 - 201, vec![Step(500)]);
     let snapshot = rig.snapshot();
     let router = super::files()
-        .route("/status", get(async move || Json(status)))
+        .route("/overview", get(async move || Json(status)))
         .route("/timeline", get(async move || Json(snapshot)));
-    let Some(page) = visit("kestrel", router).await else { return };
+    let Some(page) = visit("kestrel", router, "").await else { return };
 
     for expected in [
         ">Reduced</h1>",
@@ -160,7 +160,40 @@ async fn the_page_tells_the_snapshot_of_a_large_run() {
 }
 
 #[tokio::test]
+async fn the_page_of_a_huge_run_shows_its_groups_and_the_hosts_of_one() {
+    let spec = RunSpec {
+        groups: 40,
+        min_groups: 30,
+        hosts_per_group: 512,
+        hosts_per_domain: 64,
+        ..RunSpec::default()
+    };
+    let mut status = Status {
+        groups: 40,
+        hosts_per_group: 512,
+        hosts_per_domain: 64,
+        current: true,
+        ..Status::default()
+    };
+    let mut rig = Rig::new(spec, 5.0);
+    rig.steps(3);
+    rig.fail("g17r42", Cause::Hung, 9.0);
+    read_run_state(&mut status, &rig.run_state);
+    count_hosts(&mut status, &rig.run_state, None, Detail::Overview(Some(GroupId(17))));
+    assert_eq!(status.hosts.len(), 512);
+    let snapshot = rig.snapshot();
+    let router = super::files()
+        .route("/overview/17", get(async move || Json(status)))
+        .route("/timeline", get(async move || Json(snapshot)));
+    let Some(page) = visit("huge", router, "#g17").await else { return };
+    assert_eq!(page.matches("<a class=\"group").count(), 39);
+    assert_eq!(page.matches("title=\"g17r").count(), 512);
+    assert!(page.contains("class=\"cell down \" title=\"g17r42,"));
+    assert!(!page.contains("NaN") && !page.contains("undefined"));
+}
+
+#[tokio::test]
 async fn the_page_says_when_its_coordinator_does_not_answer() {
-    let Some(page) = visit("silent", super::files()).await else { return };
+    let Some(page) = visit("silent", super::files(), "").await else { return };
     assert!(page.contains(">No answer</h1>"));
 }

@@ -12,7 +12,7 @@ use std::{
 
 use axum::{
     Json, Router,
-    extract::{Request, State},
+    extract::{Path, Request, State},
     http::{StatusCode, header, uri::Authority},
     middleware::map_request,
     response::IntoResponse,
@@ -20,7 +20,7 @@ use axum::{
 };
 use spareline_monitor::{metrics, timeline::TimelineSnapshot};
 use spareline_net::Network;
-use spareline_protocol::Refusal;
+use spareline_protocol::{GroupId, Refusal};
 use tokio::{
     sync::{Mutex, oneshot},
     time::timeout,
@@ -110,6 +110,8 @@ impl Page {
 fn routes(backend: Backend) -> Router {
     files()
         .route("/status", get(status))
+        .route("/overview", get(overview))
+        .route("/overview/{group}", get(overview))
         .route("/timeline", get(timeline))
         .route("/metrics", get(metrics))
         .route("/healthz", get(healthz))
@@ -143,11 +145,19 @@ async fn refuse_other_sites(request: Request) -> HttpResult<Request> {
     }
 }
 
-/// Only the leader hears the hosts, so a follower shows the leader's status if it can get it.
-async fn status(State(backend): State<Arc<Backend>>) -> HttpResult<Json<Arc<Status>>> {
-    let own = backend.status(Detail::Hosts).await?;
-    let leaders = if own.current { None } else { backend.leaders_status().await };
-    Ok(Json(leaders.map_or(own, Arc::new)))
+async fn status(State(backend): State<Arc<Backend>>) -> HttpResult<Json<Status>> {
+    let mut status = backend.best_status(Detail::Hosts).await?;
+    while let Some(rest) = status.rest() {
+        status.add_rest(&*backend.status(rest).await?).then_some(()).ok_or_else(stuck)?;
+    }
+    Ok(Json(status))
+}
+
+async fn overview(
+    State(backend): State<Arc<Backend>>,
+    group: Option<Path<u32>>,
+) -> HttpResult<Json<Status>> {
+    backend.best_status(Detail::Overview(group.map(|it| GroupId(it.0)))).await.map(Json)
 }
 
 async fn timeline(State(backend): State<Arc<Backend>>) -> HttpResult<Json<TimelineSnapshot>> {
@@ -182,6 +192,13 @@ impl Backend {
         }
     }
 
+    /// Only the leader hears the hosts, so a follower shows the leader's status if it can get it.
+    async fn best_status(&self, detail: Detail) -> HttpResult<Status> {
+        let own = self.status(detail).await?;
+        let leaders = if own.current { None } else { self.leaders_status(detail).await };
+        Ok(leaders.unwrap_or_else(|| Arc::unwrap_or_clone(own)))
+    }
+
     async fn snapshot(&self) -> HttpResult<TimelineSnapshot> {
         let (asker, snapshot) = oneshot::channel();
         let asking = async {
@@ -191,7 +208,7 @@ impl Backend {
         timeout(DRIVER_TIMEOUT, asking).await.ok().flatten().ok_or_else(stuck)
     }
 
-    async fn leaders_status(&self) -> Option<Status> {
+    async fn leaders_status(&self, detail: Detail) -> Option<Status> {
         let mut addresses = self.peers.addresses();
         addresses.remove(self.peers.me);
         let mut kept = self.client.lock().await;
@@ -201,7 +218,7 @@ impl Backend {
         }
         let client = kept.1.clone();
         drop(kept);
-        client.status(Detail::Hosts).await.ok().filter(|status| status.current)
+        client.status(detail).await.ok().filter(|status| status.current)
     }
 }
 
