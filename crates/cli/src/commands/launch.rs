@@ -250,8 +250,12 @@ fn poll(client: Client) -> mpsc::Receiver<(Instant, Status)> {
             let asked_at = Instant::now();
             let status = client.status(Detail::Summary).await.unwrap_or_default();
             slots = slots.max(status.groups as usize * status.hosts_per_group as usize);
-            let _ = sender.try_send((asked_at, status));
-            tokio::time::sleep(Timeouts::launcher_poll(slots)).await;
+            let _ = sender.try_send((asked_at, status.clone()));
+            let (shortest, gap) = (Timeouts::launcher_poll(0), Timeouts::launcher_poll(slots));
+            tokio::time::sleep(shortest).await;
+            if gap > shortest {
+                client.await_end_news(&status, gap - shortest).await;
+            }
         }
     });
     receiver

@@ -3,10 +3,15 @@ use std::{
     io::{BufRead, BufReader, ErrorKind, Write, stderr},
     net::TcpStream,
     process::{Command, Output, Stdio},
+    time::Duration,
 };
 
 use serde_json::Value;
-use spareline_coordinator::status::{State, Status};
+use spareline_coordinator::{
+    admin::Client,
+    status::{State, Status},
+};
+use spareline_net::{Network, Security};
 
 use crate::{
     cluster::{COORDINATORS, Cluster},
@@ -150,4 +155,25 @@ fn the_page_answers_no_other_site_and_keeps_its_readers_through_a_flood() {
     let _idle: Vec<_> = (0..300).map(|_| connect()).collect();
     assert!(ask(&mut connect(), "[::1]:8400").contains("200"));
     assert!(ask(&mut reader, "127.0.0.1").contains("200"));
+}
+
+#[test]
+fn a_launcher_that_seldom_polls_is_woken_by_the_end_of_the_run_and_not_by_its_steps() {
+    let cluster = Cluster::training();
+    let status = cluster.until_whole();
+    let addresses = status.coordinators.iter().map(|it| it.address.clone()).collect();
+    let later = status.step.0 + 5;
+    let launcher = std::thread::spawn(move || {
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(
+            async {
+                let client =
+                    Client::for_launcher(addresses, Network::new("launcher", Security::default()));
+                client.await_end_news(&status, Duration::from_secs(500)).await;
+            },
+        );
+    });
+    cluster.until("it trains on", |status| status.step.0 > later);
+    assert!(!launcher.is_finished());
+    cluster.run("stop --wait");
+    eventually("the launcher is woken", || launcher.is_finished().then_some(()));
 }

@@ -16,7 +16,7 @@ use spareline_protocol::{Refusal, RunSpec, is_valid_name};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    admin,
+    admin::{self, end_news::NewsIndex},
     connection_limit::ConnectionLimit,
     driver::Driver,
     http::Page,
@@ -118,7 +118,14 @@ impl Server {
         for peer in peers.others() {
             tokio::spawn(peers.clone().dial(peer, network.clone(), inbox.clone()));
         }
-        tokio::spawn(accept(listener, limit, writers, peers, inbox.clone()));
+        tokio::spawn(accept(
+            listener,
+            limit,
+            writers,
+            peers,
+            inbox.clone(),
+            driver.end_news.subscribe(),
+        ));
         tracing::info!(name = config.name, address = %listen, http, "the coordinator is listening");
         Ok(Self { driver, store, inbox, inputs, _page: page, _folder: folder })
     }
@@ -139,6 +146,7 @@ async fn accept(
     writers: Arc<IoThreads>,
     peers: Arc<Peers>,
     inbox: Inbox,
+    news: NewsIndex,
 ) {
     for id in (0..).map(LinkId) {
         let (connection, inbox) = (listener.accept().await, inbox.clone());
@@ -149,7 +157,7 @@ async fn accept(
             }
             Purpose::Raft => drop(tokio::spawn(peers.clone().serve(connection, inbox))),
             Purpose::Admin | Purpose::Launcher => {
-                drop(tokio::spawn(admin::serve(connection, inbox)));
+                drop(tokio::spawn(admin::serve(connection, inbox, news.clone())));
             }
             // The listener has already refused the purposes that only a host serves.
             _ => {}

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use rand::seq::SliceRandom;
 use spareline_coordinator_core::run_state::Catalog;
 use spareline_net::{Connection, DialError, Network, Purpose};
 use spareline_protocol::{Command, IssuedCommand, LogId, PlanChange, Refusal, RefusalKind};
@@ -25,6 +26,7 @@ const LEADER_GRACE: Duration = Duration::from_secs(1);
 const ATTEMPT: Duration = Duration::from_secs(3);
 const STORE_LOOK_MAX: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(50);
+const NEWS_SPREAD: f64 = 0.02;
 /// Each time that a command is overtaken, another has got through, so this bounds only contention.
 const OVERTAKEN_MAX: u32 = 100;
 
@@ -122,6 +124,23 @@ impl Client {
             }
         }
         Ok(status)
+    }
+
+    /// Waits until the run has ended since this status, or its end has got further, but for `limit` at
+    /// most. Thousands may hear that at once, so each then rests for a random small part of `limit`.
+    pub async fn await_end_news(&self, since: &Status, limit: Duration) {
+        let (request, mut endpoints) =
+            (AdminRequest::EndNews { after: since.index }, self.all_endpoints());
+        endpoints.shuffle(&mut rand::rng());
+        let news = async {
+            for endpoint in endpoints {
+                if endpoint.round_trip(&mut None, &self.run, &request).await.is_ok() {
+                    return sleep(limit.mul_f64(rand::random::<f64>() * NEWS_SPREAD)).await;
+                }
+            }
+            std::future::pending().await
+        };
+        let _ = timeout(limit, news).await;
     }
 
     /// Every step that had committed when this was called.

@@ -101,6 +101,10 @@ pub(crate) enum AdminRequest {
     /// A request that the coordinator passes on to its store.
     Store(StoreRequest),
     Init(RunId),
+    /// Any coordinator answers once an entry after this index has ended the run, or changed its end.
+    EndNews {
+        after: u64,
+    },
 }
 
 /// What `spareline init` has the coordinators do in the store.

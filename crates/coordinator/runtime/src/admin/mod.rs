@@ -1,6 +1,7 @@
 //! What operators can ask of the coordinators, over their main port.
 
 mod client;
+pub(crate) mod end_news;
 mod init;
 pub(crate) mod messages;
 mod serve;

@@ -6,14 +6,26 @@ use spareline_net::{Connection, Purpose};
 use spareline_protocol::{Command, Refusal};
 use tokio::sync::oneshot;
 
-use super::messages::{Addressee, AdminRequest, Reply};
+use super::{
+    end_news::NewsIndex,
+    messages::{Addressee, AdminRequest, Reply},
+};
 use crate::inbox::{Inbox, Input};
 
 /// Answers the requests of one operator or launcher, one at a time.
-pub async fn serve(mut connection: Connection, inbox: Inbox) -> io::Result<()> {
+pub async fn serve(
+    mut connection: Connection,
+    inbox: Inbox,
+    mut news: NewsIndex,
+) -> io::Result<()> {
     loop {
         let (run, request) = connection.reader.recv().await?;
-        let reply = if connection.purpose == Purpose::Admin || is_open_to_launchers(&request) {
+        let reply = if let AdminRequest::EndNews { after } = request {
+            tokio::select! {
+                news = news.wait_for(|&index| index > after) => news.ok().map(|_| Reply::Done),
+                _hung_up = connection.reader.recv::<()>() => None,
+            }
+        } else if connection.purpose == Purpose::Admin || is_open_to_launchers(&request) {
             ask(&inbox, run, request).await
         } else {
             let cause = "a host's credentials do not allow this request";

@@ -35,6 +35,7 @@ use self::{
     startup::Startup,
 };
 use crate::{
+    admin::end_news::EndNews,
     disk::{Disk, OpenError, SavedLog},
     first_term,
     inbox::{CoordinatorMessage, Inbox, Input, Plans},
@@ -70,6 +71,7 @@ pub struct Driver {
     recorder: Recorder,
     log_clock: LogClock,
     admin_handler: AdminHandler,
+    pub end_news: EndNews,
     startup: Startup,
     /// What `update_run_record` last acted on, and when: whether the store's record was right, and
     /// the number of rewinds.
@@ -134,6 +136,7 @@ impl Driver {
             recorder: Recorder::new(history),
             log_clock: LogClock::new(0),
             admin_handler: AdminHandler::default(),
+            end_news: EndNews::default(),
             startup: Startup::default(),
             record_task: None,
             known_ending: None,
@@ -220,6 +223,8 @@ impl Driver {
     }
 
     fn remember_ending(&mut self) {
+        let run_state = self.instance.iter().filter_map(|it| it.coordinator.run_state());
+        run_state.for_each(|it| self.end_news.follow(it));
         let ended_by = self.run_state().and_then(RunState::ended_by);
         if let Some(log_id) = ended_by.filter(|_| ended_by > self.known_ending) {
             self.known_ending = ended_by;

@@ -76,6 +76,8 @@ impl Driver {
                 self.feed(Event::Command(id, issued)).await;
             }
             AdminRequest::AcceptLoss(ticket) => drop(asker.send(self.accept_loss(ticket).await)),
+            // The connection's own task answers this one.
+            AdminRequest::EndNews { .. } => {}
             AdminRequest::Disk => {
                 drop(asker.send(self.disk_contents().map_or_else(Reply::Refused, Reply::Disk)));
             }
