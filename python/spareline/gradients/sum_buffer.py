@@ -23,6 +23,7 @@ from torch import Tensor
 
 from spareline import _native
 from spareline.gradients.bucketing import Bucketing
+from spareline.gradients.pinned import pinned_bytes
 from spareline.gradients.stream import Event, SideStream
 from spareline.gradients.views import Views
 from spareline.tensors import storage_address
@@ -215,6 +216,6 @@ class SumBuffer:
         if self._free:
             return self._free.pop()
         if self.device.type == "cuda":
-            return torch.empty(self._size_bytes, dtype=torch.uint8, device="cpu", pin_memory=True)
+            return pinned_bytes(self._size_bytes, self.device)
         # NumPy asks for huge pages, which torch does not.
         return torch.from_numpy(np.zeros(self._size_bytes, np.uint8))

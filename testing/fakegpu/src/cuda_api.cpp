@@ -166,6 +166,13 @@ cudaError_t cudaHostAlloc(void** address, size_t bytes, unsigned) {
   return allocate_into(address, bytes, Place::kPinned);
 }
 
+cudaError_t cudaHostRegister(void* address, size_t bytes, unsigned) {
+  totals.pinnings++;
+  totals.pinned_bytes += bytes;
+  pin(address, bytes);
+  return cudaSuccess;
+}
+
 // It "may perform implicit synchronization" (CUDA Runtime API, cudaFree). Here it always does.
 cudaError_t cudaFree(void* address) {
   if (!address) return cudaSuccess;

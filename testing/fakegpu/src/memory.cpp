@@ -56,6 +56,13 @@ void release(void* address) {
   memory().bytes[node.mapped().place] -= node.mapped().bytes;
 }
 
+void pin(void* address, size_t bytes) {
+  std::lock_guard lock(memory().mutex);
+  if (allocation_at(address)) return violation("cudaHostRegister of memory that is pinned");
+  memory().allocations[static_cast<char*>(address)] = {bytes, Place::kPinned, caller().device};
+  memory().bytes[Place::kPinned] += bytes;
+}
+
 std::optional<Allocation> allocation_at(const void* address) {
   auto* byte = static_cast<char*>(const_cast<void*>(address));
   std::lock_guard lock(memory().mutex);

@@ -17,6 +17,8 @@ struct Allocation {
 // Returns null if the device is full.
 void* allocate(size_t bytes, Place place);
 void release(void* address);
+// Pins memory of the caller's for good.
+void pin(void* address, size_t bytes);
 // The allocation that contains an address. Pageable memory has none.
 std::optional<Allocation> allocation_at(const void* address);
 
