@@ -46,6 +46,8 @@ pub enum SumDiskTask {
     },
     /// The open file has all of its blocks. Gives `Written` or `Failed`.
     Finish(SumFile),
+    /// Read a finished file, which a crash may have torn, and sync it. Gives `Written` or `Failed`.
+    Check(SumFile),
     /// Remove one file.
     Remove(SumFile),
     /// Remove the files of all steps up to this one.

@@ -47,6 +47,9 @@ pub struct Round {
     pub sum: SumHandling,
     /// Hosts may delete the stored sums of the steps up to this one.
     pub sums_retired: Step,
+    /// In a replay, the round of the last committed step, if the log lists no sum of it. Hosts check,
+    /// sync and report what they have of that sum.
+    pub sought_sum: Option<(Step, Generation)>,
     /// Set while what follows the step before is owed. It may be settled during the round.
     pub owed: Option<Owed>,
     /// The number that the next generation will have, for which trainers may connect in advance.

@@ -15,16 +15,23 @@ pub enum SumHandling {
     /// The participants compute the sum, and do not store it.
     #[default]
     Compute,
-    /// The participants compute the sum, and store it.
+    /// The participants compute the sum, and store it before the step commits.
     Store,
     /// The participants read the sum that was stored when the step first ran.
     Load(StoredSum),
+    /// The participants compute the sum, and store it before the next step commits.
+    StoreBehind,
 }
 
 impl SumHandling {
     /// Whether the round replays a stored sum, so that nobody computes a gradient.
     pub fn is_load(&self) -> bool {
         matches!(self, Self::Load(_))
+    }
+
+    /// Whether the round's sum goes to the disks.
+    pub fn is_stored(&self) -> bool {
+        matches!(self, Self::Store | Self::StoreBehind)
     }
 }
 
@@ -106,10 +113,11 @@ pub enum SumReport {
         /// The wrapping sum of the checksums of its blocks.
         checksum: u32,
     },
-    /// The host votes although its disk is still writing this file.
+    /// The host's disk is still writing this file, which is overdue. This reaches the leader before
+    /// the vote or the inventory that follows it.
     Writing(SumFile),
-    /// The host could not store its stripe, for this reason.
-    NotWritten(String),
+    /// The host could not store its stripe of this step, for this reason.
+    NotWritten(Step, String),
     /// All files on the host's disk. It is sent in each session and after each restore.
     Inventory {
         /// The latest restore that the host has heard of.

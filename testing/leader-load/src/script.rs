@@ -347,7 +347,7 @@ impl World {
         let has_all = round.participants.len() == self.args.groups as usize;
         let place = slot.group.0 - if has_all { 0 } else { absent.count() as u32 };
         let stripe = Chunk { index: place / 2, of: round.participants.len() as u32 / 2 };
-        if round.sum == SumHandling::Store && stripe.index < stripe.of {
+        if round.sum.is_stored() && stripe.index < stripe.of {
             // One host of each pair also keeps the stripe of the rank before it.
             let before = Rank((slot.rank.0 + self.args.ranks - 1) % self.args.ranks);
             for rank in [slot.rank, before].into_iter().take(1 + place as usize % 2) {

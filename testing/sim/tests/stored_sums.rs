@@ -1,4 +1,5 @@
 //! Staged faults around stored sums, with a trainer that never computes the same gradient twice.
+//! Each commit waits for its own sum here. `trailing_sums` has the default mode.
 
 use std::time::Duration;
 
@@ -11,9 +12,15 @@ use spareline_sim::{Detail, Determinism, Disk, Fault, Flaw, Node, Shape, World};
 const LIMIT: Duration = Duration::from_secs(200);
 const SECOND: Duration = Duration::from_secs(1);
 
+fn plain(groups: u32, ranks: u32) -> Shape {
+    let mut shape = Shape::plain(groups, ranks);
+    shape.spec.stored_sums = StoredSumsMode::Sync;
+    shape
+}
+
 /// Four groups of two ranks without spares. Two hosts of each lane store its small sum.
 fn shape() -> Shape {
-    let shape = Shape::plain(4, 2);
+    let shape = plain(4, 2);
     Shape { determinism: Determinism::Never, spares_per_domain: 0, ..shape }
 }
 
@@ -60,9 +67,7 @@ fn restores(world: &mut World) -> usize {
 #[test]
 fn a_power_loss_right_after_a_commit_costs_no_recomputation() {
     let slow_disk = Shape { sum_sync_time: SECOND / 5, ..shape() };
-    let mut always_synced = slow_disk.clone();
-    always_synced.spec.stored_sums = StoredSumsMode::Sync;
-    for shape in [shape(), Shape { own_exchange: true, ..shape() }, always_synced] {
+    for shape in [shape(), Shape { own_exchange: true, ..shape() }, slow_disk] {
         let mut world = trained(shape, 30);
         black_out(&mut world, |_| (Disk::Kept, SECOND));
         // Computing the steps again would take 30 s, and the checker would see other states.
@@ -87,7 +92,7 @@ fn a_step_commits_only_once_a_slow_disk_has_its_sum() {
 fn the_check_of_a_group_that_returns_goes_on_beside_a_slow_sync() {
     for (pass_s, sync_s) in [(20, 14), (15, 16)] {
         let (compute_time, sum_sync_time) = (SECOND * pass_s, SECOND * sync_s);
-        let mut world = trained(Shape { compute_time, sum_sync_time, ..Shape::plain(3, 1) }, 3);
+        let mut world = trained(Shape { compute_time, sum_sync_time, ..plain(3, 1) }, 3);
         let usual = time_a_step(&mut world);
         let node = world.holder("g1r0".parse().unwrap()).unwrap();
         world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, LIMIT);
@@ -104,7 +109,7 @@ fn the_check_of_a_group_that_returns_goes_on_beside_a_slow_sync() {
 #[test]
 fn the_sum_of_a_redone_round_is_waited_for_although_it_queues_on_a_slow_disk() {
     let (compute_time, sum_sync_time) = (SECOND * 8, SECOND * 14);
-    let mut world = trained(Shape { compute_time, sum_sync_time, ..Shape::plain(4, 1) }, 8);
+    let mut world = trained(Shape { compute_time, sum_sync_time, ..plain(4, 1) }, 8);
     assert_eq!(world.run_for(SECOND * 10), Ok(()));
     let node = world.holder("g3r0".parse().unwrap()).unwrap();
     world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, LIMIT);
@@ -116,7 +121,7 @@ fn the_sum_of_a_redone_round_is_waited_for_although_it_queues_on_a_slow_disk() {
 #[test]
 fn the_sum_after_a_short_check_is_waited_for_although_it_queues_on_a_slow_disk() {
     let (compute_time, sum_sync_time) = (SECOND * 8, SECOND * 18);
-    let mut world = trained(Shape { compute_time, sum_sync_time, ..Shape::plain(3, 1) }, 3);
+    let mut world = trained(Shape { compute_time, sum_sync_time, ..plain(3, 1) }, 3);
     let holder = |world: &World| world.holder("g0r0".parse().unwrap()).unwrap();
     let crash = Fault::Crash { node: holder(&world), disk: Disk::Kept, loses_power: false };
     world.inflict(crash, LIMIT);
@@ -129,7 +134,7 @@ fn the_sum_after_a_short_check_is_waited_for_although_it_queues_on_a_slow_disk()
 /// A host that starts lists its sums first, which takes a slow disk as long as a sync.
 #[test]
 fn the_first_sum_is_waited_for_although_it_queues_behind_the_listing_of_a_slow_disk() {
-    let shape = Shape { compute_time: SECOND, sum_sync_time: SECOND * 14, ..Shape::plain(2, 1) };
+    let shape = Shape { compute_time: SECOND, sum_sync_time: SECOND * 14, ..plain(2, 1) };
     assert_eq!(trained(shape, 3).run_state().unwrap().steps_without_stored_sum(), 0);
 }
 
@@ -137,7 +142,7 @@ fn the_first_sum_is_waited_for_although_it_queues_behind_the_listing_of_a_slow_d
 #[test]
 fn a_disk_that_has_fallen_behind_stores_the_sum_if_the_other_host_of_its_stripe_dies() {
     for (step, slot) in [(3, "g0r0"), (3, "g0r1"), (4, "g1r0"), (5, "g1r1")] {
-        let mut shape = Shape { sum_sync_time: SECOND * 2, ..Shape::plain(2, 2) };
+        let mut shape = Shape { sum_sync_time: SECOND * 2, ..plain(2, 2) };
         shape.spec.min_groups = 1;
         let mut world = World::new(shape, 0, Detail::Nothing);
         train(&mut world, step);
@@ -154,7 +159,7 @@ fn a_disk_that_has_fallen_behind_stores_the_sum_if_the_other_host_of_its_stripe_
 #[test]
 fn disks_that_hang_hold_up_the_run_once_and_are_warned_of() {
     for (groups, ranks, sum_write_s) in [(4, 2, 1), (1, 1, 1), (1, 2, 1), (2, 1, 3)] {
-        let mut shape = Shape { sum_sync_time: SECOND * 10_000, ..Shape::plain(groups, ranks) };
+        let mut shape = Shape { sum_sync_time: SECOND * 10_000, ..plain(groups, ranks) };
         shape.spec.timeouts.sum_write = SECOND * sum_write_s;
         let mut world = trained(shape, 0);
         assert_eq!(world.run_for(SECOND * 15), Ok(()));
@@ -185,7 +190,7 @@ fn a_blackout_at_any_moment_of_a_step_on_slow_disks_changes_no_weights() {
     for (groups, ranks, own_exchange) in [(1, 1, false), (1, 2, true), (4, 2, false)] {
         for delay_ms in (0..4200).step_by(150) {
             let shape = Shape { own_exchange, sum_sync_time: SECOND * 2, ..shape() };
-            let Shape { spec, .. } = Shape::plain(groups, ranks);
+            let Shape { spec, .. } = plain(groups, ranks);
             let mut world = trained(Shape { spec, ..shape }, 2);
             assert_eq!(world.run_for(Duration::from_millis(delay_ms)), Ok(()));
             let committed = world.committed();
@@ -225,7 +230,7 @@ fn the_loss_of_one_lanes_disks_leaves_a_copy_of_each_sum() {
 #[test]
 fn a_lane_on_one_machine_keeps_a_copy_of_each_sum_on_another() {
     for ranks in [1, 2] {
-        let mut shape = Shape { determinism: Determinism::Never, ..Shape::plain(1, ranks) };
+        let mut shape = Shape { determinism: Determinism::Never, ..plain(1, ranks) };
         shape.spares_per_domain = 1;
         let mut world = trained(shape, 10);
         let lost = world.holder("g0r0".parse().unwrap()).unwrap();
@@ -237,7 +242,7 @@ fn a_lane_on_one_machine_keeps_a_copy_of_each_sum_on_another() {
 
 #[test]
 fn a_keeper_that_stops_answering_holds_up_one_step() {
-    let mut world = trained(Shape { spares_per_domain: 1, ..Shape::plain(1, 1) }, 3);
+    let mut world = trained(Shape { spares_per_domain: 1, ..plain(1, 1) }, 3);
     let worker = world.holder("g0r0".parse().unwrap()).unwrap();
     let to = world.host_nodes().filter(|&it| it != worker).collect();
     world.inflict(Fault::Cut { from: vec![worker], to, is_one_way: false, severs: false }, LIMIT);
@@ -418,7 +423,7 @@ fn a_new_leader_logs_the_sums_that_were_reported_to_the_old_one() {
 /// A host bounds the reads that are in flight, not those that it has served.
 #[test]
 fn a_replay_of_over_a_thousand_steps_loads_them_all() {
-    let shape = Shape { determinism: Determinism::Never, ..Shape::plain(1, 1) };
+    let shape = Shape { determinism: Determinism::Never, ..plain(1, 1) };
     let mut world = trained(Shape { compute_time: SECOND / 100, ..shape }, 1100);
     black_out(&mut world, |_| (Disk::Kept, SECOND));
     train(&mut world, 2);
@@ -440,7 +445,7 @@ fn a_sum_that_is_listed_but_damaged_on_every_disk_is_computed_again() {
 #[test]
 fn a_sum_is_not_given_up_while_its_holders_are_sending_it() {
     for nth in 0..6 {
-        let mut shape = Shape { ballast_bytes: 1_100_000, ..Shape::plain(3, 2) };
+        let mut shape = Shape { ballast_bytes: 1_100_000, ..plain(3, 2) };
         (shape.determinism, shape.spares_per_domain) = (Determinism::Never, 0);
         (shape.link_bytes_per_s, shape.spec.link_mbit) = (Some(250_000), 2);
         (shape.compute_time, shape.spec.checkpoint_every_steps) = (SECOND * 18, 2);
@@ -456,7 +461,7 @@ fn a_sum_is_not_given_up_while_its_holders_are_sending_it() {
 
 #[test]
 fn a_replay_gets_past_an_outlier_that_its_only_checker_cannot_check() {
-    let mut shape = Shape { has_collectives: true, spares_per_domain: 0, ..Shape::plain(2, 1) };
+    let mut shape = Shape { has_collectives: true, spares_per_domain: 0, ..plain(2, 1) };
     (shape.spec.stored_sums, shape.spec.timeouts.step_retry) = (StoredSumsMode::Off, SECOND * 5);
     let mut world = trained(shape, 3);
     let checker = |world: &World| world.holder("g1r0".parse().unwrap()).unwrap();
@@ -521,7 +526,7 @@ fn with_hung_disks(shape: Shape, min_groups: u32, detail: Detail) -> World {
 /// A host queues the sum of each round that it does not decline, and the queue holds that memory.
 #[test]
 fn a_disk_that_hangs_does_not_get_the_sum_of_every_retry() {
-    let shape = Shape { spares_per_domain: 0, ..Shape::plain(2, 1) };
+    let shape = Shape { spares_per_domain: 0, ..plain(2, 1) };
     let mut world = with_hung_disks(shape, 2, Detail::Messages);
     let generation = |world: &World| world.run_state().unwrap().generation().0;
     let before = generation(&world);
@@ -537,7 +542,7 @@ fn a_disk_that_hangs_does_not_get_the_sum_of_every_retry() {
 /// The check of a return redoes the round, which must not wait for those disks again.
 #[test]
 fn a_return_costs_under_30_s_on_disks_that_have_long_hung() {
-    let shape = Shape { has_collectives: true, ..Shape::plain(4, 2) };
+    let shape = Shape { has_collectives: true, ..plain(4, 2) };
     let mut world = with_hung_disks(shape, 1, Detail::Summary);
     let node = world.holder("g0r0".parse().unwrap()).unwrap();
     world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, SECOND * 5);

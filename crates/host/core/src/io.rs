@@ -76,6 +76,9 @@ pub enum Event {
     EarlyBlock(SumFile, u32, Bytes),
     /// The script asks, during this step, that training end. It waits for [`Effect::FinishNoted`].
     Finish(Step),
+    /// The script waits for the sum of the last committed step to be stored. It repeats this, with a
+    /// number of its own for the wait, until [`Effect::SumSettled`].
+    AwaitSum(u64),
     /// The trainer has a script, which may do work after a step. This comes before its first pass.
     HasScript {
         /// See [`spareline_protocol::FollowUp::takes_from_late_owner`].
@@ -165,6 +168,8 @@ pub enum Effect {
     SumDisk(SumDiskTask),
     /// No fault can lose this [`Event::Finish`] any more.
     FinishNoted(Step),
+    /// Ends this [`Event::AwaitSum`].
+    SumSettled(u64),
 }
 
 impl Effect {

@@ -148,6 +148,13 @@ impl Host {
         self.task_queue.has_noted_finish(step, timeout)
     }
 
+    /// Returns whether the sum of the last committed step is stored, or has been given up, within
+    /// `timeout`. If not, call this again with the same `ticket`. Each new wait needs a higher one.
+    pub fn await_sum(&self, ticket: u64, timeout: Duration) -> bool {
+        self.tell(Local::Event(Event::AwaitSum(ticket)));
+        self.task_queue.has_settled_sum(ticket, timeout)
+    }
+
     /// The group that the host is in, or will be in once it has taken over from another host. It is
     /// at least as recent as the current task.
     pub fn group(&self) -> Option<GroupMembers> {

@@ -53,6 +53,8 @@ struct Shared {
     roster: Option<Roster>,
     /// The latest request to finish that the leader has answered.
     noted_finish: Option<Step>,
+    /// The latest wait for a sum that is over.
+    settled_sum: Option<u64>,
 }
 
 impl Shared {
@@ -91,6 +93,15 @@ impl TaskQueue {
     pub fn has_noted_finish(&self, step: Step, timeout: Duration) -> bool {
         let is_noted = |shared: &Shared| shared.noted_finish == Some(step);
         is_noted(&self.wait(timeout, is_noted))
+    }
+
+    pub fn note_settled_sum(&self, ticket: u64) {
+        self.change(|shared| shared.settled_sum = Some(ticket));
+    }
+
+    pub fn has_settled_sum(&self, ticket: u64, timeout: Duration) -> bool {
+        let is_over = |it: &Shared| it.settled_sum >= Some(ticket) || it.ending.is_some();
+        is_over(&self.wait(timeout, is_over))
     }
 
     pub fn result(&self) -> Option<RunResult> {

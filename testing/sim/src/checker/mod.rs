@@ -132,6 +132,7 @@ impl World {
                 self.note_stored_sums(by, log_id, Step(step.0.saturating_sub(LATE_SUMS_MAX)));
                 match change {
                     Change::Committed { .. } => {
+                        self.check_sums_at_commit(by, step);
                         self.check_sum_is_stored(by, step.previous());
                         self.check_nothing_is_owed(step.previous());
                     }
@@ -178,7 +179,12 @@ impl World {
             Change::Assigned { host, .. } | Change::Replacement { host, .. } => {
                 self.checker.last_mentioned = self.named(&self.host_name(by, host));
             }
-            Change::Ended(ref ending) => self.check_end(ending),
+            Change::Ended(ref ending) => {
+                if ending.is_clean() {
+                    self.check_sum_was_awaited(by, self.committed(), "the run ends");
+                }
+                self.check_end(ending)
+            }
             Change::Resumed => (self.checker.is_halted, self.checker.finished_at) = (false, None),
             Change::Reopened if self.checker.is_halted && !self.checker.log.was_over_budget() => {
                 self.breach(Rule::Restart, "a halted run goes on by itself".into());

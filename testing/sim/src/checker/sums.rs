@@ -1,7 +1,7 @@
 //! Checks that the sums which a replay may need are stored, synced in time, and kept.
 
 use spareline_coordinator_core::run_state::RunState;
-use spareline_protocol::{LogId, Step, StoredSum, StoredSumsMode, SumFile, Vote};
+use spareline_protocol::{LogId, Step, StoredSum, StoredSumsMode, SumFile, Timeouts, Vote};
 
 use crate::{record::verdict::Rule, state::node::Node, time::Time, world::World};
 
@@ -17,6 +17,12 @@ impl World {
         for (step, sum) in Vec::from_iter(new.map(|(step, sum)| (step, sum.clone()))) {
             self.checker.sums.insert(step, sum);
         }
+    }
+
+    /// Whether a host has yet to sync its stripe of the last committed step.
+    pub fn is_sum_trailing(&self) -> bool {
+        let mut unsynced = self.hosts.iter().flat_map(|host| &host.unsynced_sums);
+        unsynced.any(|(file, _)| file.step == self.committed())
     }
 
     fn files_of(&self, step: Step, sum: &StoredSum) -> Vec<SumFile> {
@@ -56,9 +62,50 @@ impl World {
         }
     }
 
-    /// A host syncs the sum of a step before it votes for it, unless the disk takes longer than
-    /// `sum_write`.
+    /// Each mode's promise of what is durable once this step has committed.
+    pub(super) fn check_sums_at_commit(&mut self, by: Node, step: Step) {
+        let durable = match self.shape.spec.stored_sums {
+            StoredSumsMode::Sync => step,
+            StoredSumsMode::Auto => step.previous(),
+            StoredSumsMode::Off if self.checker.synced_sums.is_empty() => return,
+            StoredSumsMode::Off => return self.breach_promise("a sum is stored needlessly".into()),
+        };
+        self.check_sum_was_awaited(by, durable, "a step commits");
+    }
+
+    /// A script that has applied this step has been told that it may evaluate.
+    pub(crate) fn check_script_waited(&mut self, node: Node, step: Step) {
+        let (Some(by), Some(run_state)) = (self.leader(), self.run_state()) else { return };
+        let host = run_state.assignments().named(&self.name(node));
+        if host.is_some_and(|it| run_state.assignments().host(it).slot().is_some()) {
+            self.check_sum_was_awaited(by, step, "a script evaluates");
+        }
+    }
+
+    /// No sound disk is still at work on the first copy of a stripe of this step's sum.
+    pub(super) fn check_sum_was_awaited(&mut self, by: Node, step: Step, what: &str) {
+        let Some(run_state) = self.run_state_of(by) else { return };
+        let is_awaited = |&(file, since): &(SumFile, Time)| {
+            file.step == step
+                && !self.checker.synced_sums.contains(&file)
+                && run_state.recent_record(step, file.generation).is_some()
+                && self.now < since + Timeouts::FIRST_COPY_WAIT.mul_f64(0.98)
+        };
+        // A disk that hangs gets one wait, for the oldest of its files.
+        let is_writing = |&node: &Node| {
+            self.hosts[node.0].unsynced_sums.first().is_some_and(is_awaited) && self.is_calm(node)
+        };
+        if let Some(name) = self.host_nodes().find(is_writing).map(|node| self.name(node)) {
+            self.breach_promise(format!("{what} while {name} syncs the sum of step {step}"));
+        }
+    }
+
+    /// Under `"sync"`, a host syncs the sum of a step before it votes for it, unless the disk takes
+    /// longer than `sum_write`.
     pub(super) fn check_sum_is_synced(&mut self, node: Node, vote: &Vote) {
+        if self.shape.spec.stored_sums != StoredSumsMode::Sync {
+            return;
+        }
         let Some(&(file, since)) = self.hosts[node.0].unsynced_sums.first() else { return };
         let is_due = file.step.next() == vote.step
             || (file.step, file.generation) == (vote.step, vote.generation);

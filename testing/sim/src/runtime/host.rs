@@ -208,6 +208,9 @@ impl World {
                 self.after(ms(1), node, Local::Exit);
                 self.event_queue.add(self.now + ms(1000), SimEvent::Start(node));
             }
+            Effect::SumSettled(step) => {
+                self.check_script_waited(node, spareline_protocol::Step(step))
+            }
             Effect::FinishNoted(step) => self.note_returned_stop(step),
             Effect::Coordinators(_) | Effect::Exchanging(_) => {}
         }

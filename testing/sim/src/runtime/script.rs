@@ -22,6 +22,9 @@ impl World {
         let Some(script) = self.shape.script else { return };
         let takes = script.follow_up_time * u32::from(step.0.is_multiple_of(script.every));
         self.check_follow_up_begins(node, step);
+        if script.is_declared && !takes.is_zero() {
+            self.tell_later(node, Event::AwaitSum(step.0));
+        }
         self.hosts[node.0].trainer.follow_up =
             Some(FollowUp { step, left: takes, progressed_at: self.now });
         self.go_on_with_follow_up(node);

@@ -77,7 +77,7 @@ impl World {
                 self.after_sum_disk(node, sync_time / 8, BackgroundWork::SumTask(Box::new(task)));
                 self.after_sum_disk(node, sync_time, BackgroundWork::SumSynced(file));
             }
-            SumDiskTask::Read { .. } => {
+            SumDiskTask::Read { .. } | SumDiskTask::Check(_) => {
                 self.after_sum_disk(node, sync_time / 64, BackgroundWork::SumTask(Box::new(task)));
             }
             // These take no time, so an idle disk needs no event for them.
@@ -105,6 +105,7 @@ impl World {
         self.hosts[node.0].unsynced_sums.retain(|(other, _)| *other != file);
         if let Some(content) = self.hosts[node.0].disk.sums.files.get_mut(&file) {
             content.is_synced = true;
+            self.checker.synced_sums.insert(file);
             let checksums = std::mem::take(&mut content.checksums).into_values();
             let checksum = checksums.fold(0, u32::wrapping_add);
             self.tell_host(node, Event::SumDisk(SumDiskEvent::Written { file, checksum }));
@@ -137,6 +138,17 @@ impl World {
                 self.checker.sum_copies.insert((file, node));
                 return;
             }
+            SumDiskTask::Check(file) => match files.get_mut(&file).filter(|it| it.is_whole) {
+                Some(content) => {
+                    content.is_synced = true;
+                    let checksums = content.blocks.values().map(|it| it.checksum);
+                    SumDiskEvent::Written { file, checksum: checksums.fold(0, u32::wrapping_add) }
+                }
+                None => {
+                    files.remove(&file);
+                    SumDiskEvent::Failed { file, why: "a block is damaged".into() }
+                }
+            },
             SumDiskTask::Remove(file) => {
                 files.remove(&file);
                 return self.check_sum_removals(node, vec![file]);

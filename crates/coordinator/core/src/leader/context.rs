@@ -90,5 +90,9 @@ impl Context<'_> {
                 }
             }
         }
+        let view = self.hosts.view(self.now, self.run_state);
+        for (host, step) in self.storage.sums.writes.take_settled(view) {
+            self.tell(host, Notice::SumSettled(step));
+        }
     }
 }

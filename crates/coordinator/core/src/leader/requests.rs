@@ -64,6 +64,9 @@ impl Leader {
                 self.job.on_finish_request(host, step);
                 cx.clock.wake_now();
             }
+            (Request::AwaitSum(step), Some(host)) => {
+                cx.storage.sums.writes.on_script_waiting(host, step)
+            }
             (_, None) => {}
         }
     }

@@ -141,7 +141,13 @@ impl RunState {
                     out,
                 );
             }
-            Entry::SumsWritten(sums) => self.list_sums(sums),
+            Entry::SumsWritten(sums) => {
+                let before = self.sum_handling();
+                self.list_sums(sums);
+                if before != self.sum_handling() {
+                    self.drop_passes(out);
+                }
+            }
             Entry::Recompute(step) if step == self.position.next() => {
                 self.stored_sums.recompute(step);
                 self.set_participants(self.participants.clone(), true, out);
@@ -270,6 +276,8 @@ impl RunState {
 
     fn apply_commit(&mut self, vote_result: VoteResult, next: &Membership, out: &mut Vec<Change>) {
         let is_loaded = self.sum_handling().is_load();
+        // Hosts may have voted before they heard that the step is the last, whose sum does not trail.
+        let may_trail = self.do_sums_trail() && self.sum_handling().is_stored();
         self.note_digests(&vote_result.digests);
         let VoteResult {
             generation, step, digests, loss, batch_norms, timings, written_sums, ..
@@ -331,6 +339,9 @@ impl RunState {
             norm_squared,
             is_loaded,
         };
+        if !is_loaded && step == self.committed() {
+            self.stored_sums.on_computed(&record, may_trail);
+        }
         self.recent.push_back(record);
         self.list_sums(written_sums);
         self.stored_sums.retire(self.fallback_replay_start(), self.replay_start(), step);
@@ -460,10 +471,9 @@ impl RunState {
     }
 
     fn list_sums(&mut self, sums: Vec<WrittenSum>) {
-        for WrittenSum { step, generation, lanes } in sums {
-            if let Some(record) = self.recent_record(step, generation).cloned() {
-                self.stored_sums.insert(&record, lanes);
-            }
+        for sum in sums {
+            let record = self.recent_record(sum.step, sum.generation).cloned();
+            self.stored_sums.list(sum, record.as_ref());
         }
     }
 

@@ -6,8 +6,8 @@
 //! again under new step numbers. So no committed step ever gets other weights.
 
 use spareline_protocol::{
-    Digest, Ending, GroupId, GroupSet, HostId, PlanEventKind, Reduction, Refusal, Rewind, Step,
-    Summary,
+    Digest, Ending, Generation, GroupId, GroupSet, HostId, PlanEventKind, Reduction, Refusal,
+    Rewind, Step, Summary,
 };
 
 use super::{Change, Impasse, LoggedPasses, RunState};
@@ -72,6 +72,31 @@ impl RunState {
     pub fn durable_step(&self) -> Step {
         let unstored = self.steps_to_replay().find(|&it| self.stored_sums.get(it).is_none());
         unstored.map_or(self.committed(), Step::previous)
+    }
+
+    pub(super) fn do_sums_trail(&self) -> bool {
+        false
+    }
+
+    /// Whether the round in flight may commit before its sum is stored.
+    pub(super) fn may_sum_trail(&self) -> bool {
+        let step = self.position.next();
+        self.do_sums_trail()
+            && step > self.committed()
+            && self.last_step().is_none_or(|last| step < last)
+    }
+
+    /// See [`spareline_protocol::Round::sought_sum`].
+    pub fn sought_sum(&self) -> Option<(Step, Generation)> {
+        self.stored_sums.trailing().filter(|it| it.step > self.position).map(|it| it.round())
+    }
+
+    /// Pauses the replay, and has the hosts drop their passes and gradients, whatever it does next.
+    pub(super) fn drop_passes(&mut self, out: &mut Vec<Change>) {
+        for group in self.participants.iter() {
+            self.assignments.bump_group_version(group, self.log_id.index);
+        }
+        self.set_participants(GroupSet::default(), true, out);
     }
 
     /// Whether a restore would have to roll steps back, even if every disk were there.
@@ -213,11 +238,7 @@ impl RunState {
         self.rollbacks.impasse = Some(impasse);
         self.rollbacks.found_by = self.participants.clone();
         out.push(Change::Impasse(impasse));
-        // The hosts must drop these gradients, whatever the replay does next.
-        for group in self.participants.iter() {
-            self.assignments.bump_group_version(group, self.log_id.index);
-        }
-        self.set_participants(GroupSet::default(), true, out);
+        self.drop_passes(out);
     }
 
     /// Halts the run, unless an operator has ordered a rollback. That then replays nothing.

@@ -23,6 +23,34 @@ pub struct StoredSums {
     /// Whether the next step is over [`STEPS_MAX`] from the newest checkpoint.
     #[serde(default)]
     is_full: bool,
+    #[serde(default)]
+    trailing: Option<TrailingSum>,
+}
+
+/// The sum of the last committed step, while hosts may be writing it and the log does not list it.
+/// This outlives a restore, so that it can still be listed if the disks turn out to have it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TrailingSum {
+    /// The step.
+    pub step: Step,
+    /// The generation in which it committed.
+    pub generation: Generation,
+    /// How many groups took part in that round.
+    pub participants: u32,
+    norm_squared: f64,
+}
+
+impl TrailingSum {
+    /// The step and the generation, which name the sum's files.
+    pub fn round(self) -> (Step, Generation) {
+        (self.step, self.generation)
+    }
+}
+
+impl From<&StepRecord> for TrailingSum {
+    fn from(record @ &StepRecord { step, generation, norm_squared, .. }: &StepRecord) -> Self {
+        Self { step, generation, participants: record.participants.len() as u32, norm_squared }
+    }
 }
 
 /// Says that every stripe of one round's sum has been written to at least one disk.
@@ -47,6 +75,11 @@ impl StoredSums {
         self.steps.range(step.next()..).map(|(&step, (sum, _))| (step, sum))
     }
 
+    /// The sum that trails its commit, if one does.
+    pub fn trailing(&self) -> Option<TrailingSum> {
+        self.trailing
+    }
+
     /// Hosts may delete the sums of the steps up to this one.
     pub fn retired(&self) -> Step {
         self.retired
@@ -65,17 +98,25 @@ impl StoredSums {
         self.steps.get(&step).map(|&(_, norm_squared)| norm_squared)
     }
 
-    pub(super) fn insert(&mut self, record: &StepRecord, lanes: Vec<StoredLane>) {
-        let participants = record.participants.len() as u32;
-        let sum = StoredSum { generation: record.generation, participants, lanes };
-        if record.step > self.retired {
-            self.steps.insert(record.step, (sum, record.norm_squared));
+    /// The log's last step has been computed. `trails` says whether its sum may still be on its way.
+    pub(super) fn on_computed(&mut self, record: &StepRecord, trails: bool) {
+        self.trailing = (trails && self.get(record.step).is_none()).then(|| record.into());
+    }
+
+    /// `record` is that of the sum's round, if the run state still has it.
+    pub(super) fn list(&mut self, written: WrittenSum, record: Option<&StepRecord>) {
+        let WrittenSum { step, generation, lanes } = written;
+        let trailing = self.trailing.take_if(|it| it.round() == (step, generation));
+        if let Some(it) = trailing.or(record.map(Into::into)).filter(|_| step > self.retired) {
+            let sum = StoredSum { generation, participants: it.participants, lanes };
+            self.steps.insert(step, (sum, it.norm_squared));
         }
     }
 
     /// Forgets sums that no longer lead to the run's state.
     pub(super) fn forget_from(&mut self, step: Step) {
         self.steps.split_off(&step);
+        self.trailing.take_if(|it| it.step >= step);
     }
 
     /// Retires the sums that a replay from the `fallback` checkpoint does not need. The run's state is

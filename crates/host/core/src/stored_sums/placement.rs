@@ -4,7 +4,7 @@
 //! traffic. Each stripe goes to a pair of hosts, and no host is in more than one pair. All hosts of
 //! the lane compute the same pairs from the round and the lane.
 
-use spareline_protocol::{Chunk, DomainId, MachineId};
+use spareline_protocol::{Chunk, DomainId, MachineId, Rank};
 
 /// A sync costs about as much as writing this many bytes, so smaller stripes only add syncs.
 const STRIPE_BYTES_MIN: usize = 1 << 20;
@@ -26,6 +26,7 @@ pub fn stripe_of(
     places: &[(DomainId, MachineId)],
     first: usize,
     wanted: usize,
+    rank: Rank,
 ) -> Option<(Chunk, bool)> {
     let (mut pairs, mut unpaired) = (Vec::new(), Vec::<usize>::new());
     let in_turn = || (0..places.len()).map(|nth| (first + nth) % places.len());
@@ -48,7 +49,11 @@ pub fn stripe_of(
     }
     pairs.truncate(wanted);
     let index = pairs.iter().position(|pair| pair.contains(&me))?;
-    Some((Chunk { index: index as u32, of: pairs.len() as u32 }, pairs[index][1] == me))
+    // A machine's ranks mostly have the same pairs, and its keepers are its own next ranks. So the two
+    // hosts take turns by rank, or one of their machines would get all of those copies.
+    let [a, b] = pairs[index];
+    let sender = if rank.0.is_multiple_of(2) { a.max(b) } else { a.min(b) };
+    Some((Chunk { index: index as u32, of: pairs.len() as u32 }, sender == me))
 }
 
 #[cfg(test)]
@@ -67,9 +72,23 @@ mod tests {
     #[test]
     fn hosts_of_one_machine_share_the_stripes() {
         let stripe = |me| {
-            stripe_of(me, &[(DomainId(0), MachineId(0)); 4], 0, 2).map(|(it, _)| (it.index, it.of))
+            stripe_of(me, &[(DomainId(0), MachineId(0)); 4], 0, 2, Rank(0))
+                .map(|(it, _)| (it.index, it.of))
         };
         assert_eq!([0, 1, 2, 3].map(stripe), [(0, 2), (0, 2), (1, 2), (1, 2)].map(Some));
+    }
+
+    #[test]
+    fn each_stripe_has_one_sender_and_no_machine_of_eight_ranks_keeps_over_five_copies() {
+        let places = Vec::from_iter((0..48).map(|it| (DomainId(it), MachineId(it))));
+        let mut kept = [[0; 64]; 48];
+        for rank in 0..512 {
+            let stripe = |me| stripe_of(me, &places, rank * 48 / 512, 24, Rank(rank as u32));
+            let senders = Vec::from_iter((0..48).filter(|&me| stripe(me).unwrap().1));
+            assert_eq!(senders.len(), 24);
+            senders.into_iter().for_each(|group| kept[group][(rank + 1) % 512 / 8] += 1);
+        }
+        assert!(kept.as_flattened().iter().all(|&copies| copies <= 5));
     }
 
     proptest! {
@@ -81,7 +100,7 @@ mod tests {
             let place = |&machine| (DomainId(machine / machines_per_domain), MachineId(machine));
             let places: Vec<_> = machines.iter().map(place).collect();
             let stripes: Vec<_> =
-                (0..places.len()).map(|me| stripe_of(me, &places, first, wanted).map(|it| it.0)).collect();
+                (0..places.len()).map(|me| stripe_of(me, &places, first, wanted, Rank(0)).map(|it| it.0)).collect();
             let of = stripes.iter().flatten().next().unwrap().of;
             for index in 0..of {
                 let hosts = stripes.iter().zip(&places).filter(|it| *it.0 == Some(Chunk { index, of }));

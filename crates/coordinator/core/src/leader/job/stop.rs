@@ -127,7 +127,7 @@ impl Stop {
         let is_over = is_saved && is_settled && is_retired && is_store_settled
             || now > began + timeout + view.timing().step.get() * 2
                 && (is_settled || !recovery.awaits_starting_hosts(view));
-        if !is_over {
+        if !is_over || cx.storage.sums.writes.pending(view).is_some() {
             return None;
         }
         // The save has come first, and a process could not exit before its pass is over anyway.

@@ -30,10 +30,12 @@ impl Leavers {
             return leavers;
         }
         let view = cx.hosts.view(now, run_state);
-        let mut needs = BTreeMap::new();
+        let (mut needs, pending) = (BTreeMap::new(), cx.storage.sums.writes.pending(view));
         for &host in &leavers {
             if view.presence(host) == Presence::Awaited
                 || view.is_alive(host) && !cx.storage.sum_holders.has_reported(view, host)
+                || view.is_alive(host)
+                    && pending.is_some_and(|step| run_state.may_have_worked_in(host, step))
             {
                 needs.insert(host, DiskUse::Unknown);
             } else if let Some(step) = cx.storage.sum_holders.last_needed_on(view, host) {

@@ -54,6 +54,9 @@ impl ImpasseWait {
         if pause.has_arrivals(now) {
             end = end.max(since + timeouts.sum_holder);
         }
+        if cx.storage.sums.writes.pending(view) == Some(step) {
+            end = end.max(since + timeouts.sum_holder);
+        }
         if restores.may_choose_again() {
             end = end.max(since + timeouts.boot_wait * 2);
         }
@@ -82,14 +85,20 @@ fn holders(cx: &mut Context, step: Step) -> Holders {
     let of_shards = cx.with_cluster(|it, cluster| it.unheard_holders(cluster));
     let (view, mut holders) = (cx.view(), Holders::default());
     let has_sum = run_state.stored_sums().get(step).is_some();
+    let is_sought = run_state.sought_sum().is_some_and(|(sought, _)| sought == step);
     for (host, _) in run_state.assignments().hosts() {
-        let may_have_sum = has_sum && !cx.storage.sums.has_reported(view, host);
+        let is_unheard = !cx.storage.sums.has_reported(view, host);
+        let may_have_sum = has_sum && is_unheard;
+        // One step, of a sum that may never have been written, is not worth a machine's boot.
+        let may_have_sought = is_sought
+            && is_unheard
+            && (view.is_alive(host) || run_state.may_have_worked_in(host, step));
         let has_shard = of_shards.contains(&host);
         if !view.is_alive(host)
             && (has_shard || may_have_sum && run_state.may_have_worked_in(host, step))
         {
             holders.booting.insert(host);
-        } else if has_shard || may_have_sum {
+        } else if has_shard || may_have_sum || may_have_sought {
             holders.others.insert(host);
         }
     }

@@ -4,6 +4,7 @@
 mod host_lookup;
 mod stored_sums;
 mod sum_holders;
+mod sum_writes;
 
 use std::collections::BTreeSet;
 
@@ -38,7 +39,7 @@ impl Storage {
     /// Logs the sums that were written after their commits, or gives up on loading a sum.
     /// `has_arrivals` says whether hosts are still starting, as after a blackout.
     pub fn propose(&mut self, view: View, has_arrivals: bool) -> Option<Entry> {
-        let late = self.sums.unlogged(view.run_state, view.run_state.position());
+        let late = self.sums.writes.to_log_now(view);
         if !late.is_empty() {
             return Some(Entry::SumsWritten(late));
         }
@@ -52,6 +53,7 @@ impl Storage {
 
     /// Begins a save if one is due after the step that has just been announced.
     pub fn on_step(&mut self, view: View) -> Vec<CheckpointAction> {
+        self.sums.writes.observe(view);
         if self.sums.wants_save(view.run_state) {
             self.checkpoints.request_save();
         }
@@ -59,6 +61,7 @@ impl Storage {
     }
 
     pub fn poll(&mut self, view: View) -> Vec<CheckpointAction> {
+        self.sums.writes.observe(view);
         if let Some(step) = self.sum_holders.step_to_save(view) {
             self.checkpoints.request_save_from(step);
         }

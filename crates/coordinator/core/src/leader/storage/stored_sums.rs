@@ -1,7 +1,5 @@
-//! The leader's part in stored sums: logging the ones that hosts have written, and deciding in a
-//! replay whether to load a sum or to compute the step again.
-//!
-//! A step commits only once its sum is on a disk, unless every disk for some stripe is full or stuck.
+//! The leader's part in stored sums: warning of those that were not written, and deciding in a replay
+//! whether to load a sum or to compute the step again. `sum_writes` follows them to the disks.
 //!
 //! A replay hardly waits for a missing sum before it computes the step, since that may give the very
 //! same bits. Only if it does not are absent hosts worth waiting for, which `impasse` does.
@@ -12,10 +10,11 @@ use std::{
 };
 
 use spareline_protocol::{
-    Generation, HostId, Notice, Now, Rank, RestoreId, Step, StoredLane, StoredSum, StoredSumsMode,
-    SumFile, SumHandling, SumReport, SumSource, Timeouts,
+    HostId, Notice, Now, Rank, RestoreId, Step, StoredSum, StoredSumsMode, SumFile, SumHandling,
+    SumReport, SumSource, Timeouts,
 };
 
+use super::sum_writes::SumWrites;
 use crate::{
     leader::View,
     run_state::{Entry, RunState, WrittenSum},
@@ -30,30 +29,6 @@ const STEPS_BETWEEN_SAVES: u64 = 20;
 const FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
 const FAILURES_SHOWN_MAX: usize = 8;
 
-/// The stripes of one round's sum that hosts have reported.
-#[derive(Debug, Default)]
-struct Stripes {
-    checksums: BTreeMap<SumFile, u32>,
-    /// Two hosts have written different bytes for one stripe, so neither can be trusted.
-    has_conflict: bool,
-}
-
-impl Stripes {
-    /// One entry for each rank, if every stripe has been written.
-    fn lanes(&self, ranks: u32) -> Option<Vec<StoredLane>> {
-        let files: Vec<_> = self.checksums.iter().collect();
-        let lane = |files: &[(&SumFile, &u32)]| {
-            let stripes = files.len() as u32;
-            let checksum = files.iter().fold(0u32, |sum, (_, it)| sum.wrapping_add(**it));
-            let is_whole = files.iter().all(|(file, _)| file.stripe.of == stripes);
-            is_whole.then_some(StoredLane { stripes, checksum })
-        };
-        let lanes: Vec<_> =
-            files.chunk_by(|a, b| a.0.rank == b.0.rank).map(lane).collect::<Option<_>>()?;
-        (lanes.len() == ranks as usize && !self.has_conflict).then_some(lanes)
-    }
-}
-
 /// Why the stored sum of the round in flight cannot be loaded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Obstacle {
@@ -63,20 +38,9 @@ enum Obstacle {
     Unreadable,
 }
 
-/// A file that a host was still writing when it voted.
-#[derive(Clone, Copy, Debug)]
-struct LateFile {
-    file: SumFile,
-    awaited_until: Now,
-    /// Whether the host's disk has synced any file since.
-    has_progressed: bool,
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct SumTracker {
-    /// The rounds whose sums the log does not list yet.
-    written: BTreeMap<(Step, Generation), Stripes>,
-    writing: BTreeMap<HostId, LateFile>,
+    pub writes: SumWrites,
     failures: BTreeMap<HostId, (Now, String)>,
     /// The latest step without a stored sum that no save has been requested for.
     unsaved_gap: Option<Step>,
@@ -96,42 +60,11 @@ pub(crate) struct SumTracker {
 impl SumTracker {
     pub fn on_report(&mut self, view: View, host: HostId, report: SumReport) {
         let record = view.run_state.assignments().host(host);
+        self.writes.on_report(view, host, &report);
         match report {
-            SumReport::Written { file, checksum } => {
-                self.failures.remove(&host);
-                self.writing.entry(host).and_modify(|it| it.has_progressed = true);
-                let round = (file.step, file.generation);
-                let is_own = record.slot().is_some_and(|slot| slot.rank == file.rank);
-                if is_own
-                    && file.stripe.index < file.stripe.of
-                    && is_unlogged(view.run_state, round)
-                {
-                    let stripes = self.written.entry(round).or_default();
-                    let other = stripes.checksums.insert(file, checksum);
-                    stripes.has_conflict |= other.is_some_and(|other| other != checksum);
-                }
-            }
-            SumReport::Writing(file) => {
-                // A disk that hangs gets one wait, and not another for the next step. The sync of an
-                // aborted round's file is not reported, so such a file shows no hang.
-                let has_committed = |it: SumFile| {
-                    it.step.next() == file.step
-                        && view.run_state.recent_record(it.step, it.generation).is_some()
-                };
-                let awaited_until = match self.writing.get(&host) {
-                    Some(it) if !it.has_progressed && has_committed(it.file) => it.awaited_until,
-                    // The disk has only now got to this file, which gets as long as any other.
-                    Some(it) if it.file == file => {
-                        view.now + view.timeouts().sum_write + Timeouts::FIRST_COPY_WAIT
-                    }
-                    _ => view.now + Timeouts::FIRST_COPY_WAIT,
-                };
-                self.writing.insert(host, LateFile { file, awaited_until, has_progressed: false });
-            }
-            SumReport::NotWritten(why) => {
-                self.writing.remove(&host);
-                self.failures.insert(host, (view.now, why));
-            }
+            SumReport::Written { .. } => drop(self.failures.remove(&host)),
+            SumReport::Writing(_) => {}
+            SumReport::NotWritten(_, why) => drop(self.failures.insert(host, (view.now, why))),
             SumReport::Inventory { restore, spans } => {
                 let source = SumSource { holder: record.peer, spans };
                 let former = self.inventories.insert(host, (restore, source.clone()));
@@ -148,33 +81,16 @@ impl SumTracker {
         }
     }
 
-    /// Whether the round in flight must not commit yet, because a slow disk is still writing a stripe
-    /// that no other disk has.
     pub fn delays_commit(&self, view: View) -> bool {
-        self.awaited_disk(view, view.now).is_some()
+        self.writes.delays_commit(view)
     }
 
-    /// A disk that the commit would still wait for at that time.
     pub fn awaited_disk(&self, view: View, at: Now) -> Option<HostId> {
-        let round = (view.run_state.position().next(), view.run_state.generation());
-        let is_written =
-            |file| self.written.get(&round).is_some_and(|it| it.checksums.contains_key(&file));
-        self.writing.iter().find_map(|(&host, &LateFile { file, awaited_until, .. })| {
-            let is_due = (file.step, file.generation) == round && !is_written(file);
-            (is_due && at < awaited_until).then_some(host)
-        })
+        self.writes.awaited_disk(view, at)
     }
 
-    /// The sums of the steps up to `until` that are wholly written, and that the log does not list.
     pub fn unlogged(&mut self, run_state: &RunState, until: Step) -> Vec<WrittenSum> {
-        self.written.retain(|&round, _| is_unlogged(run_state, round));
-        let whole = self.written.iter().filter(|((step, _), _)| *step <= until).filter_map(
-            |(&(step, generation), stripes)| {
-                let lanes = stripes.lanes(run_state.spec().hosts_per_group)?;
-                Some(WrittenSum { step, generation, lanes })
-            },
-        );
-        whole.collect()
+        self.writes.unlogged(run_state, until)
     }
 
     /// To be called after each step. Returns whether the run should save a checkpoint now, because
@@ -202,15 +118,6 @@ impl SumTracker {
         }
         wants_save
     }
-}
-
-/// Whether the round is in flight or has lately been settled, and the log lists no sum for it.
-fn is_unlogged(run_state: &RunState, (step, generation): (Step, Generation)) -> bool {
-    let is_in_flight = (step, generation) == (run_state.position().next(), run_state.generation());
-    is_in_flight
-        || run_state.stored_sums().get(step).is_none()
-            && step > run_state.stored_sums().retired()
-            && run_state.recent_record(step, generation).is_some()
 }
 
 /// Replaying from stored sums.
@@ -311,7 +218,7 @@ impl SumTracker {
         });
         let slow = self.awaited_disk(view, view.now).map(|host| {
             let name = &run_state.assignments().host(host).name;
-            format!("the commit waits for the slow disk of {name} to sync the step's sum")
+            format!("the commit waits for the slow disk of {name} to sync a step's sum")
         });
         waiting.into_iter().chain(slow).chain(gap).chain(failures).collect()
     }
@@ -319,58 +226,13 @@ impl SumTracker {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::{Chunk, GroupId, SumSpan};
+    use spareline_protocol::{Chunk, GroupId, StoredLane, SumSpan};
 
     use super::*;
     use crate::{
         leader::testing::{Cluster, NOW, ms},
         run_state::Membership,
     };
-
-    /// Whether the step in flight is logged as stored, if ranks 1 and 2 have written it and there are
-    /// these reports on rank 0: by whom, which of one stripe, and with which checksum.
-    fn is_stored(reports: &[(&str, u32, u32)]) -> bool {
-        let (cluster, mut tracker) = (Cluster::new(), SumTracker::default());
-        let (step, generation) = (Step(2), cluster.run_state.generation());
-        let others = [(1, ("g0r1", 0, 0)), (2, ("g0r2", 0, 0))];
-        for (rank, (slot, index, checksum)) in reports.iter().map(|&it| (0, it)).chain(others) {
-            let file =
-                SumFile { step, generation, rank: Rank(rank), stripe: Chunk { index, of: 1 } };
-            let view = cluster.leader.view(NOW, &cluster.run_state);
-            tracker.on_report(view, cluster.host(slot), SumReport::Written { file, checksum });
-        }
-        !tracker.unlogged(&cluster.run_state, step).is_empty()
-    }
-
-    #[test]
-    fn a_sum_is_logged_only_on_the_word_of_its_own_lane_and_if_its_writers_agree() {
-        assert!(is_stored(&[("g0r0", 0, 7), ("g1r0", 0, 7)]));
-        assert!(!is_stored(&[("g0r0", 0, 7), ("g1r0", 0, 8)]));
-        assert!(!is_stored(&[("g0r1", 0, 7)]));
-        assert!(!is_stored(&[("g0r0", 1, 7)]));
-    }
-
-    /// A host does not report the sync of an aborted round's file, so its silence shows no hang.
-    #[test]
-    fn a_disk_gets_a_new_wait_if_its_last_file_was_that_of_an_aborted_round() {
-        for is_aborted in [false, true] {
-            let (mut cluster, mut tracker) = (Cluster::new(), SumTracker::default());
-            let mut is_awaited = |cluster: &Cluster, now| {
-                let (run_state, stripe) = (&cluster.run_state, Chunk { index: 0, of: 1 });
-                let (step, generation) = (run_state.position().next(), run_state.generation());
-                let file = SumFile { step, generation, rank: Rank(0), stripe };
-                let view = cluster.leader.view(now, run_state);
-                tracker.on_report(view, cluster.host("g0r0"), SumReport::Writing(file));
-                tracker.delays_commit(view)
-            };
-            assert!(is_awaited(&cluster, NOW));
-            if is_aborted {
-                cluster.evict(&[7], None);
-            }
-            cluster.commit();
-            assert_eq!(is_awaited(&cluster, NOW + Timeouts::FIRST_COPY_WAIT), is_aborted);
-        }
-    }
 
     /// Replays step 1 without group 7, and every host has its sum. The host in `slot` reports every
     /// 500 ms whether it has got any further. Returns the report after which the sum is given up.

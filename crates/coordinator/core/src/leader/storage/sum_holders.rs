@@ -48,7 +48,7 @@ impl SumHolders {
                     }
                 }
             }
-            SumReport::Writing(_) | SumReport::NotWritten(_) | SumReport::Unreadable { .. } => {}
+            SumReport::Writing(_) | SumReport::NotWritten(..) | SumReport::Unreadable { .. } => {}
         }
     }
 
@@ -72,6 +72,7 @@ impl SumHolders {
             let has_committed = |&step: &Step| {
                 run_state.stored_sums().get(step).is_some_and(|it| it.generation == generation)
                     || run_state.recent_record(step, generation).is_some()
+                    || run_state.sought_sum() == Some((step, generation))
             };
             let (first, last) = (span.first.step.max(saved.next()), span.last);
             (first.0..=last.min(run_state.committed()).0).rev().map(Step).find(has_committed)

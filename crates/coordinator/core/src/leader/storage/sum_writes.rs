@@ -1,0 +1,306 @@
+//! Which stripes of the latest sums are on the disks, and who must wait for the others.
+//!
+//! A commit waits for its own step's sum, or, if that trails, for the sum of the step before. So do a
+//! script that is about to evaluate, and the end of the run. Each waits `sum_write_s` for two copies of
+//! every stripe, and [`Timeouts::FIRST_COPY_WAIT`] more for a disk that is still writing the only one.
+
+use std::collections::BTreeMap;
+
+use spareline_protocol::{
+    Generation, HostId, Now, Step, StoredLane, SumFile, SumHandling, SumReport, Timeouts,
+};
+
+use crate::{
+    leader::View,
+    run_state::{RunState, TrailingSum, WrittenSum},
+};
+
+type RoundId = (Step, Generation);
+
+/// What hosts have reported of one stripe.
+#[derive(Debug)]
+struct Copies {
+    checksum: u32,
+    first_holder: HostId,
+    has_second: bool,
+    /// Whether a host of the stripe's own lane has reported it, and not only a keeper.
+    is_confirmed: bool,
+}
+
+/// The stripes of one round's sum that hosts have reported.
+#[derive(Debug, Default)]
+struct Stripes {
+    copies: BTreeMap<SumFile, Copies>,
+    /// Two hosts have written different bytes for one stripe, so neither can be trusted.
+    has_conflict: bool,
+}
+
+impl Stripes {
+    /// One entry for each rank, if every stripe has been written.
+    fn lanes(&self, ranks: u32) -> Option<Vec<StoredLane>> {
+        let files: Vec<_> = self.copies.iter().filter(|(_, it)| it.is_confirmed).collect();
+        let lane = |files: &[(&SumFile, &Copies)]| {
+            let stripes = files.len() as u32;
+            let checksum = files.iter().fold(0u32, |sum, (_, it)| sum.wrapping_add(it.checksum));
+            let is_whole = files.iter().all(|(file, _)| file.stripe.of == stripes);
+            is_whole.then_some(StoredLane { stripes, checksum })
+        };
+        let lanes: Vec<_> =
+            files.chunk_by(|a, b| a.0.rank == b.0.rank).map(lane).collect::<Option<_>>()?;
+        (lanes.len() == ranks as usize && !self.has_conflict).then_some(lanes)
+    }
+}
+
+/// A file that a host has reported as overdue.
+#[derive(Clone, Copy, Debug)]
+struct LateFile {
+    file: SumFile,
+    awaited_until: Now,
+    /// Whether the host's disk has synced any file since.
+    has_progressed: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct SumWrites {
+    /// The rounds whose sums the log does not list yet.
+    written: BTreeMap<RoundId, Stripes>,
+    writing: BTreeMap<(HostId, Step), LateFile>,
+    /// The sum that trails, and when this leader first saw it do so.
+    trailing_since: Option<(RoundId, Now)>,
+    /// The hosts whose scripts wait for the sum of a step.
+    scripts: BTreeMap<HostId, Step>,
+}
+
+impl SumWrites {
+    pub fn on_report(&mut self, view: View, host: HostId, report: &SumReport) {
+        let run_state = view.run_state;
+        match *report {
+            SumReport::Written { file, checksum } => {
+                let of_host = (host, Step(0))..=(host, Step(u64::MAX));
+                let is_done = |_: &_, it: &mut LateFile| {
+                    it.has_progressed = true;
+                    it.file == file
+                };
+                self.writing.extract_if(of_host, is_done).count();
+                if file.stripe.index >= file.stripe.of || !is_unlogged(run_state, round_of(file)) {
+                    return;
+                }
+                let stripes = self.written.entry(round_of(file)).or_default();
+                let first =
+                    Copies { checksum, first_holder: host, has_second: false, is_confirmed: false };
+                let copies = stripes.copies.entry(file).or_insert(first);
+                stripes.has_conflict |= copies.checksum != checksum;
+                copies.has_second |= copies.first_holder != host;
+                // After a restore, slots say nothing of who wrote what, and a lane may be gone.
+                copies.is_confirmed |= run_state.sought_sum() == Some(round_of(file))
+                    || run_state
+                        .assignments()
+                        .host(host)
+                        .slot()
+                        .map(|it| it.rank)
+                        .or(run_state.former_rank(host))
+                        == Some(file.rank);
+            }
+            SumReport::Writing(file) => {
+                // A disk that hangs gets one wait, and not another for the next step. The sync of an
+                // aborted round's file is not reported, so such a file shows no hang.
+                let hung = self.writing.get(&(host, file.step.previous())).filter(|it| {
+                    !it.has_progressed
+                        && run_state.recent_record(it.file.step, it.file.generation).is_some()
+                });
+                let awaited_until = match (hung, self.writing.get(&(host, file.step))) {
+                    (Some(it), _) => it.awaited_until,
+                    // The disk has only now got to this file, which gets as long as any other.
+                    (_, Some(it)) if it.file == file => {
+                        view.now + view.timeouts().sum_write + Timeouts::FIRST_COPY_WAIT
+                    }
+                    _ => view.now + Timeouts::FIRST_COPY_WAIT,
+                };
+                let late = LateFile { file, awaited_until, has_progressed: false };
+                self.writing.insert((host, file.step), late);
+            }
+            SumReport::NotWritten(step, _) => drop(self.writing.remove(&(host, step))),
+            SumReport::Inventory { .. } | SumReport::Unreadable { .. } => {}
+        }
+    }
+
+    /// To be called after each step, and at each poll.
+    pub fn observe(&mut self, view: View) {
+        let trailing = view.run_state.stored_sums().trailing().map(TrailingSum::round);
+        if trailing != self.trailing_since.map(|it| it.0) {
+            self.trailing_since = trailing.map(|round| (round, view.now));
+        }
+        self.writing.retain(|&(_, step), _| step.next() >= view.run_state.committed());
+    }
+
+    /// The sum that trails, if at that time a host may be writing it that has not had to say so.
+    fn fresh(&self, view: View, at: Now) -> Option<TrailingSum> {
+        let trailing = view.run_state.stored_sums().trailing()?;
+        let since = self.trailing_since.filter(|it| it.0 == trailing.round());
+        let reported_within = view.timeouts().sum_write + view.run_state.spec().heartbeat() * 2;
+        (at < since.map_or(view.now, |it| it.1) + reported_within).then_some(trailing)
+    }
+
+    /// Whether every stripe of the sum has two copies, or one if a single group has made it.
+    fn is_safe(&self, run_state: &RunState, sum: TrailingSum) -> bool {
+        self.written.get(&sum.round()).is_some_and(|it| {
+            (sum.participants < 2 || it.copies.values().all(|it| it.has_second))
+                && it.lanes(run_state.spec().hosts_per_group).is_some()
+        })
+    }
+
+    /// A host that is still writing a stripe of this round, and would be waited for at that time.
+    fn awaited_writer(&self, view: View, round: RoundId, at: Now) -> Option<HostId> {
+        let wants_second = self.fresh(view, at).is_some_and(|it| it.round() == round);
+        let has_enough = |file| {
+            let copies = self.written.get(&round).and_then(|it| it.copies.get(&file));
+            copies.is_some_and(|it| it.is_confirmed && (it.has_second || !wants_second))
+        };
+        self.writing.iter().find_map(|(&(host, _), &LateFile { file, awaited_until, .. })| {
+            let is_due = round_of(file) == round && at < awaited_until && !has_enough(file);
+            (is_due && view.is_alive(host)).then_some(host)
+        })
+    }
+
+    fn awaited_for_trailing(&self, view: View, at: Now) -> Option<HostId> {
+        self.awaited_writer(view, view.run_state.stored_sums().trailing()?.round(), at)
+    }
+
+    /// A disk that the commit would still wait for at that time.
+    pub fn awaited_disk(&self, view: View, at: Now) -> Option<HostId> {
+        let round = (view.run_state.position().next(), view.run_state.generation());
+        match view.run_state.sum_handling() {
+            SumHandling::StoreBehind => self.awaited_for_trailing(view, at),
+            SumHandling::Store if view.run_state.sought_sum().is_none() => {
+                self.awaited_for_trailing(view, at).or(self.awaited_writer(view, round, at))
+            }
+            _ => self.awaited_writer(view, round, at),
+        }
+    }
+
+    /// Whether the round in flight must not commit yet, although every participant has voted.
+    pub fn delays_commit(&self, view: View) -> bool {
+        // A vote shows that its host has reported the step before. Those that have left do not vote.
+        let is_unreported = |it: TrailingSum| {
+            it.step == view.run_state.position()
+                && it.generation != view.run_state.generation()
+                && self
+                    .written
+                    .get(&it.round())
+                    .is_none_or(|it| it.lanes(view.run_state.spec().hosts_per_group).is_none())
+        };
+        self.awaited_disk(view, view.now).is_some()
+            || self.fresh(view, view.now).is_some_and(is_unreported)
+    }
+
+    /// The committed step whose sum the log does not list, while it may yet come to.
+    pub fn pending(&self, view: View) -> Option<Step> {
+        let (run_state, trailing) = (view.run_state, view.run_state.stored_sums().trailing()?);
+        let is_whole = |it: &Stripes| it.lanes(run_state.spec().hosts_per_group).is_some();
+        (self.fresh(view, view.now).is_some()
+            || self.awaited_for_trailing(view, view.now).is_some()
+            || self.written.get(&trailing.round()).is_some_and(is_whole))
+        .then_some(trailing.step)
+    }
+
+    /// The sums of the steps up to `until` that are wholly written, and that the log does not list.
+    pub fn unlogged(&mut self, run_state: &RunState, until: Step) -> Vec<WrittenSum> {
+        self.written.retain(|&round, _| is_unlogged(run_state, round));
+        let whole = self.written.iter().filter(|((step, _), _)| *step <= until).filter_map(
+            |(&(step, generation), stripes)| {
+                let lanes = stripes.lanes(run_state.spec().hosts_per_group)?;
+                Some(WrittenSum { step, generation, lanes })
+            },
+        );
+        whole.collect()
+    }
+
+    /// Those that get an entry of their own. While steps are short and nobody waits, the next commit
+    /// lists the sum that trails, at no cost.
+    pub fn to_log_now(&mut self, view: View) -> Vec<WrittenSum> {
+        let (run_state, is_wanted) = (view.run_state, view.is_paused() || !self.scripts.is_empty());
+        let is_put_off = run_state.sought_sum().is_none()
+            && self
+                .fresh(view, view.now)
+                .is_some_and(|it| !(is_wanted && self.is_safe(run_state, it)));
+        let last = run_state.committed();
+        self.unlogged(run_state, if is_put_off { last.previous() } else { last })
+    }
+
+    pub fn on_script_waiting(&mut self, host: HostId, step: Step) {
+        self.scripts.insert(host, step);
+    }
+
+    /// The scripts whose wait is over, each with the step that it has asked about.
+    pub fn take_settled(&mut self, view: View) -> Vec<(HostId, Step)> {
+        let pending = self.scripts.first_key_value().and_then(|_| self.pending(view));
+        self.scripts.extract_if(.., |_, step| Some(*step) != pending).collect()
+    }
+}
+
+fn round_of(file: SumFile) -> RoundId {
+    (file.step, file.generation)
+}
+
+/// Whether the round is in flight or has lately been settled, and the log lists no sum for it.
+fn is_unlogged(run_state: &RunState, round @ (step, generation): RoundId) -> bool {
+    let sums = run_state.stored_sums();
+    round == (run_state.position().next(), run_state.generation())
+        || sums.trailing().is_some_and(|it| it.round() == round)
+        || sums.get(step).is_none()
+            && step > sums.retired()
+            && run_state.recent_record(step, generation).is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::{Chunk, Rank};
+
+    use super::*;
+    use crate::leader::testing::{Cluster, NOW};
+
+    /// Whether the step in flight is logged as stored, if ranks 1 and 2 have written it and there are
+    /// these reports on rank 0: by whom, which of one stripe, and with which checksum.
+    fn is_stored(reports: &[(&str, u32, u32)]) -> bool {
+        let (cluster, mut tracker) = (Cluster::new(), SumWrites::default());
+        let (step, generation) = (Step(2), cluster.run_state.generation());
+        let others = [(1, ("g0r1", 0, 0)), (2, ("g0r2", 0, 0))];
+        for (rank, (slot, index, checksum)) in reports.iter().map(|&it| (0, it)).chain(others) {
+            let file =
+                SumFile { step, generation, rank: Rank(rank), stripe: Chunk { index, of: 1 } };
+            let view = cluster.leader.view(NOW, &cluster.run_state);
+            tracker.on_report(view, cluster.host(slot), &SumReport::Written { file, checksum });
+        }
+        !tracker.unlogged(&cluster.run_state, step).is_empty()
+    }
+
+    #[test]
+    fn a_sum_is_logged_only_on_the_word_of_its_own_lane_and_if_its_writers_agree() {
+        assert!(is_stored(&[("g0r0", 0, 7), ("g1r0", 0, 7)]));
+        assert!(!is_stored(&[("g0r0", 0, 7), ("g1r0", 0, 8)]));
+        assert!(!is_stored(&[("g0r1", 0, 7)]));
+        assert!(!is_stored(&[("g0r0", 1, 7)]));
+    }
+
+    /// A host does not report the sync of an aborted round's file, so its silence shows no hang.
+    #[test]
+    fn a_disk_gets_a_new_wait_if_its_last_file_was_that_of_an_aborted_round() {
+        for is_aborted in [false, true] {
+            let (mut cluster, mut tracker) = (Cluster::new(), SumWrites::default());
+            let mut is_awaited = |cluster: &Cluster, now| {
+                let (run_state, stripe) = (&cluster.run_state, Chunk { index: 0, of: 1 });
+                let (step, generation) = (run_state.position().next(), run_state.generation());
+                let file = SumFile { step, generation, rank: Rank(0), stripe };
+                let view = cluster.leader.view(now, run_state);
+                tracker.on_report(view, cluster.host("g0r0"), &SumReport::Writing(file));
+                tracker.delays_commit(view)
+            };
+            assert!(is_awaited(&cluster, NOW));
+            if is_aborted {
+                cluster.evict(&[7], None);
+            }
+            cluster.commit();
+            assert_eq!(is_awaited(&cluster, NOW + Timeouts::FIRST_COPY_WAIT), is_aborted);
+        }
+    }
+}
