@@ -27,6 +27,4 @@ Replicas are not part of the interface. The topology already finds them by compa
 
 Digests, facts and shards were equal in both. At first the shards seemed to differ: safetensors writes a header's metadata in any order.
 
-**Left open.** A flat range is described as runs of the flattened tensor, so it exports flat, and loads only into other flat ranges. To keep the tensor's shape, the shard format
-and the export need such ranges. `overlaps` compares every run with every other, which is slow for thousands. A tensor's name is still its path in the model, and its gradient is still `grad`.
-Two ranks that cut a tied tensor differently are not taken for replicas.
+Flat ranges, names and gradients outside `grad` came with [Megatron](megatron.md).

@@ -21,6 +21,7 @@ from megatron.core.utils import unwrap_model
 from safetensors.torch import load_file
 
 import spareline
+from spareline.gradients.rounds import Round
 from spareline.integrations.megatron import MegatronRun
 
 sys.path.append(str(Path(__file__).parents[2] / "examples/megatron_gpt"))
@@ -100,6 +101,12 @@ def train_with_spareline() -> None:
     def load(batch: spareline.BatchId) -> torch.Tensor:
         return recipe.microbatches(batch.batch, batch.group * batch.ranks + batch.rank)
 
+    def send(round, index, offers, *, is_guess, send=Round.send) -> None:
+        record("sends", key=[run.current_step, run.group, dist.get_rank(), index], early=is_guess)
+        send(round, index, offers, is_guess=is_guess)
+
+    if args.width > 32:  # Only then has the gradient several buckets.
+        Round.send = send
     next(chunks[0].parameters()).register_hook(strike)
     run.train(train_step, load, steps=args.steps)
     if run.is_main_group:

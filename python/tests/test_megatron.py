@@ -105,6 +105,11 @@ def test_a_kill_in_the_backward_pass_changes_no_weight(cluster: Cluster, ranks: 
     starts = recorded(cluster, "spareline-starts")
     assert len(starts) == GROUPS * ranks + len(orders), "a healthy rank must keep its process"
     assert 4 < recorded(cluster, "spareline-steps")[0]["loss"] < 6, "a mean over tokens"
+    if "--width" in case:
+        sends = [it for it in recorded(cluster, "spareline-sends") if it["key"][0] == STEPS]
+        early = sum(it["early"] for it in sends)
+        print(f"{early} of {len(sends)} buckets left during the pass")
+        assert len({str(it["key"]) for it in sends}) == len(sends) < 2 * early
     compare(cluster, ranks, case, list(range(STEPS)))
 
 
@@ -168,6 +173,22 @@ def test_a_setting_that_cannot_be_honoured_is_refused_by_name(built, monkeypatch
         with monkeypatch.context() as patch, pytest.raises(BadInputError, match=f"{name} is "):
             patch.setattr(owner, name, value)
             MegatronRun(chunk, optimizer)
+
+
+def test_a_change_of_main_grad_must_be_declared(built, monkeypatch, tmp_path):
+    monkeypatch.setenv("SPARELINE_DIR", str(tmp_path))
+    monkeypatch.setattr("spareline.Part.declare", lambda *_: None)  # There is no group to repair.
+    chunks, optimizer, _ = built
+    run, gradient = MegatronRun(chunks, optimizer), next(chunks[0].parameters()).main_grad
+    with pytest.raises(BadInputError, match="without a training pass"):
+        run.step()
+    run.forward_backward(**recipe.schedule_arguments(recipe.microbatches(0, 0), chunks))
+    for _ in range(2):
+        with run.scaling_gradients():
+            gradient.mul_(2)
+    gradient.clamp_(-1, 1)
+    with pytest.raises(BadInputError, match="the loop changes `main_grad`"):
+        run.step()
 
 
 def test_wrong_arguments_are_refused(built):

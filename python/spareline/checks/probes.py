@@ -43,7 +43,8 @@ class Probes:
         self._state, self.gather = state, gather
         self.witness = Witness()
         self._trained = {k: p for k, p in state.parameters.items() if k not in state.frozen}
-        self.edits = EditWatch(self._trained)
+        # The gradients of master weights lie in the script's own memory, which it must write to.
+        self.edits = EditWatch({} if state.masters.gradients else self._trained)
         self._has_trained = False
         #: Whether two warm-up passes gave the very same gradient.
         self._has_repeated = False

@@ -3,6 +3,7 @@
 - `run` has the `Run` that a script uses, and `config` refuses what that cannot honour.
 - `weights` gives the run the optimizer's masters, and fills Megatron's own weights from them.
 - `places` says where each of those lies in the whole model.
+- `buckets` lets the gradients leave during the backward pass.
 - `experts` moves the routers' biases by the loads of all groups.
 """
 

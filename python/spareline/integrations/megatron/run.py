@@ -1,7 +1,8 @@
 """A `Run` for Megatron-Core's model, schedules, optimizer and scheduler."""
 
 import traceback
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import Any, NoReturn
 
 import torch
@@ -12,6 +13,8 @@ from torch import Tensor, nn
 
 from spareline import Commit, Run
 from spareline.errors import refusal
+from spareline.heuristics import Check
+from spareline.integrations.megatron.buckets import EarlyBuckets
 from spareline.integrations.megatron.config import check_model, checked_optimizers
 from spareline.integrations.megatron.experts import ExpertBiases
 from spareline.integrations.megatron.weights import Weights
@@ -62,6 +65,9 @@ class MegatronRun(Run):
             )
         self._experts = experts = ExpertBiases(self._chunks)
         self._weights = Weights(self._chunks, optimizers)
+        self._buckets = EarlyBuckets(self._weights)
+        #: How often the gradients had been written to when that was last allowed.
+        self._writes: list[int] = []
         #: This rank's part of the state.
         self.masters = self._weights.masters
         #: What the latest training pass has left for `step`: its tokens, and its expert loads.
@@ -99,10 +105,12 @@ class MegatronRun(Run):
         def finalize_in_group(model: Any, tokens: Tensor | None = None, **others: Any) -> None:
             self._counted = tokens, self._experts.take_loads()
             finalize(model, None, **others)
+            self._writes = self._weights.gradient_writes()
 
         if not forward_only:
             model_parallel_cuda_manual_seed(torch.initial_seed() % _SEEDS)
             self._experts.clear_loads()
+            self._buckets.begin_pass()
             for chunk in self._chunks:
                 chunk.zero_grad_buffer()
         self._weights.gather(may_overlap=not forward_only)
@@ -134,6 +142,7 @@ class MegatronRun(Run):
                 "run.step() was called without a training pass",
                 "call run.forward_backward() in place of Megatron's forward_backward_func",
             )
+        self._refuse_edits()
         (tokens, loads), self._counted = self._counted, None
         if tokens is not None:
             if divide_by is not None:
@@ -145,6 +154,22 @@ class MegatronRun(Run):
             loss = None if loss is None else loss * ranks
             divide_by = tokens * ranks if parallel_state.is_pipeline_last_stage() else None
         return super().step(loss, divide_by=divide_by, stats={**(stats or {}), **loads})
+
+    @contextmanager
+    def scaling_gradients(self) -> Iterator[None]:
+        """Lets the step function change `main_grad` linearly. See `Run.scaling_gradients`."""
+        self._refuse_edits()
+        yield
+        self._writes = self._weights.gradient_writes()
+
+    def _refuse_edits(self) -> None:
+        if self._counted is not None and self._weights.gradient_writes() != self._writes:
+            with self.adapter.halting():
+                Check.GRADIENT_EDITS.refuse(
+                    "the loop changes `main_grad` before the groups' gradients are averaged",
+                    "clip by the optimizer's clip_grad; if that code only scales or masks the "
+                    "gradients, put it inside `with run.scaling_gradients():`",
+                )
 
     def gather_weights(self) -> None:
         """Call it on all ranks before you read the model other than by `forward_backward`."""

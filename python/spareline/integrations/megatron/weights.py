@@ -60,6 +60,11 @@ class Weights:
         for group in self.bucket_groups:
             group.param_gather_dispatched = not may_overlap
 
+    def gradient_writes(self) -> list[int]:
+        """Each `main_grad` is a view of its bucket, and so shares that count."""
+        buckets = (bucket for group in self.bucket_groups for bucket in group.buckets)
+        return [torch_compat.count_writes(bucket.grad_data) for bucket in buckets]
+
     def _add(self, weight: Any, place: Place, values: Tensor, flat: range | None) -> nn.Parameter:
         own, gradient = weight.detach(), weight.main_grad
         if flat is not None:
