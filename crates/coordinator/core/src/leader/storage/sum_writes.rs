@@ -158,7 +158,8 @@ impl SumWrites {
         };
         self.writing.iter().find_map(|(&(host, _), &LateFile { file, awaited_until, .. })| {
             let is_due = round_of(file) == round && at < awaited_until && !has_enough(file);
-            (is_due && view.is_alive(host)).then_some(host)
+            // The death of a host ends the round in flight, but no other.
+            (is_due && (view.is_alive(host) || round == in_flight(view.run_state))).then_some(host)
         })
     }
 
@@ -168,7 +169,7 @@ impl SumWrites {
 
     /// A disk that the commit would still wait for at that time.
     pub fn awaited_disk(&self, view: View, at: Now) -> Option<HostId> {
-        let round = (view.run_state.position().next(), view.run_state.generation());
+        let round = in_flight(view.run_state);
         match view.run_state.sum_handling() {
             SumHandling::StoreBehind => self.awaited_for_trailing(view, at),
             SumHandling::Store if view.run_state.sought_sum().is_none() => {
@@ -224,7 +225,9 @@ impl SumWrites {
                 .fresh(view, view.now)
                 .is_some_and(|it| !(is_wanted && self.is_safe(run_state, it)));
         let last = run_state.committed();
-        self.unlogged(run_state, if is_put_off { last.previous() } else { last })
+        let mut sums = self.unlogged(run_state, if is_put_off { last.previous() } else { last });
+        sums.retain(|it| (it.step, it.generation) != in_flight(run_state));
+        sums
     }
 
     pub fn on_script_waiting(&mut self, host: HostId, step: Step) {
@@ -238,6 +241,10 @@ impl SumWrites {
     }
 }
 
+fn in_flight(run_state: &RunState) -> RoundId {
+    (run_state.position().next(), run_state.generation())
+}
+
 fn round_of(file: SumFile) -> RoundId {
     (file.step, file.generation)
 }
@@ -245,7 +252,7 @@ fn round_of(file: SumFile) -> RoundId {
 /// Whether the round is in flight or has lately been settled, and the log lists no sum for it.
 fn is_unlogged(run_state: &RunState, round @ (step, generation): RoundId) -> bool {
     let sums = run_state.stored_sums();
-    round == (run_state.position().next(), run_state.generation())
+    round == in_flight(run_state)
         || sums.trailing().is_some_and(|it| it.round() == round)
         || sums.get(step).is_none()
             && step > sums.retired()
