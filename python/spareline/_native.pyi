@@ -1,7 +1,7 @@
 from collections.abc import Callable, Sequence
 from os import PathLike
 from pathlib import Path
-from typing import Literal, TypeAlias, final
+from typing import Any, Literal, TypeAlias, final
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,6 +27,7 @@ def finish_slice(
     summed: tuple[int, int],
     measured: Sequence[tuple[int, int]],
 ) -> tuple[list[int], float, float]: ...
+def hash_identities(tables: list[dict[Any, Any]], is_deep: bool) -> list[int]: ...
 def read_shard(file: Bytes) -> tuple[list[tuple[str, str, list[int], Bytes]], dict[str, str]]: ...
 def take_sigterm_only_from_parent() -> None: ...
 def terminate_handler() -> int: ...

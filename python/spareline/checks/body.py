@@ -402,9 +402,9 @@ class _Counters:
 
     def __init__(self, state: State) -> None:
         self._attributes = state.attributes
-        self._before: dict[str, Value] | None = None
+        self._before: Mapping[str, Value] | None = None
         #: The values before and after each run that was watched.
-        self._runs: list[tuple[dict[str, Value], dict[str, Value]]] = []
+        self._runs: list[tuple[Mapping[str, Value], Mapping[str, Value]]] = []
 
     def begin(self) -> None:
         if len(self._runs) < 2:

@@ -9,7 +9,7 @@ import ast
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager
-from functools import partial
+from functools import cache, partial
 from itertools import chain, compress, count
 from operator import call, is_not
 from typing import NamedTuple, TypeGuard
@@ -39,6 +39,7 @@ from spareline.checks.variables import (
     is_same,
 )
 from spareline.state.state import State
+from spareline.state.tables import Tables
 
 
 class Finding(NamedTuple):
@@ -109,6 +110,9 @@ class UnsavedVariables:
         self.used_modules = {it for it in search.of_libraries if self._is_used(it)}
         self._children = list(map(torch_compat.children_table, state.attributes.modules()))
         self._hook_tables = [it for each in state.attributes.modules() for it in hook_tables(each)]
+        self._structure = Tables([*self._children, *self._hook_tables])
+        #: It keeps a new module or hook from getting the address of an old one.
+        self._held: list[object] = []
         self._parts: dict[str, list[int]] = {}
         self.rebuilt()
         #: The shapes of the modules' tables, which change when a cache is built anew.
@@ -207,10 +211,14 @@ class UnsavedVariables:
 
         Behind a flag that the script has named, each process does that for itself.
         """
-        children = list(map(id, chain.from_iterable(map(dict.values, self._children))))
-        hooks = chain.from_iterable(map(dict.values, filter(None, self._hook_tables)))
-        own = [id(it) for it in hooks if self._search.is_own(getattr(it, "__module__", None))]
-        before, self._parts = self._parts, {"modules": children, "hooks": own}
+        if not self._structure.changed():
+            return []
+        children = list(chain.from_iterable(map(dict.values, self._children)))
+        hooks = list(chain.from_iterable(map(dict.values, filter(None, self._hook_tables))))
+        is_own = cache(self._search.is_own)
+        own = [id(it) for it in hooks if is_own(getattr(it, "__module__", None))]
+        before, self._parts = self._parts, {"modules": list(map(id, children)), "hooks": own}
+        self._held = [*children, *hooks]
         names = {k for k, v in before.items() if v != self._parts[k]} - heuristics.host_locals
         return [Finding("model's", it) for it in sorted(names) if self._named_changed_in is None]
 

@@ -1,6 +1,6 @@
 """The checks of a host's warm-up, in the order in which that reaches them."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import replace
 from typing import TYPE_CHECKING
@@ -36,7 +36,7 @@ class WarmupChecks:
     ) -> None:
         self._model, self._known, self._state = model, known, known.state
         self._body, self._probes, self._restore = body, probes, restore
-        self._attributes_before: dict[str, Value] = {}
+        self._attributes_before: Mapping[str, Value] = {}
         self._changed_attributes: dict[str, Value] = {}
 
     def before_first_pass(self) -> None:

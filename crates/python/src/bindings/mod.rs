@@ -3,6 +3,7 @@ mod errors;
 mod exchange;
 mod exit;
 mod host;
+mod identities;
 mod memory;
 mod peer;
 mod privacy;
@@ -33,6 +34,7 @@ mod _native {
         exchange::{Sources, average_blocks, fingerprints, finish_slice},
         exit::terminate_handler,
         host::{Host, Options},
+        identities::hash_identities,
         main,
         memory::Bytes,
         peer::Peer,
