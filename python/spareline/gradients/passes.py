@@ -20,6 +20,7 @@ from spareline.gradients.checksums import Checksums, of_words
 from spareline.gradients.fingerprint import fingerprint, sources_of
 from spareline.gradients.gradient import Offer
 from spareline.gradients.sum_buffer import SumBuffer
+from spareline.tensors import to_device
 
 #: A block's length is a multiple of this. It then has whole words, and is aligned as NCCL likes.
 BLOCK_FLOATS_MIN = 8
@@ -121,14 +122,14 @@ class Passes:
         checksums = of_words(blocks.view(torch.int64))
         if list(senders) == list(range(self._hosts)):
             self.checksums.received.add_(checksums)
-            parts = list(blocks.unbind())
+            order = None
         else:
             turns = [(senders[:nth].count(rank), rank) for nth, rank in enumerate(senders)]
             places = {turn: place for place, turn in enumerate(sorted(turns))}
             for (_, rank), place in places.items():
                 self.checksums.received[rank].add_(checksums[place])
-            parts = [blocks[places[turn]] for turn in turns]
-        mean = add_up(parts) / self._divisor
+            order = [places[turn] for turn in turns]
+        mean = add_rows(blocks, order) / self._divisor
         rounded = scratch[: self._hosts * width].view(self._hosts, width).copy_(mean)[0]
         self.checksums.sent.add_(of_words(rounded.view(torch.int64)))
         self.checksums.totals[of.number, 2].add_(_total(rounded))
@@ -253,9 +254,24 @@ class NativePasses(Passes):
         return 4 * block_width(of.stop - of.start, self._hosts)
 
 
+def add_rows(rows: Tensor, order: Sequence[int] | None = None) -> Tensor:
+    """As `add_up`, for these rows or for all."""
+    if rows.is_cpu or rows.dtype != torch.float32 or len(order or rows) == 1:
+        return add_up(rows.unbind() if order is None else [rows[each] for each in order])
+    # One launch for any number of rows. In this kernel one thread adds each column from the first
+    # index to the last, whereas the order of `sum` depends on the shape.
+    if order is None:
+        indices = torch.arange(len(rows), device=rows.device)
+    else:
+        indices = to_device(order, rows.device, torch.int64)
+    return torch.nn.functional.embedding_bag(indices[None], rows.contiguous(), mode="sum")[0]
+
+
 def add_up(parts: Sequence[Tensor]) -> Tensor:
     """The sum in float32, from the first to the last. It may overwrite the first."""
     total = parts[0].float()
+    if total.is_cuda and len(parts) > 1:
+        total += 0.0  # The kernel of `add_rows` starts from zero, and so never gives -0.0.
     for part in parts[1:]:
         total += part.to(total.device)
     return total
