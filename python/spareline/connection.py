@@ -118,6 +118,20 @@ def _is_on(name: str) -> bool:
     return (setting(name) or "").lower() in ("1", "true", "t", "yes", "y", "on")
 
 
+def await_sum(host: _native.Host) -> None:
+    """Waits until the last committed step's sum is stored, or no commit would wait for it."""
+    ticket = time.monotonic_ns()
+    while not host.await_sum(ticket):
+        host.note_script_progress(0.0)
+
+
+def await_sum(host: _native.Host) -> None:
+    """Waits until the last committed step's sum is stored, or no commit would wait for it."""
+    ticket = time.monotonic_ns()
+    while not host.await_sum(ticket):
+        host.note_script_progress(0.0)
+
+
 def ask_to_finish(host: _native.Host, step: int) -> _native.Task.End | None:
     """Waits until the log has the request. Returns the host's end, if that has prevented it."""
     deadline = None
@@ -128,6 +142,7 @@ def ask_to_finish(host: _native.Host, step: int) -> _native.Task.End | None:
             end = host.next_task()  # It raises if the run has failed.
             assert isinstance(end, _native.Task.End)
             return end
+    await_sum(host)
     return None
 
 

@@ -125,10 +125,11 @@ pub enum Takes {
 pub enum StoredSumsMode {
     /// No sum is stored, and a replay computes every step again.
     Off,
-    /// A step commits once its sum is synced.
+    /// A step's sum is synced before the next step commits, so a blackout may redo one step.
     #[default]
     Auto,
-    /// The same.
+    /// A step commits once its sum is synced. That costs each step a sync and a copy over the network, so
+    /// use it only if no committed step may be redone. See `journal/sums-behind-the-commit.md`.
     Sync,
 }
 
