@@ -94,6 +94,10 @@ class Forecast:
         self._history.append(self._arrivals)
         self._expected = [max(counts) for counts in zip(*self._history, strict=True)]
 
+    def was_complete(self, bucket: int) -> bool:
+        """Whether the bucket had all of the latest pass's accumulations when it seemed ready."""
+        return bucket not in self._miscounted
+
     def note_guess(self, bucket: int, *, was_right: bool) -> None:
         """Holds back a bucket that the loop has edited, for longer each time that it does."""
         if was_right:
