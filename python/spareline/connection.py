@@ -125,13 +125,6 @@ def await_sum(host: _native.Host) -> None:
         host.note_script_progress(0.0)
 
 
-def await_sum(host: _native.Host) -> None:
-    """Waits until the last committed step's sum is stored, or no commit would wait for it."""
-    ticket = time.monotonic_ns()
-    while not host.await_sum(ticket):
-        host.note_script_progress(0.0)
-
-
 def ask_to_finish(host: _native.Host, step: int) -> _native.Task.End | None:
     """Waits until the log has the request. Returns the host's end, if that has prevented it."""
     deadline = None

@@ -4,7 +4,6 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 
 from spareline.connection import await_sum
-from spareline.connection import await_sum
 from spareline.training.crashes import Crashes
 from spareline.training.follow_up import FollowUp
 from spareline.training.link import Link
@@ -34,9 +33,6 @@ class Evaluations:
             self._link.in_user_code(seconds),
             nullcontext() if group is None else group.router.evaluating(),
         ):
-            # A blackout must not undo the weights that the block is about to export or to judge.
-            if self.depth == 0 and self._link.connection is not None:
-                await_sum(self._link.host)
             # A blackout must not undo the weights that the block is about to export or to judge.
             if self.depth == 0 and self._link.connection is not None:
                 await_sum(self._link.host)

@@ -336,12 +336,6 @@ impl Host {
         Ok(py.detach(|| host.await_sum(ticket, SIGNAL_POLL * 4)))
     }
 
-    /// Returns whether the wait with this number is over. It waits only briefly, and without the GIL.
-    fn await_sum(&self, py: Python<'_>, ticket: u64) -> PyResult<bool> {
-        let host = self.running()?;
-        Ok(py.detach(|| host.await_sum(ticket, SIGNAL_POLL * 4)))
-    }
-
     fn announce_restart(&self) -> PyResult<()> {
         self.running().map(|host| host.announce_restart())
     }
