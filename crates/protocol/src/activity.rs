@@ -136,6 +136,11 @@ impl PhaseTimes {
         (millis > 0).then(|| Duration::from_millis(millis.into()))
     }
 
+    /// For each phase, the longer of the two times.
+    pub fn longest(self, other: Self) -> Self {
+        Self(std::array::from_fn(|phase| self.0[phase].max(other.0[phase])))
+    }
+
     /// Records a phase that ended without being cancelled. `Init` consists of several tasks, of
     /// which the longest counts.
     pub fn record(&mut self, phase: HostPhase, took: Duration) {

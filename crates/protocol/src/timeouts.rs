@@ -183,6 +183,8 @@ impl Timeouts {
     pub const HELLO_RETRY: Duration = Duration::from_secs(3);
     /// A relay that has no leader for this long sends its members to the coordinators directly.
     pub const RELAY_WITHOUT_LEADER: Duration = Duration::from_millis(2_500);
+    /// For how long a lead passes on all that its members say, once the leader has asked for that.
+    pub const WATCH: Duration = Duration::from_secs(2);
     /// A resyncing host asks another peer for a chunk that has not come after this long.
     /// A replay waits as long for a stored sum that may be about to turn up.
     pub const CHUNK_REPLY: Duration = Duration::from_secs(3);

@@ -185,9 +185,9 @@ impl Admission {
             let Some(host) = host.filter(|&it| cx.hosts[it].link == Some(link)) else { continue };
             // A relay's death says nothing about the hosts behind it, which will connect directly. Nor
             // does a close after a silence, which is TCP giving up on a partition.
-            let was_heard = cx.hosts[host].silent_for(cx.now) < cx.hosts.timing.heartbeat_timeout;
+            let was_heard = cx.view().silent_for(host) < cx.hosts.timing.heartbeat_timeout;
             let is_dead = was_heard && (only.is_some() || !cx.hosts[host].relayed);
-            cx.hosts.disconnect(host, is_dead);
+            cx.hosts.disconnect(cx.run_state, host, is_dead);
             if is_dead {
                 cx.clock.wake_now();
             }
@@ -199,7 +199,7 @@ impl Admission {
         match *change {
             Change::Joined(host) => {
                 self.settings.forget(host);
-                cx.hosts.begin_process(cx.now, host);
+                cx.hosts.begin_process(cx.now, cx.run_state, host);
                 if let Some(join) =
                     self.pending_joins.remove(&assignments.host(host).peer.incarnation)
                 {
@@ -240,7 +240,7 @@ pub(super) fn on_hung_up(cx: &mut Context, name: &str) {
     let host =
         cx.run_state.assignments().named(name).filter(|_| !cx.run_state.spec().uses_relays());
     if let Some(host) = host.filter(|&host| cx.hosts[host].number == 0) {
-        cx.hosts.disconnect(host, true);
+        cx.hosts.disconnect(cx.run_state, host, true);
     }
 }
 

@@ -51,7 +51,7 @@ pub(super) fn drop_if_outdated(cx: &mut Context, host: HostId) {
     let is_dismissed = cx.view().is_dismissed(host);
     if cx.run_state.has_outdated_script(host) && !is_dismissed {
         cx.tell(host, Notice::Refused(outdated()));
-        cx.hosts.disconnect(host, true);
+        cx.hosts.disconnect(cx.run_state, host, true);
     }
 }
 

@@ -80,7 +80,7 @@ pub(super) fn restart_hung_hosts(cx: &mut Context) {
     let run_state = cx.run_state;
     let view = cx.view();
     let waits = view.is_paused() && !matches!(run_state.phase(), Phase::Held | Phase::Ended(_));
-    let hosts = run_state.assignments().hosts().map(|(host, _)| host);
+
     let is_spare = |host| run_state.assignments().host(host).role == Role::Spare;
     // A load may be a stream's long way to its position, which a new process would begin again.
     let is_left_out = |host| {
@@ -88,7 +88,7 @@ pub(super) fn restart_hung_hosts(cx: &mut Context) {
             && !view.participates(host)
             && view.session(host).report.activity.phase == HostPhase::Compute
     };
-    let hung = hosts.filter(|&it| {
+    let hung = view.all_speakers().filter(|&it| {
         waits && view.must_restart(it)
             || view.hangs_in_a_pass(it) && (is_spare(it) || is_left_out(it))
     });

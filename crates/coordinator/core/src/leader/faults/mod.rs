@@ -108,7 +108,7 @@ pub(super) fn observe(cx: &mut Context) {
     // A wait for a disk or for a checker says nothing about exchanges.
     let view = cx.view();
     let is_checking = !cx.run_state.reviews().checks.is_empty()
-        && view.workers().any(|(_, it)| view.activity(it).phase == HostPhase::Compute);
+        && view.working_speakers().any(|(_, it)| view.activity(it).phase == HostPhase::Compute);
     if !view.votes().is_complete() && !is_checking {
         let (still_for, exchange) = (standstill(view), time_in_exchange(view));
         cx.hosts.timing.note_standstill(still_for);

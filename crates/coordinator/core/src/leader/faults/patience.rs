@@ -35,13 +35,13 @@ impl View<'_> {
         let Evidence::Overdue { observed, limit, peers_took, .. } = evidence else { return false };
         let margin = limit.saturating_sub(peers_took.unwrap_or(limit));
         let lately = self.now.saturating_sub(observed.saturating_sub(limit).min(margin));
-        let computing = self.workers().filter(|&(_, host)| {
+        let computing = self.working_speakers().filter(|&(_, host)| {
             let activity = self.activity(host);
             let is_computing = matches!(activity.phase, HostPhase::Compute | HostPhase::Update)
                 && activity.waits_for != Some(Blocker::Peers)
                 && !self.has_gradient(host);
             (is_computing || self.session(host).finished_at > lately) && self.is_alive(host)
         });
-        self.groups_beyond_one_machine(computing) * 4 > self.run_state.participants().len()
+        self.is_widespread(self.run_state.participants().len() / 4, computing)
     }
 }

@@ -121,13 +121,12 @@ fn discount_outages(view: View, suspicions: &mut Vec<Suspicion>) {
     // due count too.
     let nearly_silent =
         view.timing().blocking_timeout.saturating_sub(view.run_state.spec().heartbeat());
-    let is_quiet = |&(_, host): &_| view.session(host).silent_for(view.now) > nearly_silent;
-    let quiet = view.workers().filter(is_quiet);
+    let is_quiet = |&(_, host): &_| view.silent_for(host) > nearly_silent;
+    let quiet = view.working_speakers().filter(is_quiet);
     // The silence of one machine is one fault, however many groups it has hosts in.
-    let is_hiccup = view.groups_beyond_one_machine(quiet) > (participants / 8).max(1);
-    let alive = || view.run_state.assignments().hosts().filter(|&(host, _)| view.is_alive(host));
-    let deaf = alive().filter(|&(host, _)| view.session(host).report.deaf);
-    let is_leader_mute = deaf.count() * 2 > alive().count();
+    let is_hiccup = view.is_widespread((participants / 8).max(1), quiet);
+    let deaf = view.all_speakers().filter(|&it| view.session(it).report.deaf && view.is_alive(it));
+    let is_leader_mute = deaf.count() * 2 > view.alive_hosts();
     let failed_trainers = suspicions.iter().filter(|it| it.fault.cause == Cause::TrainerFailed);
     let failed_trainers: GroupSet =
         failed_trainers.filter_map(|it| view.group(it.fault.host)).collect();
@@ -166,9 +165,9 @@ fn add_silent_neighbours(view: View, suspicions: &mut Vec<Suspicion>) {
         return;
     }
     let lead = view.run_state.spec().heartbeat() * 3 / 2;
-    for (_, host) in view.workers().filter(|&(group, _)| !failed.contains(group)) {
+    for (_, host) in view.working_speakers().filter(|&(group, _)| !failed.contains(group)) {
         let Some(&(severity, limit)) = domains.get(&domain(host)) else { continue };
-        let observed = view.session(host).silent_for(view.now);
+        let observed = view.silent_for(host);
         let limit = limit.saturating_sub(lead).max(lead);
         if observed > limit {
             let evidence = Evidence::Silent { observed, limit };
@@ -179,9 +178,10 @@ fn add_silent_neighbours(view: View, suspicions: &mut Vec<Suspicion>) {
 
 /// How long a host must be silent before it loses its slot, which is longer if most hosts are.
 pub(crate) fn replacement_timeout(view: View) -> Duration {
-    let assigned = || view.run_state.spec().group_ids().flat_map(|group| view.members(group));
-    let silent = assigned().filter(|&host| view.presence(host) == Presence::Silent);
-    if silent.count() * 2 > assigned().count() {
+    let assignments = view.run_state.assignments();
+    let is_silent = |&it: &_| view.group(it).is_some() && view.presence(it) == Presence::Silent;
+    let silent = view.absent_hosts().filter(is_silent).count();
+    if silent > 0 && silent * 2 > assignments.hosts().len() - assignments.unassigned().count() {
         view.timeouts().outage
     } else {
         view.heartbeat_timeout * 2

@@ -10,8 +10,9 @@ use super::View;
 impl<'a> View<'a> {
     /// Every host that is not [alive](Self::is_alive).
     pub(crate) fn absent_hosts(self) -> impl Iterator<Item = HostId> + use<'a> {
-        let hosts = self.run_state.assignments().hosts().map(|(host, _)| host);
-        hosts.filter(move |&host| !self.is_alive(host))
+        self.all_speakers()
+            .chain(self.behind_silent_leads())
+            .filter(move |&host| !self.is_alive(host))
     }
 
     /// The hosts that [are leaving](Self::is_leaving), and have not been dismissed yet.

@@ -10,6 +10,8 @@ pub(super) mod copies;
 mod exceptions;
 mod group;
 mod hang_count;
+mod hearsay;
+mod sections;
 mod sessions;
 mod slowness;
 mod table;

@@ -1,7 +1,5 @@
 //! What the leader knows of one host at this moment.
 
-use std::time::Duration;
-
 use spareline_protocol::{Incarnation, Now, Peer, Rank, Report, Step};
 
 use crate::run_state::Role;
@@ -17,6 +15,7 @@ pub struct Session {
     pub(crate) number: u64,
     pub(crate) relayed: bool,
     pub(crate) since: Now,
+    /// When it last spoke for itself. `View::heard_at` and `View::silent_for` count its lead too.
     pub(crate) heard_at: Now,
     /// When it last spoke again after a silence.
     pub(crate) returned_at: Now,
@@ -110,10 +109,5 @@ impl Session {
     pub(crate) fn awaited(heard_at: Now) -> Self {
         let [since, watched_since, hearing_at, staying_at] = [heard_at; 4];
         Self { since, heard_at, watched_since, hearing_at, staying_at, ..Self::default() }
-    }
-
-    /// The time since the host's last heartbeat.
-    pub fn silent_for(&self, now: Now) -> Duration {
-        now.saturating_sub(self.heard_at)
     }
 }

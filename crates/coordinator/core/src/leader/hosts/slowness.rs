@@ -78,17 +78,21 @@ impl View<'_> {
         observed > most.min(limit * PATIENCE_FACTOR)
     }
 
-    /// The number of groups that these participants are in, or 0 if one machine explains them: it
-    /// has one of them in each of those groups, and some other participant does without it.
-    pub(crate) fn groups_beyond_one_machine(
+    /// Whether these participants are in more than `most` groups, and no machine explains that by having
+    /// one of them in each of those groups while some other participant does without it.
+    pub(crate) fn is_widespread(
         &self,
+        most: usize,
         workers: impl Iterator<Item = (GroupId, HostId)>,
-    ) -> usize {
+    ) -> bool {
         let workers: Vec<_> = workers.collect();
         let groups = workers.iter().map(|&(group, _)| group).collect::<GroupSet>().len();
+        if groups <= most {
+            return false;
+        }
         let everyone = self.run_state.participants().len();
         let mut machines =
             self.groups_by_machine(workers.into_iter()).zip(self.groups_by_machine(self.workers()));
-        if machines.any(|(struck, all)| struck == groups && all < everyone) { 0 } else { groups }
+        !machines.any(|(struck, all)| struck == groups && all < everyone)
     }
 }

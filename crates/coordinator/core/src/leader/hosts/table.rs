@@ -3,14 +3,15 @@
 use std::{collections::BTreeSet, ops::Index, time::Duration};
 
 use spareline_protocol::{
-    Activity, Blocker, Digest, GroupId, Hello, HostId, Now, PassOutcome, Passes, PhaseProgress,
-    Report, Slot, Step, Timeouts, Vote,
+    Digest, GroupId, Hello, HostId, Now, PassOutcome, Passes, PhaseProgress, Report, Slot, Step,
+    Timeouts, Vote,
 };
 
 use super::{
     announcement::{LinkRanks, link_ranks},
     built::BuiltModels,
     group::GroupSummary,
+    sections::Sections,
     sessions::{LinkId, Session, Told},
     timing::TimingStats,
     votes::Votes,
@@ -24,7 +25,8 @@ const HELLO_TIME_PER_HOST: Duration = Duration::from_micros(50);
 #[derive(Debug)]
 pub(crate) struct HostTable {
     /// By [`HostId`].
-    sessions: Vec<Session>,
+    pub(super) sessions: Vec<Session>,
+    pub(super) sections: Sections,
     /// By [`GroupId`].
     groups: Vec<GroupSummary>,
     votes: Votes,
@@ -49,7 +51,10 @@ impl HostTable {
         let heard_at = now + HELLO_TIME_PER_HOST * hosts as u32;
         let sessions = Vec::from_iter((0..hosts).map(|_| Session::awaited(heard_at)));
         let summary = |group| GroupSummary::of(run_state, group, &sessions);
+        let mut sections = Sections::default();
+        sections.follow_assignments(run_state);
         Self {
+            sections,
             groups: run_state.spec().group_ids().map(summary).collect(),
             sessions,
             votes: Votes::new(run_state),
@@ -120,6 +125,10 @@ impl HostTable {
                 "a closed host has no link",
             ),
             (run_state.spec().group_ids().all(fits), "each group's summary is up to date"),
+            (
+                self.sections.fits(run_state, |it| self[it].link),
+                "each host speaks, or is covered by the section on its link",
+            ),
             (votes.fits(run_state), "only the participants vote, and each is counted once"),
             (timing.blocking_timeout <= timing.heartbeat_timeout, "the timeouts are in order"),
         ]
@@ -129,7 +138,8 @@ impl HostTable {
 /// Connections.
 impl HostTable {
     /// A new process has taken the host's name.
-    pub fn begin_process(&mut self, now: Now, host: HostId) {
+    pub fn begin_process(&mut self, now: Now, run_state: &RunState, host: HostId) {
+        self.release(run_state, host);
         let mut session = Session::awaited(now);
         self.built.forget(host);
         if let Some(former) = self.sessions.get_mut(host.index()) {
@@ -148,6 +158,7 @@ impl HostTable {
         link: LinkId,
         hello: Hello,
     ) {
+        self.release(run_state, host);
         self.built.note(run_state, host, hello.report.built);
         let record = run_state.assignments().host(host);
         let assigned = record.slot().zip(run_state.group_version_of(host));
@@ -173,7 +184,8 @@ impl HostTable {
     }
 
     /// The host has no link any more. `is_dead` says whether its process has most likely ended.
-    pub fn disconnect(&mut self, host: HostId, is_dead: bool) {
+    pub fn disconnect(&mut self, run_state: &RunState, host: HostId, is_dead: bool) {
+        self.release(run_state, host);
         let session = &mut self.sessions[host.index()];
         (session.link, session.closed) = (None, is_dead);
     }
@@ -200,6 +212,11 @@ impl HostTable {
         host: HostId,
         report: Report,
     ) -> bool {
+        // Its lead has done likewise. Any other news may set the host apart from those sampled for it.
+        match report.is_exceptional() {
+            true => self.release(run_state, host),
+            false => self.sections.add_sample(run_state, host),
+        }
         if report.built != self.sessions[host.index()].report.built {
             self.built.note(run_state, host, report.built);
         }
@@ -229,12 +246,11 @@ impl HostTable {
 
     /// Call this once the session has the host's latest report.
     fn note_heard(&mut self, now: Now, run_state: &RunState, host: HostId) {
+        let gap = self.silent_for(now, host);
         if let Some(slot) = run_state.assignments().host(host).slot() {
-            let gap = self.sessions[host.index()].silent_for(now);
             self.timing.record_gap(slot.group, gap);
         }
-        let was_silent =
-            self.sessions[host.index()].silent_for(now) > self.timing.heartbeat_timeout;
+        let was_silent = gap > self.timing.heartbeat_timeout;
         let session = &mut self.sessions[host.index()];
         if was_silent {
             session.returned_at = now;
@@ -270,15 +286,7 @@ impl HostTable {
             let own = vec![(slot.group, PassOutcome::Finite(summary))];
             report.passes = Some(Passes { id, own, ..Passes::default() });
         }
-        let Activity { collectives, group_version, times, .. } = report.activity;
-        let waits_for = Some(Blocker::Leader);
-        report.activity =
-            Activity { waits_for, collectives, group_version, times, ..Activity::default() };
-        report.computed = Some(vote.step);
-        if let Some(holding) = &mut report.holding {
-            (holding.step, holding.digest, holding.reach) =
-                (run_state.position(), vote.digest, vote.step);
-        }
+        report.note_vote(&vote);
         self.groups[slot.group.index()].note_report(slot, &self.sessions[host.index()]);
         self.votes.record(slot, vote);
     }
@@ -309,7 +317,8 @@ impl HostTable {
 
     /// Sums up anew the groups that an entry has changed. Call this once each new host has a session.
     pub fn follow_assignments(&mut self, run_state: &RunState) {
-        self.groups.truncate(run_state.spec().groups as usize);
+        self.sections.follow_assignments(run_state);
+self.groups.truncate(run_state.spec().groups as usize);
         for group in run_state.spec().group_ids() {
             let summary = || GroupSummary::of(run_state, group, &self.sessions);
             match self.groups.get_mut(group.index()) {

@@ -27,7 +27,7 @@ pub struct View<'a> {
     pub now: Now,
     /// The state after the last applied entry.
     pub run_state: &'a RunState,
-    hosts: &'a HostTable,
+    pub(super) hosts: &'a HostTable,
     /// A host that sends no heartbeat for this long counts as silent.
     pub heartbeat_timeout: Duration,
 }
@@ -172,6 +172,12 @@ impl<'a> View<'a> {
         self.is_every_rank(group, |host| self.has_gradient(host))
     }
 
+    /// Whether the group's speakers have their gradients. This can be true a heartbeat before
+    /// [`Self::has_gradients`] is.
+    pub(crate) fn has_finished(&self, group: GroupId) -> bool {
+        self.speakers(group).all(|host| self.has_gradient(host))
+    }
+
     /// Whether each slot of the group has a host that passes the test.
     pub(crate) fn is_every_rank(&self, group: GroupId, test: impl Fn(HostId) -> bool) -> bool {
         self.run_state.assignments().members(group).iter().all(|host| host.is_some_and(&test))
@@ -182,7 +188,7 @@ impl<'a> View<'a> {
         let session = self.session(host);
         if session.closed {
             Presence::Closed
-        } else if session.silent_for(self.now) > self.heartbeat_timeout {
+        } else if self.silent_for(host) > self.heartbeat_timeout {
             Presence::Silent
         } else if session.link.is_none() {
             Presence::Awaited
@@ -197,7 +203,7 @@ impl<'a> View<'a> {
         let assignments = self.run_state.assignments();
         let relay = self.session(host).relayed.then(|| self.run_state.relay_of(host)).flatten();
         relay.is_some_and(|relay| {
-            self.session(relay).silent_for(self.now) > self.run_state.spec().heartbeat() * 3 / 2
+            self.silent_for(relay) > self.run_state.spec().heartbeat() * 3 / 2
                 && assignments.host(relay).machine != assignments.host(host).machine
         })
     }
@@ -237,10 +243,10 @@ impl<'a> View<'a> {
         // An earlier report may be from before the commit.
         let since = self.timing().step_began_at + self.heartbeat_timeout;
         self.now > since
-            && self.workers().any(|(_, host)| {
+            && self.working_speakers().any(|(_, host)| {
                 let session = self.session(host);
                 session.report.activity.phase == HostPhase::UserCode
-                    && session.heard_at > since
+                    && self.heard_at(host) > since
                     && !self.is_current(host)
             })
     }
@@ -265,8 +271,7 @@ impl<'a> View<'a> {
 
     /// Whether a stop has only a scheduler's grace period. The signals may follow an operator's stop.
     pub(crate) fn is_job_ending(&self) -> bool {
-        let hosts = self.run_state.assignments().hosts().map(|(host, _)| host);
-        let mut live = hosts.filter(|&it| self.is_alive(it)).peekable();
+        let mut live = self.all_speakers().filter(|&it| self.is_alive(it)).peekable();
         self.run_state.is_job_ending()
             || live.peek().is_some() && live.all(|it| self.session(it).report.leaving)
     }
@@ -332,8 +337,11 @@ impl<'a> View<'a> {
 
     /// The groups among the participants with a host that has been silent for longer than this.
     pub(crate) fn quiet_groups(&self, silence: Duration) -> GroupSet {
-        let is_quiet = |host| self.session(host).silent_for(self.now) > silence;
-        self.workers().filter(|&(_, host)| is_quiet(host)).map(|(group, _)| group).collect()
+        let is_quiet = |host| self.silent_for(host) > silence;
+        self.working_speakers()
+            .filter(|&(_, host)| is_quiet(host))
+            .map(|(group, _)| group)
+            .collect()
     }
 
     pub(crate) fn quorum(&self) -> usize {

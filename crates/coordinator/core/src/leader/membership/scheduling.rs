@@ -395,12 +395,12 @@ impl Scheduler<'_> {
             Presence::Closed
                 if session.report.restarting
                     && !record.is_unfit()
-                    && session.silent_for(view.now) < Timeouts::RESTART_WAIT_MAX =>
+                    && view.silent_for(host) < Timeouts::RESTART_WAIT_MAX =>
             {
                 Health::Suspect
             }
             Presence::Closed => Health::Failed,
-            Presence::Silent if session.silent_for(view.now) > grace() => Health::Failed,
+            Presence::Silent if view.silent_for(host) > grace() => Health::Failed,
             Presence::Silent | Presence::Awaited => Health::Suspect,
             // The loss of a rank would abort the collectives of an evaluation that may yet finish.
             Presence::Alive

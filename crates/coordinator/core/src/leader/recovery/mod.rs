@@ -89,7 +89,7 @@ impl Recovery {
         let participants = self.pause.participants(view)?;
         // A leader that has stopped hearing the hosts pauses the run, and would then resume it with
         // whichever group it heard last. So each host must have reported since the pause began.
-        let is_heard = |host| view.session(host).heard_at >= view.timing().round_began_at;
+        let is_heard = |host| view.heard_at(host) >= view.timing().round_began_at;
         if !participants.iter().all(|group| view.members(group).all(is_heard)) {
             return None;
         }
@@ -137,7 +137,7 @@ impl Recovery {
 
     /// Call this for each message of a host, before its session has it.
     pub fn note_message(&mut self, view: View, host: HostId) {
-        if view.session(host).silent_for(view.now) > view.heartbeat_timeout && view.is_paused() {
+        if view.silent_for(host) > view.heartbeat_timeout && view.is_paused() {
             self.pause.note_return(view.now);
         }
     }

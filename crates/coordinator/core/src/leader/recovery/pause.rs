@@ -193,7 +193,7 @@ pub(crate) fn may_wake_with_state(view: View) -> bool {
 fn lost_lanes(view: View, patience: Duration) -> impl Iterator<Item = Rank> {
     let assignments = view.run_state.assignments();
     let may_have_copy = move |host: HostId| {
-        let silent_for = view.session(host).silent_for(view.now);
+        let silent_for = view.silent_for(host);
         let has_copy = view.copy(host).is_some();
         match view.presence(host) {
             Presence::Alive => has_copy && check_last_copy(view, host).is_none(),

@@ -12,7 +12,8 @@ use spareline_protocol::{
 use super::{
     Severity, Suspicion,
     limits::{
-        Limit, PEER_FACTOR, StepProgress, backed_off, lane, margin, time_alone, time_for_last_sum,
+        Limit, PEER_FACTOR, StepProgress, backed_off, lane, lane_heard, margin, time_alone,
+        time_for_last_sum,
     },
 };
 use crate::{
@@ -47,7 +48,7 @@ impl Deadline {
         // it while some rank has no copy, because all hosts then wait for a checkpoint.
         let round_began_at = view.participates(host).then_some(view.timing().round_began_at);
         let since = session.watched_since.max(view.timing().lacked_copy_at);
-        let watched = session.heard_at.saturating_sub(round_began_at.unwrap_or(since));
+        let watched = view.heard_at(host).saturating_sub(round_began_at.unwrap_or(since));
         if activity.phase == HostPhase::Idle || activity.waits_for == Some(Blocker::Peers) {
             activity.elapsed = activity.elapsed.min(watched);
         }
@@ -73,7 +74,7 @@ impl Deadline {
     /// and its mates outside one. But they have spent all of their lateness waiting, and it none.
     fn has_hardly_waited(&self, view: View) -> bool {
         // Some ranks always wait longer than others, as the stages of a pipeline do.
-        let finished = lane(view, self.host).filter(|peer| peer.phase == HostPhase::Reduce);
+        let finished = lane_heard(view, self.host).filter(|peer| peer.phase == HostPhase::Reduce);
         let usual = median(finished.map(|peer| peer.blocked)).unwrap_or_default();
         let lateness = self.activity.elapsed.saturating_sub(self.peers_took.unwrap_or_default());
         self.activity.blocked < usual + lateness / 2
@@ -111,10 +112,10 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
         let waiting = owed::awaits_owner(view, host).then(|| view.timing().slowest.get());
         pass.filter(|_| view.has_gradient(host)).or(waiting)
     };
-    let finished =
-        working.iter().filter(|&it| view.has_gradients(it) || owed::is_waiting(view, it));
-    let times: Vec<_> = finished.filter_map(|it| view.members(it).filter_map(time).max()).collect();
-    let hosts = || working.iter().flat_map(|group| view.members(group));
+    let finished = working.iter().filter(|&it| view.has_finished(it) || owed::is_waiting(view, it));
+    let times: Vec<_> =
+        finished.filter_map(|it| view.speakers(it).filter_map(time).max()).collect();
+    let hosts = || working.iter().flat_map(|group| view.speakers(group));
     let compute = median(times.iter().copied()).or_else(|| median(hosts().filter_map(time)));
     let is_blocked = |host| view.activity(host).waits_for == Some(Blocker::Collective);
     let is_comparable = compute.is_some() || !step.is_zero() && hosts().any(is_blocked);
@@ -124,7 +125,7 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
         // A long pass may be called off because a spare has taken a slot of the group at the quorum,
         // or because a replay deals its batches anew.
         let is_late = view.has_late_batch(group) || run_state.position() < run_state.committed();
-        out.extend(view.members(group).filter_map(|host| {
+        out.extend(view.speakers(group).filter_map(|host| {
             let may_be_long = is_late && view.is_at_own_pace(host);
             let limit = view.timeouts().late_max * u32::from(may_be_long);
             check_abort(view, host, limit.max(view.heartbeat_timeout))
@@ -142,7 +143,7 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
                     )
             };
             let ranks = view
-                .members(group)
+                .speakers(group)
                 .filter(is_pending)
                 .map(|it| Deadline::new(view, it, compute, margin));
             out.extend(check_group(view, ranks, Severity::Blocking, Cause::Late));
@@ -151,7 +152,7 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
     // A lone group has no peer to be compared with. If it cannot apply the last step, only a
     // restore can help, and that needs the run to pause. The first update may be compiling.
     if run_state.participants().len() == 1 && !run_state.step_time().is_zero() {
-        out.extend(view.workers().filter_map(|(_, host)| check_last_copy(view, host)));
+        out.extend(view.working_speakers().filter_map(|(_, host)| check_last_copy(view, host)));
     }
 }
 
@@ -167,14 +168,14 @@ pub(super) fn check_standstill(view: View, out: &mut Vec<Suspicion>) {
     if !view.is_paused() {
         if view.now > view.timing().step_began_at + view.timeouts().no_peers {
             for group in view.run_state.participants().iter() {
-                let ranks = view.members(group).filter_map(deadline);
+                let ranks = view.speakers(group).filter_map(deadline);
                 out.extend(check_group(view, ranks, Severity::Failed, Cause::Hung));
             }
         }
         return;
     }
     // No step leaves a host of a paused run behind, and it may have the only copy of its state.
-    for host in view.absent_groups().flat_map(|group| view.members(group)) {
+    for host in view.absent_groups().flat_map(|group| view.speakers(group)) {
         let Activity { phase, waits_for, cancelled_for, .. } = view.activity(host);
         let is_own_work = matches!(phase, HostPhase::Update | HostPhase::Checksum)
             || phase == HostPhase::Compute && (waits_for.is_none() || cancelled_for.is_some());
@@ -217,7 +218,7 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
     let absent = view.absent_groups();
     let hosts = absent
         .clone()
-        .flat_map(|it| view.members(it))
+        .flat_map(|it| view.speakers(it))
         .chain(assignments.replacements().values().copied());
     let mut stalled = Vec::new();
     for host in hosts.filter(|&host| view.is_alive(host)) {
@@ -269,11 +270,11 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
         }
     }
     for group in absent {
-        if view.members(group).any(|host| view.is_in_rendezvous(host)) {
-            let ranks = view.members(group).filter(|&host| !view.has_met(host));
+        if view.speakers(group).any(|host| view.is_in_rendezvous(host)) {
+            let ranks = view.speakers(group).filter(|&host| !view.has_met(host));
             stalled.extend(check_group(view, ranks.map(deadline), Severity::Failed, Cause::Hung));
         }
-        let ranks = view.members(group).filter(|&it| view.is_alive(it) && is_in_joint_update(it));
+        let ranks = view.speakers(group).filter(|&it| view.is_alive(it) && is_in_joint_update(it));
         stalled.extend(check_joint_update(view, group, ranks.map(deadline)));
         stalled.extend(check_restarts(view, group, stall));
     }
@@ -310,7 +311,7 @@ fn check_joint_update(
     let overdue = ranks
         .filter(|it| it.is_missed() && view.now > view.session(it.host).rejoin.began_at + it.limit);
     let was_guessed = |host| view.run_state.assignments().host(host).blamed == Some(Cause::Stuck);
-    let cause = if view.members(group).any(was_guessed) { Cause::Hung } else { Cause::Stuck };
+    let cause = if view.speakers(group).any(was_guessed) { Cause::Hung } else { Cause::Stuck };
     check_group(view, overdue, Severity::Failed, cause)
 }
 
@@ -320,7 +321,7 @@ fn check_joint_update(
 /// seldom had a state to give up is the one that comes late. Otherwise each is tried in turn.
 fn check_restarts(view: View, group: GroupId, stall: Duration) -> Option<Suspicion> {
     let rejoin = |host| view.session(host).rejoin;
-    let most = view.members(group).map(rejoin).max_by_key(|it| it.restarts)?;
+    let most = view.speakers(group).map(rejoin).max_by_key(|it| it.restarts)?;
     let is_missing_update = |host| {
         view.needs_group(host) == NeedsGroup::ToUpdate
             && view.run_state.group_version_of(host) == Some(view.activity(host).group_version)
@@ -331,7 +332,7 @@ fn check_restarts(view: View, group: GroupId, stall: Duration) -> Option<Suspici
     if most.restarts < RESTARTS_MAX || !is_trying || !view.is_every_rank(group, is_missing_update) {
         return None;
     }
-    let host = view.members(group).min_by_key(|&host| {
+    let host = view.speakers(group).min_by_key(|&host| {
         (rejoin(host).restarts * 2 >= most.restarts, view.session(host).assigned_at)
     })?;
     let elapsed = view.now.saturating_sub(most.first_restart_at);
@@ -343,7 +344,7 @@ fn check_restarts(view: View, group: GroupId, stall: Duration) -> Option<Suspici
 
 /// Whether the host's set-up needs the rest of its group, so that no spare could overtake it.
 fn is_in_joint_setup(view: View, host: HostId) -> bool {
-    let ranks = view.group(host).into_iter().flat_map(|group| view.members(group));
+    let ranks = view.group(host).into_iter().flat_map(|group| view.speakers(group));
     let mut others = ranks.filter(|&it| it != host).map(|it| view.activity(it));
     others.any(|it| it.phase == HostPhase::Init && it.collectives > 0)
 }
@@ -374,11 +375,9 @@ fn check_group(
 ) -> Vec<Suspicion> {
     // A rank that has just finished may be the one that kept the others waiting until now.
     let is_just_released = |&Deadline { host, activity, limit, .. }: &Deadline| {
-        let mut group = view.group(host).into_iter().flat_map(|group| view.members(group));
+        let mut group = view.group(host).into_iter().flat_map(|group| view.speakers(group));
         activity.elapsed.saturating_sub(activity.blocked) <= limit
-            && group.any(|member| {
-                view.session(host).heard_at < view.session(member).finished_at + limit
-            })
+            && group.any(|member| view.heard_at(host) < view.session(member).finished_at + limit)
     };
     let missed = ranks.map(|it| (it.is_missed() && !is_just_released(&it)).then_some(it));
     let mut ranks = missed.collect::<Option<Vec<_>>>().unwrap_or_default();
@@ -413,7 +412,8 @@ fn check_group(
 fn blame_order(view: View, rank: &Deadline) -> impl Ord + use<> {
     // With tensor, pipeline or expert parallelism, the ranks of a group enter different numbers of
     // collectives. Each is therefore compared with the same rank of the other groups.
-    let expected = lane(view, rank.host).map(|peer| peer.collectives).max().unwrap_or(0).max(1);
+    let expected =
+        lane_heard(view, rank.host).map(|peer| peer.collectives).max().unwrap_or(0).max(1);
     (
         rank.has_hardly_waited(view),
         !rank.is_blocked(),
@@ -454,6 +454,6 @@ pub fn check_last_copy(view: View, host: HostId) -> Option<Suspicion> {
 /// Whether a spare's trainer is still occupied, as with the task that cost the host its slot.
 pub fn is_busy(view: View, host: HostId) -> bool {
     let Activity { phase, elapsed, .. } = view.session(host).report.activity;
-    let times = view.workers().filter_map(|(_, it)| view.activity(it).times.get(phase));
+    let times = view.working_speakers().filter_map(|(_, it)| view.activity(it).times.get(phase));
     phase != HostPhase::Idle && elapsed > view.heartbeat_timeout + median(times).unwrap_or_default()
 }

@@ -14,6 +14,8 @@ use crate::leader::{View, hosts::timing::median, owed};
 pub const PEER_FACTOR: u32 = 3;
 /// A spare with a cold compiler cache may take this many times as long over `Init`.
 const COLD_START_FACTOR: u32 = 100;
+/// More peers would hardly move a median.
+const PEERS_MAX: usize = 24;
 const DOUBLINGS_MAX: u32 = 4;
 const REPEAT_SILENCE_MIN: Duration = Duration::from_secs(5);
 
@@ -70,7 +72,7 @@ impl Limit {
             HostPhase::Compute => {
                 // A single peer may have been unusually quick, or its clock may be off.
                 let (timing, before_redo) = (view.timing(), time_before_redo(view));
-                let since_redo = view.session(host).heard_at.saturating_sub(timing.round_began_at);
+                let since_redo = view.heard_at(host).saturating_sub(timing.round_began_at);
                 let is_check = !view.run_state.reviews().checks.is_empty();
                 // Only the usual pass keeps a shortened limit sane, and a leader may not know one.
                 let is_whole = before_redo.is_zero() || timing.slowest.get().is_zero();
@@ -254,7 +256,7 @@ fn loads_own_batch(view: View, host: HostId) -> bool {
 fn checkers_load(view: View, host: HostId) -> Option<Duration> {
     let (run_state, timing, late_max) = (view.run_state, view.timing(), view.timeouts().late_max);
     let (checks, slot) = (&run_state.reviews().checks, run_state.assignments().host(host).slot()?);
-    let began_at = view.session(host).heard_at.saturating_sub(view.activity(host).elapsed);
+    let began_at = view.heard_at(host).saturating_sub(view.activity(host).elapsed);
     if !checks.iter().any(|check| check.by == slot.group)
         || run_state.participants().len() <= view.quorum()
     {
@@ -274,14 +276,19 @@ fn checkers_load(view: View, host: HostId) -> Option<Duration> {
     }
 }
 
-/// What the hosts with the same rank in the other groups have reported.
+/// What some hosts with the same rank in the other groups have reported.
 pub fn lane<'a>(view: View<'a>, host: HostId) -> impl Iterator<Item = &'a Activity> {
+    peers(view, host).take(PEERS_MAX).map(move |peer| &view.session(peer).report.activity)
+}
+
+/// The same for those that no lead covers. Only their counts of collectives are their own.
+pub fn lane_heard<'a>(view: View<'a>, host: HostId) -> impl Iterator<Item = &'a Activity> {
+    let heard = peers(view, host).filter(move |&peer| !view.is_covered(peer));
+    heard.take(PEERS_MAX).map(move |peer| &view.session(peer).report.activity)
+}
+
+fn peers(view: View<'_>, host: HostId) -> impl Iterator<Item = HostId> {
     let assignments = view.run_state.assignments();
-    let lane = assignments
-        .host(host)
-        .role
-        .target_slot()
-        .into_iter()
-        .flat_map(|it| assignments.lane_hosts(it.rank));
-    lane.filter(move |&peer| peer != host).map(move |peer| &view.session(peer).report.activity)
+    let slot = assignments.host(host).role.target_slot();
+    slot.into_iter().flat_map(|it| assignments.lane_hosts(it.rank)).filter(move |&it| it != host)
 }

@@ -30,10 +30,10 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
     };
     if timing.redos > 0
         && view.now >= timing.round_began_at + view.heartbeat_timeout * 2
-        && view.workers().any(has_long_given_up)
+        && view.working_speakers().any(has_long_given_up)
     {
         let (cause, evidence) = (Cause::TrainerFailed, Evidence::GaveUp { redos: timing.redos });
-        let failed_trainers = view.workers().filter(|&(_, host)| has_given_up(view, host));
+        let failed_trainers = view.working_speakers().filter(|&(_, host)| has_given_up(view, host));
         out.extend(
             failed_trainers
                 .map(|(_, host)| Suspicion::new(Severity::Blocking, host, cause, evidence)),
@@ -102,12 +102,12 @@ fn count_ends<'a, T: 'a>(links: impl Iterator<Item = &'a (HostId, T)>) -> BTreeM
 /// or witnesses have shown. Only hosts that the leader hears count, because a silent host is evicted for its
 /// silence.
 fn broken_links(view: View) -> (HostPairs, HostPairs) {
-    let is_heard = |&host: &HostId| {
-        view.is_alive(host) && view.session(host).silent_for(view.now) < view.heartbeat_timeout / 2
-    };
+    let is_heard =
+        |&host: &HostId| view.is_alive(host) && view.silent_for(host) < view.heartbeat_timeout / 2;
     let find = |&peer| view.run_state.assignments().by_incarnation(peer).filter(is_heard);
     let (mut needed, mut known) = (HostPairs::new(), HostPairs::new());
-    for host in view.run_state.spec().group_ids().flat_map(|it| view.members(it)).filter(is_heard) {
+    for host in view.run_state.spec().group_ids().flat_map(|it| view.speakers(it)).filter(is_heard)
+    {
         let (activity, unanswered) = (view.activity(host), &view.session(host).report.unanswered);
         for (peer, silence) in unanswered.iter().filter_map(|(it, time)| Some((find(it)?, *time))) {
             // A peer that the leader did not hear either was away, which says nothing about a link.
@@ -161,7 +161,7 @@ pub fn would_leave_cut_off_group(view: View, late: HostId) -> bool {
             && group.any(|it| is_mute(assignments.host(it).peer.incarnation))
     };
     view.run_state.participants().len() == 2
-        && view.workers().any(|(group, host)| Some(group) != own && is_cut_off(host))
+        && view.working_speakers().any(|(group, host)| Some(group) != own && is_cut_off(host))
 }
 
 /// Names a host of a lone group that a returning host cannot reach. Only the returning end can be
@@ -176,7 +176,7 @@ pub fn cut_off_warning(view: View) -> Option<String> {
     };
     let groups = view.absent_groups().filter(|_| view.run_state.participants().len() == 1);
     let (host, peer) = groups
-        .flat_map(|it| view.members(it))
+        .flat_map(|it| view.speakers(it))
         .filter(|&it| view.is_alive(it))
         .find_map(unreached)?;
     let [host, peer] = [host, peer].map(|it| &assignments.host(it).name);
@@ -208,7 +208,8 @@ pub fn witnesses(view: View) -> Vec<(HostId, Option<HostId>)> {
         let is_apart = |&it: &_| assignments.host(it).machine != assignments.host(host).machine;
         (host, candidates.find(is_apart).or(first))
     };
-    let lanes = (run_state.participants().len() == 2).then(|| view.workers().map(|it| it.1));
+    let lanes =
+        (run_state.participants().len() == 2).then(|| view.working_speakers().map(|it| it.1));
     let groups = (run_state.spec().hosts_per_group == 2)
         .then(|| view.absent_groups().flat_map(|it| view.members(it)));
     let is_held_up = view.now > view.timing().round_began_at + view.heartbeat_timeout;
@@ -241,7 +242,7 @@ pub fn is_reduction_stalled(view: View) -> bool {
 fn is_pass_held_up(view: View) -> bool {
     let (timing, limit) = (view.timing(), view.timeouts().reduce);
     view.now > timing.round_began_at + limit.max(timing.undisturbed_step.get())
-        && view.workers().map(|(_, host)| view.activity(host)).any(|it| {
+        && view.working_speakers().map(|(_, host)| view.activity(host)).any(|it| {
             (it.phase, it.waits_for) == (HostPhase::Compute, Some(Blocker::Peers))
                 && it.elapsed > limit
         })
@@ -260,7 +261,7 @@ fn is_everyone_stalled(view: View) -> bool {
         false => usual + reduce.min(usual * 2),
     };
     // A reduction that has failed can be redone soon. One that may just be slow gets longer.
-    let limit = match view.workers().any(|(_, host)| has_given_up(view, host)) {
+    let limit = match view.working_speakers().any(|(_, host)| has_given_up(view, host)) {
         true => view.heartbeat_timeout * (2 << timing.redos.min(2)),
         false => (reduce + allowed) * (1 << timing.redos.min(8)),
     };
@@ -277,13 +278,15 @@ pub fn standstill(view: View) -> Duration {
             .then_some(elapsed)
     };
     let round = view.now.saturating_sub(view.timing().round_began_at);
-    view.workers().try_fold(round, |least, it| Some(least.min(still_for(it)?))).unwrap_or_default()
+    view.working_speakers()
+        .try_fold(round, |least, it| Some(least.min(still_for(it)?)))
+        .unwrap_or_default()
 }
 
 /// For how long in this round every participant has had its gradient, if one of them still exchanges.
 /// A lone group's wait for a standby counts too, since that shows as much of the links.
 pub fn time_in_exchange(view: View) -> Duration {
-    let hosts = || view.workers().map(|(_, host)| host);
+    let hosts = || view.working_speakers().map(|(_, host)| host);
     let is_exchanging = |host| {
         let Activity { phase, waits_for, .. } = view.activity(host);
         let is_holding_back = (phase, waits_for) == (HostPhase::Idle, Some(Blocker::Peers));

@@ -35,7 +35,8 @@ use crate::{
 pub(crate) fn detect(view: View, stragglers: &Stragglers) -> Vec<Suspicion> {
     let mut suspicions = Vec::new();
     for group in view.run_state.spec().group_ids() {
-        let mut found: Vec<_> = view.members(group).filter_map(|it| check_host(view, it)).collect();
+        let mut found: Vec<_> =
+            view.speakers(group).filter_map(|it| check_host(view, it)).collect();
         // When a host dies, the collectives of its group break, and hosts that it relayed fall
         // silent. Those hosts are not at fault.
         if found.iter().any(|it| it.fault.cause == Cause::Closed) {
@@ -80,7 +81,7 @@ fn check_host(view: View, host: HostId) -> Option<Suspicion> {
         (true, Presence::Awaited) => [view.heartbeat_timeout; 2],
         (true, _) => [view.heartbeat_timeout, timing.blocking_timeout],
     };
-    let observed = session.silent_for(view.now);
+    let observed = view.silent_for(host);
     for (severity, limit) in [Severity::Failed, Severity::Blocking].into_iter().zip(limits) {
         let limit = limit.max(view.start_up_allowance());
         if participates && observed > limit {
@@ -111,7 +112,7 @@ fn may_have_lost_a_rank(view: View, host: HostId) -> bool {
     // The last heartbeat of a dead host may still be on its way.
     let since = failed_at + view.run_state.spec().heartbeat() / 2;
     let group = view.group(host).into_iter().flat_map(|it| view.members(it));
-    let is_in_doubt = |it| !view.is_alive(it) || view.session(it).heard_at < since;
+    let is_in_doubt = |it| !view.is_alive(it) || view.heard_at(it) < since;
     group.filter(|&it| it != host).any(is_in_doubt)
         && !(view.participates(host) && view.now > failed_at + view.heartbeat_timeout * 3)
 }
