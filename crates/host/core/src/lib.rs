@@ -62,6 +62,7 @@ mod view;
 
 pub use self::{
     blocks::Blocks,
+    control::Section,
     io::*,
     machine::{Config, Host},
     step::{AllReduce, HostExchange, Participants},

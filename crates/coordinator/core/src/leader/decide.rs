@@ -73,7 +73,7 @@ impl Leader {
         let cx = &mut shared.context(run_state);
         recovery.observe(cx.view());
         faults::observe(cx);
-        let mut suspicions = faults.detect(cx.view());
+        let mut suspicions = faults.examine(cx);
         let eviction = faults::fence(cx, &mut suspicions);
         if let Some(Entry::Reconfigure { membership, .. }) = &eviction {
             verification.note_faults(cx.view(), &membership.faults);

@@ -3,6 +3,7 @@
 
 use spareline_protocol::{
     Command, Incarnation, IssuedCommand, LogId, PlanChange, Refusal, RefusalKind, Request,
+    SectionReport,
 };
 
 use super::{
@@ -71,6 +72,10 @@ impl Leader {
         }
     }
 
+    pub(crate) fn on_section(&mut self, run_state: &RunState, link: LinkId, report: SectionReport) {
+        self.shared.hosts.note_section(self.shared.clock.now(), run_state, link, report);
+    }
+
     /// Records that the job of a host that waits to join was started after this entry.
     pub(crate) fn on_new_job(&mut self, host: Incarnation, began_after: LogId) {
         self.admission.on_new_job(host, began_after);
@@ -84,6 +89,9 @@ impl Leader {
         only: Option<Incarnation>,
     ) {
         self.admission.on_closed(&mut self.shared.context(run_state), link, only);
+        if only.is_none() {
+            self.shared.hosts.forget_section(link);
+        }
     }
 
     /// The host of this name has closed a connection to this coordinator.

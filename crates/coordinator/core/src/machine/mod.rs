@@ -245,6 +245,11 @@ impl Coordinator {
                     began_after.into_iter().for_each(|ending| leader.on_new_job(from, ending));
                 }
             }
+            Up::Section(report) => {
+                if let Some((leader, run_state)) = self.leading() {
+                    leader.on_section(run_state, link, report);
+                }
+            }
             Up::Gone(host) => {
                 if let Some((leader, run_state)) = self.leading() {
                     leader.on_closed(run_state, link, Some(host));

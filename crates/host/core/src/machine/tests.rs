@@ -50,6 +50,7 @@ impl Fixture {
         it.handle(Event::Down(LEADER, Down::NewLeader { term: 1, coordinators: Vec::new() }));
         let (run, spec) = (RunId(1), Box::new(spec()));
         it.tell(Notice::Welcome {
+            host: spareline_protocol::HostId(0),
             session: 1,
             run,
             spec,

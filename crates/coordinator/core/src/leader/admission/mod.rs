@@ -262,6 +262,7 @@ fn welcome(cx: &mut Context, host: HostId, link: LinkId, hello: Hello) {
         host,
         Notice::Welcome {
             session,
+            host,
             run,
             spec,
             settings,

@@ -6,6 +6,7 @@
 
 pub(super) mod detector;
 pub(super) mod hangs;
+mod inquiry;
 mod patience;
 mod probes;
 pub(super) mod response;
@@ -17,6 +18,7 @@ use self::{
         Stragglers, Suspicion, blame_hiccups, detect, is_reduction_stalled, own_passes, standstill,
         time_in_exchange,
     },
+    inquiry::Inquiry,
     response::{evict, evict_stragglers, quarantine_steps, reconfigure, respond},
 };
 use super::{View, context::Context, hosts::copies::Copies, notify};
@@ -25,11 +27,21 @@ use crate::run_state::{Change, Entry, Membership};
 #[derive(Default)]
 pub(super) struct Faults {
     stragglers: Stragglers,
+    inquiry: Inquiry,
 }
 
 impl Faults {
     pub fn detect(&self, view: View) -> Vec<Suspicion> {
         detect(view, &self.stragglers)
+    }
+
+    /// The suspicions that can be acted on. Leads are asked for what would settle the others.
+    pub fn examine(&mut self, cx: &mut Context) -> Vec<Suspicion> {
+        let mut suspicions = self.detect(cx.view());
+        inquiry::put_off_guesses(cx, &mut suspicions);
+        self.inquiry.watch_blamed(cx);
+        self.inquiry.ask_for_passes(cx);
+        suspicions
     }
 
     /// Records how long each group has taken over the step that is about to commit.
@@ -69,6 +81,7 @@ impl Faults {
                 };
                 cx.hosts.quarantine(now, fault.host, quarantine_steps(fault.cause, failures));
                 cx.hosts.timing.hangs.note_fault(run_state, fault);
+                self.inquiry.note_blame(fault.host);
                 notify::discard_if_outvoted(cx, fault.host);
                 self.stragglers.forget_slow_steps(run_state, &mut cx.hosts.timing);
             }

@@ -318,7 +318,7 @@ impl HostTable {
     /// Sums up anew the groups that an entry has changed. Call this once each new host has a session.
     pub fn follow_assignments(&mut self, run_state: &RunState) {
         self.sections.follow_assignments(run_state);
-self.groups.truncate(run_state.spec().groups as usize);
+        self.groups.truncate(run_state.spec().groups as usize);
         for group in run_state.spec().group_ids() {
             let summary = || GroupSummary::of(run_state, group, &self.sessions);
             match self.groups.get_mut(group.index()) {

@@ -152,7 +152,7 @@ fn is_job_ending(cx: &mut Context) -> bool {
         let is_alive = record.role != Role::Dismissed && view.is_alive(host);
         match (record.slot(), session.report.leaving) {
             (Some(_), false) if is_alive => return false,
-            (Some(_), false) => last_heard_at.push(session.heard_at),
+            (Some(_), false) => last_heard_at.push(view.heard_at(host)),
             (Some(_), true) => {
                 asked_at.push(session.staying_at);
                 has_live_leaver |= is_alive;

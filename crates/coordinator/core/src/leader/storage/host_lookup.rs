@@ -29,7 +29,7 @@ impl Hosts for HostLookup<'_> {
     }
 
     fn get(&self, host: HostId) -> HostView {
-        let view @ View { now, run_state, .. } = self.view;
+        let view @ View { run_state, .. } = self.view;
         let record = run_state.assignments().host(host);
         let (slot, is_working) = (record.slot(), view.participates(host));
         HostView {
