@@ -158,7 +158,7 @@ test-open-bugs: extension release environments
 	$(BUG_CASES) -m xfail
 
 test-fixed-bugs: extension release environments
-	$(BUG_CASES) testing/bugs/test_bugs.py -m 'not xfail'
+	$(BUG_CASES) -m 'not xfail'
 
 # What clients are told while nodes fail, against each promise. A seed takes two to five minutes.
 PROMISE_SEEDS ?= 0..20

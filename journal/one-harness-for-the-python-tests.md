@@ -31,7 +31,8 @@ Faults, workloads and limits are the same. A set-up that fails and a bug that sh
 195 cases became 208 tests. On a debug build, on four shared cores at a load of 50 to 200 on 32, they took about 30 minutes. The two cases with changed contracts failed until they were replaced, the open bug showed, and all others passed at their first run.
 That was before the day's later fixes and splits. No test was run against a commit that has its bug, and only their author has compared them with the cases.
 
-**Still in `testing/bugs`:** the 15 cases of `titan`, which take minutes of processor time each; the 13 of `gpu`, ten of which need a real GPU; and `gradients/unbatched-sends`, which needs PyTorch 2.11. A port that has not run proves nothing, so they stay, with two labs.
+**The last 29 moved later.** The 15 of `titan` are in `test_titan.py`, in their old order, with the two blackouts as one test. The 13 of `gpu` and `gradients/unbatched-sends` are in `test_gpus.py`.
+Two habits, `plain` and `workers`, turned out to run on the fake GPU too. The eight that need a real GPU share their code with those that ran, but have not run since the move.
 
 ## From each case to its test
 

@@ -1,6 +1,6 @@
 # The cases again
 
-The [cases](../testing/bugs/README.md) that first showed this round's bugs had not been run as a whole since about 200 later fixes.
+The [cases](one-harness-for-the-python-tests.md) that first showed this round's bugs had not been run as a whole since about 200 later fixes.
 They were run at commit b24bcb67, with a debug build, ten at a time on 16 shared cores. That took 18 minutes, at a load of 76 to 206 on 32 cores.
 
 **Of 213 cases, 211 passed, one ran out of time, and one was not run.** None showed a regression.

@@ -123,6 +123,7 @@ def test_a_committed_step_gets_no_other_weights_when_its_sum_is_lost(lab: Lab):
     cluster = start(lab, options, body)
     assert finish(cluster)[0] == 0, cluster.output()
     events = cluster.events("applied", "h*")
+    assert any(it["step"] == 10 for it in events)
     assert len({(it["step"], it["digest"]) for it in events}) == len({it["step"] for it in events})
     # The script counts the steps that are trained again as before. The log says which those are.
     log = lines(cluster.dir / "steps.jsonl")

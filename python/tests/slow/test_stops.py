@@ -135,11 +135,12 @@ def test_a_run_that_its_script_has_finished_stays_so_after_a_blackout(lab: Lab):
 
 def test_run_stop_holds_although_its_caller_is_killed(lab: Lab):
     after_step = """
-    if commit and commit.step == 30 and run.is_main:
+    # The next main process repeats this code, and must not be the one that stops the run.
+    if commit and commit.step == 30 and run.is_main and not os.path.exists(FOLDER + "/died"):
         run.stop()
         print("called", NAME, flush=True)
         if os.path.exists(FOLDER + "/die"):
-            os.unlink(FOLDER + "/die")  # The next main process repeats this code.
+            os.rename(FOLDER + "/die", FOLDER + "/died")
             os.kill(os.getpid(), signal.SIGKILL)
     """
     script = converging(lab, after_step=after_step)
@@ -150,6 +151,7 @@ def test_run_stop_holds_although_its_caller_is_killed(lab: Lab):
             assert wait(lambda: printed(nodes, "called"), 60)
             wait(lambda: nodes.state() == "stopped" or nodes.step() > 130, 40, 0.3)
             assert nodes.state() == "stopped", (name, nodes.says())
+    assert (lab.dir / "died").exists()
 
 
 def test_run_stop_in_on_step_holds_although_an_operator_stops_in_that_step(lab: Lab):

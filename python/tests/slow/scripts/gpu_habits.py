@@ -1,6 +1,6 @@
-"""A small GPT as people train one on a GPU, with one kind of trouble: train.py FOLDER HABIT TROUBLE.
+"""A small GPT as people train one on a GPU, with one kind of trouble: FOLDER HABIT TROUBLE.
 
-Several processes share one GPU. Each passes for another machine, so they exchange over NCCL's sockets.
+Several processes share one GPU. Each passes for another machine, so NCCL uses sockets.
 """
 
 import hashlib
@@ -55,7 +55,7 @@ run = spareline.Run(model, optimizer, state={"scheduler": scheduler}, clip_norm=
 
 
 def strikes(kind: str) -> bool:
-    """`kind-once` is a fault of one host, and `kind-batch` one of the batch, wherever it is computed."""
+    """`kind-once` strikes one host, and `kind-batch` strikes wherever that batch is computed."""
     if run.is_warmup_pass or (run.batch_id.group, run.batch_id.batch) != (1, 20):
         return False
     is_first = not (folder / "struck").exists()
