@@ -40,7 +40,10 @@ run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=1), on_step=sh
 stream = spareline.Stream(lambda it: itertools.count(it.index, it.count))
 source = stream if args.stream else DataLoader(range(SAMPLES))
 for sample in run.batches(source, steps=int(read("steps", 1000))):
-    noise = int.from_bytes(os.urandom(2)) / 2**30
+    noise = int.from_bytes(os.urandom(2)) / 2**30 * read("noise", 1)
     (model.weight[0, int(sample)] * -(read("scale", 1) + noise)).backward()
     time.sleep(0.03)
-    run.step()
+    if (commit := run.step()) and commit.step == read("evaluates_at", 0):
+        (args.out / f"{name}.entering").touch()
+        with run.evaluating():
+            (args.out / "evaluated").touch()

@@ -217,7 +217,7 @@ def test_a_lone_host_that_a_batch_keeps_ending_halts_the_run_and_names_it(cluste
 
 def test_a_run_is_rebuilt_from_step_0_although_its_first_batch_has_changed(cluster: Cluster):
     script = SCRIPT.with_name("first_batch_script.py")
-    options = "--groups 2 --coordinators 1 --checkpoint-every 0"
+    options = "--groups 2 --coordinators 1 --checkpoint-every 0 --stored-sums sync"
     cluster.launch(options, script, "1000000", "3")
     cluster.train(groups=2, steps=1)
     cluster.black_out()

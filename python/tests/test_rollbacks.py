@@ -94,7 +94,7 @@ def test_a_run_without_a_checkpoint_goes_back_to_its_seed_and_says_so(cluster: C
 
 @pytest.mark.parametrize("is_given_up", [False, True])
 def test_hosts_that_boot_late_are_named_and_waited_for(cluster: Cluster, is_given_up: bool):
-    options = "--groups 4 --checkpoint-every 0"
+    options = "--groups 4 --checkpoint-every 0 --stored-sums sync"
     start(cluster, options)
     cluster.train(groups=4)
     cluster.black_out()

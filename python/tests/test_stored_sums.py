@@ -6,7 +6,7 @@ import pytest
 
 from cluster import Cluster, lines
 
-OPTIONS = "--groups 2"
+OPTIONS = "--groups 2 --stored-sums sync"
 
 
 def digests(cluster: Cluster) -> dict[tuple[int, int], set[str]]:
@@ -55,7 +55,7 @@ def test_one_copy_is_enough_and_a_step_without_any_is_redone(cluster: Cluster):
 
     (damaged,) = cluster.dir.glob("nodes/h1/sums/*/step-3.*")
     sound = damaged.read_bytes()
-    damaged.write_bytes(sound[:-108] + bytes(range(100)) + sound[-8:])
+    damaged.write_bytes(sound[:-120] + bytes(range(100)) + sound[-20:])
     cluster.start(options, "--noisy")
     cluster.train(groups=2)
     assert {it["rolled_back_to"] for it in cluster.events("plan")} == {2}

@@ -68,12 +68,13 @@ def stored_sums_are_used(record: Record) -> Iterator[str]:
     """
     if any(f.do != "bad-batch" and not is_short_kill(f) for f in record.faults):
         return
-    stripes: dict[tuple, set[int]] = {}
-    for e in record.events("stored_sum"):
-        if e["t"] < record.commit_t.get(e["step"] + 1, 0):
-            stripes.setdefault((e["step"], e["rank"], e["stripes"]), set()).add(e["stripe"])
-    whole = {key[:2] for key, written in stripes.items() if len(written) == key[2]}
     for restore, later in pairwise([*record.restores, {"index": math.inf}]):
+        stripes: dict[tuple, set[int]] = {}
+        for e in record.events("stored_sum"):
+            # A sum that trailed its commit may first be stored when its step is computed again.
+            if e["t"] < min(restore["t"], record.commit_t.get(e["step"] + 1, 0)):
+                stripes.setdefault((e["step"], e["rank"], e["stripes"]), set()).add(e["stripe"])
+        whole = {key[:2] for key, written in stripes.items() if len(written) == key[2]}
         complete = sorted(s for s, e in record.checkpoints.items() if e["t"] < restore["t"])
         due = {
             step

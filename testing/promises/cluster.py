@@ -565,6 +565,9 @@ class Cluster:
         """The steps of which the hosts' disks have every stripe of every rank's sum, in its last generation."""
         files = {}
         for path in (self.dir / "data").glob("h*/**/sums/*/step-*.sum"):
+            # A host creates the file before the pass, and may finish it only after the commit.
+            if not path.read_bytes().endswith(b"finished"):
+                continue
             step, generation, *stripe = map(int, re.findall(r"\d+", path.name))
             files.setdefault(step, {}).setdefault(generation, set()).add(tuple(stripe))
 

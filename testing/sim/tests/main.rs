@@ -26,6 +26,7 @@ mod slow_machines;
 mod staging;
 mod stops;
 mod stored_sums;
+mod trailing_sums;
 mod transcripts;
 mod transfers;
 mod trials;

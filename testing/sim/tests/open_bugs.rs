@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::{Change, Tier};
-use spareline_protocol::{Command, GroupId, Step};
+use spareline_protocol::{Command, GroupId, Step, StoredSumsMode};
 use spareline_sim::{Detail, Disk, Fault, Flaw, Node, Shape, World};
 
 fn crash(node: Node, disk: Disk) -> Fault {
@@ -99,7 +99,7 @@ fn a_dead_path_costs_under_30_s_among_48_groups_that_are_slow_to_connect() {
 #[should_panic(expected = "checks-a1")]
 fn a_sample_costs_under_30_s_on_slow_disks() {
     let mut shape = Shape { compute_time: secs(17), sum_sync_time: secs(16), ..Shape::plain(2, 1) };
-    shape.spec.checks.sample_share = 0.3;
+    (shape.spec.checks.sample_share, shape.spec.stored_sums) = (0.3, StoredSumsMode::Sync);
     let mut world = at_step(shape, 0, 1);
     assert!((0..6).all(|_| is_in_time(&mut world, secs(34))), "checks-a1");
 }

@@ -7,7 +7,7 @@
 
 use spareline_protocol::{
     Digest, Ending, Generation, GroupId, GroupSet, HostId, PlanEventKind, Reduction, Refusal,
-    Rewind, Step, Summary,
+    Rewind, Step, StoredSumsMode, Summary,
 };
 
 use super::{Change, Impasse, LoggedPasses, RunState};
@@ -75,7 +75,7 @@ impl RunState {
     }
 
     pub(super) fn do_sums_trail(&self) -> bool {
-        false
+        self.spec.stored_sums == StoredSumsMode::Auto
     }
 
     /// Whether the round in flight may commit before its sum is stored.

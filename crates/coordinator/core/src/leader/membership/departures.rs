@@ -7,10 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use spareline_protocol::{HostId, NeedsGroup, Now, Refusal, Timeouts};
+use spareline_protocol::{HostId, NeedsGroup, Now, Refusal, Step, Timeouts};
 
 use super::leavers::{DiskUse, Leavers};
-use crate::leader::{Presence, context::Context};
+use crate::leader::{Presence, View, context::Context};
 
 impl Leavers {
     /// Those of `leavers` that may be dismissed now. It asks for a save if the others need one.
@@ -34,8 +34,7 @@ impl Leavers {
         for &host in &leavers {
             if view.presence(host) == Presence::Awaited
                 || view.is_alive(host) && !cx.storage.sum_holders.has_reported(view, host)
-                || view.is_alive(host)
-                    && pending.is_some_and(|step| run_state.may_have_worked_in(host, step))
+                || pending.is_some_and(|step| may_be_writing(view, host, step))
             {
                 needs.insert(host, DiskUse::Unknown);
             } else if let Some(step) = cx.storage.sum_holders.last_needed_on(view, host) {
@@ -73,6 +72,18 @@ impl Leavers {
         }
         going
     }
+}
+
+/// Whether the host has just stopped working, and may still be writing its stripe of this step's sum.
+fn may_be_writing(view: View, host: HostId, step: Step) -> bool {
+    let run_state = view.run_state;
+    let trailing = run_state.stored_sums().trailing();
+    let record = trailing.and_then(|it| run_state.recent_record(step, it.generation));
+    let has_worked = match run_state.assignments().host(host).slot().zip(record) {
+        Some((slot, record)) => record.participants.contains(slot.group),
+        None => run_state.may_have_worked_in(host, step),
+    };
+    has_worked && view.is_alive(host) && !view.participates(host)
 }
 
 /// The end of a run dismisses every host, whatever is on its disk. Nothing can be copied from

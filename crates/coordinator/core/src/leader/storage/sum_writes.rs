@@ -157,9 +157,11 @@ impl SumWrites {
             copies.is_some_and(|it| it.is_confirmed && (it.has_second || !wants_second))
         };
         self.writing.iter().find_map(|(&(host, _), &LateFile { file, awaited_until, .. })| {
-            let is_due = round_of(file) == round && at < awaited_until && !has_enough(file);
-            // The death of a host ends the round in flight, but no other.
-            (is_due && (view.is_alive(host) || round == in_flight(view.run_state))).then_some(host)
+            let is_due = round_of(file) == round
+                && (at < awaited_until || wants_second)
+                && !has_enough(file);
+            // A participant that dies holds the commit until its eviction, for this may be a blackout.
+            (is_due && (view.is_alive(host) || view.participates(host))).then_some(host)
         })
     }
 
@@ -261,10 +263,13 @@ fn is_unlogged(run_state: &RunState, round @ (step, generation): RoundId) -> boo
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::{Chunk, Rank};
+    use spareline_protocol::{Chunk, Rank, StoredSumsMode};
 
     use super::*;
-    use crate::leader::testing::{Cluster, NOW};
+    use crate::{
+        leader::testing::{Cluster, NOW},
+        run_state::Entry,
+    };
 
     /// Whether the step in flight is logged as stored, if ranks 1 and 2 have written it and there are
     /// these reports on rank 0: by whom, which of one stripe, and with which checksum.
@@ -294,6 +299,10 @@ mod tests {
     fn a_disk_gets_a_new_wait_if_its_last_file_was_that_of_an_aborted_round() {
         for is_aborted in [false, true] {
             let (mut cluster, mut tracker) = (Cluster::new(), SumWrites::default());
+            let mut spec = cluster.run_state.spec().clone();
+            spec.stored_sums = StoredSumsMode::Sync;
+            cluster.append(Entry::Amend(spec));
+            cluster.commit();
             let mut is_awaited = |cluster: &Cluster, now| {
                 let (run_state, stripe) = (&cluster.run_state, Chunk { index: 0, of: 1 });
                 let (step, generation) = (run_state.position().next(), run_state.generation());

@@ -145,7 +145,14 @@ impl Verdict {
                 let scatter = agreeing.clone().map(|it| it.error(right)).fold(0.0, f64::max);
                 let may_be_chance = repeats.could_explain(wrong, right)
                     || !was_disputed && error <= scatter * CHANCE_MARGIN;
-                if is_near && may_be_chance {
+                // Groups that differ on another batch, or from themselves, may agree here by chance.
+                let is_majority_erratic = step.limits.is_plausible(wrong)
+                    && (repeats.are_unsettled && repeats.could_explain(wrong, right)
+                        || differ_elsewhere(
+                            step,
+                            &Vec::from_iter(agreeing.clone().map(|it| it.by)),
+                        ));
+                if is_near && may_be_chance || is_majority_erratic {
                     Self::Disputed
                 } else {
                     let opinion = |it| opinions::opinion(view, batch, it);
@@ -188,6 +195,15 @@ impl Verdict {
         let is_usable = step.limits.is_plausible(own) || is_alone && own.norm().is_some();
         if is_usable { Self::Inconclusive } else { Self::Unusable }
     }
+}
+
+/// Whether two of these groups have got ordinary results that differ, from any batch of the step.
+fn differ_elsewhere(step: &StepResults, groups: &[GroupId]) -> bool {
+    step.batches.iter().any(|batch| {
+        let is_theirs = |it: &&GroupResult| groups.contains(&it.by) && step.limits.is_plausible(it);
+        let mut theirs = batch.results.iter().filter(is_theirs);
+        theirs.next().is_some_and(|first| theirs.any(|it| !step.limits.agree(first, it)))
+    })
 }
 
 /// Whether a replay may use a gradient that every check has failed on, again and again. The log knows
