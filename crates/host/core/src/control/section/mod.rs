@@ -102,9 +102,6 @@ impl Section {
     /// reach the leader after every request that [`Self::filter`] has returned.
     pub fn poll(&mut self, now: Now, heartbeat: Duration) -> Option<SectionReport> {
         self.wake_at().filter(|&at| now >= at)?;
-        if heartbeat < Duration::from_millis(250) && !cfg!(test) {
-            self.watched_until = Now::MAX;
-        }
         let silence_max = heartbeat * 3 / 2;
         let is_due = now >= self.report_at || self.longest_silence(now) >= silence_max;
         let report = is_due.then(|| self.report(now, silence_max));
