@@ -114,6 +114,7 @@ impl World {
         };
         let kind = match &event {
             Event::Wake => "wake",
+            Event::Up(_, Up::Section(_)) => "sections",
             Event::FromReplica(..) => "apply",
             Event::Up(_, Up::Requests(requests)) => {
                 self.meter.requests += requests.len() as u64;
@@ -155,7 +156,12 @@ impl World {
                 }
                 Effect::Down(link, down) => {
                     *bursts.entry(link.0).or_default() += send(&down, 1);
+                    let section = &mut self.links[link.0 as usize].section;
+                    if down == Down::Watch {
+                        section.watch(self.now);
+                    }
                     if let Down::To(host, notice) = down {
+                        section.on_notice(host, &notice);
                         heard.extend(
                             News::of(notice).map(|it| (index_of(host), link.0 as usize, it)),
                         );
@@ -163,6 +169,12 @@ impl World {
                 }
                 Effect::Broadcast(down) => {
                     send(&down, self.open_links.len());
+                    if let Down::WantPasses(step) = down {
+                        for &link in &self.open_links {
+                            let link = &mut self.links[link];
+                            link.batch.extend(link.section.want_passes(step));
+                        }
+                    }
                     if let Down::NewLeader { term, .. } = down {
                         later.push(Ev::NewLeader(c, term));
                     }

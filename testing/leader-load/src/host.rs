@@ -38,6 +38,7 @@ pub struct Link {
     pub is_open: bool,
     pub members: Vec<u32>,
     pub batch: Vec<(Incarnation, Request)>,
+    pub section: spareline_host_core::Section,
     pub flush_is_due: bool,
     /// The members that have yet to vote.
     pub awaited: u32,

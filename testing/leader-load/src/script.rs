@@ -45,6 +45,7 @@ impl World {
         let (route, own) = (host.route.take(), host.own_link.take());
         if let Some(link) = route.filter(|&it| self.links[it].is_open && route != own) {
             self.links[link].members.retain(|&it| it != h);
+            self.links[link].section.on_gone(me);
             self.post(link, Up::Gone(me));
         }
         own.into_iter().for_each(|link| self.close(link));
@@ -210,7 +211,11 @@ impl World {
         let (me, host) = (self.incarnation(h), &self.hosts[h as usize]);
         let may_send = host.is_up && (host.is_open || matches!(request, Request::Hello(_)));
         let Some(link) = host.route.filter(|_| may_send) else { return };
-        self.links[link].batch.push((me, request));
+        let request = match host.route == host.own_link {
+            true => Some(request),
+            false => self.links[link].section.filter(self.now, me, request),
+        };
+        self.links[link].batch.extend(request.map(|it| (me, it)));
         if is_urgent && !std::mem::replace(&mut self.links[link].flush_is_due, true) {
             self.after(ms(1), Ev::Flush(link));
         }
@@ -221,6 +226,9 @@ impl World {
         let batch = std::mem::take(&mut self.links[link].batch);
         if !batch.is_empty() {
             self.post(link, Up::Requests(batch));
+        }
+        if let Some(report) = self.links[link].section.poll(self.now, ms(250)) {
+            self.post(link, Up::Section(report));
         }
     }
 
