@@ -5,6 +5,7 @@ The recipe is bfloat16 autocast, float32 weights, gradient accumulation, clippin
 
 import argparse
 import json
+import sys
 import time
 from itertools import pairwise
 from pathlib import Path
@@ -12,6 +13,8 @@ from pathlib import Path
 import torch
 from torch import Tensor, nn
 from torch.nn import functional
+
+sys.path.append(str(Path(__file__).parents[1]))
 
 #: Vocabulary, context, width, layers, heads, key and value heads, and the MLP's width.
 SIZES = {"cuda": (32000, 2048, 2048, 22, 32, 4, 5632), "cpu": (256, 32, 64, 2, 4, 2, 128)}
@@ -96,7 +99,9 @@ class Loop:
 
     def compute(self, step: int) -> Tensor:
         # An event is on the device's own timeline, so plain PyTorch is free to run ahead of it.
-        if self._device == "cuda":
+        if step in self._starts:
+            pass  # A second pass is a part of its step's cost.
+        elif self._device == "cuda":
             self._starts[step] = torch.cuda.Event(enable_timing=True)
             self._starts[step].record()
         else:
@@ -142,8 +147,10 @@ def main() -> None:
             loop.optimizer.step()
             loop.optimizer.zero_grad()
     else:
+        import lane_of_many
         import spareline
 
+        lane_of_many.install()
         run = spareline.Run(loop.model, loop.optimizer, clip_norm=1.0)
         for _ in run.batches(lambda batch_id: batch_id.batch):
             run.step(loop.compute(run.current_step))

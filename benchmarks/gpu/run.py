@@ -140,6 +140,10 @@ def step(modes: list[str], part: Part) -> None:
         with part.spareline_run(options, script, "spareline", part.device, results):
             [ours] = part.until(f"stored sums {mode} had finished", lambda: lines(results))
             warnings = part.status().get("warnings")
+        # The newest sum may still have been on its way.
+        stored = {event["step"] for event in part.events("stored_sum", "*")}
+        if mode != "off" and len(stored) < len(part.events("committed")) - 1:
+            raise Failure("some steps have no stored sum; is the disk too small?")
         print(f"  stored sums {mode}:")
         for passes, steps_ms in ours["steps_ms"].items():
             ours_ms, plain_ms = mean(steps_ms), mean(plain["steps_ms"][passes])
