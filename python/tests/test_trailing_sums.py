@@ -1,4 +1,4 @@
-"""By default a step commits before its sum is on a disk. Here the disks hang until they may go on."""
+"""By default a step commits before its sum is on a disk. Here the disks hang in between."""
 
 import time
 from pathlib import Path
