@@ -75,6 +75,9 @@ class _Host:
     def answer(self, done: Done) -> None:
         self._done = done
 
+    def await_sum(self, ticket: int) -> bool:
+        return True
+
     def ask_to_finish(self, step: int) -> bool:
         self._finish_asked_in = min(self._finish_asked_in, step)
         return True
