@@ -271,6 +271,39 @@ def test_gradients_that_a_trainer_announces_leave_as_autograds_do(lane_of):
     assert sorted(lane.hosts[0].sends) == [(index, True) for index in range(count)]
 
 
+@pytest.mark.parametrize("kind", ["cpu"])
+def test_an_average_leaves_at_once_only_where_the_link_has_been_idle(lane_of, monkeypatch):
+    lane, averaged, seen, may_go = lane_of(2), [], [], threading.Event()
+    before_each(monkeypatch, "average", lambda passes, *_: averaged.append(passes._rank))
+
+    def announce(host: Host, layers) -> None:
+        for layer in layers:
+            for parameter in layer.parameters():
+                parameter.grad = torch.randn_like(parameter)
+            host.gradients.note_ready(layer.parameters())
+
+    def with_a_pause(host: Host) -> None:
+        announce(host, [host.model[3]])
+        if host is lane.hosts[0]:
+            host.wait_for_guesses()
+            for work in host.gradients._rounds._active.lane._unfinished:
+                work.wait()
+            seen.append(averaged.count(0))
+        announce(host, reversed(host.model[:3]))
+
+    def without_one(host: Host) -> None:
+        host.gradients._rounds._worker.put(may_go.wait)
+        announce(host, reversed(host.model[:4]))
+        all_have_sent.wait(PATIENCE_S)
+
+    all_have_sent = threading.Barrier(2, may_go.set)
+    for body in (Host.backward, without_one, with_a_pause, with_a_pause, with_a_pause):
+        averaged.clear()
+        lane.run_step(body)
+    # The bucket has two slices.
+    assert seen == [1, 2, 2]
+
+
 def test_buckets_leave_in_the_order_of_the_backward_pass(lane_of):
     def in_reverse(host: Host) -> None:
         inputs = torch.randn(3, 50, device=host.last.device)

@@ -31,6 +31,7 @@ class Header(NamedTuple, Generic[_Words]):
     #: For each bucket, what the host wishes for in the next step's `Schedule`.
     places: _Words
     turns: _Words
+    pauses: _Words
     #: The checksum of the buffers that go with the host's first gradient.
     carried: _Words
     #: `Checksums.take`.
@@ -44,7 +45,7 @@ def encode(header: Header[Tensor], notes: list[Tensor]) -> Tensor:
 
 def decode(headers: NDArray[np.int32], buckets: int) -> Header[NDArray[np.int32]]:
     """Those of all hosts at once. Each field has a row for each host."""
-    edges = [0, buckets, 2 * buckets, 3 * buckets, 3 * buckets + 1, None]
+    edges = [*(nth * buckets for nth in range(5)), 4 * buckets + 1, None]
     return Header(*(headers[:, start:stop] for start, stop in pairwise(edges)))
 
 
@@ -76,7 +77,11 @@ class Report:
         return cls(
             stale=np.flatnonzero(headers.is_stale.any(0) | is_damaged).tolist(),
             own_stale=np.flatnonzero(headers.is_stale[rank]).tolist(),
-            schedule=Schedule(headers.places.max(0).tolist(), headers.turns.max(0).tolist()),
+            schedule=Schedule(
+                headers.places.max(0).tolist(),
+                headers.turns.max(0).tolist(),
+                np.flatnonzero(headers.pauses.any(0)).tolist(),
+            ),
             has_overflowed=not (has_finite_notes and findings.is_finite),
             norm_squared=norm_squared,
             damaged_paths=findings.damaged_paths,

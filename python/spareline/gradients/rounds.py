@@ -78,6 +78,7 @@ class Round:
         zeros = [0] * len(settings.bucketing.buckets)
         self._schedule = lane.schedule or Schedule(zeros, zeros)
         self._unsent = deque(self._schedule.order())
+        self._sent_last: int | None = None
         #: The `Offer.serial` of each guess.
         self.guesses: set[int] = set()
         #: When the host confirmed its gradients. Until then, all that is sent is a guess.
@@ -130,6 +131,9 @@ class Round:
         is_last = len(self._unsent) == 1
         if self._unsent:
             assert self._unsent.popleft() == index, "buckets leave in the agreed order"
+            if self._sent_last is not None:
+                self.reduction.note_pause_after(self._sent_last)
+            self._sent_last = index
         if is_guess:
             self.guesses.add(offers[0].serial)
         self._launch(partial(self.reduction.send, index, offers, is_guess=is_guess))

@@ -30,6 +30,8 @@ class Schedule:
     places: Sequence[int]
     #: For each bucket, how many accumulations precede it. This orders the buckets of one place.
     turns: Sequence[int]
+    #: The buckets after which some host found its link idle when the next one came.
+    pauses: Collection[int] = ()
 
     def order(self) -> list[int]:
         indices = range(len(self.places))
