@@ -147,8 +147,6 @@ impl Timeouts {
     pub const RESTORE_WAIT: Duration = Duration::from_secs(1);
     /// A new host is refused if another host of its name still sends heartbeats after this long.
     pub const DUPLICATE_NAME: Duration = Duration::from_secs(8);
-    /// A new host that is not behind a relay after this long no longer delays the admission of others.
-    pub const RELAY_WAIT_MAX: Duration = Duration::from_secs(2);
     /// How long a host that has had a SIGTERM is kept for the sake of its disk. Schedulers usually
     /// kill it after 30 s.
     pub const SIGTERM_WAIT_MAX: Duration = Duration::from_secs(10);

@@ -71,6 +71,11 @@ impl Leader {
     fn while_the_round_lasts(&mut self, run_state: &RunState) -> Option<Entry> {
         let Self { shared, admission, faults, verification, recovery, membership, job, .. } = self;
         let cx = &mut shared.context(run_state);
+        if admission.rush.takes_decision(cx.view()) {
+            let placement =
+                admission.take_joined().then(|| membership.place_arrivals(cx.view(), recovery));
+            return placement.flatten().or_else(|| admission.propose(cx));
+        }
         recovery.observe(cx.view());
         faults::observe(cx);
         let mut suspicions = faults.examine(cx);

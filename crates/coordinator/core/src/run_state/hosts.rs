@@ -1,10 +1,12 @@
 //! What follows from the run state for a single host.
 
 use spareline_protocol::{
-    GroupId, Hello, HostId, PassId, PlacementHint, Refusal, RefusalKind, is_valid_name,
+    GroupId, Hello, HostId, PassId, PlacementHint, Rank, Refusal, RefusalKind, Slot, is_valid_name,
 };
 
 use super::{Role, RunState};
+
+const NEIGHBOURS_MAX: usize = 64;
 
 impl RunState {
     /// Refuses a process that can never be part of this run.
@@ -77,13 +79,23 @@ impl RunState {
             }
             // A spare's relay is not chosen by domain, so that a relay's death does not cut off the
             // spare that should replace it.
-            Role::Spare => {
-                (GroupId(host.0 % spec.groups), host.0 / spec.groups % spec.hosts_per_group)
-            }
+            Role::Spare => self.seat_of_spare(host),
             Role::Replacement(_) | Role::Dismissed => return None,
         };
         let size = spec.ranks_per_relay() as usize;
         let ranks = self.assignments.members(group).chunks(size).nth(rank as usize / size)?;
         ranks[0].or_else(|| ranks.iter().flatten().copied().min()).filter(|&relay| relay != host)
+    }
+
+    /// The slot whose relay a spare uses. While its own is vacant at the start of a run, that is the slot
+    /// of a host that has joined just before it. Spares would otherwise keep later hosts from connecting.
+    fn seat_of_spare(&self, host: HostId) -> (GroupId, u32) {
+        let spec = self.spec();
+        let rank = Rank(host.0 / spec.groups % spec.hosts_per_group);
+        let own = Slot { group: GroupId(host.0 % spec.groups), rank };
+        let is_early = self.is_starting_up() && self.assignments.holder(own).is_none();
+        let mut earlier = (0..host.0).rev().take(if is_early { NEIGHBOURS_MAX } else { 0 });
+        let seat = earlier.find_map(|it| self.assignments.host(HostId(it)).slot()).unwrap_or(own);
+        (seat.group, seat.rank.0)
     }
 }

@@ -3,6 +3,7 @@
 
 mod last_step;
 mod pending;
+mod rush;
 mod scripts;
 mod settings;
 
@@ -16,6 +17,7 @@ use spareline_protocol::{
 pub(super) use self::settings::check_new_settings;
 use self::{
     pending::{PendingJoin, PendingJoins, reject},
+    rush::Rush,
     settings::UnloggedSettings,
 };
 use super::{LinkId, View, context::Context, notify};
@@ -32,6 +34,8 @@ pub(super) struct Admission {
     /// hosts.
     hellos: BTreeSet<(LinkId, Incarnation)>,
     settings: UnloggedSettings,
+    pub rush: Rush,
+    has_joined: bool,
 }
 
 impl Admission {
@@ -46,6 +50,11 @@ impl Admission {
         self.take_back_stop(cx)
             .or_else(|| scripts::log_script(cx, &mut self.pending_joins))
             .or_else(|| self.admit(cx))
+    }
+
+    /// Whether any host has joined since the last call.
+    pub fn take_joined(&mut self) -> bool {
+        std::mem::take(&mut self.has_joined)
     }
 
     /// Lets a new job train if the one before it was killed before it could finish its stop.
@@ -65,13 +74,13 @@ impl Admission {
         let (mut hosts, mut refused, mut stale) = (Vec::new(), Vec::new(), Vec::new());
         let (mut names, mut last_step) = (BTreeMap::new(), None);
         let view = cx.view();
-        let room = self.room(cx);
-        let mut waiting = Vec::from_iter(self.pending_joins.values().filter(|_| room > 0));
+        let mut waiting = Vec::from_iter(self.pending_joins.values());
         waiting.retain(|join| scripts::is_logged(run_state, join));
         // A host may get no slot before the rest of its machine has been admitted.
-        if waiting.len() > room {
-            waiting.select_nth_unstable_by_key(room, |it| &it.hello.identity.machine);
-            waiting.truncate(room);
+        if waiting.len() > JOINS_PER_ENTRY_MAX {
+            waiting
+                .select_nth_unstable_by_key(JOINS_PER_ENTRY_MAX, |it| &it.hello.identity.machine);
+            waiting.truncate(JOINS_PER_ENTRY_MAX);
         }
         for PendingJoin { hello, since, .. } in waiting {
             let (identity, Some(own)) = (&hello.identity, &hello.model) else { continue };
@@ -105,19 +114,6 @@ impl Admission {
         }
         let model = model.filter(|_| run_state.model().is_none());
         (!hosts.is_empty()).then_some(Entry::Join { hosts, model })
-    }
-
-    /// How many hosts to admit now. When thousands arrive at once, those already admitted must
-    /// first get their slots and move behind their relays. Otherwise their heartbeats would leave
-    /// the leader no time to assign anyone.
-    fn room(&self, cx: &Context) -> usize {
-        if self.pending_joins.is_empty()
-            || !(cx.run_state.is_starting_up() && cx.run_state.spec().uses_relays())
-        {
-            return JOINS_PER_ENTRY_MAX;
-        }
-
-        if cx.hosts.connecting(cx.now) * 2 < JOINS_PER_ENTRY_MAX { JOINS_PER_ENTRY_MAX } else { 0 }
     }
 
     /// Reopens a run that has ended if a waiting host may do that, or else sends them the ending.
@@ -157,6 +153,10 @@ impl Admission {
         } else {
             self.pending_joins
                 .insert(incarnation, PendingJoin { link, hello, since: now, began_after: None });
+            self.rush.note_waiting(cx.view(), self.pending_joins.len());
+            if self.rush.is_on(cx.view()) {
+                cx.clock.wake_now();
+            }
         }
     }
 
@@ -198,6 +198,7 @@ impl Admission {
         let assignments = cx.run_state.assignments();
         match *change {
             Change::Joined(host) => {
+                self.has_joined = true;
                 self.settings.forget(host);
                 cx.hosts.begin_process(cx.now, cx.run_state, host);
                 if let Some(join) =

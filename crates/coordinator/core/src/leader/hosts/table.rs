@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Index, time::Duration};
 
 use spareline_protocol::{
     Digest, GroupId, Hello, HostId, Now, PassOutcome, Passes, PhaseProgress, Report, Slot, Step,
-    Timeouts, Vote,
+    Vote,
 };
 
 use super::{
@@ -68,13 +68,6 @@ impl HostTable {
     /// How many hosts have ever joined.
     pub fn count(&self) -> usize {
         self.sessions.len()
-    }
-
-    /// How many new hosts have yet to move behind their relays.
-    pub fn connecting(&self, now: Now) -> usize {
-        let is_connecting =
-            |it: &&Session| !it.relayed && now < it.since + Timeouts::RELAY_WAIT_MAX;
-        self.sessions.iter().filter(is_connecting).count()
     }
 
     /// The hosts that have at some time asked this leader to leave.

@@ -67,6 +67,13 @@ impl Roster {
         None
     }
 
+    /// At the start of a run, gives vacant slots to new hosts without a look at those that have theirs.
+    pub fn place_arrivals(&self, view: View, recovery: &Recovery) -> Option<Entry> {
+        let moves = self.scheduler(view, &[], recovery).place_arrivals();
+        let membership = Membership { moves, ..Membership::of(view.run_state) };
+        (!membership.moves.is_empty()).then(|| reconfigure(view.run_state, membership))
+    }
+
     /// The entry that begins or cancels a transfer of the state.
     pub fn propose_transfer(&mut self, view: View) -> Option<Entry> {
         self.transfers.decide(view)

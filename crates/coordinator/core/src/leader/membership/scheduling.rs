@@ -71,6 +71,17 @@ impl Scheduler<'_> {
         }
     }
 
+    pub fn place_arrivals(&self) -> Vec<Move> {
+        if !self.starting_up || !self.view.run_state.assignments().replacements().is_empty() {
+            return Vec::new();
+        }
+        // Unless it is starting up, placement would move hosts that it takes for healthy.
+        let occupancy =
+            Some(self.occupancy_with(|_, _| Health::Healthy)).filter(|it| it.starting_up);
+        let moves = occupancy.map(|it| it.fill()).unwrap_or_default();
+        self.protect_last_copies(&mut Copies::of(self.view), moves)
+    }
+
     /// Whether a faster host could take this slot if its group left the participants.
     pub fn has_faster_spare(&self, slot: Slot) -> bool {
         let mut occupancy = self.without_slow_spares(self.occupancy());
@@ -316,19 +327,22 @@ impl Scheduler<'_> {
     }
 
     fn occupancy(&self) -> Occupancy<'_> {
+        let (grace, copies) = (replacement_timeout(self.view), &Copies::of(self.view));
+        self.occupancy_with(|host, slot| match self.health(host, slot, grace) {
+            Health::Failed if !self.is_dispensable(copies, host, slot.rank) => Health::Suspect,
+            health => health,
+        })
+    }
+
+    fn occupancy_with(&self, health: impl Fn(HostId, Slot) -> Health) -> Occupancy<'_> {
         let (view, run_state) = (self.view, self.view.run_state);
         let (spec, assignments) = (run_state.spec(), run_state.assignments());
         let assigned = || assignments.hosts().filter(|(_, record)| record.slot().is_some());
-        let (grace, copies) = (replacement_timeout(view), &Copies::of(view));
 
         let occupant = |slot: Slot| {
             let host = assignments.holder(slot)?;
-            let health = match self.health(host, slot, grace) {
-                Health::Failed if !self.is_dispensable(copies, host, slot.rank) => Health::Suspect,
-                health => health,
-            };
             let &HostRecord { domain, machine, .. } = assignments.host(host);
-            Some(Occupant { host, domain, machine, health })
+            Some(Occupant { host, domain, machine, health: health(host, slot) })
         };
         // A process that was built for one rank starts over for another, which ends its drain. So
         // the hosts that start over with its successor get their time first. A plain crash has none.
