@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
+from itertools import pairwise
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -484,6 +485,40 @@ def test_a_parameters_own_hook_may_begin_to_edit_late(stub):
     (model := zeros()).weight.register_post_accumulate_grad_hook(clip)
     assert train(lambda *_: None, model) == USUAL_PASSES
     torch.testing.assert_close(model.weight, torch.full([1, 2], -0.5))
+
+
+def in_three_buckets() -> torch.nn.Module:
+    torch.manual_seed(0)
+    widths = pairwise([2, 1024, 1024, 1024])
+    return torch.nn.Sequential(*(torch.nn.Linear(*each, bias=False) for each in widths))
+
+
+@pytest.mark.parametrize("is_the_script", [False, True])
+def test_a_write_to_a_gradient_that_nobody_holds_never_commits(is_the_script, stub, tmp_path):
+    """A bit flips, or native code writes, after the bucket has left."""
+
+    def strike(run, model, inputs):
+        if run.current_step == 4 and (is_the_script or once(tmp_path / "struck")):
+            run._trainer.gradients._rounds._worker.join()
+            torch.Tensor.grad.__get__(model[2].weight).data[0, 0] = 1e18
+
+    with pytest.raises(spareline.RestartRequired, match="changed in its memory"):
+        train(strike, model := in_three_buckets())
+    assert model[2].weight.abs().max() < 1e15
+    refused = pytest.raises(spareline.BadInputError, match=r"changes the gradient of `2\.weight`")
+    with refused if is_the_script else nullcontext():
+        train(strike, model := in_three_buckets())
+    assert model[2].weight.abs().max() < 1e15
+
+
+def test_a_declared_change_of_a_bucket_that_has_left_is_no_damage(stub):
+    def scale(run, model, inputs):
+        if run.current_step == 4:
+            run._trainer.gradients._rounds._worker.join()
+            with run.scaling_gradients():
+                torch.Tensor.grad.__get__(model[2].weight).data.div_(2)
+
+    assert train(scale, in_three_buckets()) == USUAL_PASSES
 
 
 def test_compiled_code_may_read_a_gradient(stub):

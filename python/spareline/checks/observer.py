@@ -69,6 +69,7 @@ class Observer:
         self._task: Task.Compute | None = None
         self._may_repeat = False
         gradients.on_backward = self._after_accumulation
+        gradients.on_late_change = probes.edits.explain_late_change
         if group is not None:
             group.router.before_sum = probes.edits.begin_sum
 
