@@ -190,7 +190,7 @@ impl Shape {
             },
             parameters: rng.pick(&[1000, 50_000 * ranks as u64, 1 << 30]),
             chunks_max: rng.pick(&[1, 2, 5, 24]),
-            own_exchange: rng.chance(0.15) | rng.chance(0.25),
+            own_exchange: rng.chance(0.5) | rng.chance(0.6),
             probe_time: ms(7000),
             wants_transfer: rng.chance(0.75),
             transfer_abort_chance: 0.03,
