@@ -76,6 +76,9 @@ impl Leader {
                 admission.take_joined().then(|| membership.place_arrivals(cx.view(), recovery));
             return placement.flatten().or_else(|| admission.propose(cx));
         }
+        if recovery.is_telling_lanes(cx) {
+            return None;
+        }
         recovery.observe(cx.view());
         faults::observe(cx);
         let mut suspicions = faults.examine(cx);

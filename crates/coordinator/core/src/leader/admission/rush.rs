@@ -71,3 +71,56 @@ impl Rush {
         hosts
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::{GroupId, Identity, LogId, PlacementHint, RunId, RunSpec};
+
+    use super::*;
+    use crate::{
+        leader::{
+            Leader,
+            testing::{Cluster, NOW, identity, ms},
+        },
+        placement::Move,
+        run_state::{Entry, Membership, RunState},
+    };
+
+    /// Of eight groups of four, only the first has come, and four spares with it.
+    fn starting() -> Cluster {
+        let spec =
+            RunSpec { groups: 8, hosts_per_group: 4, relays: Some(true), ..RunSpec::default() };
+        let run_state = RunState::new(RunId(1), spec.clone(), LogId::default());
+        let mut cluster = Cluster { leader: Leader::new(Now::ZERO, 1, &run_state, 0), run_state };
+        let spare = |n| Identity { placement_hint: PlacementHint::Spare, ..identity(n) };
+        let hosts = (0..4).map(identity).chain((4..8).map(spare)).collect();
+        cluster.append(Entry::Join { hosts, model: None });
+        let moves = spec.members(GroupId(0)).map(|slot| Move { host: HostId(slot.rank.0), slot });
+        let membership = Membership { moves: moves.collect(), ..Membership::default() };
+        cluster
+            .append(Entry::Reconfigure { generation: cluster.run_state.generation(), membership });
+        cluster
+    }
+
+    #[test]
+    fn a_crowd_begins_a_rush_that_leaves_a_decision_a_second_to_the_rest_and_ends_in_a_lull() {
+        let (cluster, mut rush) = (starting(), Rush::default());
+        let at = |millis| cluster.leader.view(NOW + ms(millis), &cluster.run_state);
+        rush.note_waiting(at(0), 15);
+        assert!(!rush.is_on(at(0)));
+        rush.note_waiting(at(0), 16);
+        let looks = (0..2500).step_by(100).filter(|&millis| {
+            rush.note_waiting(at(millis), 1);
+            !rush.takes_decision(at(millis))
+        });
+        assert_eq!(Vec::from_iter(looks), [0, 1000, 2000]);
+        assert_eq!([2500, 2600, 2700].map(|it| rush.take_end(at(it))), [false, true, false]);
+        assert!(!rush.takes_decision(at(2700)));
+    }
+
+    #[test]
+    fn an_early_spare_gets_a_relay_although_most_groups_are_vacant() {
+        let run_state = starting().run_state;
+        assert!((4..8).all(|spare| run_state.relay_of(HostId(spare)).is_some()));
+    }
+}

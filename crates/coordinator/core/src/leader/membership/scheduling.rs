@@ -133,10 +133,20 @@ impl Scheduler<'_> {
     /// A group is out for minutes, and has all its hosts for nearly all of that time.
     fn has_open_slot(&self) -> bool {
         let (view, grace) = (self.view, replacement_timeout(self.view));
-        view.absent_groups().flat_map(|group| view.run_state.spec().members(group)).any(|slot| {
-            let holder = view.run_state.assignments().holder(slot);
-            holder.is_none_or(|host| self.health(host, slot, grace) == Health::Failed)
-        })
+        let assignments = view.run_state.assignments();
+        let mut named = view.leavers();
+        named.extend(view.absent_hosts().chain(self.suspicions.iter().map(|it| it.fault.host)));
+        let members = view.absent_groups().flat_map(|group| view.members(group));
+        let blamed = members.filter(|&host| assignments.host(host).blamed.is_some());
+        let speakers = view.absent_groups().flat_map(|group| view.speakers(group));
+        let has_failed = |host| {
+            assignments
+                .host(host)
+                .slot()
+                .is_some_and(|slot| self.health(host, slot, grace) == Health::Failed)
+        };
+        view.absent_groups().any(|group| assignments.members(group).contains(&None))
+            || speakers.chain(named).chain(blamed).any(has_failed)
     }
 
     fn is_working(&self, slot: Slot) -> bool {

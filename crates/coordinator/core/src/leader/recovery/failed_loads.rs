@@ -18,8 +18,8 @@ const HOSTS_NAMED_MAX: usize = 4;
 /// The live hosts that have failed to load the checkpoint that the run is loading.
 fn failures(view: View<'_>) -> impl Iterator<Item = (HostId, FailedLoads)> {
     let is_loading = view.run_state.is_loading();
-    let hosts = view.run_state.assignments().hosts().take_while(move |_| is_loading);
-    hosts.filter_map(move |(host, _)| {
+    let hosts = view.all_speakers().take_while(move |_| is_loading);
+    hosts.filter_map(move |host| {
         let failed = view.session(host).report.failed_loads?;
         (failed.restore == view.run_state.restore() && view.is_alive(host))
             .then_some((host, failed))

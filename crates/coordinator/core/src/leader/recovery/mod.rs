@@ -29,6 +29,7 @@ use crate::run_state::{Change, Entry, FailedUpdate, Membership, Phase, RunState}
 
 pub(super) struct Recovery {
     pause: Pause,
+    owes_lanes: bool,
     restores: Restores,
     impasse_wait: ImpasseWait,
     starting_hosts: StartingHosts,
@@ -65,8 +66,17 @@ impl Recovery {
             .or_else(|| self.unpause(cx, verification))
     }
 
+    /// Sends the next batch of the lanes that the end of a pause waits for. Returns whether more are left.
+    pub fn is_telling_lanes(&mut self, cx: &mut Context) -> bool {
+        self.owes_lanes = self.owes_lanes && !notify::tell_lanes(cx);
+        if self.owes_lanes {
+            cx.clock.wake_now();
+        }
+        self.owes_lanes
+    }
+
     /// Starts a generation in a run that has no participants, once enough groups are ready.
-    fn unpause(&self, cx: &mut Context, verification: &mut Verification) -> Option<Entry> {
+    fn unpause(&mut self, cx: &mut Context, verification: &mut Verification) -> Option<Entry> {
         let run_state = cx.run_state;
         if !matches!(run_state.phase(), Phase::Starting | Phase::BelowQuorum | Phase::Loading(_))
             || run_state.must_retry_replay()
@@ -93,8 +103,8 @@ impl Recovery {
         if !participants.iter().all(|group| view.members(group).all(is_heard)) {
             return None;
         }
-        if !notify::tell_lanes(cx) {
-            cx.clock.wake_now();
+        self.owes_lanes = true;
+        if self.is_telling_lanes(cx) {
             return None;
         }
 
@@ -122,6 +132,7 @@ impl Recovery {
     pub fn new(now: Now, run_state: &RunState, waived_before: u64) -> Self {
         Self {
             pause: Pause::new(now, run_state),
+            owes_lanes: false,
             restores: Restores::default(),
             impasse_wait: ImpasseWait::default(),
             starting_hosts: StartingHosts::new(now, run_state),

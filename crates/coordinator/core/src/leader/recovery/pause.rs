@@ -52,7 +52,11 @@ impl Pause {
             self.lost_since = None;
             return;
         }
-        let ready_count = ready_groups(view).len();
+        let seems_ready = |&group: &_| {
+            view.is_every_rank(group, |_| true)
+                && view.speakers(group).all(|host| view.is_ready(host))
+        };
+        let ready_count = view.run_state.spec().group_ids().filter(seems_ready).count();
         if ready_count > std::mem::replace(&mut self.ready_count, ready_count) {
             self.arrival_at = view.now;
         }

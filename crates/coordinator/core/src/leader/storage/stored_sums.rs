@@ -10,8 +10,8 @@ use std::{
 };
 
 use spareline_protocol::{
-    HostId, Notice, Now, Rank, RestoreId, Step, StoredSum, StoredSumsMode, SumFile, SumHandling,
-    SumReport, SumSource, Timeouts,
+    Generation, HostId, Notice, Now, Rank, RestoreId, Step, StoredSum, StoredSumsMode, SumFile,
+    SumHandling, SumReport, SumSource, Timeouts,
 };
 
 use super::sum_writes::SumWrites;
@@ -48,6 +48,10 @@ pub(crate) struct SumTracker {
 
     /// What each host last said is on its disk, and the restore that it knew of then.
     inventories: BTreeMap<HostId, (RestoreId, SumSource)>,
+    /// For each rank, the hosts that have ever listed a file of it.
+    holders: BTreeMap<Rank, BTreeSet<HostId>>,
+    /// The latest round whose sum was found to be at hand.
+    found_for: Option<(Step, Generation)>,
     /// For each rank, how often its files have changed in `inventories`.
     versions: BTreeMap<Rank, u64>,
     /// The step that a participant last reported as unreadable, and when.
@@ -66,6 +70,9 @@ impl SumTracker {
             SumReport::Writing(_) => {}
             SumReport::NotWritten(_, why) => drop(self.failures.insert(host, (view.now, why))),
             SumReport::Inventory { restore, spans } => {
+                for span in &spans {
+                    self.holders.entry(span.first.rank).or_default().insert(host);
+                }
                 let source = SumSource { holder: record.peer, spans };
                 let former = self.inventories.insert(host, (restore, source.clone()));
                 let former = former.map(|(_, source)| source);
@@ -134,7 +141,10 @@ impl SumTracker {
             let spans: Vec<_> = spans.copied().collect();
             (!spans.is_empty()).then_some(SumSource { holder: source.holder, spans })
         };
-        Notice::SumSources(self.inventories.values().filter_map(of_rank).collect())
+        let holders = self.holders.get(&rank).into_iter().flatten();
+        Notice::SumSources(
+            holders.map(|host| &self.inventories[host]).filter_map(of_rank).collect(),
+        )
     }
 
     /// The replay has got further or the run has restored, so the next obstacle gets a wait of its own.
@@ -145,7 +155,14 @@ impl SumTracker {
     /// Gives up on the stored sum of the round in flight, if that is not worth waiting for.
     /// `has_arrivals` says whether hosts are still starting, as after a blackout.
     pub fn give_up(&mut self, view: View, has_arrivals: bool) -> Option<Entry> {
-        let obstacle = self.obstacle(view)?;
+        // The search visits every disk, so it is repeated only in a round that does not get on.
+        let round = Some((view.run_state.position().next(), view.run_state.generation()));
+        if self.found_for == round && self.unreadable.is_none() && !view.is_long_overdue() {
+            return None;
+        }
+        let obstacle = self.obstacle(view);
+        self.found_for = round.filter(|_| obstacle.is_none());
+        let obstacle = obstacle?;
         let waited = view.now.saturating_sub(*self.blocked_since.get_or_insert(view.now));
         let step = view.run_state.position().next();
         let mut hosts = view.run_state.assignments().hosts();
@@ -169,11 +186,22 @@ impl SumTracker {
     }
 
     fn missing_file(&self, view: View, step: Step, sum: &StoredSum) -> Option<SumFile> {
-        let live = self.inventories.iter().filter(|&(&host, _)| self.is_reachable(view, host));
-        let spans = live.flat_map(|(_, (_, source))| &source.spans);
-        let at_hand: BTreeSet<_> = spans.filter_map(|span| span.file(step)).collect();
+        let mut at_hand =
+            Vec::from_iter(sum.lanes.iter().map(|it| vec![false; it.stripes as usize]));
+        for (&host, (_, source)) in &self.inventories {
+            for SumFile { generation, rank, stripe, .. } in
+                source.spans.iter().filter_map(|it| it.file(step))
+            {
+                let lane = at_hand.get_mut(rank.index());
+                let lane = lane
+                    .filter(|it| generation == sum.generation && it.len() == stripe.of as usize);
+                if let Some(is_at_hand) = lane.and_then(|it| it.get_mut(stripe.index as usize)) {
+                    *is_at_hand = *is_at_hand || is_from_live_process(view, host, source);
+                }
+            }
+        }
         let mut files = view.run_state.spec().ranks().flat_map(|rank| sum.files(step, rank));
-        files.find(|file| !at_hand.contains(file))
+        files.find(|file| !at_hand[file.rank.index()][file.stripe.index as usize])
     }
 
     /// Whether the log lists a sum of this step, and live hosts list all of its files.
@@ -190,8 +218,7 @@ impl SumTracker {
 
     /// Whether the process that sent the host's inventory is alive.
     fn is_reachable(&self, view: View, host: HostId) -> bool {
-        let peer = view.run_state.assignments().host(host).peer;
-        view.is_alive(host) && self.inventories.get(&host).is_some_and(|it| it.1.holder == peer)
+        self.inventories.get(&host).is_some_and(|it| is_from_live_process(view, host, &it.1))
     }
 
     /// What an operator should know, one sentence each.
@@ -222,6 +249,10 @@ impl SumTracker {
         });
         waiting.into_iter().chain(slow).chain(gap).chain(failures).collect()
     }
+}
+
+fn is_from_live_process(view: View, host: HostId, source: &SumSource) -> bool {
+    view.is_alive(host) && source.holder == view.run_state.assignments().host(host).peer
 }
 
 #[cfg(test)]
