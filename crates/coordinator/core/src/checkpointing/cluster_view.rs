@@ -178,11 +178,11 @@ impl ClusterView<'_> {
     }
 
     /// Visits them all, so a caller should soon find what it seeks, or be rare.
-    pub(super) fn hosts(&self) -> impl Iterator<Item = (HostId, HostView)> + Clone {
+    pub(super) fn hosts(&self) -> impl DoubleEndedIterator<Item = (HostId, HostView)> + Clone {
         self.host_ids().map(|host| (host, self.hosts.get(host)))
     }
 
-    pub(super) fn host_ids(&self) -> impl Iterator<Item = HostId> + Clone + use<> {
+    pub(super) fn host_ids(&self) -> impl DoubleEndedIterator<Item = HostId> + Clone + use<> {
         (0..self.hosts.count() as u32).map(HostId)
     }
 
@@ -206,7 +206,7 @@ impl ClusterView<'_> {
         self.host(host).is_some_and(|view| view.leaving)
     }
 
-    pub(super) fn living(&self) -> impl Iterator<Item = (HostId, HostView)> {
+    pub(super) fn living(&self) -> impl DoubleEndedIterator<Item = (HostId, HostView)> {
         self.hosts().filter(|(_, view)| view.alive)
     }
 

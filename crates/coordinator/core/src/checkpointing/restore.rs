@@ -93,8 +93,9 @@ impl CheckpointManager {
     /// Whether hosts still need checkpoint shards. The log alone cannot tell: if the run is held
     /// right after a restore, it counts as loading even after every host has its state.
     pub(super) fn is_reading_back(&self, cluster: &ClusterView) -> bool {
+        // The hosts that have joined last are the likeliest to lack a state.
         let has_loaded =
-            cluster.loading.is_some() && cluster.living().all(|(_, view)| !view.needs_state);
+            cluster.loading.is_some() && cluster.living().rev().all(|(_, view)| !view.needs_state);
         self.is_restoring(cluster) && !has_loaded
     }
 

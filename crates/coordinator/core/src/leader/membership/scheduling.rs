@@ -75,9 +75,13 @@ impl Scheduler<'_> {
         if !self.starting_up || !self.view.run_state.assignments().replacements().is_empty() {
             return Vec::new();
         }
-        // Unless it is starting up, placement would move hosts that it takes for healthy.
-        let occupancy =
-            Some(self.occupancy_with(|_, _| Health::Healthy)).filter(|it| it.starting_up);
+        // Placement at the start only fills vacant slots, so it need not know the groups that have none.
+        let run_state = self.view.run_state;
+        let is_full = |&group: &_| !run_state.assignments().members(group).contains(&None);
+        let full: GroupSet = run_state.spec().group_ids().filter(is_full).collect();
+        let health = |_, slot: Slot| (!full.contains(slot.group)).then_some(Health::Healthy);
+        let occupancy = self.occupancy_with(health, |it| it.placement_hint != PlacementHint::Spare);
+        let occupancy = occupancy.starting_up.then_some(Occupancy { training: full, ..occupancy });
         let moves = occupancy.map(|it| it.fill()).unwrap_or_default();
         self.protect_last_copies(&mut Copies::of(self.view), moves)
     }
@@ -338,21 +342,30 @@ impl Scheduler<'_> {
 
     fn occupancy(&self) -> Occupancy<'_> {
         let (grace, copies) = (replacement_timeout(self.view), &Copies::of(self.view));
-        self.occupancy_with(|host, slot| match self.health(host, slot, grace) {
-            Health::Failed if !self.is_dispensable(copies, host, slot.rank) => Health::Suspect,
-            health => health,
-        })
+        let health = |host, slot: Slot| {
+            Some(match self.health(host, slot, grace) {
+                Health::Failed if !self.is_dispensable(copies, host, slot.rank) => Health::Suspect,
+                health => health,
+            })
+        };
+        self.occupancy_with(health, |_| true)
     }
 
-    fn occupancy_with(&self, health: impl Fn(HostId, Slot) -> Health) -> Occupancy<'_> {
+    /// Leaves out the holders that have no `health`, and the spares that are not wanted.
+    fn occupancy_with(
+        &self,
+        health: impl Fn(HostId, Slot) -> Option<Health>,
+        is_wanted: fn(&HostRecord) -> bool,
+    ) -> Occupancy<'_> {
         let (view, run_state) = (self.view, self.view.run_state);
         let (spec, assignments) = (run_state.spec(), run_state.assignments());
         let assigned = || assignments.hosts().filter(|(_, record)| record.slot().is_some());
 
         let occupant = |slot: Slot| {
             let host = assignments.holder(slot)?;
+            let health = health(host, slot)?;
             let &HostRecord { domain, machine, .. } = assignments.host(host);
-            Some(Occupant { host, domain, machine, health: health(host, slot) })
+            Some(Occupant { host, domain, machine, health })
         };
         // A process that was built for one rank starts over for another, which ends its drain. So
         // the hosts that start over with its successor get their time first. A plain crash has none.
@@ -370,6 +383,7 @@ impl Scheduler<'_> {
         };
         let idle = assignments.unassigned().filter(|&(host, record)| {
             record.role == Role::Spare
+                && is_wanted(record)
                 && view.is_alive(host)
                 && !view.is_quarantined(host)
                 && (!view.is_leaving(host) || self.is_kept_at_work(host) && !is_too_soon(host))
