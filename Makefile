@@ -26,6 +26,7 @@ TORCHTITAN_TESTS := --disable-plugin-autoload -p xdist python/tests/test_torchti
 # Megatron needs CUDA, so it runs on the fake GPU, which has no compiled kernels.
 MEGATRON := $(CURDIR)/$(VENV)/megatron
 ON_MEGATRON := PYTHONPATH=$(MEGATRON) TORCHDYNAMO_DISABLE=1 testing/fakegpu/run env
+MEGATRON_TESTS := python/tests/test_megatron.py python/tests/test_torchao.py
 IS_LARGE_MACHINE := $(shell test $$(nproc) -ge 24 && echo yes)
 # The tests with "cuda" or "gpu" in their names run on a model of CUDA and NCCL.
 FAKEGPU_TESTS := testing/fakegpu/run env $(PYTEST) --maxprocesses=8 -k 'cuda or gpu' \
@@ -131,12 +132,12 @@ test-torchtitan-full: extension $(TORCHTITAN)/.ready
 	PYTHONPATH=$(TORCHTITAN) FULL_FAULTS=1 pytest -rP --show-capture=stdout $(TORCHTITAN_TESTS)
 
 test-megatron: extension $(MEGATRON)/.ready
-	if $(CAN_FAKE_A_GPU); then $(ON_MEGATRON) $(PYTEST) --maxprocesses=2 python/tests/test_megatron.py; \
+	if $(CAN_FAKE_A_GPU); then $(ON_MEGATRON) $(PYTEST) --maxprocesses=2 $(MEGATRON_TESTS); \
 		else echo "SKIPPED: Megatron needs the fake GPU"; test -z "$$CI"; fi
 
 # Every layout, a blackout, a rewind and a change of layout. It prints how far each is from Megatron.
 test-megatron-full: extension $(MEGATRON)/.ready
-	$(ON_MEGATRON) FULL_FAULTS=1 pytest -rP --show-capture=stdout python/tests/test_megatron.py
+	$(ON_MEGATRON) FULL_FAULTS=1 pytest -rP --show-capture=stdout $(MEGATRON_TESTS)
 
 test-deploy: build extension
 	$(PYTEST) --maxprocesses=8 deploy/tests
@@ -284,5 +285,5 @@ $(MEGATRON)/.ready: $(VENV)/.ready
 	rm -rf $(MEGATRON)
 	printf '%s\n' torch numpy safetensors | $(VENV)/bin/uv pip install --excludes /dev/stdin --quiet \
 		--compile-bytecode --python-version 3.12 --target $(MEGATRON) --requirements pyproject.toml \
-		--extra megatron
+		--extra megatron --group precisions
 	touch $@

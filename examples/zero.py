@@ -43,7 +43,7 @@ for name, weight in model.named_parameters():
     offset += weight.numel()
 
 optimizer = torch.optim.AdamW(masters.parameters(), lr=3e-3)
-run = spareline.Run(masters, optimizer, clip_norm=1.0, data_parallel=dist.group.WORLD)
+run = spareline.Run(masters, optimizer, data_parallel=dist.group.WORLD)
 
 
 def train_step(batch: list[torch.Tensor]) -> None:

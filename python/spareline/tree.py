@@ -11,7 +11,9 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from spareline import torch_compat
 from spareline.errors import refusal
+from spareline.layout import local_piece
 from spareline.tensors import DTYPE_NAMES
 
 #: Builds the tensor of this name, on the CPU if the flag is set, or else on the model's device.
@@ -106,6 +108,11 @@ def _encode_mapping(value: Mapping[Any, Any], path: str, tensors: dict[str, Tens
 
 
 def check_savable(tensor: Tensor, path: str) -> None:
+    if torch_compat.is_made_of_tensors(piece := local_piece(tensor)):
+        raise refusal(
+            f"`{path}` is a {type(piece).__name__}, which can be saved only in an optimizer",
+            "use a plain tensor or a DTensor",
+        )
     if tensor.layout != torch.strided or tensor.dtype not in DTYPE_NAMES:
         raise refusal(
             f"`{path}` is a {tensor.layout} tensor of {tensor.dtype}, which cannot be saved",

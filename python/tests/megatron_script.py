@@ -93,10 +93,11 @@ def train_with_spareline() -> None:
             raise_signal(SIGKILL)
 
     def train_step(tokens: torch.Tensor) -> None:
-        batch = run.batch_id.batch
+        if not run.is_warmup_pass:
+            record("batches", step=run.current_step, batch=run.batch_id.batch)
         reports = run.forward_backward(**recipe.schedule_arguments(tokens, chunks))
         if commit := run.step(recipe.loss_of(args, reports)):
-            record("steps", step=commit.step, norm=commit.grad_norm, loss=commit.loss, batch=batch)
+            record("steps", step=commit.step, norm=commit.grad_norm, loss=commit.loss)
 
     def load(batch: spareline.BatchId) -> torch.Tensor:
         return recipe.microbatches(batch.batch, batch.group * batch.ranks + batch.rank)

@@ -8,6 +8,7 @@ import pytest
 import torch
 import torch.distributed as dist
 from torch import Tensor, nn
+from torch.distributed.optim import ZeroRedundancyOptimizer
 from torch.distributed.tensor import Partial, distribute_tensor, init_device_mesh
 
 from spareline import BadInputError, MasterWeights, Part
@@ -171,12 +172,35 @@ def test_mistakes_in_master_weights_are_refused():
         State(nn.Sequential(masters), [], {})
 
 
-def test_optimizer_state_of_another_shape_than_a_part_is_refused():
-    model = Rank(LEFT)
-    optimizer = torch.optim.SGD(model.parameters())
-    optimizer.state[model.weight]["rows"] = torch.zeros(4)
-    with pytest.raises(BadInputError, match=r"`optimizer\.weight\.rows` is not sharded like"):
-        State(model, [optimizer], {})
+def test_optimizer_state_of_another_shape_than_a_part_loads_only_into_that_part():
+    def state(box: Box, value: float) -> State:
+        model = Rank(box)
+        optimizer = torch.optim.SGD(model.parameters())
+        optimizer.state[model.weight] = {"rows": torch.full((4,), value)} if value else {}
+        return State(model, [optimizer], {})
+
+    for saved in [state(LEFT, 1), state(RIGHT, 2)], [state(LEFT, 1), state(RIGHT, 0)]:
+        for sources in saved, saved[::-1]:
+            found = install(state(LEFT, 0), sources)
+            assert [it.tolist() for name, it in found.items() if "rows" in name] == [[1] * 4]
+    with pytest.raises(BadInputError, match="belongs to each rank's part"):
+        install(state(Box(), 0), saved)
+
+
+def test_a_zero_redundancy_optimizer_and_state_that_is_sharded_otherwise_are_refused():
+    dist.init_process_group("gloo", store=dist.HashStore(), rank=0, world_size=1)
+    try:
+        model, mesh = nn.Linear(2, 2, bias=False), init_device_mesh("cpu", (1,))
+        optimizer = ZeroRedundancyOptimizer(model.parameters(), torch.optim.SGD, lr=1)
+        with pytest.raises(BadInputError, match=r"(?s)ZeroRedundancyOptimizer.*fully_shard"):
+            State(model, [optimizer], {})
+        model.weight = nn.Parameter(distribute_tensor(torch.ones(2, 2), mesh))
+        optimizer = torch.optim.SGD(model.parameters())
+        optimizer.state[model.weight]["rows"] = distribute_tensor(torch.ones(2), mesh)
+        with pytest.raises(BadInputError, match="is sharded, but not as the parameter is"):
+            State(model, [optimizer], {})
+    finally:
+        dist.destroy_process_group()
 
 
 def test_a_plain_parameter_with_a_partial_gradient_is_refused():

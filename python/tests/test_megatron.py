@@ -133,7 +133,7 @@ def test_a_blackout_a_rewind_and_another_tensor_parallel_size_change_no_weight(c
         launch(cluster, 2 * tp, f"{case} --tp={tp}", steps, f"--from-store {store}")
         cluster.finish()
         assert len(cluster.log()) == 3
-    batches = {it["step"]: it["batch"] for it in recorded(cluster, "spareline-steps")}
+    batches = {it["step"]: it["batch"] for it in recorded(cluster, "spareline-batches")}
     compare(cluster, 4, case, [batches[step] for step in range(1, steps + 1)])
 
 

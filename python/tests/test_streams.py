@@ -236,6 +236,14 @@ def test_a_state_that_turns_out_wrong_or_damaged_is_not_relied_on():
     assert new.load(0, 60) == 180
 
 
+def test_the_launcher_hears_that_a_stream_will_seek_slowly(monkeypatch):
+    monkeypatch.setattr("spareline.launcher.report", (reports := []).append)
+    Host(Stream(Counter), 3).train(3)
+    assert not reports
+    Host(Stream(lambda shard: count(shard.index, shard.count)), 3).train(3)
+    assert "reads the epoch from its beginning" in reports[0]["warning"]
+
+
 def test_data_that_has_changed_or_is_split_anew_is_refused():
     earlier = Host(Stream(Counter), 3)
     earlier.train(30)

@@ -25,6 +25,8 @@ from spareline.state.state import State
 from spareline.torch_compat import (
     FsdpSettings,
     Pipelines,
+    float8_weights,
+    forget_float8_scales,
     fsdp_modules,
     fsdp_phases,
     reset_fsdp,
@@ -46,6 +48,7 @@ class Sharding:
         self.group = group
         self._model, self._state, self._data_parallel = model, state, data_parallel
         self._fsdp = fsdp_modules(model)
+        self._float8 = float8_weights(state.parameters.values())
         self._laid_out = [(layout_of(p), p) for p in state.parameters.values()]
         # Spareline seeds every pass, so only now can it see which ranks were seeded alike.
         self._seed = torch.initial_seed()
@@ -210,6 +213,8 @@ class Sharding:
         """Drops the gathered weights that an evaluation leaves, which may be stale by now."""
         for module in self._fsdp:
             module.reshard()
+        # So may scales that were computed after the last step, which a new rank also lacks.
+        forget_float8_scales(self._float8)
 
     def discard_pass(self) -> None:
         """Cleans up after an exception that a failed collective raised inside the script's code."""

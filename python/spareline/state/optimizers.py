@@ -10,8 +10,10 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.heuristics import host_locals
+from spareline.layout import is_sharded, local_piece
 from spareline.script import is_scripts_own
 from spareline.state import digest
 from spareline.tensors import DTYPE_NAMES, storage_address
@@ -28,6 +30,10 @@ def with_wrapped(optimizer: Optimizer) -> list[Optimizer]:
 def unsaved_tensors(optimizer: Optimizer) -> dict[str, int]:
     """The digest of each tensor that the optimizer keeps outside its `state` and `param_groups`."""
     trained = {storage_address(p) for group in optimizer.param_groups for p in group["params"]}
+    # A load writes in place to a tensor that belongs to one rank's part of a parameter.
+    of_parts = [dict(held) for p, held in optimizer.state.items() if is_sharded(p)]
+    own = (it for it in tensors_in(of_parts, depth=8) if it.dim() and not is_sharded(it))
+    trained.update(map(storage_address, own))
     digests = {}
     for each in with_wrapped(optimizer):
         attributes = {k: v for k, v in vars(each).items() if k not in _SAVED_ATTRIBUTES}
@@ -79,7 +85,8 @@ def _numbers_in(value: object, depth: int = 3) -> Iterator[object]:
 
 def tensors_in(value: object, depth: int = 3) -> Iterator[Tensor]:
     if isinstance(value, Tensor) and value.layout == torch.strided and value.dtype in DTYPE_NAMES:
-        yield value
+        if not torch_compat.is_made_of_tensors(local_piece(value)):
+            yield value
     elif depth > 0 and isinstance(value, list | tuple | dict):
         for item in value.values() if isinstance(value, dict) else value:
             yield from tensors_in(item, depth - 1)
@@ -132,6 +139,12 @@ def owners_of(
             raise refusal(
                 f"{kind} cannot step from one dense gradient",
                 "use an optimizer that can, such as AdamW or SGD",
+            )
+        if any(each.__name__ == "ZeroRedundancyOptimizer" for each in type(optimizer).__mro__):
+            raise refusal(
+                "ZeroRedundancyOptimizer keeps its state where it would not be saved",
+                "shard the model with fully_shard, which shards a plain optimizer's state too, or "
+                "declare each rank's share in a spareline.MasterWeights",
             )
         strays: list[object] = [key for key in optimizer.state if id(key) not in names]
         strays += optimizer.state_dict().keys() - {"state", "param_groups"}

@@ -168,6 +168,8 @@ class Shard:
         self.values: dict[str, Any] = json.loads(metadata.get(_VALUES, "{}"))
         self.notes: dict[str, Any] = json.loads(metadata.get(_NOTES, "{}"))
         self.pieces: dict[str, Piece] = {}
+        #: The names of those whose tensors were laid out over several ranks.
+        self.sharded: Collection[str] = places.keys()
         strides = {name: tuple(each) for name, each in self.notes.get(_STRIDES, {}).items()}
         for name, dtype, shape, data in tensors:
             place = places.get(name, {"shape": shape, "ranges": whole(tuple(shape))})

@@ -99,9 +99,10 @@ class Schedulers:
 
 
 def _check_has_no_scheduler(optimizer: Optimizer, *, has_on_step: bool) -> None:
-    # An `on_step` that sets the rate by hand may keep an `initial_lr` too.
+    # An `on_step` or a hook that sets the rate by hand may keep an `initial_lr` too.
+    has_hook = torch_compat.takes_step_hooks(optimizer) and torch_compat.step_hooks(optimizer)
     has_initial_lr = any("initial_lr" in group for group in optimizer.param_groups)
-    if torch_compat.has_scheduler(optimizer) or (has_initial_lr and not has_on_step):
+    if torch_compat.has_scheduler(optimizer) or (has_initial_lr and not (has_on_step or has_hook)):
         raise refusal(
             "the optimizer has a learning-rate scheduler, which nothing would step or save",
             'pass it as Run(state={"scheduler": scheduler}), or pass schedulers=[] to train '
