@@ -27,3 +27,19 @@ and an export needs no converter. The tests load every export into that model, a
 hold up the backward pass. This is reasoning: the fake GPU cannot time it.
 
 **The release.** 0.16.1 is the last for Python 3.11, but it does not import under PyTorch 2.16, which has no `torch.jit.script`. So it is 0.21, and the tests give Python 3.11 the two things that it lacks.
+
+**`pretrain()`.** Its loop is thousands of lines, and its set-up all-reduces the clock, which would restart a whole group at each fault. The example keeps the two functions that build the model, and no more.
+
+**Results**, on the fake GPU. Two groups, ten steps and two kills in the backward pass, against plain Megatron with twice the data-parallel size.
+
+| A group's layout | Largest difference of a weight |
+|---|--:|
+| One rank, bfloat16, LayerNorm; TP=2; TP=2 with bfloat16 and dropout | 0 |
+| TP=2 at a width of 1,024, where 28 of 32 buckets left during the pass | 1.2e-7 |
+| PP=2: tied; with a loss per token; interleaved, tied and with dropout | 1.2e-7 |
+| DP=2, distributed optimizer, both overlaps, a width of 512, where 10 of 16 buckets left during the pass | 2.2e-7 |
+| EP=2, four experts with biases, distributed optimizer, a loss per token | 1.1e-8 |
+| TP=2 with PP=2; TP=2 with DP=2 and the distributed optimizer; both in bfloat16 | 0 |
+| PP=2, DP=2, tied, distributed optimizer | 1.2e-7 |
+
+**Not measured.** A step's cost against plain Megatron's. Megatron does not start on CPUs, and the fake GPU says nothing about speed.

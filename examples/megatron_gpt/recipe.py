@@ -119,10 +119,10 @@ def gpt(args: argparse.Namespace, config: TransformerConfig, stage: int | None) 
     return Float16Module(config, model) if args.bf16 else model
 
 
-def microbatches(number: int, data_rank: int) -> torch.Tensor:
+def microbatches(number: int, data_rank: int, count: int = MICROBATCHES) -> torch.Tensor:
     """Sequences that count in threes."""
     generator = torch.Generator().manual_seed(number * 1000 + data_rank)
-    first = torch.randint(VOCABULARY, (MICROBATCHES, MICROBATCH_SIZE, 1), generator=generator)
+    first = torch.randint(VOCABULARY, (count, MICROBATCH_SIZE, 1), generator=generator)
     return (first + 3 * torch.arange(LENGTH + 1)) % VOCABULARY
 
 

@@ -8,6 +8,7 @@ import os
 import subprocess
 import sys
 from pathlib import Path
+from signal import SIGKILL
 
 import pytest
 import torch
@@ -20,6 +21,7 @@ from spareline.integrations.megatron import MegatronRun, config
 from test_gpu_faults import OPTIONS
 
 SCRIPT = Path(__file__).with_name("megatron_script.py")
+EXAMPLES = Path(recipe.__file__).parent
 IS_FULL = "FULL_FAULTS" in os.environ
 GROUPS, STEPS = 2, 10
 
@@ -137,12 +139,39 @@ def test_a_blackout_a_rewind_and_another_tensor_parallel_size_change_no_weight(c
     compare(cluster, 4, case, [batches[step] for step in range(1, steps + 1)])
 
 
+@pytest.fixture
+def launch_example(cluster: Cluster, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", f"{SCRIPT.parent}:{EXAMPLES}", prepend=":")
+
+    def launch(name: str, options: str) -> None:
+        (script := cluster.out / "example.py").write_text(f"import megatron_backports, {name}")
+        shape = f"--groups 2 --min-groups 2 --hosts-per-group 2 {OPTIONS}"
+        cluster.launch(shape, script, *options.split())
+
+    return launch
+
+
 @pytest.mark.skipif(not IS_FULL, reason="`make test-megatron-full` runs it")
-def test_the_example_trains(cluster: Cluster, monkeypatch):
-    folders = [SCRIPT.parent, Path(recipe.__file__).parent, os.environ["PYTHONPATH"]]
-    monkeypatch.setenv("PYTHONPATH", os.pathsep.join(map(str, folders)))
-    (script := cluster.out / "example.py").write_text("import megatron_backports, train")
-    cluster.launch(f"--groups 2 --hosts-per-group 2 {OPTIONS}", script, "--tp=2", "--steps=3")
+def test_the_ported_pretrain_script_trains_alike_through_a_kill(cluster: Cluster, launch_example):
+    options = f"{(EXAMPLES / 'pretrain.options').read_text()} --lr-decay-iters 1000 --train-iters"
+    launch_example("pretrain", f"{options} 1000")
+    cluster.train(groups=GROUPS, steps=2)
+    mate = cluster.pids()[cluster.holder(1, 0)]
+    cluster.send(SIGKILL, cluster.holder(1, 1))
+    cluster.until("the group was out", lambda: cluster.events("fenced"))
+    cluster.train(groups=GROUPS, steps=3)
+    assert mate in cluster.pids().values()
+    cluster.stop()
+    struck, steps, cluster.dir = cluster.export(), len(cluster.log()), cluster.out / "calm"
+    (cluster.out / "export.safetensors").unlink()
+    launch_example("pretrain", f"{options} {steps}")
+    cluster.finish()
+    torch.testing.assert_close(struck, cluster.export(), rtol=0, atol=0)
+
+
+@pytest.mark.skipif(not IS_FULL, reason="`make test-megatron-full` runs it")
+def test_the_example_trains(cluster: Cluster, launch_example):
+    launch_example("train", "--tp=2 --steps=3")
     cluster.finish()
     assert cluster.export()["decoder.layers.1.mlp.linear_fc1.weight"].shape == (256, 32)
 

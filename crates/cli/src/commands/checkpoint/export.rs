@@ -12,8 +12,9 @@ use super::{
 };
 use crate::exit::Exit;
 
-/// Two more are in memory while they are written.
-const SHARDS_IN_FLIGHT: usize = 4;
+/// Two more are in memory until they have been written.
+const READS_MAX: u64 = 4;
+const READ_BYTES_MAX: u64 = 2 << 30;
 
 /// Join a checkpoint into plain safetensors files
 #[derive(clap::Args)]
@@ -110,7 +111,9 @@ async fn add_shards(
     let (sender, mut receiver) = mpsc::channel(1);
     let reading = async move {
         let reads = (0..found.shards.len()).map(|nth| locator.read(found, nth));
-        let mut reads = stream::iter(reads).buffered(SHARDS_IN_FLIGHT);
+        let largest = found.shards.iter().map(|(shard, _)| shard.size_bytes).fold(1, u64::max);
+        let at_once = (READ_BYTES_MAX / largest).clamp(1, READS_MAX);
+        let mut reads = stream::iter(reads).buffered(at_once as usize);
         while let Some(bytes) = reads.next().await {
             sender.send(bytes).await?;
         }
