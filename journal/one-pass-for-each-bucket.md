@@ -57,11 +57,13 @@ These are counts, which `test_exchange_cost.py` keeps. They include the hash aft
 
 | Gradients moved, lane of 48 | Before | Now | If sharded |
 |---|--:|--:|--:|
-| Ordered | 35 | 12.4 | 13.6 |
+| Ordered | 35 | 12.4 | 17.4 |
 | The backend's | | 8.3 | 9.5 |
 
 - Checksums read a slice as 64-bit words, and wrap. Floats are added in rows of 64, and only the rows' sums are converted. That widens the bound on a slice's total by 64 epsilons.
 - Each host sums only its own block of an average. The checksums show that all have the same.
+- A sharded model's norm is taken in such rows only after the backend's all-reduce. We tried that for the ordered exchange too, and a clipped run on the fake GPU no longer had the bits of plain PyTorch.
+  So it still converts, in pieces of 16 MiB.
 - NCCL divides on the way.
 - `embedding_bag` adds all blocks in one launch, in the order of its indices. `sum` has an order that depends on the shape, and so on the number of hosts in a replay.
   PyTorch does not promise either order, so a test compares it with additions one by one.

@@ -40,6 +40,8 @@ class Meter(TorchDispatchMode):
             dtype = (options or {}).get("dtype")
             if "sum" in name and dtype not in (None, arguments[0].dtype):
                 self.moved_bytes += 2 * dtype.itemsize * arguments[0].numel()
+            if name == "_foreach_norm" and torch.float64 in (dtype, *arguments[2:]):
+                self.moved_bytes += 4 * size_of(arguments[0])
         return result
 
     def hash_each(self, lists, device) -> torch.Tensor:
@@ -71,7 +73,8 @@ def cost_of(kind, groups: int, monkeypatch, *, is_sharded: bool = False) -> tupl
 def test_a_gpu_moves_few_gradients_in_a_lane_of_48(kind, gradients, is_sharded, monkeypatch):
     """Two of them are the copy into the buckets, which DistributedDataParallel makes too."""
     moved, _ = cost_of(kind, 48, monkeypatch, is_sharded=is_sharded)
-    assert moved == pytest.approx(gradients + 1.2 * is_sharded, abs=0.1)
+    for_norm = 5 if kind is OrderedExchange else 1.2
+    assert moved == pytest.approx(gradients + for_norm * is_sharded, abs=0.1)
 
 
 @pytest.mark.parametrize("kind", [BackendAllReduce, OrderedExchange])

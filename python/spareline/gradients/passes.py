@@ -1,7 +1,7 @@
 """The passes over a slice between its collectives: packing, adding, and the checks of both.
 
 `Passes` has them in PyTorch's operators, for any device, any type on the wire and any replay. It
-converts nothing to a wider type, because CUDA would first write a copy of twice the size.
+avoids sums in a wider type, because CUDA would first write a copy of twice the size.
 `NativePasses` serves the usual round on a CPU, with one call and one pass over memory for each
 method. Both give the same average, norm, hashes and checksums.
 """
@@ -24,6 +24,8 @@ from spareline.tensors import to_device
 
 #: A block's length is a multiple of this. It then has whole words, and is aligned as NCCL likes.
 BLOCK_FLOATS_MIN = 8
+# A copy of this many in float64 still fits a large GPU's cache.
+_CONVERTED_FLOATS_MAX = 1 << 22
 
 
 @dataclass(frozen=True)
@@ -151,9 +153,11 @@ class Passes:
             figures = _native.finish_slice(_memory(average), 1, average.nbytes, (0, 0), spans)
             self.squares[of.number] = figures[2]
         elif spans:
-            rows = (average[first // 4 : last // 4].view(-1, ROW_FLOATS) for first, last in spans)
-            norms = torch.cat([torch.linalg.vector_norm(each, dim=1) for each in rows])
-            self.squares[of.number] = norms.double().square_().sum()
+            # Only float64 clips by the very factor that one process would, so this converts.
+            measured = (average[first // 4 : last // 4] for first, last in spans)
+            pieces = [piece for each in measured for piece in each.split(_CONVERTED_FLOATS_MAX)]
+            norms = torch_compat.foreach_norm(pieces, 2, dtype=torch.float64)
+            self.squares[of.number] = torch.stack(norms).square().sum()
 
     def finish_all_reduce(self, of: Slice, result: Tensor, *, is_divided: bool) -> None:
         """In place of `note_sent` and all that follows it."""
@@ -163,7 +167,12 @@ class Passes:
         self.checksums.sent.add_(checksum)
         self.checksums.received.add_(checksum)
         self.checksums.totals[of.number, 2] = _total(result[self._rank * width :][:width])
-        self.finish(of, result)
+        if result.is_cpu:
+            self.finish(of, result)
+        elif spans := self._settings.measured_bytes[of.number]:
+            rows = (result[first // 4 : last // 4].view(-1, ROW_FLOATS) for first, last in spans)
+            norms = torch.cat([torch.linalg.vector_norm(each, dim=1) for each in rows])
+            self.squares[of.number] = norms.double().square_().sum()
 
     @cached_property
     def _divisor(self) -> Tensor:
