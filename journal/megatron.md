@@ -41,5 +41,7 @@ hold up the backward pass. This is reasoning: the fake GPU cannot time it.
 | EP=2, four experts with biases, distributed optimizer, a loss per token | 1.1e-8 |
 | TP=2 with PP=2; TP=2 with DP=2 and the distributed optimizer; both in bfloat16 | 0 |
 | PP=2, DP=2, tied, distributed optimizer | 1.2e-7 |
+| A frozen weight and timers: EP=2 with an auxiliary loss; interleaved PP=2 with DP=2 and aligned collectives | 1.2e-7 |
+| TP=2, DP=2, distributed optimizer, through a blackout, a rewind, and the store to TP=1 and back | 1.2e-7 |
 
 **Not measured.** A step's cost against plain Megatron's. Megatron does not start on CPUs, and the fake GPU says nothing about speed.

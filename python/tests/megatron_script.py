@@ -17,6 +17,7 @@ import torch.distributed as dist
 from megatron.core import parallel_state
 from megatron.core.pipeline_parallel import get_forward_backward_func
 from megatron.core.tensor_parallel.random import model_parallel_cuda_manual_seed
+from megatron.core.timers import Timers
 from megatron.core.utils import unwrap_model
 from safetensors.torch import load_file
 
@@ -115,11 +116,33 @@ def train_with_spareline() -> None:
         evaluate(run.forward_backward)
 
 
+def build_with_rarer_settings():
+    """A frozen weight, an auxiliary loss, timers, and collectives that the schedule launches."""
+
+    def gpt(*arguments, build=recipe.gpt):
+        model = build(*arguments)
+        unwrap_model(model).decoder.layers[0].self_attention.linear_proj.requires_grad_(False)
+        return model
+
+    def model_config(build=recipe.TransformerConfig, **settings):
+        balancing = {"moe_router_load_balancing_type": "aux_loss", "moe_aux_loss_coeff": 0.01}
+        return build(**settings | balancing, timers=Timers(2, "max"))
+
+    recipe.gpt, recipe.TransformerConfig = gpt, model_config
+    chunks, optimizer, scheduler = recipe.build(args)
+    if args.chunks:
+        chunks[0].ddp_config.align_param_gather = True
+        chunks[0].config.grad_sync_func = [it.start_grad_sync for it in chunks]
+        chunks[0].config.param_sync_func = [it.start_param_sync for it in chunks]
+    return chunks, optimizer, scheduler
+
+
 if __name__ == "__main__":
+    recipe.parser.add_argument("--rarer", action="store_true")
     out, mode, args = Path(sys.argv[1]), sys.argv[2], recipe.parser.parse_args(sys.argv[3:])
     torch.cuda.set_device(int(os.environ["LOCAL_RANK"]))
     (spareline if mode == "spareline" else dist).init_process_group("nccl")
-    chunks, optimizer, scheduler = recipe.build(args)
+    chunks, optimizer, scheduler = build_with_rarer_settings() if args.rarer else recipe.build(args)
     if mode == "spareline":
         train_with_spareline()
     elif mode == "plain":

@@ -45,6 +45,10 @@ fully_shard(
 )
 first, second, third = model.parameters()
 optimizers = [torch.optim.AdamW([first]), AdamW8bit([second]), Factored(third)]
+halves = nn.Linear(8, 1, bias=False).to("cuda", torch.bfloat16)
+halves.weight.grad_dtype = torch.float32
+optimizers.append(torch.optim.SGD(halves.parameters(), lr=0.01, momentum=0.9, foreach=False))
+both = nn.ModuleList([model, halves])
 average = {"first": first.detach() * 1}
 
 
@@ -53,8 +57,11 @@ def update_average(_: object = None) -> None:
     average["late"] = average.get("late", 0) * 0.5 + third.detach()
 
 
-def backward(inputs: torch.Tensor) -> torch.Tensor:
-    loss = (model(inputs.cuda()) - inputs.cuda()).square().mean()
+def backward(step: int, group: int) -> torch.Tensor:
+    inputs = batch(step, group).cuda()
+    loss = (model(inputs) - inputs).square().mean() + (
+        halves.weight.float() + step / (group + 3)
+    ).sin().sum()
     loss.backward()
     return loss
 
@@ -70,26 +77,28 @@ def train_step(group: torch.Tensor) -> None:
         if not run.is_warmup_pass and order.exists():
             order.unlink()
             raise_signal(signal)
-    if run.step(backward(batch(run.current_step, int(group)))):
+    if run.step(backward(run.current_step, int(group))):
         float8.precompute_float8_dynamic_scale_for_fsdp(model)
 
 
 if is_plain:
     for step in range(1, STEPS + 1):
         for group in range(GROUPS):
-            backward(batch(step, group))
-        for weight, optimizer in zip(model.parameters(), optimizers, strict=True):
+            backward(step, group)
+        for weight, optimizer in zip(both.parameters(), optimizers, strict=True):
             weight.grad /= GROUPS
             optimizer.step()
-        model.zero_grad()
+        both.zero_grad()
         update_average()
         float8.precompute_float8_dynamic_scale_for_fsdp(model)
 else:
-    run = spareline.Run(model, optimizers, state={"average": average}, on_step=update_average)
+    run = spareline.Run(both, optimizers, state={"average": average}, on_step=update_average)
     run.train(train_step, lambda it: torch.tensor(it.group), steps=STEPS)
 assert type(optimizers[1].state[second]["exp_avg"].to_local()).__name__ == "OptimState8bit"
 named = [*model.named_parameters(), *average.items()]
 final = {name: (tensor.detach() * 1).to_local().cpu() for name, tensor in named}
+final |= {"halves": halves.weight.detach().cpu()}
+final |= {"momentum": optimizers[3].state[halves.weight]["momentum_buffer"].cpu()}
 torch.save(final, out / f"{'plain' if is_plain else run.group}-{dist.get_rank()}.pt")
 if is_plain:
     dist.destroy_process_group()

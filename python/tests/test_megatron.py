@@ -60,7 +60,8 @@ def compare(cluster: Cluster, ranks: int, case: str, batches: list[int]) -> None
     assert plain and ours.keys() == plain.keys()
     # In bfloat16 the last bit of a master can decide how its weight is rounded.
     limit = 2e-2 if "bf16" in case else 1e-4
-    errors = {k: float((ours[k] - it).norm() / (initial[k] - it).norm()) for k, it in plain.items()}
+    changes = {name: (initial[name] - it).norm().clamp(min=1e-30) for name, it in plain.items()}
+    errors = {name: float((ours[name] - it).norm() / changes[name]) for name, it in plain.items()}
     largest = max(float((ours[name] - it).abs().max()) for name, it in plain.items())
     print(f"{case}: a weight is off by {largest:.1e}, and a change by {max(errors.values()):.1e}")
     assert all(error < limit for error in errors.values()), errors
@@ -89,6 +90,8 @@ LONG = [
     (2, "--pp=2 --per-token"),
     (2, "--pp=2 --chunks=2 --layers=4 --tied --dropout=0.1"),
     (2, "--zero --overlap --width=512"),
+    (2, "--ep=2 --experts=4 --rarer"),
+    (4, "--pp=2 --chunks=2 --layers=4 --zero --overlap --rarer"),
     (4, "--tp=2 --pp=2 --bf16"),
     (4, "--tp=2 --bf16 --zero --overlap"),
     (4, "--pp=2 --tied --zero --overlap"),

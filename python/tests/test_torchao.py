@@ -1,4 +1,4 @@
-"""Float8 all-gather, an 8-bit optimizer, state that belongs to a rank, and an average of shards.
+"""Float8 all-gather, 8-bit moments, float32 gradients of bfloat16, state of one rank, and an EMA.
 
 `make test-megatron` runs this on the fake GPU, since Gloo cannot gather float8.
 """
