@@ -224,8 +224,10 @@ impl Scheduler<'_> {
         let suspects = suspects.map(|it| (it.fault.host, it.fault.cause == Cause::Slow));
         let occupancy = LazyCell::new(|| self.without_leaving_spares());
         let faster = LazyCell::new(|| self.without_slow_spares(occupancy.clone()));
-        let best_for =
-            |slot, is_slow| if is_slow { &*faster } else { &*occupancy }.replacements(slot);
+        let best_for = |slot, is_slow| match is_slow {
+            true => faster.replacements(slot),
+            false => occupancy.replacements(slot),
+        };
         for (host, is_slow) in leavers.iter().map(|&host| (host, false)).chain(suspects) {
             let slot = assignments.host(host).slot();
             if let Some(slot) = slot
