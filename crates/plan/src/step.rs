@@ -1,6 +1,6 @@
 //! What a step without faults costs under Spareline: time, memory and writes to the drives.
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use spareline_protocol::StoredSumsMode;
 
 use crate::{Plan, units::DAY_S};
@@ -13,31 +13,7 @@ const SHARD_COPIES: f64 = 2.0;
 /// What a host keeps free for the communicators that a fault needs.
 const HEADROOM_GB: f64 = 1.6;
 
-/// The `[overhead]` table of a plan. `inputs.rs` says where each default comes from.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Overhead {
-    /// Python, between the last gradient and the next forward pass, while the device is idle.
-    pub host_s: f64,
-    /// The time from the last vote until the last host has heard of the commit.
-    pub commit_s: f64,
-    /// The sampled checks, spread over all steps.
-    pub checks_s: f64,
-    /// The collective in which a lane compares its checksums.
-    pub report_s: f64,
-    /// How much longer than plain PyTorch's all-reduce the gradient is on the links.
-    pub slower_exchange_fraction: f64,
-    /// The device memory that a step moves beyond plain PyTorch's, in gradients.
-    pub device_gradients: f64,
-    /// The wait for the exchange, beyond plain PyTorch's. It is derived unless it is set.
-    pub exchange_s: Option<f64>,
-    /// The device's time for checks and copies. It is derived unless it is set.
-    pub device_s: Option<f64>,
-    /// The wait for stored sums. It is derived unless it is set.
-    pub stored_sum_s: Option<f64>,
-}
-
-/// What Spareline adds to a step. The parts are those of [`Overhead`].
+/// What Spareline adds to a step. The parts are those of [`crate::Overhead`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[expect(missing_docs)]
 pub struct StepParts {
@@ -62,37 +38,6 @@ pub struct Footprint {
     pub written_tb_per_day: f64,
     /// The same, in units of the machine's disks.
     pub drive_writes_per_day: f64,
-}
-
-impl Default for Overhead {
-    fn default() -> Self {
-        Self {
-            host_s: 0.1,
-            commit_s: 0.07,
-            checks_s: 0.01,
-            report_s: 0.002,
-            slower_exchange_fraction: 0.15,
-            device_gradients: 66.0,
-            exchange_s: None,
-            device_s: None,
-            stored_sum_s: None,
-        }
-    }
-}
-
-impl Overhead {
-    /// An overhead of which only the total is known.
-    pub fn of(total_s: f64) -> Self {
-        Self {
-            host_s: 0.0,
-            commit_s: 0.0,
-            checks_s: 0.0,
-            exchange_s: Some(total_s),
-            device_s: Some(0.0),
-            stored_sum_s: Some(0.0),
-            ..Self::default()
-        }
-    }
 }
 
 impl StepParts {

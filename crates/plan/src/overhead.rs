@@ -1,0 +1,58 @@
+//! The inputs for what a step without faults costs.
+
+use serde::{Deserialize, Serialize};
+
+/// The `[overhead]` table of a plan. `inputs.rs` says where each default comes from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Overhead {
+    /// Python, between the last gradient and the next forward pass, while the device is idle.
+    pub host_s: f64,
+    /// The time from the last vote until the last host has heard of the commit.
+    pub commit_s: f64,
+    /// The sampled checks, spread over all steps.
+    pub checks_s: f64,
+    /// The collective in which a lane compares its checksums.
+    pub report_s: f64,
+    /// How much longer than plain PyTorch's all-reduce the gradient is on the links.
+    pub slower_exchange_fraction: f64,
+    /// The device memory that a step moves beyond plain PyTorch's, in gradients.
+    pub device_gradients: f64,
+    /// The wait for the exchange, beyond plain PyTorch's. It is derived unless it is set.
+    pub exchange_s: Option<f64>,
+    /// The device's time for checks and copies. It is derived unless it is set.
+    pub device_s: Option<f64>,
+    /// The wait for stored sums. It is derived unless it is set.
+    pub stored_sum_s: Option<f64>,
+}
+
+impl Default for Overhead {
+    fn default() -> Self {
+        Self {
+            host_s: 0.1,
+            commit_s: 0.07,
+            checks_s: 0.01,
+            report_s: 0.002,
+            slower_exchange_fraction: 0.15,
+            device_gradients: 66.0,
+            exchange_s: None,
+            device_s: None,
+            stored_sum_s: None,
+        }
+    }
+}
+
+impl Overhead {
+    /// An overhead of which only the total is known.
+    pub fn of(total_s: f64) -> Self {
+        Self {
+            host_s: 0.0,
+            commit_s: 0.0,
+            checks_s: 0.0,
+            exchange_s: Some(total_s),
+            device_s: Some(0.0),
+            stored_sum_s: Some(0.0),
+            ..Self::default()
+        }
+    }
+}
