@@ -10,7 +10,7 @@ Neither fits a crash on the thread that launches.
 **The cause.** `Nccl.__init__` set four variables for PyTorch's watchdog, and it runs in the thread that connects, beside the forward pass.
 When `setenv` adds a name, glibc 2.36 may move the array of variables and free the old one. PyTorch reads
 `PYTORCH_MIOPEN_SUGGEST_NHWC_BATCHNORM` in every batch norm. A script that only adds variables beside three threads of batch norms
-crashes within 20 s, in `getenv` under `_select_batch_norm_backend`. Only a process's first connection adds names, which is why it was always that test.
+crashes within 20 s, in `getenv`, where PyTorch chooses the kernel. Only a process's first connection adds names, which is why it was always that test.
 So this was the product's bug, and a real host could have died of it at its start.
 
 **Options.**

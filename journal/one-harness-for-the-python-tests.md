@@ -1,6 +1,6 @@
 # One harness for the Python tests
 
-**The problem.** Ten Python classes started clusters, eight of them in `testing/bugs`, each with its own ports, waits and clean-up.
+**The problem.** Ten Python classes started clusters, eight of them for the cases of old bugs, each with its own ports, waits and clean-up.
 The cases there were filed by the review that had found them, and named for the bug. Nobody who changed `stop` could find the cases about it, which were in five folders.
 
 ## Options

@@ -8,7 +8,7 @@ All runs here used one H200 with PyTorch 2.11. The ranks shared that GPU, and us
 
 | What ran | Result |
 |---|---|
-| `testing/bugs/gpu/cases.py`: `plain`, `bf16`, `capturable`, `workers`, `fsdp`, `compile` and `graphs` | Through a kill and a blackout, each had the weights of its run without faults. |
+| What is now `python/tests/slow/test_gpus.py`: `plain`, `bf16`, `capturable`, `workers`, `fsdp`, `compile` and `graphs` | Through a kill and a blackout, each had the weights of its run without faults. |
 | `flash`, whose kernels are not deterministic | The replicas agreed. |
 | `token-once`, `memory-batch`, `memory-once` and `hang-once` | All held. `token-batch` was not run, because gpu-1 was still open. |
 | The outside audit with `--device cuda`, seeds 0 and 2 | Both passed, with 61 and 154 steps. |
@@ -19,7 +19,7 @@ All runs here used one H200 with PyTorch 2.11. The ranks shared that GPU, and us
 
 | What ran | Result |
 |---|---|
-| `testing/bugs/gpu/cases.py`: `plain`, `flash`, `bf16`, `capturable`, `workers`, `fsdp`, `compile` and `graphs` | Through a kill and a blackout, each had the weights of its run without faults. |
+| What is now `python/tests/slow/test_gpus.py`: `plain`, `flash`, `bf16`, `capturable`, `workers`, `fsdp`, `compile` and `graphs` | Through a kill and a blackout, each had the weights of its run without faults. |
 | `token-batch`, `token-once`, `memory-batch`, `memory-once` and `hang-once` | All held. The batch that trips a device-side assert was skipped after it had ended two processes, and no gap between commits was over 1.2 s. |
 | The outside audit with `--device cuda`, seeds 0 and 2 | Both passed, with 194 and 196 steps. |
 | The same, seed 1 | It ended with a `FileNotFoundError`. Odd seeds start a model of S3, which we had not brought to that machine. |

@@ -11,7 +11,7 @@ was out for the rest of the run. An `IndexError` in a `for` loop did the same on
 without asking for a check. The leader keeps the machines that were in the group at every such failure (`leader/verification/fatal_batches.rs`), has spares replace them, and skips the batch when none is left.
 [The guide](../../docs/BAD-DATA.md#batches-that-end-their-process) has the further conditions for other exceptions.
 
-**Tests.** `test_a_batch_that_ends_its_process_is_skipped` in `python/tests/test_bad_data.py`, the case `gpu/token-batch` in `testing/bugs`, and
+**Tests.** `test_a_batch_that_ends_its_process_is_skipped` in `python/tests/test_bad_data.py`, the case `token-batch` in `python/tests/slow/test_gpus.py`, and
 `a_batch_is_skipped_only_if_no_machine_and_no_outage_explains_its_failures`.
 
 **Cost.** Such a batch ends two processes or more, and three or more if it is no assert or the group is sharded. The other groups repeat one pass at the skip. A new leader counts anew.

@@ -10,6 +10,6 @@ send then waited for a receive that was queued behind its peer's own send. The t
 **Fix.** `torch_compat.batch_sends` puts the batch around that function, also where it was imported by name. Before the loop, a batch's
 results are recorded when the script has waited for the batch, and not when each receive is queued.
 
-**Tests.** The case `gradients/unbatched-sends` in `testing/bugs`, and `test_sends_are_one_batch` in `python/tests/test_parallel.py`, which CI also runs on 2.11.
+**Tests.** `test_a_pipeline_with_unbatched_sends_ends_under_the_oldest_pytorch`, and `test_sends_are_one_batch` in `python/tests/test_parallel.py`, which CI also runs on 2.11.
 
 **Cost.** None.

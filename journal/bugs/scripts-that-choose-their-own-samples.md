@@ -33,7 +33,7 @@ A second reader found correct scripts that the check refused or crashed, and men
 
 Still refused, with the remedy in the message: a body that draws all its data at random and scales it by the step, and noise from a generator that is seeded by the step alone. The second does repeat the earlier run's noise.
 By reading, the passes leave no trace in buffers, modes, the trainers' logs or `run.stop()`, and all ranks decide on gathered values. No example deals its samples by hand. Two groups with dropout, a batch norm and a noise schedule ran from the store on the fake GPU and under PyTorch 2.11. The latter showed that a gradient may follow the batch by less than 3%, so any change beyond rounding now counts.
-The 13 cases of `testing/bugs` that start from the store pass.
+The 13 old cases that start from the store pass.
 
 That reader also checked the changed tests. `test_a_function_repeats_nothing_in_another_shape` is stricter: where it allowed a gap it demands the refusal, and its last line implies the one that it lost.
 The test that replaces the warning's has both of that test's inputs, and demands no loss or a refusal where a warning would do. The two expected failures accepted a refusal. Their replacements have their cases, and demand it with its check's name.
