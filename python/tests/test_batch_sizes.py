@@ -207,7 +207,7 @@ def test_an_edit_is_judged_by_the_end_of_the_log_and_not_by_the_checkpoint(
         text = SCRIPT.replace("SIZE", str(size)).replace("steps=30", "steps=150")
         (script := cluster.out / "ramp.py").write_text(text.replace("0.02", "0.05"))
         options = "--groups 2 --min-groups 2 --spares 0 --coordinators 1 --checkpoint-every 0"
-        cluster.launch(options, script, cluster.out)
+        cluster.launch(f"{options} --stored-sums sync", script, cluster.out)
 
     launch(2)
     cluster.train(groups=2, steps=3)
