@@ -52,7 +52,11 @@ impl World {
             }
             Fault::Flip(node) if !self.hosts[node.0].trainer.is_unchecked => {
                 let trainer = &mut self.hosts[node.0].trainer;
-                trainer.slice.flip(self.rng.any());
+                let which = self.rng.any();
+                trainer.slice.flip(which);
+                if which >> 63 == 1 {
+                    trainer.unread_flip = Some(which);
+                }
                 trainer.was_flipped = true;
             }
             Fault::BadUpdate(node, step) => {

@@ -445,6 +445,14 @@ impl World {
         let Some(task) = running.map(|running| running.task.clone()) else { return Done::Failed };
         let (shape, trainer) = (&self.shape, &mut self.hosts[node.0].trainer);
         let slice = &mut trainer.slice;
+        if let Task::Prepare { .. }
+        | Task::Seed
+        | Task::Install(_)
+        | Task::Receive(_)
+        | Task::Apply { .. } = task
+        {
+            trainer.unread_flip = None;
+        }
         match task {
             Task::Prepare { slot, earlier_settings, .. } => {
                 *slice = Slice::garbage(shape, slot.rank);
@@ -503,7 +511,12 @@ impl World {
                 match (self.has(|it| *it == Fault::DataOutage), purpose) {
                     (true, Purpose::Train) => Done::SourceDown,
                     (true, Purpose::Check) => Done::Raised,
-                    (false, _) => self.compute(node, part, error, stop_asked_in),
+                    (false, _) => {
+                        self.hosts[node.0].trainer.toggle_unread_flip();
+                        let done = self.compute(node, part, error, stop_asked_in);
+                        self.hosts[node.0].trainer.toggle_unread_flip();
+                        done
+                    }
                 }
             }
             Task::Exchange { .. } => {

@@ -19,6 +19,9 @@ pub struct Trainer {
     pub is_unchecked: bool,
     /// A bit has flipped in this process at some time.
     pub was_flipped: bool,
+    /// A flip that stands for one in an optimizer's state. No pass reads that, and nor does the digest
+    /// after a pass, so the host votes and finds it only in its update.
+    pub unread_flip: Option<u64>,
     /// The step whose update will go wrong.
     pub bad_update: Option<Step>,
     /// The step of its last pass, if a fault made one of its gradients in that step wrong.
@@ -103,6 +106,10 @@ pub struct Running {
 }
 
 impl Trainer {
+    pub fn toggle_unread_flip(&mut self) {
+        self.unread_flip.into_iter().for_each(|which| self.slice.flip(which));
+    }
+
     pub fn applying(&self) -> Option<Step> {
         if let Task::Apply { step, .. } = self.running.as_ref()?.task { Some(step) } else { None }
     }
