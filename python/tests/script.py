@@ -143,6 +143,9 @@ def train_step(batch: list[torch.Tensor]) -> None:
         torch.cuda.synchronize()
     if strikes("flip"):
         workload.flip(optimizer.state[model.wide]["exp_avg"])
+    if not run.is_warmup_pass and strikes("flip_unread_moment"):
+        assert not run._trainer.state.moments.are_exposed
+        workload.flip(run._trainer.state.tensors["optimizer.wide.exp_avg"])
     # A warm-up pass may come at any step, and its gradient is thrown away.
     if not run.is_warmup_pass and strikes("nan"):
         model.wide.grad.data[-1, -1] = float("nan")

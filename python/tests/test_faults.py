@@ -115,15 +115,17 @@ def test_a_flipped_bit_and_a_nan_reach_no_commit_or_checkpoint(cluster: Cluster,
     check(cluster, groups=2, device=device)
 
 
-def test_a_flip_between_the_vote_and_the_update_costs_only_its_group(cluster: Cluster):
-    cluster.start("--groups 3 --spares 0 --checkpoint-every 1")
-    cluster.train(groups=3)
-    (cluster.out / f"{cluster.holder(0)}.flip_after_vote").touch()
+@pytest.mark.parametrize(("groups", "fault"), [(3, "flip_after_vote"), (2, "flip_unread_moment")])
+def test_a_flip_that_only_the_update_finds_costs_only_its_group(cluster: Cluster, groups, fault):
+    cluster.start(f"--groups {groups} --spares 0 --checkpoint-every 1")
+    cluster.train(groups=groups)
+    (cluster.out / f"{cluster.holder(0)}.{fault}").touch()
     cluster.until("it was fenced", lambda: cluster.events("fenced", "c0"))
-    cluster.train(groups=3, steps=8)
+    cluster.train(groups=groups, steps=8)
     cluster.stop()
+    assert "corrupt" in str(cluster.events("fenced", "c0")[0])
     assert {event["step"] for event in cluster.events("restored")} == {0}
-    check(cluster, groups=3)
+    check(cluster, groups=groups)
 
 
 def test_weights_swapped_in_for_an_evaluation_reach_no_checkpoint_or_new_host(cluster: Cluster):

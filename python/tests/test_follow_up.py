@@ -8,7 +8,10 @@ import pytest
 import torch
 
 import spareline
+import stub_host
 from cluster import Cluster
+from spareline._native import Roster, Task
+from spareline.gradients.averaging import Gradients
 from spareline.state.state import State
 from spareline.training.follow_up import FollowUp
 from trainer_faults import stopping_after, use_stub
@@ -55,6 +58,30 @@ def test_a_host_that_has_loaded_the_step_has_its_commit(stub, monkeypatch, step:
         train_with_a_body()
     stub.is_owed = True
     assert train_with_a_body() == expected(*range(step, 5))
+
+
+def test_a_body_gets_no_commit_for_a_batch_that_a_later_round_has_left_out(stub, monkeypatch):
+    """As when a group is evicted after its pass, and returns on trial in the same step."""
+    next_task, exchange = stub_host._Host.next_task, Gradients.exchange
+
+    def on_trial_in_step_2(host, on_idle=None) -> Task:
+        task = next_task(host)
+        if isinstance(task, Task.Exchange) and task.roster.round[2] == 2:
+            return Task.Exchange(Roster(task.roster.round, None, None, [0], []))
+        if isinstance(task, Task.Apply) and task.step == 2:
+            return Task.Apply(2, task.total, 0.0, True, True, False)
+        return task
+
+    monkeypatch.setattr(stub_host._Host, "next_task", on_trial_in_step_2)
+    monkeypatch.setattr(
+        Gradients, "exchange", lambda it, roster: exchange(it, stub_host.alone(roster.round[2]))
+    )
+    (model, run), seen = climbing(), []
+    for batch in run.batches(lambda _: torch.ones(1), steps=3):
+        model(batch).sum().backward()
+        if commit := run.step():
+            seen.append(commit.step)
+    assert seen == [1, 3]
 
 
 def test_a_process_that_has_finished_a_step_does_not_get_it_again(stub):

@@ -1,6 +1,8 @@
 """A prepared update has the bits of `optimizer.step()`, and the digests of whole passes."""
 
 import copy
+import pickle
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import partial
 
@@ -9,7 +11,7 @@ import torch
 from torch import nn, optim
 
 import workload
-from spareline._native import Done, Sum, Task
+from spareline._native import Done, GroupMembers, Sum, Task
 from spareline.state.state import State
 from spareline.training import prepared
 from spareline.training.metrics import Metrics, MetricsFormat
@@ -55,7 +57,13 @@ class Host:
     """A trainer beside plain PyTorch."""
 
     def __init__(
-        self, folder, build: Callable = optim.AdamW, device="cpu", shapes=SHAPES, is_mixed=True
+        self,
+        folder,
+        build: Callable = optim.AdamW,
+        device="cpu",
+        shapes=SHAPES,
+        is_mixed=True,
+        **options,
     ) -> None:
         torch.manual_seed(0)
         is_mixed &= device == "cpu"
@@ -67,14 +75,16 @@ class Host:
         )
         self.plain_scheduler = optim.lr_scheduler.ExponentialLR(self.plain_optimizer, 0.9)
         self.extras = {"scheduler": optim.lr_scheduler.ExponentialLR(self.optimizer, 0.9)}
-        self.trainer = Trainer(Setup(self.model, [self.optimizer], self.extras, 1.0), folder)
+        self.trainer = Trainer(
+            Setup(self.model, [self.optimizer], self.extras, 1.0, **options), folder
+        )
         self.trainer.record_setup([])
         self.step = 0
 
     def compute(self, unreached=(), divide_by: float | None = None) -> tuple[int, Sum]:
         """Every other step is clipped."""
         self.step += 1
-        self.trainer.begin_pass()
+        self.trainer.begin_pass(Task.Compute(self.step, 0, 0, GroupMembers(0, 0, [])))
         for index, (ours, theirs) in enumerate(zip(self.model, self.plain, strict=True)):
             gradient = (torch.randn(ours.shape) / 1e4 ** (self.step % 2)).to(ours)
             theirs.grad = None
@@ -83,6 +93,11 @@ class Host:
                 theirs.grad = (gradient.float() / (divide_by or 1)).to(ours)
         digest = self.trainer.finish(Metrics(0.0, divide_by=divide_by)).digest
         return digest, self.trainer.gradients.sum_alone()
+
+    def moment(self, key: str = "exp_avg") -> torch.Tensor:
+        """As damage reaches it, and not as a script would."""
+        tensors = self.trainer.state.tensors.items()
+        return next(v for k, v in tensors if k.startswith("optimizer.2") and key in k)
 
     def apply(self, total: Sum) -> Done.Applied:
         return self.trainer.serve(Task.Apply(self.step, total, 0.0, True, True, True))
@@ -193,7 +208,7 @@ def test_a_flip_after_the_vote_shows_in_any_batch(tmp_path, device, runs, key, e
     host = Host(tmp_path, device=device)
     host.take_step()
     digest, total = host.compute()
-    tensor = host.model[2] if key is None else host.optimizer.state[host.model[2]][key]
+    tensor = host.model[2] if key is None else host.moment(key)
     workload.flip(tensor.detach().view(-1)[element, None])
     assert host.apply(total).before != digest
     assert host.trainer.commit is None and len(runs) == 1
@@ -207,3 +222,79 @@ def test_the_digest_before_an_update_covers_the_tensors_that_it_leaves_alone(tmp
         workload.flip(host.model[index])
         assert host.apply(total).before != digest
     assert len(runs) == 2
+
+
+def test_a_moment_that_flips_in_a_pass_reaches_neither_on_step_nor_a_copy(tmp_path, device):
+    steps = []
+    host = Host(tmp_path, device=device, on_step=lambda commit: steps.append(commit.step))
+    for _ in range(2):
+        host.take_step()
+    sound = host.trainer.known.digest
+    workload.flip(host.moment())
+    digest, total = host.compute()
+    assert digest == sound, "no pass has read it, so the vote need not"
+    assert host.trainer.state.snapshot(0, 1).digest != sound
+    assert host.apply(total).before != sound
+    assert (host.trainer.commit, steps) == (None, [1, 2])
+
+
+@pytest.mark.parametrize(
+    "reach",
+    [
+        lambda it: it.state[it.param_groups[0]["params"][0]],
+        lambda it: it.state.get(None),
+        lambda it: it.state.values(),
+        lambda it: dict(it.state),
+        lambda it: {} | it.state,
+        lambda it: it.state_dict(),
+        lambda it: it.load_state_dict(it.state_dict()),
+        lambda it: copy.copy(it.state),
+    ],
+)
+@pytest.mark.parametrize("place", ["the loop", "on_step"])
+def test_the_vote_covers_the_moments_once_the_script_has_reached_for_them(tmp_path, reach, place):
+    host = Host(tmp_path, on_step=lambda _: place == "on_step" and reach(host.optimizer))
+    for _ in range(2):
+        host.take_step()
+    if place == "the loop":
+        reach(host.optimizer)
+    host.take_step()
+    workload.flip(host.moment())
+    assert host.compute()[0] != host.trainer.known.digest
+
+
+@pytest.mark.parametrize("kept", ["the state", "an entry"])
+def test_the_vote_covers_the_moments_if_the_script_has_kept_them_from_its_set_up(tmp_path, kept):
+    held = []
+
+    def build(parameters: list[nn.Parameter]) -> optim.Optimizer:
+        optimizer = optim.AdamW(parameters)
+        held.append(optimizer.state if kept == "the state" else optimizer.state[parameters[2]])
+        return optimizer
+
+    host = Host(tmp_path, build)
+    host.take_step()
+    workload.flip(host.moment())
+    assert host.compute()[0] != host.trainer.known.digest
+
+
+@pytest.mark.parametrize("written", ["weights", "a moment"])
+def test_what_on_step_writes_is_a_part_of_the_update(tmp_path, device, written: str):
+    def on_step(commit) -> None:
+        if commit.step == 3:
+            weights = host.model[2]
+            tensor = weights if written == "weights" else host.optimizer.state[weights]["exp_avg"]
+            tensor.data.mul_(2)
+
+    host = Host(tmp_path, device=device, on_step=on_step)
+    for _ in range(4):
+        digest, total = host.compute()
+        applied = host.apply(total)
+        assert (applied.before, applied.after) == (digest, host.trainer.state.digest().wait())
+
+
+def test_an_optimizer_is_pickled_without_a_trace_of_the_watch(tmp_path):
+    host = Host(tmp_path)
+    host.take_step()
+    state = pickle.loads(pickle.dumps(host.optimizer)).state
+    assert (type(state), len(state)) == (defaultdict, len(host.model))

@@ -2,7 +2,6 @@
 
 import copy
 import math
-import time
 from functools import wraps
 from types import SimpleNamespace
 
@@ -18,7 +17,6 @@ import workload
 from conftest import NEEDS_GPU
 from spareline import BadInputError, SparelineError
 from spareline._native import Bytes, Task
-from spareline.background import in_background
 from spareline.data.batch import seed_everything
 from spareline.state import digest
 from spareline.state.state import State
@@ -158,24 +156,6 @@ def test_a_flip_between_the_vote_and_the_update_is_not_taken_for_part_of_it(tmp_
         else:
             assert applied.before != done.digest
             assert host.trainer.commit is None
-
-
-def test_an_update_waits_for_a_digest_that_another_thread_is_slow_to_take(tmp_path, monkeypatch):
-    def slowly(name, function):
-        return in_background(name, lambda: time.sleep(0.05) or function())
-
-    host, reference = Host(tmp_path), Host(tmp_path)
-    expected = [reference.apply(step, reference.compute(step)) for step in (1, 2)]
-    monkeypatch.setattr(digest, "_BACKGROUND_BYTES_MIN", 1)
-    monkeypatch.setattr(digest, "in_background", slowly)
-    for step, after in enumerate(expected, 1):
-        done = host.compute(step)
-        applied = host.trainer.serve(Task.Apply(step, done.total, 0.0, True, True, True))
-        assert (applied.before, applied.after) == (done.digest, after)
-    done = host.compute(3)
-    workload.flip(host.model.wide)
-    applied = host.trainer.serve(Task.Apply(3, done.total, 0.0, True, True, True))
-    assert applied.before != done.digest
 
 
 @pytest.mark.parametrize("wrapped", ["nothing", "the optimizer", "its class"])

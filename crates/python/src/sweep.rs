@@ -13,6 +13,9 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 /// In batches. It covers the time that a thread takes to wake, and stays within the cache.
 const DISTANCE_MAX: usize = 3;
 
+/// The digests of the weights and of the optimizers' tensors.
+pub type Digests = [u64; 2];
+
 /// One update. Its threads end with it, so a loader that forks finds none.
 pub struct Sweep {
     shared: Arc<Shared>,
@@ -20,7 +23,7 @@ pub struct Sweep {
 }
 
 struct Shared {
-    digest: Box<dyn Fn(usize) -> u64 + Send + Sync>,
+    digest: Box<dyn Fn(usize) -> Digests + Send + Sync>,
     progress: Mutex<Progress>,
     has_work: Condvar,
     has_read: Condvar,
@@ -36,7 +39,7 @@ struct Progress {
     next_before: usize,
     next_after: usize,
     before: u64,
-    after: u64,
+    after: Digests,
     has_ended: bool,
 }
 
@@ -44,15 +47,10 @@ impl Sweep {
     /// `digest` reads one of the `batches`.
     pub fn begin(
         batches: usize,
-        reads_after: bool,
         helpers: usize,
-        digest: impl Fn(usize) -> u64 + Send + Sync + 'static,
+        digest: impl Fn(usize) -> Digests + Send + Sync + 'static,
     ) -> Self {
-        let progress = Progress {
-            is_writable: vec![false; batches],
-            next_after: if reads_after { 0 } else { batches },
-            ..Progress::default()
-        };
+        let progress = Progress { is_writable: vec![false; batches], ..Progress::default() };
         let shared = Arc::new(Shared {
             digest: Box::new(digest),
             progress: Mutex::new(progress),
@@ -78,8 +76,8 @@ impl Sweep {
         }
     }
 
-    /// The update has finished all batches. Returns the digests before it and after it.
-    pub fn end(&mut self) -> (u64, u64) {
+    /// The update has finished all batches. Returns the digests before it, added up, and after it.
+    pub fn end(&mut self) -> (u64, Digests) {
         self.join();
         self.reach(usize::MAX);
         let progress = self.shared.progress.lock();
@@ -118,7 +116,7 @@ impl Shared {
         if is_due {
             progress.next_before += 1;
             let digest = MutexGuard::unlocked(progress, || (self.digest)(batch));
-            progress.before = progress.before.wrapping_add(digest);
+            progress.before = digest.into_iter().fold(progress.before, u64::wrapping_add);
             progress.is_writable[batch] = true;
             self.has_read.notify_one();
         }
@@ -132,7 +130,7 @@ impl Shared {
         if is_due {
             progress.next_after += 1;
             let digest = MutexGuard::unlocked(progress, || (self.digest)(batch));
-            progress.after = progress.after.wrapping_add(digest);
+            progress.after = [0, 1].map(|it| progress.after[it].wrapping_add(digest[it]));
         }
         is_due
     }
@@ -147,12 +145,12 @@ mod tests {
     #[test]
     fn each_batch_is_read_once_before_its_update_and_once_after() {
         const BATCHES: usize = 2000;
-        for (helpers, reads_after) in [(0, true), (1, true), (3, true), (1, false)] {
+        for helpers in [0, 1, 3] {
             let state: Arc<[_]> = (0..BATCHES).map(|_| AtomicU64::new(1)).collect();
             let read = state.clone();
-            let mut sweep = Sweep::begin(BATCHES, reads_after, helpers, move |batch| {
+            let mut sweep = Sweep::begin(BATCHES, helpers, move |batch| {
                 (0..batch % 500).for_each(|_| std::hint::spin_loop());
-                read[batch].load(Relaxed)
+                [read[batch].load(Relaxed), 2]
             });
             for (batch, value) in state.iter().enumerate() {
                 sweep.reach(batch);
@@ -161,7 +159,7 @@ mod tests {
                 value.store(1 << 20, Relaxed);
             }
             let count = BATCHES as u64;
-            assert_eq!(sweep.end(), (count, (count << 20) * u64::from(reads_after)));
+            assert_eq!(sweep.end(), (3 * count, [count << 20, 2 * count]));
         }
     }
 }

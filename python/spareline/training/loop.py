@@ -99,7 +99,7 @@ class Loop:
         self._waiting: Task | None = None
         #: The step in which this host's latest pass has raised, and so has not reached `step`.
         self._raised_in: int | None = None
-        #: The latest step for whose sum this host has had a batch. In a trial it only checks one.
+        #: The step of the latest exchange, if that had a batch of this host's. A trial has none.
         self._trained_in: int | None = None
 
     def passes(
@@ -184,8 +184,6 @@ class Loop:
     def _compute(self, task: Task.Compute) -> Pass | None:
         self._stage, position, sharding = Stage.COMPUTE, self.position, self.trainer.sharding
         position.group = position.assigned_group = task.members.group
-        if not task.is_check:
-            self._trained_in = task.step
         self.checks.before_step(task, self.trainer.last_step)
         if sharding is not None and not sharding.agrees_on(task):
             self._answer(Done.Failed())
@@ -324,9 +322,15 @@ class Loop:
                     self._waiting = task
                     return task
                 self._waiting = None
-                host.answer(self._apply(task) if isinstance(task, Task.Apply) else self._do(task))
+                self._carry_out(task)
                 if until_applied and isinstance(task, Task.Apply) and task.whole:
                     return task
+
+    def _carry_out(self, task: Task) -> None:
+        done = self._apply(task) if isinstance(task, Task.Apply) else self._do(task)
+        self.link.host.answer(done)
+        if isinstance(task, Task.Exchange) and isinstance(done, Done.Exchanged):
+            self.trainer.prepare_update(task, done)
 
     def _needs_loop(self, task: Task) -> bool:
         if isinstance(task, Task.Apply):
@@ -365,6 +369,7 @@ class Loop:
         """The exchange, and the tasks by which a host gets or gives the state."""
         match task:
             case Task.Exchange():
+                self._trained_in = task.roster.round[2] if task.roster.own_groups else None
                 is_first_step = self.position.log_step == 1 and not self.trainer.commit
                 self.checks.before_exchange(task.roster, is_first_step=is_first_step)
             case Task.Prepare():

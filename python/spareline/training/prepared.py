@@ -41,10 +41,10 @@ _VECTOR_FLOATS = 64
 
 
 class Digests(NamedTuple):
-    """Those of the trained parameters and their optimizer state."""
-
+    #: That of the weights and the moments together.
     before: int = 0
-    after: int = 0
+    weights_after: int = 0
+    moments_after: int = 0
 
 
 class _Piece(NamedTuple):
@@ -56,6 +56,7 @@ class _Piece(NamedTuple):
     elements: slice | None
     weights: Tensor
     state: dict[str, Tensor]
+    #: The weights come first.
     parts: list[digest.Part]
 
 
@@ -69,7 +70,10 @@ class _Batch:
         keys = "exp_avg", "exp_avg_sq", "max_exp_avg_sq", "step"
         self._adam = [[each.state[key] for each in pieces if key in each.state] for key in keys]
         if scratch is not None:
-            self.words = digest.words_of(part for each in pieces for part in each.parts)
+            self.words = (
+                digest.words_of(each.parts[0] for each in pieces),
+                digest.words_of(part for each in pieces for part in each.parts[1:]),
+            )
             starts = list(accumulate(map(_room, pieces), initial=0))
             self._scratch = scratch[: starts[-1]]
             self._copies = [
@@ -139,11 +143,13 @@ class PreparedUpdate:
             rooms = (sum(map(_room, it)) for each in groups for group in each for it in group)
             scratch = torch.empty(max(rooms, default=0), dtype=torch.float32, device="cpu")
         self._batches = [[[_Batch(it, scratch) for it in group] for group in of] for of in groups]
-        self._words: list[_native.Words] = []
+        self._words: list[tuple[_native.Words, _native.Words]] = []
         if self._is_on_cpu:
             self._words = [it.words for each in self._batches for group in each for it in group]
-            left = (digest.Part(name, local(tensor)) for name, tensor in self._left.values())
-            self._words.append(digest.words_of(left))
+            left = [digest.Part(name, local(tensor)) for name, tensor in self._left.values()]
+            weights = digest.words_of(it for it in left if it.name in state.parameters)
+            moments = digest.words_of(it for it in left if it.name not in state.parameters)
+            self._words.append((weights, moments))
         self._wrappers = [each for each in parameters if local_piece(each) is not each]
         kinds = ((number, each.dtype) for number, each in enumerate(parameters))
         self._other_types = {number: kind for number, kind in kinds if kind != torch.float32}
@@ -164,17 +170,12 @@ class PreparedUpdate:
         return not any(flags[number] for number in self._without_state)
 
     def run(
-        self,
-        gradients: Sequence[Tensor],
-        flags: Sequence[float],
-        factor: Tensor | None,
-        *,
-        reads_after: bool,
+        self, gradients: Sequence[Tensor], flags: Sequence[float], factor: Tensor | None
     ) -> Digests:
-        """Steps the optimizers on the gradients times `factor`. A digest not taken is 0."""
+        """Steps on the gradients times `factor`. The digests are 0 unless it `takes_digests`."""
         if factor is not None and not self._is_on_cpu:
             torch_compat.foreach_mul_(list(gradients), float(factor) if factor.is_cpu else factor)
-        sweep, numbers = _native.Sweep(self._words, reads_after), count()
+        sweep, numbers = _native.Sweep(self._words), count()
         if self._counts:
             torch_compat.foreach_copy_(self._copied_counts, self._counts)
         for optimizer, groups in zip(self._optimizers, self._batches, strict=True):

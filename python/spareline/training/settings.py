@@ -4,7 +4,6 @@ from collections.abc import Sequence
 from contextlib import ExitStack
 
 from spareline._native import Task
-from spareline.state.digest import Pending
 from spareline.state.settings import Facts, SettingsHistory
 from spareline.state.state import State
 from spareline.training.update import Update
@@ -34,8 +33,6 @@ class StepSettings:
             updates = task.step - task.unused_steps - 1
             self.lent.enter_context(self._update.lending_settings(new, updates))
 
-    def before_update(self, task: Task.Apply, digest: Pending) -> None:
-        """`digest` may still be reading the state."""
+    def before_update(self, task: Task.Apply) -> None:
         if (new := self.history.of_step(task.step)).version != self._state.settings.version:
-            digest.wait_until_writable()
             self._update.change_settings(new, task.step - task.unused_steps - 1)

@@ -36,17 +36,19 @@ pub struct Sweep(sweep::Sweep);
 #[pymethods]
 impl Sweep {
     #[new]
-    fn new(batches: Vec<Words>, reads_after: bool) -> Self {
+    fn new(batches: Vec<[Words; 2]>) -> Self {
         let count = batches.len();
         let helpers = (*THREADS - 1).min(count / BATCHES_PER_HELPER_MIN);
-        Self(sweep::Sweep::begin(count, reads_after, helpers, move |it| digest_all(&batches[it].0)))
+        let digest = move |batch: usize| batches[batch].each_ref().map(|it| digest_all(&it.0));
+        Self(sweep::Sweep::begin(count, helpers, digest))
     }
 
     fn reach(&self, py: Python<'_>, batch: usize) {
         py.detach(|| self.0.reach(batch));
     }
 
-    fn end(&mut self, py: Python<'_>) -> (u64, u64) {
-        py.detach(|| self.0.end())
+    fn end(&mut self, py: Python<'_>) -> (u64, u64, u64) {
+        let (before, [weights, moments]) = py.detach(|| self.0.end());
+        (before, weights, moments)
     }
 }

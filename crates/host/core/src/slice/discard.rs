@@ -48,7 +48,7 @@ impl Discard {
             Self::CorruptAfterCompute => {
                 "the state changed between an update and the end of the next pass"
             }
-            Self::CorruptBeforeUpdate => "the state changed between the vote and the update",
+            Self::CorruptBeforeUpdate => "the state changed before its update",
             Self::CorruptWhilePaused => "the state changed while the run was paused",
             Self::CorruptByLog => "the state's digest differs from the one in the log",
         }

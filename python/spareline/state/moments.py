@@ -1,0 +1,75 @@
+"""Whether the script can reach the *moments*, which are the tensors in the optimizers' `state`.
+
+Most scripts never look there. The moments can then reach no gradient, and only an update can change
+them, so the digests at both ends of the update suffice. Otherwise every digest reads them too.
+"""
+
+import sys
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from types import FrameType
+from typing import Any
+
+from torch import Tensor
+from torch.optim import Optimizer
+
+# Each gives away an entry or changes one. With `__iter__`, `dict(state)` goes by `__getitem__`.
+_WATCHED = (
+    "__getitem__ __setitem__ __delitem__ __iter__ __copy__ __or__ __ror__ __ior__ "
+    "get values items copy pop popitem setdefault update clear"
+)
+
+
+class _Watched(defaultdict[Tensor, Any]):
+    """An optimizer's `state`, which notes the first use that Spareline has not asked for."""
+
+    is_exposed = False
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy or a file has PyTorch's own type."""
+        return defaultdict, (dict,), None, None, iter(self.items())
+
+
+def _noting_use(method: Callable[..., Any]) -> Callable[..., Any]:
+    def use(state: _Watched, *args: object, **kwargs: object) -> Any:
+        if not state.is_exposed:
+            frame: FrameType | None = sys._getframe(1)
+            while frame is not None and _package_of(frame) == "torch":
+                frame = frame.f_back
+            if frame is None or _package_of(frame) != "spareline":
+                state.is_exposed = True
+        return method(state, *args, **kwargs)
+
+    return use
+
+
+def _package_of(frame: FrameType) -> str:
+    return str(frame.f_globals.get("__name__")).partition(".")[0]
+
+
+for _name in _WATCHED.split():
+    setattr(_Watched, _name, _noting_use(getattr(defaultdict, _name)))
+
+
+class Moments:
+    """They count as exposed unless `watch` has been called, and the script has kept away since."""
+
+    def __init__(self, optimizers: Sequence[Optimizer]) -> None:
+        self._optimizers = optimizers
+
+    def watch(self) -> None:
+        """For PyTorch's own optimizers. The script may hold on to a state that it has seen."""
+        for optimizer in self._optimizers:
+            # One reference is the optimizer's, and one is the argument.
+            if not optimizer.state and sys.getrefcount(optimizer.state) == 2:
+                optimizer.state = _Watched(dict)
+
+    @property
+    def are_exposed(self) -> bool:
+        return any(getattr(each.state, "is_exposed", True) for each in self._optimizers)
+
+    def entries(self) -> list[tuple[Tensor, Any]]:
+        """Each parameter that has a state, with that state. It makes no Python call for each."""
+        states: Iterable[Any] = (each.state for each in self._optimizers)
+        each = (dict.items(it) if type(it) is _Watched else it.items() for it in states)
+        return [item for items in each for item in items]
