@@ -62,6 +62,23 @@ const AGAINST_GRADIENTS: &[Kind] = &[
 
 const AGAINST_DATA: &[Kind] = &[World::long_batch, World::long_batch, |_| vec![Fault::DataOutage]];
 
+const AGAINST_LEADS: &[Kind] = &[
+    |world| [world.any_section().0].map(|lead| world.crash(lead)).into(),
+    |world| vec![Fault::Pause(world.any_section().0)],
+    // It wakes up to a section that has another lead.
+    |world| {
+        let (lead, _) = world.any_section();
+        world.inflict(Fault::Pause(lead), secs(40));
+        Vec::new()
+    },
+    |world| {
+        let (lead, _) = world.any_section();
+        vec![world.cut(vec![lead], world.coordinator_nodes().collect())]
+    },
+    |world| [world.any_section()].map(|(lead, members)| world.cut(vec![lead], members)).into(),
+    |world| vec![Fault::Lag(world.any_section().0, world.rng.between(ms(20), secs(2)))],
+];
+
 const AGAINST_THE_LOG: &[Kind] = &[
     |world| [world.any_coordinator()].map(|node| world.crash(node)).into(),
     World::crash_many,
@@ -134,6 +151,10 @@ impl Nemesis {
         self.kinds.extend(AGAINST_DATA);
     }
 
+    pub fn add_faults_of_leads(&mut self) {
+        self.kinds.extend(AGAINST_LEADS);
+    }
+
     pub fn strike(&self, world: &mut World) {
         let faults = world.rng.pick(&self.kinds)(world);
         let lasting = world.rng.between(self.lasting_max / 100, self.lasting_max);
@@ -159,6 +180,17 @@ impl World {
             2 => any,
             _ => self.holder(slot).unwrap_or(any),
         }
+    }
+
+    /// A lead, and some of the ranks behind it.
+    fn any_section(&mut self) -> (Node, Vec<Node>) {
+        let (group, size) = (self.any_slot().group, self.shape.spec.ranks_per_relay() as usize);
+        let members = self.members_of(group);
+        if members.is_empty() {
+            return (self.any_host(), members);
+        }
+        let section = self.rng.pick(&Vec::from_iter(members.chunks(size)));
+        (section[0], section[1..].iter().copied().filter(|_| self.rng.chance(0.7)).collect())
     }
 
     fn any_lane(&mut self) -> Vec<Node> {

@@ -21,6 +21,7 @@ mod restores;
 mod returns;
 mod rollbacks;
 mod sabotage;
+mod sections;
 mod seeds;
 mod slow_machines;
 mod staging;

@@ -1,0 +1,119 @@
+//! Hosts that reach the leader through a lead: what the leader is spared, and that it misses nothing.
+
+use std::time::Duration;
+
+use spareline_coordinator_core::run_state::{Cause, Change};
+use spareline_protocol::Step;
+use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
+
+use crate::staging::{FOR_GOOD, at_step, holder};
+
+const STEP: Duration = Duration::from_secs(1);
+const LONG: Duration = Duration::from_secs(40);
+
+fn with_leads(groups: u32, ranks: u32) -> Shape {
+    let mut shape = Shape::plain(groups, ranks);
+    (shape.spec.relays, shape.spec.checkpoint_every_steps) = (Some(true), 0);
+    Shape { has_collectives: true, compute_time: STEP, ..shape }
+}
+
+#[track_caller]
+fn assert_comes(world: &mut World, within: Duration, is_done: impl FnMut(&World) -> bool) {
+    let verdict = world.run_until(within, is_done);
+    let trace =
+        |world: &mut World| Vec::from_iter(world.take_trace().iter().map(|it| it.to_string()));
+    assert_eq!(verdict, Ok(true), "{:#?}", trace(world));
+}
+
+#[track_caller]
+fn assert_commits(world: &mut World, steps: u32, delay_max: Duration) {
+    let goal = Step(world.committed().0 + u64::from(steps));
+    assert_comes(world, STEP * steps + delay_max, |world| world.committed() >= goal);
+}
+
+fn is_whole(world: &World) -> bool {
+    world.run_state().is_some_and(|it| it.participants().len() == it.spec().groups as usize)
+}
+
+/// The hosts that the log has blamed since the last call.
+fn blamed(world: &mut World) -> Vec<(String, Cause)> {
+    let changes = world.take_changes();
+    let name = |host| world.run_state().unwrap().assignments().host(host).name.clone();
+    let blame = |change| match change {
+        Change::Fault { fault, .. } => Some((name(fault.host), fault.cause)),
+        _ => None,
+    };
+    changes.into_iter().filter_map(blame).collect()
+}
+
+fn cut(from: Vec<Node>, to: Vec<Node>) -> Fault {
+    Fault::Cut { from, to, is_one_way: true, severs: false }
+}
+
+#[test]
+fn twice_the_ranks_send_the_leader_no_more_messages() {
+    let messages = |ranks| {
+        let mut world = World::new(with_leads(8, ranks), 0, Detail::Messages);
+        assert_commits(&mut world, 6, LONG);
+        world.take_trace();
+        assert_commits(&mut world, 4, STEP);
+        let to_leader = format!("{} <- Up(", world.name(world.leader().unwrap()));
+        world.take_trace().iter().filter(|it| it.text.contains(&to_leader)).count()
+    };
+    // Each lead sends its heartbeat and its report ten times a second, and its section's votes.
+    let [few, many] = [4, 8].map(messages);
+    assert!(few > 0 && many <= few + few / 20 && many <= 8 * 4 * 25, "{few} and {many}");
+}
+
+#[test]
+fn a_covered_host_that_stops_is_the_only_one_blamed() {
+    type Row = (fn(Node) -> Fault, Cause);
+    let rows: [Row; 3] = [
+        (|node| Fault::Crash { node, disk: Disk::Kept, loses_power: false }, Cause::Closed),
+        (Fault::Pause, Cause::Silent),
+        (|node| Fault::Slow(node, 100), Cause::Late),
+    ];
+    for ((fault, cause), rank) in rows.into_iter().flat_map(|row| [2, 4, 7].map(|it| (row, it))) {
+        let mut world = at_step(with_leads(8, 8), rank, 8);
+        let node = holder(&world, &format!("g1r{rank}"));
+        world.inflict(fault(node), FOR_GOOD);
+        assert_commits(&mut world, 1, STEP);
+        assert_eq!(blamed(&mut world)[..1], [(world.name(node).to_string(), cause)]);
+        assert_comes(&mut world, LONG, is_whole);
+        assert!(blamed(&mut world).iter().all(|it| it.0 == world.name(node)));
+    }
+}
+
+#[test]
+fn the_loss_of_a_lead_delays_the_other_groups_by_under_a_second() {
+    let rows: [fn(&World, Node) -> Fault; 6] = [
+        |_, node| Fault::Crash { node, disk: Disk::Kept, loses_power: false },
+        |_, node| Fault::Crash { node, disk: Disk::Kept, loses_power: true },
+        |_, node| Fault::Pause(node),
+        |world, node| cut(vec![node], world.coordinator_nodes().collect()),
+        |world, node| cut(vec![node], world.nodes().filter(|&it| it != node).collect()),
+        |world, node| cut(world.nodes().filter(|&it| it != node).collect(), vec![node]),
+    ];
+    for (seed, fault) in (0..).zip(rows) {
+        // Each group has two sections.
+        let mut world = at_step(with_leads(4, 6), seed, 8);
+        let (lead, leader) = (holder(&world, "g1r3"), world.leader());
+        world.inflict(fault(&world, lead), LONG);
+        assert_commits(&mut world, 1, STEP);
+        assert_comes(&mut world, LONG / 2, |it| is_whole(it) && holder(it, "g1r3") != lead);
+        // It comes back to a section that has another lead, with all that it knew of the members.
+        world.take_changes();
+        assert_commits(&mut world, 40, STEP * 5);
+        assert!(blamed(&mut world).is_empty() && is_whole(&world) && world.leader() == leader);
+    }
+}
+
+/// No host votes after such a pass, and the review needs the passes that the leads have kept.
+#[test]
+fn a_failed_pass_is_reviewed_without_delay() {
+    let mut world = at_step(with_leads(4, 4), 0, 8);
+    let node = holder(&world, "g1r2");
+    world.inflict(Fault::Nan(node), FOR_GOOD);
+    assert_commits(&mut world, 2, STEP * 5 / 2);
+    assert_eq!(blamed(&mut world)[0].0, world.name(node));
+}
