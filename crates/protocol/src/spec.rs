@@ -372,10 +372,11 @@ impl RunSpec {
     }
 
     /// How many consecutive ranks of a group share a relay. A commit waits for the leader's writes to
-    /// all relays and then for one relay's writes, so the two numbers should be about equal.
+    /// all relays and then for one relay's writes, so the two numbers should be about equal. A few ranks
+    /// more are no reason for a further one.
     pub fn ranks_per_relay(&self) -> u32 {
         let wanted = self.initial_slot_count().isqrt().max(2) as u32;
-        self.hosts_per_group.div_ceil(self.hosts_per_group.div_ceil(wanted))
+        self.hosts_per_group.div_ceil(self.hosts_per_group.div_ceil(wanted + wanted / 16))
     }
 
     /// Whether hosts reach the leader through relays.

@@ -161,7 +161,11 @@ struct Cohort {
 impl Cohort {
     fn compare(&mut self, new: Sighting) {
         let [oldest, newest, slowest] = self.extremes.get_or_insert([new; 3]);
-        let pass = |it: &Sighting| it.activity.times.get(HostPhase::Compute);
+        // A covered spare is idle, and no deadline reads its clocks.
+        if new.activity.group_version == 0 {
+            return;
+        }
+        let pass = |it: &Sighting| (it.activity.times.get(HostPhase::Compute), it.activity.elapsed);
         if new.activity.elapsed > oldest.activity.elapsed {
             *oldest = new;
         }

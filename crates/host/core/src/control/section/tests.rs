@@ -85,14 +85,14 @@ fn the_extremes_of_a_condition_stand_for_all_of_its_members() {
     let mut section = Section::of(100);
     assert!((0..100).all(|nth| !section.passes_on(90, nth, computing((nth + 30) % 100))));
     let report = section.due(100);
-    assert_eq!((hosts(&report.samples), report.longest_silence), (vec![0, 69, 70], ms(10)));
+    assert_eq!((hosts(&report.samples), report.longest_silence), (vec![69, 70], ms(10)));
     assert!(report.strides.is_empty() && report.released.is_empty());
 }
 
 #[test]
 fn a_missed_heartbeat_is_reported_at_once_with_its_true_age() {
     let mut section = Section::of(3);
-    [0, 2].map(|nth| section.passes_on(95, nth, computing(95)));
+    assert_eq!([0, 2].map(|nth| section.passes_on(95, nth, computing(95))), [false; 2]);
     assert!(section.due(100).released.is_empty());
     assert_eq!(section.wake_at(), Some(ms(150)));
     let released = section.due(150).released;

@@ -113,7 +113,7 @@ pub(crate) fn check_early(view: View) -> Option<Entry> {
     let is_quiet = |(_, host)| view.now > view.session(host).finished_at + wait;
     if view.is_paused()
         || !view.run_state.reviews().checks.is_empty()
-        || !view.workers().all(is_quiet)
+        || !view.working_speakers().all(is_quiet)
         || longest_pass(view) >= LATENESS_MAX
     {
         return None;
@@ -588,7 +588,7 @@ pub(crate) fn warning(run_state: &RunState) -> Option<String> {
 pub(crate) fn restart_failed_groups(view: View) -> Option<Entry> {
     let has_failed = |host| view.passes(host).is_some_and(|it| it.has_failed());
     let groups = view.run_state.spec().group_ids();
-    let failed: GroupSet = groups.filter(|&group| view.members(group).any(has_failed)).collect();
+    let failed: GroupSet = groups.filter(|&group| view.speakers(group).any(has_failed)).collect();
     (!failed.is_empty()).then(|| entry(view, Review::Restart(failed), &[]))
 }
 

@@ -24,8 +24,9 @@ const DEBT_INTERVALS_MAX: u64 = 4;
 pub(super) const LATENESS_MAX: Duration = Duration::from_secs(25);
 
 pub fn longest_pass(view: View) -> Duration {
-    let passes =
-        view.workers().filter_map(|(_, it)| view.activity(it).times.get(HostPhase::Compute));
+    let passes = view
+        .working_speakers()
+        .filter_map(|(_, it)| view.activity(it).times.get(HostPhase::Compute));
     passes.max().unwrap_or_default()
 }
 
