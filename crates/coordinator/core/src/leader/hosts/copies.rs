@@ -5,7 +5,7 @@
 //! loses its slot keeps the copy until the run moves on, and serves as a recovery source meanwhile.
 
 use std::{
-    cell::OnceCell,
+    cell::{OnceCell, RefCell},
     collections::{BTreeMap, BTreeSet},
     iter,
 };
@@ -20,11 +20,18 @@ pub(crate) struct Copies<'a> {
     view: View<'a>,
     unassigned: OnceCell<BTreeMap<Rank, Vec<HostId>>>,
     released: BTreeSet<HostId>,
+    /// After a blackout, each host would otherwise search its whole lane in vain.
+    first_two: RefCell<BTreeMap<Rank, Vec<HostId>>>,
 }
 
 impl<'a> Copies<'a> {
     pub fn of(view: View<'a>) -> Self {
-        Self { view, unassigned: OnceCell::new(), released: BTreeSet::new() }
+        Self {
+            view,
+            unassigned: OnceCell::new(),
+            released: BTreeSet::new(),
+            first_two: RefCell::default(),
+        }
     }
 
     fn live_copy(&self, host: HostId) -> Option<Rank> {
@@ -56,7 +63,9 @@ impl<'a> Copies<'a> {
 
     /// Whether some other host has a copy of this rank.
     pub fn has_other(&self, rank: Rank, host: HostId) -> bool {
-        self.lane(rank).any(|other| other != host)
+        let mut lanes = self.first_two.borrow_mut();
+        let first_two = lanes.entry(rank).or_insert_with(|| self.lane(rank).take(2).collect());
+        first_two.iter().any(|&other| other != host)
     }
 
     /// Whether `host` may take the rank `next`, or be dismissed if `next` is `None`. If so, its
@@ -77,6 +86,7 @@ impl<'a> Copies<'a> {
         let may_go = !view.is_alive(host)
             || self.released.contains(&host)
             || self.lane(rank).filter(|&other| other != host).any(has_applied);
+        self.first_two.get_mut().remove(&rank);
         self.released.extend(may_go.then_some(host));
         may_go
     }

@@ -47,7 +47,7 @@ pub(crate) fn start_rendezvous(cx: &mut Context) {
         // A host that an earlier leader has called to the rendezvous is waiting for the rest.
         if run_state.participants().contains(group)
             || view.is_every_rank(group, is_there)
-            || view.members(group).any(|host| view.is_in_rendezvous(host))
+            || view.speakers(group).any(|host| view.is_in_rendezvous(host))
         {
             for &host in members.iter().flatten() {
                 if cx.hosts.told(host).rendezvous.replace(group_version) != Some(group_version) {
