@@ -2,6 +2,7 @@
 
 import copy
 import pickle
+import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -12,6 +13,7 @@ from torch import nn, optim
 
 import workload
 from spareline._native import Done, GroupMembers, Sum, Task
+from spareline.state.settings import SettingsHistory
 from spareline.state.state import State
 from spareline.training import prepared
 from spareline.training.metrics import Metrics, MetricsFormat
@@ -189,6 +191,46 @@ def test_an_update_whose_order_matters_is_left_to_the_optimizer(tmp_path, runs, 
     for _ in range(3):
         host.take_step()
     assert not runs
+
+
+def test_new_settings_may_give_an_optimizer_its_first_state(tmp_path, device, runs):
+    host = Host(tmp_path, optim.SGD, device)
+    resumed = Host(tmp_path, partial(optim.SGD, momentum=0.9), device)
+    settings = host.trainer.settings
+    settings.history = SettingsHistory(resumed.trainer.settings.own, [(2, settings.own.encode())])
+    for momentum in 0, 0, 0.9, 0.9, 0.9:
+        host.plain_optimizer.param_groups[0]["momentum"] = momentum
+        host.take_step()
+    assert len(runs) == 4
+
+
+@pytest.mark.parametrize("name", ["nesterov-each", "muon"])
+def test_a_momentum_is_saved_beside_an_entry_of_the_scripts(tmp_path, runs, name: str):
+    def build(parameters: list[nn.Parameter]) -> optim.Optimizer:
+        optimizer = OPTIMIZERS[name](parameters)
+        for each in optimizer.param_groups[0]["params"]:
+            optimizer.state[each]["anchor"] = each.detach().clone()
+        return optimizer
+
+    host = Host(tmp_path, build, is_mixed=False)
+    for _ in range(3):
+        host.take_step()
+    assert len(runs) == 2
+
+
+def test_no_copy_of_a_gradient_outlives_its_update(tmp_path, device, monkeypatch):
+    """The warm-up has left the next pass no room for it."""
+    host, copies, typed = Host(tmp_path, device=device), [], prepared.PreparedUpdate.typed
+
+    def copied(*arguments) -> list[torch.Tensor]:
+        gradients = [each.clone() for each in typed(*arguments)]
+        copies.extend(map(weakref.ref, gradients))
+        return gradients
+
+    monkeypatch.setattr(prepared.PreparedUpdate, "typed", copied)
+    for _ in range(2):
+        host.take_step()
+    assert copies and all(each() is None for each in copies)
 
 
 def test_a_hook_that_comes_late_sees_the_clipped_gradients(tmp_path, runs):

@@ -115,6 +115,8 @@ class _Batch:
         twin.state = self._state
         twin.param_groups = [group | {"params": list(compress(self._weights, is_reached))}]
         twin.step(twin)
+        for weights in self._weights:
+            weights.grad = None  # It may be a copy, for which the next pass has no room.
 
 
 class PreparedUpdate:
@@ -194,12 +196,11 @@ class PreparedUpdate:
         return Digests(*sweep.end())
 
     def _cut_group(self, optimizer: Optimizer, group: Mapping[str, Any]) -> Iterator[_Piece]:
-        is_stateless = type(optimizer) is optim.SGD and not group["momentum"]
         may_cut = self._is_on_cpu and type(optimizer) in _ELEMENTWISE
         for parameter in sorted(group["params"], key=lambda each: str(each.dtype)):
             if (number := self._numbers.get(id(parameter))) is None:
                 continue
-            if (held := optimizer.state.get(parameter, {})) or is_stateless:
+            if _is_complete(held := optimizer.state.get(parameter, {}), optimizer, group):
                 yield from self._cut(number, parameter, held, may_cut=may_cut)
             else:
                 self._without_state.append(number)
@@ -299,6 +300,13 @@ def _twin_of(optimizer: Optimizer) -> Iterator[Optimizer]:
     with torch.no_grad(), torch.profiler.record_function(f"Optimizer.step#{kind.__name__}.step"):
         yield twin
     torch_compat.note_step(optimizer)
+
+
+def _is_complete(held: Mapping[str, Any], optimizer: Optimizer, group: Mapping[str, Any]) -> bool:
+    """Whether a step adds no entry to this state of a parameter. A piece's would not be saved."""
+    if type(optimizer) is optim.SGD and not group["momentum"]:
+        return True
+    return "momentum_buffer" in held if type(optimizer) in (optim.SGD, optim.Muon) else bool(held)
 
 
 def _room(piece: _Piece) -> int:

@@ -27,12 +27,16 @@ class StepSettings:
         """Each version that the log has, with its last step."""
         self.history = SettingsHistory(self.own, earlier)
 
+    def are_new_in(self, log_step: int) -> bool:
+        return self.history.of_step(log_step).version != self._state.settings.version
+
     def lend_to_pass(self, task: Task.Compute) -> None:
         """The state takes on new settings in the update, but they are the pass's too."""
-        if (new := self.history.of_step(task.step)).version != self._state.settings.version:
-            updates = task.step - task.unused_steps - 1
+        if self.are_new_in(task.step):
+            new, updates = self.history.of_step(task.step), task.step - task.unused_steps - 1
             self.lent.enter_context(self._update.lending_settings(new, updates))
 
     def before_update(self, task: Task.Apply) -> None:
-        if (new := self.history.of_step(task.step)).version != self._state.settings.version:
+        if self.are_new_in(task.step):
+            new = self.history.of_step(task.step)
             self._update.change_settings(new, task.step - task.unused_steps - 1)
