@@ -1,9 +1,14 @@
 //! Collects the votes of the round in flight, and compares their digests.
 
+mod group_pass;
+pub mod tally;
+
 use std::time::Duration;
 
 use spareline_protocol::{Digest, GroupId, HostId, Rank, Slot, Step, Vote};
 
+pub(crate) use self::group_pass::GroupPass;
+use self::tally::{Ballot, PassTotal, SectionVote, Tally};
 use super::timing::median;
 use crate::run_state::RunState;
 
@@ -12,53 +17,29 @@ use crate::run_state::RunState;
 #[derive(Debug, Default)]
 pub(crate) struct Votes {
     by_group: Vec<GroupVotes>,
+    ranks: usize,
+    section_ranks: usize,
+    /// How many sections have yet to vote.
     missing: usize,
-    /// For each rank, the digest of its first vote.
-    first_digests: Vec<Option<Digest>>,
-    /// Whether some vote has had another digest than that.
-    has_dissent: bool,
     /// Whether some voter has named a group that it waited for.
     has_waits: bool,
 }
 
 #[derive(Debug, Default)]
 struct GroupVotes {
+    version: u64,
     /// Empty unless the group participates.
-    by_rank: Vec<Option<Vote>>,
-    missing: usize,
-    /// Set once every rank has voted.
+    sections: Vec<Section>,
+    /// These two are set once every section has voted.
     tally: Option<Tally>,
+    pass: Option<GroupPass>,
 }
 
-/// What the votes of one group add up to.
-#[derive(Clone, Copy, Debug)]
-struct Tally {
-    /// The rank with the longest time of its own. One that waited is not the slowest.
-    slowest: Rank,
-    took: Duration,
-    excused: Duration,
-    /// The sum of the losses, and their number.
-    losses: (f64, u32),
-    stop_asked_in: Option<Step>,
-    has_transferred: bool,
-    is_sum_partial: bool,
-}
-
-impl Tally {
-    fn of(by_rank: &[Option<Vote>]) -> Option<Self> {
-        let votes = || by_rank.iter().flatten();
-        let own_time = |(it, _): &(&Vote, u32)| it.took.saturating_sub(it.excused + it.blocked);
-        let losses = votes().filter_map(|vote| vote.loss);
-        Some(Self {
-            slowest: Rank(votes().zip(0..).max_by_key(own_time)?.1),
-            took: votes().map(|vote| vote.took).max()?,
-            excused: votes().map(|vote| vote.excused).max()?,
-            losses: losses.fold((0.0, 0), |(sum, n), loss| (sum + f64::from(loss), n + 1)),
-            stop_asked_in: votes().filter_map(|vote| vote.stop_asked_in).max(),
-            has_transferred: votes().all(|vote| vote.has_transferred),
-            is_sum_partial: votes().any(|vote| vote.is_sum_partial),
-        })
-    }
+#[derive(Clone, Debug, Default)]
+struct Section {
+    /// The votes that have come one by one: from hosts without a lead, or by exception.
+    singles: Ballot,
+    vote: Option<SectionVote>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -72,77 +53,124 @@ pub(crate) enum DigestCheck {
     Diverged(Rank),
 }
 
+/// Counting.
 impl Votes {
+    /// Begins the round in flight.
     pub fn new(run_state: &RunState) -> Self {
-        let mut votes = Self::default();
-        votes.reset(run_state);
-        votes
+        let (spec, participants) = (run_state.spec(), run_state.participants());
+        let (ranks, section_ranks) =
+            (spec.hosts_per_group as usize, spec.ranks_per_relay() as usize);
+        let sections = ranks.div_ceil(section_ranks);
+        let empty = |group| GroupVotes {
+            version: run_state.assignments().group_version(group),
+            sections: vec![
+                Section::default();
+                sections * usize::from(participants.contains(group))
+            ],
+            ..GroupVotes::default()
+        };
+        let (by_group, missing) =
+            (spec.group_ids().map(empty).collect(), participants.len() * sections);
+        Self { by_group, ranks, section_ranks, missing, has_waits: false }
     }
 
-    /// Begins the round in flight. The hosts wait for this, so it keeps the memory of the last.
     pub fn reset(&mut self, run_state: &RunState) {
-        let (spec, participants) = (run_state.spec(), run_state.participants());
-        let ranks = spec.hosts_per_group as usize;
-        self.by_group.resize_with(spec.groups as usize, GroupVotes::default);
-        for (group, votes) in spec.group_ids().zip(&mut self.by_group) {
-            (votes.missing, votes.tally) =
-                (if participants.contains(group) { ranks } else { 0 }, None);
-            votes.by_rank.clear();
-            votes.by_rank.resize_with(votes.missing, || None);
-        }
-        self.missing = participants.len() * ranks;
-        (self.first_digests, self.has_dissent, self.has_waits) = (vec![None; ranks], false, false);
+        *self = Self::new(run_state);
     }
 
     /// Counts the vote of a slot among the participants.
     pub fn record(&mut self, slot: Slot, vote: Vote) {
+        let (nth, first, ranks) = self.place(slot);
         let group = &mut self.by_group[slot.group.index()];
-        if group.by_rank[slot.rank.index()].replace(vote).is_none() {
-            group.missing -= 1;
-            self.missing -= 1;
+        let singles = &mut group.sections[nth].singles;
+        singles.record(slot.rank.index() - first.rank.index(), vote);
+        if let Some(vote) = singles.sum(first, ranks, group.version) {
+            self.record_section(vote);
         }
-        if group.missing == 0 {
-            group.tally = Tally::of(&group.by_rank);
+    }
+
+    /// Counts a vote of the round in flight, if it is that of a whole section of a participant.
+    pub fn record_section(&mut self, vote: SectionVote) {
+        let (nth, first, ranks) = self.place(vote.first);
+        let Some(group) = self.by_group.get_mut(first.group.index()) else { return };
+        let is_whole = (vote.first, vote.ranks as usize, vote.group_version)
+            == (first, ranks, group.version)
+            && vote.pass.as_ref().is_none_or(|it| it.norms_squared.len() == ranks);
+        let Some(section) = group.sections.get_mut(nth).filter(|_| is_whole) else { return };
+        self.has_waits |= !vote.waits.is_empty();
+        self.missing -= usize::from(section.vote.replace(vote).is_none());
+        let votes = || group.sections.iter().map(|it| it.vote.as_ref());
+        if votes().all(|it| it.is_some()) {
+            group.tally = votes().flatten().map(|it| it.tally).reduce(Tally::and);
+            let add = |all: PassTotal, it: &SectionVote| Some(all.and(it.pass.as_ref()?));
+            group.pass = votes().flatten().try_fold(PassTotal::default(), add).map(GroupPass::from);
         }
-        let first = *self.first_digests[slot.rank.index()].get_or_insert(vote.digest);
-        self.has_dissent |= first != vote.digest;
-        self.has_waits |= vote.waited.is_some();
+    }
+
+    /// The number of a slot's section within its group, that section's first slot, and its size.
+    fn place(&self, slot: Slot) -> (usize, Slot, usize) {
+        let nth = slot.rank.index() / self.section_ranks;
+        let first = nth * self.section_ranks;
+        let ranks = self.section_ranks.min(self.ranks.saturating_sub(first));
+        (nth, Slot { rank: Rank(first as u32), ..slot }, ranks)
     }
 
     pub fn is_complete(&self) -> bool {
         self.missing == 0 && self.tallies().next().is_some()
     }
 
-    /// Whether there is an entry for each slot of the participants, and `missing` counts the empty
+    /// Whether there is an entry for each section of the participants, and `missing` counts the empty
     /// ones.
     pub fn fits(&self, run_state: &RunState) -> bool {
         let mut groups = run_state.spec().group_ids().zip(&self.by_group);
-        groups.all(|(group, votes)| {
-            votes.by_rank.is_empty() != run_state.participants().contains(group)
-                && votes.by_rank.iter().filter(|vote| vote.is_none()).count() == votes.missing
-        }) && self.by_group.iter().map(|votes| votes.missing).sum::<usize>() == self.missing
+        let sections = self.by_group.iter().flat_map(|it| &it.sections);
+        groups.all(|(group, votes)| match run_state.participants().contains(group) {
+            true => {
+                !votes.sections.is_empty()
+                    && votes.version == run_state.assignments().group_version(group)
+            }
+            false => votes.sections.is_empty(),
+        }) && sections.filter(|it| it.vote.is_none()).count() == self.missing
     }
+}
 
+/// What the votes say.
+impl Votes {
     fn tallies(&self) -> impl Iterator<Item = Tally> {
         self.by_group.iter().filter_map(|votes| votes.tally)
     }
 
-    /// The votes of one lane.
-    fn lane(&self, rank: Rank) -> impl Iterator<Item = (GroupId, &Vote)> + Clone {
+    /// The section that has this rank in each group, with the rank's place in it.
+    fn lane(&self, rank: Rank) -> impl Iterator<Item = (GroupId, &Section, usize)> + Clone {
+        let (nth, place) = (rank.index() / self.section_ranks, rank.index() % self.section_ranks);
         let groups = (0..).map(GroupId).zip(&self.by_group);
-        groups.filter_map(move |(group, it)| Some((group, it.by_rank.get(rank.index())?.as_ref()?)))
+        groups.filter_map(move |(group, it)| Some((group, it.sections.get(nth)?, place)))
+    }
+
+    /// The digest and the sum's squared norm that the first host of this lane has voted with.
+    fn first_of_lane(&self, rank: Rank) -> Option<(GroupId, Digest, f64)> {
+        let (group, section, place) = self.lane(rank).next()?;
+        let summed = section.vote.as_ref().and_then(|it| it.lanes.get(place).copied());
+        let single = || section.singles.vote(place).map(|it| (it.digest, it.norm_squared));
+        summed.or_else(single).map(|(digest, norm_squared)| (group, digest, norm_squared))
+    }
+
+    /// What a group has made of its own batch, once all of it has voted.
+    pub fn pass(&self, group: GroupId) -> Option<&GroupPass> {
+        self.by_group.get(group.index())?.pass.as_ref()
     }
 
     /// The slowest rank of a group, and how long the group took for its gradient. Time in user
     /// code, data loading or a snapshot does not count.
     pub fn slowest(&self, group: GroupId) -> Option<(Slot, Duration)> {
-        let Tally { slowest: rank, took, excused, .. } = self.by_group[group.index()].tally?;
+        let Tally { slowest: (_, rank), took, excused, .. } = self.by_group[group.index()].tally?;
         Some((Slot { group, rank }, took.saturating_sub(excused)))
     }
 
     /// The host whose gradient most of a lane's reducers had to wait for, and for how long.
     pub fn laggard(&self, rank: Rank) -> Option<(Slot, Duration)> {
-        let waits = self.has_waits.then(|| self.lane(rank))?.filter_map(|(_, vote)| vote.waited);
+        let lane = self.has_waits.then(|| self.lane(rank))?;
+        let waits = lane.filter_map(|(_, it, place)| *it.vote.as_ref()?.waits.get(place)?);
         let group = majority(waits.clone().map(|(group, _)| group))?;
         let lags = waits.filter_map(|(named, lag)| (named == group).then_some(lag));
         let tally = self.by_group.get(group.index()).and_then(|votes| votes.tally);
@@ -153,8 +181,7 @@ impl Votes {
     /// The squared norm of the whole reduced gradient. The hosts of a lane have measured the same
     /// sum, so one vote of each rank is enough. Ranks are added in order.
     pub fn norm_squared(&self) -> f64 {
-        let any_vote = |rank| self.lane(Rank(rank)).next();
-        (0..).map_while(any_vote).map(|(_, vote)| vote.norm_squared).sum()
+        (0..self.ranks as u32).filter_map(|it| self.first_of_lane(Rank(it))).map(|it| it.2).sum()
     }
 
     pub fn loss(&self) -> Option<f32> {
@@ -178,20 +205,30 @@ impl Votes {
         self.tallies().any(|it| it.is_sum_partial)
     }
 
-    pub fn check_digests(&self, run_state: &RunState) -> DigestCheck {
-        let check = |voters_max| {
-            DigestCheck::of(run_state, |rank| {
-                let voter = |(group, vote): (_, &Vote)| {
-                    Some((run_state.assignments().holder(Slot { group, rank })?, vote.digest))
-                };
-                self.lane(rank).filter_map(voter).take(voters_max).collect()
-            })
+    /// `None` if the sections' votes are not enough to tell, and some rank's own has not come.
+    pub fn check_digests(&self, run_state: &RunState) -> Option<DigestCheck> {
+        let has_dissent = |rank| {
+            let mut hashes =
+                self.lane(rank).map(|(_, it, _)| it.vote.as_ref().map(|it| it.digests));
+            hashes.next().is_some_and(|first| hashes.any(|it| it != first))
         };
-        // If all votes of each lane are equal, one of them can stand for the rest.
-        match (!self.has_dissent).then(|| check(1)) {
-            Some(agreed @ DigestCheck::Agreed(_)) => agreed,
-            _ => check(usize::MAX),
-        }
+        let ranks = || run_state.spec().ranks();
+        let dissent = Vec::from_iter(ranks().step_by(self.section_ranks).map(has_dissent));
+        let voters = |rank: Rank| {
+            let holder = |group| run_state.assignments().holder(Slot { group, rank });
+            if dissent[rank.index() / self.section_ranks] {
+                let voter = |(group, it, place): (_, &Section, _)| {
+                    Some((holder(group)?, it.singles.vote(place)?.digest))
+                };
+                self.lane(rank).map(voter).collect()
+            } else {
+                // If all votes of a lane are equal, one of them can stand for the rest.
+                let (group, digest, _) = self.first_of_lane(rank)?;
+                Some(vec![(holder(group)?, digest)])
+            }
+        };
+        let lanes = ranks().map(voters).collect::<Option<Vec<Vec<_>>>>()?;
+        Some(DigestCheck::of(run_state, |rank| lanes[rank.index()].clone()))
     }
 }
 

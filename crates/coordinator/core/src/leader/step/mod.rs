@@ -85,15 +85,15 @@ impl StepInFlight {
                 parts.verification.sample_beside_sync(cx, &results)
             }
             Need::Nothing if parts.membership.delays_commit(view) => None,
-            Need::Nothing => Some(self.tally_votes(cx, &results, parts)),
+            Need::Nothing => self.tally_votes(cx, &results, parts),
         }
     }
 
     /// Ends a round in which every host has voted: with a commit, or with what must come first.
-    fn tally_votes(&self, cx: &mut Context, results: &StepResults, parts: Parts) -> Entry {
+    fn tally_votes(&self, cx: &mut Context, results: &StepResults, parts: Parts) -> Option<Entry> {
         let run_state = cx.run_state;
         let step = run_state.position();
-        match cx.hosts.votes().check_digests(run_state) {
+        Some(match cx.hosts.votes().check_digests(run_state)? {
             // The step is dropped only now that every host has finished its pass, so that the end
             // of the run interrupts no collective.
             DigestCheck::Agreed(_)
@@ -120,7 +120,7 @@ impl StepInFlight {
                 .unwrap_or_else(|| self.commit(cx, digests, results, parts)),
             DigestCheck::Outvoted(hosts) => outvote(cx.view(), hosts),
             DigestCheck::Diverged(rank) => replays::on_wrong_state(run_state, rank),
-        }
+        })
     }
 
     /// The entry that commits the step, and that lets groups rejoin or leave between two steps.

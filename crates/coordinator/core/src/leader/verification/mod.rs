@@ -84,7 +84,7 @@ impl Verification {
         if !is_only_for_disk || cx.storage.sums.awaited_disk(view, pass_end).is_some() {
             return None;
         }
-        let DigestCheck::Agreed(_) = view.votes().check_digests(run_state) else { return None };
+        let DigestCheck::Agreed(_) = view.votes().check_digests(run_state)? else { return None };
         review::sample(view, results, self.sample_cost, false)
             .filter(|it| matches!(it, Entry::Review { review: Review::Sample { .. }, .. }))
     }

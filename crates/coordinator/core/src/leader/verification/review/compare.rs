@@ -2,9 +2,12 @@
 //!
 //! This file knows nothing of the cluster. It is a function from results to a [`Finding`].
 
-use spareline_protocol::{GroupId, PassOutcome, Summary};
+use spareline_protocol::{GroupId, PassOutcome, Rank, Summary};
 
-use crate::run_state::SkipReason;
+use crate::{
+    leader::hosts::votes::{GroupPass, tally::PassTotal},
+    run_state::SkipReason,
+};
 
 /// No batch is computed by more groups than this.
 pub const RESULTS_MAX: usize = 3;
@@ -20,14 +23,21 @@ const SLACK: f64 = 3.0;
 #[derive(Clone, Debug)]
 pub struct GroupResult {
     pub by: GroupId,
+    /// Empty in an ordinary step, in which no result is compared with another.
     pub ranks: Vec<PassOutcome>,
+    /// `None` if a rank has failed.
+    pub pass: Option<GroupPass>,
 }
 
 impl GroupResult {
+    pub fn new(by: GroupId, ranks: Vec<PassOutcome>) -> Self {
+        let summaries = ranks.iter().map(|it| it.summary()).collect::<Option<Vec<_>>>();
+        Self { by, ranks, pass: summaries.map(|it| PassTotal::of(Rank(0), &it).into()) }
+    }
+
     /// The norm of the whole gradient, unless a rank has failed.
     pub fn norm(&self) -> Option<f64> {
-        let squares = self.ranks.iter().map(|rank| Some(rank.summary()?.norm_squared));
-        squares.sum::<Option<f64>>().map(f64::sqrt)
+        Some(self.pass.as_ref()?.whole.norm_squared.sqrt())
     }
 
     pub fn has_raised(&self) -> bool {
@@ -36,6 +46,7 @@ impl GroupResult {
 
     /// For each rank, its part in the difference from `right`.
     pub fn errors<'a>(&'a self, right: &'a Self) -> impl Iterator<Item = f64> + Clone + 'a {
+        assert!(!self.ranks.is_empty() && !right.ranks.is_empty(), "only ranks are compared");
         let whole = (!self.is_exact_like(right)).then(|| {
             let sizes = right.ranks.iter().filter_map(|it| it.summary()).map(Size::of);
             sizes.fold(Size::default(), Size::and)
@@ -70,7 +81,8 @@ impl GroupResult {
     }
 
     pub fn may_be_noisy(&self) -> bool {
-        self.ranks.iter().filter_map(|it| it.summary()).any(|it| it.may_be_noisy)
+        let ranks = self.ranks.iter().filter_map(|it| it.summary());
+        self.pass.iter().map(|it| it.whole).chain(ranks).any(|it| it.may_be_noisy)
     }
 
     fn is_exact_like(&self, other: &Self) -> bool {
@@ -255,7 +267,7 @@ mod tests {
     fn sharded(count: usize, may_be_noisy: bool, edit: fn(&mut Summary)) -> GroupResult {
         let mut ranks = vec![Summary { norm_squared: 1.0, sum: 0.5, hash: 0, may_be_noisy }; count];
         edit(&mut ranks[0]);
-        GroupResult { by: GroupId(0), ranks: ranks.into_iter().map(PassOutcome::Finite).collect() }
+        GroupResult::new(GroupId(0), ranks.into_iter().map(PassOutcome::Finite).collect())
     }
 
     #[test]
@@ -283,7 +295,7 @@ mod tests {
     fn outliers_that_are_three_percent_apart_do_not_confirm_each_other() {
         let limits =
             Limits { norm_min: 0.1, norm_max: 10.0, tolerance: 0.05, outlier_tolerance: 0.01 };
-        let result = |value| GroupResult { by: GroupId(0), ranks: vec![of(value)] };
+        let result = |value| GroupResult::new(GroupId(0), vec![of(value)]);
         let finding = |size: f64| compare(&[result(size), result(size * 1.03)], limits);
         assert_eq!([1.0, 9.9, 1e3].map(finding), [Confirmed, Confirmed, Doubtful]);
         assert_eq!(compare(&[1e3, 1.03e3, 1.0301e3].map(result), limits), Confirmed, "three do");
@@ -326,7 +338,7 @@ mod tests {
         ];
         let limits = Limits { norm_min: 0.1, norm_max: 10.0, tolerance: 0.01, outlier_tolerance: 0.01 };
         for (name, outcomes, expected) in rows {
-            let result = |(&it, by)| GroupResult { by: GroupId(by), ranks: vec![it] };
+            let result = |(&it, by)| GroupResult::new(GroupId(by), vec![it]);
             let results: Vec<_> = outcomes.iter().zip(0..).map(result).collect();
             assert_eq!(compare(&results, limits), *expected, "{name}");
         }

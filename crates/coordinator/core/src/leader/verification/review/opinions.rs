@@ -11,7 +11,7 @@ use crate::{leader::View, run_state::Opinion};
 
 impl Opinion {
     pub(super) fn result(&self) -> GroupResult {
-        GroupResult { by: self.by, ranks: self.ranks.clone() }
+        GroupResult::new(self.by, self.ranks.clone())
     }
 
     pub(super) fn error(&self, right: &Self) -> f64 {

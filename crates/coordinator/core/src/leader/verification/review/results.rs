@@ -5,10 +5,7 @@ use std::collections::BTreeMap;
 use spareline_protocol::{Check, Digest, GroupId, GroupSet, Part, PassOutcome, Passes, Summary};
 
 use super::compare::{GroupResult, Limits};
-use crate::leader::View;
-
-/// Multiplying by an odd number loses no bit of a hash.
-const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+use crate::leader::{View, hosts::votes::tally::mix};
 
 /// One batch of the step, and what the groups that computed it got.
 pub struct Batch {
@@ -85,6 +82,32 @@ impl Witnesses {
 impl StepResults {
     /// Returns `None` until every pass that the round asks for has been reported.
     pub fn gather(view: View) -> Option<Self> {
+        Self::ordinary(view).or_else(|| Self::by_rank(view))
+    }
+
+    /// The step as its sections' votes tell it, if they show that no batch needs a second opinion.
+    fn ordinary(view: View) -> Option<Self> {
+        let (reviews, assignments) = (view.run_state.reviews(), view.run_state.assignments());
+        let is_compared = !(reviews.checks.is_empty()
+            && reviews.on_trial.is_empty()
+            && reviews.opinions.is_empty()
+            && reviews.next_passes.is_empty());
+        if is_compared || !view.votes().is_complete() {
+            return None;
+        }
+        let batch = |(part, by): (Part, GroupId)| {
+            let is_trusted = part.group == by && !assignments.is_on_probation(by);
+            let pass = Some(view.votes().pass(by).filter(|_| is_trusted)?.clone());
+            Some(Batch { part, results: vec![GroupResult { by, ranks: Vec::new(), pass }] })
+        };
+        let batches = view.run_state.round().parts().map(batch).collect::<Option<_>>()?;
+        let step = Self::with_checks(view, batches);
+        let is_plain = |it: &Batch| it.results.len() == 1 && step.limits.is_plausible(it.own());
+        let is_doubted = step.witnesses.is_split || !step.lopsided.is_empty();
+        (!is_doubted && step.batches.iter().all(is_plain)).then_some(step)
+    }
+
+    fn by_rank(view: View) -> Option<Self> {
         let round = view.run_state.round();
         let batches = round.parts().map(|part| own_pass(view, part)).collect::<Option<_>>()?;
         let is_checked =
@@ -142,20 +165,14 @@ impl StepResults {
 
     /// See [`VoteResult::fingerprint`](crate::run_state::VoteResult::fingerprint).
     pub fn fingerprint(&self) -> Digest {
-        let ranks = self.batches.iter().flat_map(|batch| &batch.own().ranks);
-        let summaries = ranks.filter_map(|it| it.summary());
-        let mix = |hash: u64, it: u64| (hash ^ it).wrapping_mul(ODD).rotate_left(29);
-        Digest(
-            summaries
-                .flat_map(|it| [it.norm_squared.to_bits(), it.sum.to_bits(), it.hash])
-                .fold(0, mix),
-        )
+        let passes = self.batches.iter().filter_map(|batch| batch.own().pass.as_ref());
+        Digest(passes.map(|it| it.fingerprint).fold(0, mix))
     }
 
     /// See [`VoteResult::passes`](crate::run_state::VoteResult::passes).
     pub fn passes(&self) -> Vec<(GroupId, Summary)> {
-        let whole = |it: &Batch| it.own().ranks.iter().filter_map(|rank| rank.summary()).sum();
-        self.batches.iter().map(|it| (it.part.group, whole(it))).collect()
+        let whole = |it: &Batch| Some((it.part.group, it.own().pass.as_ref()?.whole));
+        self.batches.iter().filter_map(whole).collect()
     }
 
     /// The smallest and the largest norm among the gradients that go into the sum.
@@ -174,14 +191,14 @@ pub fn own_pass(view: View, (part, by): (Part, GroupId)) -> Option<Batch> {
     Some(Batch { part, results: vec![result?] })
 }
 
-/// What a group has made of its own batch. Every commit waits for this, so it visits no session.
+/// What a group has made of its own batch. Every poll asks this, so it visits no session.
 fn own_batch(view: View, by: GroupId) -> Option<GroupResult> {
     let id = view.members(by).next().and_then(|host| view.run_state.pass_id(host));
     let slots = view.run_state.spec().ranks().zip(view.run_state.assignments().members(by));
     let summary = view.summary(by);
     let ranks =
         slots.filter(|(_, host)| host.is_some()).map(|(rank, _)| summary.own_outcome(rank, id?));
-    Some(GroupResult { by, ranks: ranks.collect::<Option<_>>()? })
+    Some(GroupResult::new(by, ranks.collect::<Option<_>>()?))
 }
 
 pub fn checked(view: View, Check { of, by }: Check) -> Option<GroupResult> {
@@ -218,7 +235,7 @@ fn result(
     let reported = view.members(by).map(|host| view.session(host).report.passes.as_ref());
     let passes: Vec<_> =
         reported.map(|it| it.filter(|it| Some(it.id) == id)).collect::<Option<_>>()?;
-    Some(GroupResult { by, ranks: passes.into_iter().map(outcome).collect::<Option<_>>()? })
+    Some(GroupResult::new(by, passes.into_iter().map(outcome).collect::<Option<_>>()?))
 }
 
 /// One rank whose gradient is far too small hardly changes its group's norm. So each rank's share of
@@ -229,18 +246,19 @@ fn lopsided(view: View, batches: &[Batch]) -> GroupSet {
     if spec.hosts_per_group == 1 || spec.checks.outlier_factor == 0.0 {
         return GroupSet::default();
     }
-    let sound = batches.iter().filter_map(|it| Some((it, it.own().norm().filter(|&n| n > 0.0)?)));
-    let sound = Vec::from_iter(sound);
-    let share = |&(batch, norm): &(&Batch, f64), rank: usize| {
-        batch.own().ranks[rank].summary().map_or(0.0, |it| it.norm_squared.sqrt() / norm)
-    };
-    let limit = |rank| {
-        let mean = sound.iter().map(|it| share(it, rank)).sum::<f64>() / sound.len() as f64;
-        mean / spec.checks.outlier_factor.powi(2)
-    };
-    let limits = Vec::from_iter((0..spec.hosts_per_group as usize).map(limit));
-    let is_lopsided = |it: &&_| limits.iter().enumerate().any(|(rank, &min)| share(it, rank) < min);
-    sound.iter().filter(is_lopsided).map(|(batch, _)| batch.part.group).collect()
+    let sound = batches.iter().filter_map(|it| {
+        let pass = it.own().pass.as_ref().filter(|it| it.whole.norm_squared > 0.0)?;
+        Some((it.part.group, &pass.shares[..]))
+    });
+    let (sound, mut limits) = (Vec::from_iter(sound), vec![0.0; spec.hosts_per_group as usize]);
+    let weight = (spec.checks.outlier_factor.powi(-2) / sound.len() as f64) as f32;
+    for (_, shares) in &sound {
+        limits.iter_mut().zip(*shares).for_each(|(limit, share)| *limit += share * weight);
+    }
+    // Every commit waits for these two loops. Without an early exit, both use vector instructions.
+    let is_lopsided =
+        |shares: &[f32]| shares.iter().zip(&limits).fold(false, |any, (it, min)| any | (it < min));
+    sound.iter().filter(|it| is_lopsided(it.1)).map(|it| it.0).collect()
 }
 
 /// Outliers are measured against earlier steps, so that they show even if most groups have them.
