@@ -105,8 +105,9 @@ fn rebuild(
         fs::remove_dir_all(&scratch)?;
     }
     fs::create_dir(&scratch)?;
-    let (disk, _) = Disk::open(&scratch, hooks)?;
+    let (mut disk, _) = Disk::open(&scratch, hooks)?;
     disk.persist(&Write { state, snapshot: Some(snapshot), entries, ..Write::default() })?;
+    disk.seal()?;
     disk.label(&label)?;
     drop(disk);
     fs::rename(&log, disk::unused_name(folder, "upgraded"))?;
