@@ -31,12 +31,15 @@ pub fn cpu_time() -> Duration {
 }
 
 fn kind_of(down: &Down) -> &'static str {
+    if let Down::Assignments(_) = down {
+        return "Assignment";
+    }
     let (Down::To(_, notice) | Down::All(notice)) = down else { return "other" };
     match notice {
         Notice::Welcome { .. } => "Welcome",
         Notice::Assignment(_) => "Assignment",
-        Notice::Lane(_) => "Lane",
-        Notice::Advance { .. } => "Advance",
+        Notice::Lane(_) | Notice::LaneChange(_) => "Lane",
+        Notice::Advance { .. } | Notice::Committed(_) => "Advance",
         Notice::CheckpointCommand(CheckpointCommand::Load { .. }) => "Load",
         Notice::CheckpointCommand(_) => "Checkpoint",
         Notice::SumSources(_) => "SumSources",
@@ -160,7 +163,11 @@ impl World {
                     if down == Down::Watch {
                         section.watch(self.now);
                     }
-                    if let Down::To(host, notice) = down {
+                    if let Down::Assignments(shared) = &down {
+                        let news = |slot| News::Assigned(Some((slot, shared.group_version)));
+                        let hosts = shared.hosts.iter();
+                        heard.extend(hosts.map(|it| (index_of(it.0), link.0 as usize, news(it.1))));
+                    } else if let Down::To(host, notice) = down {
                         section.on_notice(host, &notice);
                         heard.extend(
                             News::of(notice).map(|it| (index_of(host), link.0 as usize, it)),
@@ -183,10 +190,17 @@ impl World {
                     later.push(Ev::Heard(c, std::mem::take(&mut heard)));
                     for (down, links) in messages {
                         send(&down, links.len());
-                        if let Down::All(Notice::Advance { log_id, round, .. }) = down {
-                            let links = links.iter().map(|it| it.0 as usize).collect();
-                            later.push(Ev::Announced(c, links, log_id, round.into()));
-                        }
+                        let state =
+                            self.nodes[c].coordinator.as_ref().and_then(|it| it.run_state());
+                        let (log_id, round) = match down {
+                            Down::All(Notice::Advance { log_id, round, .. }) => (log_id, *round),
+                            Down::All(Notice::Committed(it)) => {
+                                (it.log_id, state.expect("it leads").round())
+                            }
+                            _ => continue,
+                        };
+                        let links = links.iter().map(|it| it.0 as usize).collect();
+                        later.push(Ev::Announced(c, links, log_id, round.into()));
                     }
                 }
                 Effect::Changed { change, .. } if leads => match change {

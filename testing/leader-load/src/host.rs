@@ -63,6 +63,7 @@ impl News {
             Notice::Welcome { session, .. } => Self::Welcome(session),
             Notice::Assignment(it) => Self::Assigned(it.map(|it| (it.slot, it.group_version))),
             Notice::Lane(lane) => Self::Lane(lane.version),
+            Notice::LaneChange(change) => Self::Lane(change.to),
             Notice::Relay(peer) => Self::Relay(peer.map(|it| index_of(it.incarnation))),
             Notice::Advance { log_id, round, .. } => Self::Advance(log_id, Rc::from(round)),
             Notice::Rendezvous { group_version } => Self::Rendezvous(group_version),

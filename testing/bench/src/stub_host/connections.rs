@@ -234,7 +234,9 @@ impl Context {
         let _ = self.inputs.send(Input::Opened(route, sender)).await;
         while let Some(down) = receiver.recv().await {
             self.pool_config.stats.lock().note_heard(self.me.incarnation, route, &down);
-            if let (Route::Relay(_), Down::All(Notice::Advance { .. })) = (route, &down) {
+            if let (Route::Relay(_), Down::All(Notice::Advance { .. } | Notice::Committed(_))) =
+                (route, &down)
+            {
                 tokio::time::sleep(self.pool_config.commit_delay).await;
             }
             self.tell(Event::Down(route, down)).await;

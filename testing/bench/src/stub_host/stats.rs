@@ -64,15 +64,18 @@ impl Stats {
                 (self.welcomes, self.welcomed_t) = (self.welcomes + 1, unix_seconds());
             }
             Down::All(Notice::Advance { records, .. }) => {
-                for record in records {
-                    let times = self.steps.entry(record.step).or_default();
-                    (times.told, times.told_t) = (times.told + 1, unix_seconds());
-                    if matches!(route, Route::Coordinator(_)) {
-                        times.relays_told_t = times.told_t;
-                    }
-                }
+                records.iter().for_each(|record| self.note_told(route, record.step));
             }
+            Down::All(Notice::Committed(it)) => self.note_told(route, it.next.step.previous()),
             _ => {}
+        }
+    }
+
+    fn note_told(&mut self, route: Route, step: Step) {
+        let times = self.steps.entry(step).or_default();
+        (times.told, times.told_t) = (times.told + 1, unix_seconds());
+        if matches!(route, Route::Coordinator(_)) {
+            times.relays_told_t = times.told_t;
         }
     }
 

@@ -14,7 +14,7 @@ pub(crate) enum Action {
     Propose(Box<Entry>),
     Send(LinkId, Down),
     Broadcast(Down),
-    /// Send an `Advance` on every link, with only the digests that are needed there.
+    /// Tell every link of the round, in the shortest form that will do there.
     Announce(Box<Announcement>),
     Rejected {
         from: HostId,

@@ -100,6 +100,10 @@ impl Cluster {
     }
 
     pub fn commit(&mut self) {
+        self.append(self.commit_entry());
+    }
+
+    pub fn commit_entry(&self) -> Entry {
         let (generation, digests) = (self.run_state.generation(), vec![Digest(0); 3]);
         let vote_result = VoteResult {
             generation,
@@ -114,7 +118,7 @@ impl Cluster {
             written_sums: Vec::new(),
             timings: Timings { step: ms(1000), ..Timings::default() },
         };
-        self.append(Entry::Commit { vote_result, membership: Membership::of(&self.run_state) });
+        Entry::Commit { vote_result, membership: Membership::of(&self.run_state) }
     }
 
     /// Logs that a new process of this host has joined.

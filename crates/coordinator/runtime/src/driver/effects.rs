@@ -92,7 +92,6 @@ impl Driver {
             let frame = Frame::new(&down);
             frames.extend(ids.into_iter().map(|id| (id, frame.clone())));
         }
-        frames.sort_unstable_by_key(|&(id, _)| id);
         let told_first = (has_committed && self.hooks.is_armed(Moment::Commit))
             .then(|| if self.hooks.switches().between_steps { 0 } else { frames.len() / 2 });
         for (nth, (id, frame)) in frames.into_iter().enumerate() {

@@ -214,6 +214,21 @@ fn a_step_is_computed_reduced_and_voted_on_and_applied_only_after_its_commit() {
 }
 
 #[test]
+fn a_short_commit_is_applied_only_to_its_own_round_and_a_gap_opens_a_new_session() {
+    for (generation, step, is_own) in [(2, 5, true), (3, 5, false), (2, 6, false)] {
+        let (mut it, generation) = (Fixture::resynced(), Generation(generation));
+        it.advance(&[], Round { generation: Generation(2), ..round(&[0, 1], 5) });
+        it.compute(1.0);
+        it.exchange(3.0);
+        let [former, next] = [step, step + 1].map(|it| Round { generation, ..round(&[0, 1], it) });
+        let record = StepRecord { generation, ..commit(&[0, 1], step) };
+        let short = ShortCommit::new(LogId::default(), &former, &record, &next).unwrap();
+        it.tell(Notice::Committed(short.into()));
+        assert_eq!((it.update(), it.host.control.is_open()), (is_own.then(|| float(3.0)), is_own));
+    }
+}
+
+#[test]
 fn a_redone_step_has_nothing_of_the_fenced_group() {
     let mut it = Fixture::resynced();
     it.advance(&[], Round { generation: Generation(2), ..round(&[0, 1, 2], 5) });

@@ -272,8 +272,9 @@ fn welcome(cx: &mut Context, host: HostId, link: LinkId, hello: Hello) {
             first_batch_size: run_state.model().and_then(|it| it.first_batch_size()),
         },
     );
-    notify::tell_changes(cx, host);
-    let records = run_state.records_since(heard);
+    notify::tell_changes(cx, [host]);
+    // A host uses only the steps that follow on from its last one, and a new process has no state.
+    let records = if is_new_process { Vec::new() } else { run_state.records_since(heard) };
     cx.tell(
         host,
         Notice::Advance { log_id, records, first_rank: Rank(0), round: run_state.round().into() },

@@ -12,6 +12,7 @@ mod group;
 mod hang_count;
 mod hearsay;
 mod sections;
+mod sent_lanes;
 mod sessions;
 mod slowness;
 mod table;

@@ -8,10 +8,10 @@ use spareline_protocol::{
 };
 
 use super::{
-    announcement::{LinkRanks, link_ranks},
     built::BuiltModels,
     group::GroupSummary,
     sections::Sections,
+    sent_lanes::SentLanes,
     sessions::{LinkId, Session, Told},
     timing::TimingStats,
     votes::Votes,
@@ -31,8 +31,7 @@ pub(crate) struct HostTable {
     groups: Vec<GroupSummary>,
     votes: Votes,
     once_signalled: BTreeSet<HostId>,
-    /// `None` if it must be worked out again.
-    link_ranks: Option<LinkRanks>,
+    pub sent_lanes: SentLanes,
     pub timing: TimingStats,
     pub built: BuiltModels,
 }
@@ -59,7 +58,7 @@ impl HostTable {
             sessions,
             votes: Votes::new(run_state),
             once_signalled: BTreeSet::new(),
-            link_ranks: None,
+            sent_lanes: SentLanes::default(),
             timing: TimingStats::new(now, run_state.spec(), run_state.timings()),
             built: BuiltModels::default(),
         }
@@ -95,16 +94,6 @@ impl HostTable {
 
     pub fn told(&mut self, host: HostId) -> &mut Told {
         &mut self.sessions[host.index()].told
-    }
-
-    pub fn link_ranks(&mut self, run_state: &RunState) -> LinkRanks {
-        let work_out = || link_ranks(&self.sessions, run_state.spec().hosts_per_group);
-        self.link_ranks.get_or_insert_with(work_out).clone()
-    }
-
-    /// Call this whenever a host's link or assignment may have changed.
-    pub fn forget_link_ranks(&mut self) {
-        self.link_ranks = None;
     }
 
     /// Each rule that must hold between any two events, and whether it does.

@@ -9,7 +9,7 @@
 //!
 //! Every host is idle from the last vote until the announcement, so all work between them counts.
 
-use spareline_protocol::{Digest, HostId, Now, Step, Vote};
+use spareline_protocol::{Digest, HostId, Now, Round, Step, Vote};
 
 use super::{
     action::Action,
@@ -37,6 +37,8 @@ pub(super) struct StepInFlight {
     has_last_vote: bool,
     /// Whether it has been announced since the last wake.
     is_new: bool,
+    /// The round that this leader has last announced.
+    announced: Round,
 }
 
 /// The parts that have a say in a commit.
@@ -183,20 +185,31 @@ impl StepInFlight {
         if is_new_step || changes.iter().any(|it| matches!(it, Change::Participants { .. })) {
             let heard =
                 if is_new_step { run_state.position().previous() } else { run_state.position() };
-            send_round(cx, heard, is_routine(changes));
+            self.send_round(cx, heard, is_routine(changes));
             cx.hosts.begin_round(run_state);
             self.voted_at = None;
         } else if let [
             Change::TransferBegun(_) | Change::TransferCancelled(_) | Change::Debt { .. },
         ] = changes
         {
-            send_round(cx, run_state.position(), false);
+            self.send_round(cx, run_state.position(), false);
         }
         if is_new_step {
             cx.hosts.timing.begin_step(now);
             self.began = run_state.phase().is_working().then_some(now);
             self.is_new = true;
         }
+    }
+
+    /// Sends every host the round in flight, and the steps after `heard`. Unless the entry was routine, a
+    /// host may have just lost the slot that it voted in, so nothing is left out.
+    fn send_round(&mut self, cx: &mut Context, heard: Step, is_routine: bool) {
+        let mut announcement = Announcement::new(cx.run_state, heard);
+        let former = std::mem::replace(&mut self.announced, announcement.round.clone());
+        if is_routine {
+            announcement.shorten(cx.view(), &former);
+        }
+        cx.act(Action::Announce(Box::new(announcement)));
     }
 
     /// Tells the storage of a step that has just been announced.
@@ -223,12 +236,4 @@ pub(super) fn is_routine(changes: &[Change]) -> bool {
 
 fn ends_a_step(change: &Change) -> bool {
     matches!(change, Change::Committed { .. } | Change::Replayed { .. })
-}
-
-/// Sends every host the round in flight, and the steps after `heard`. Unless the entry was routine, a
-/// host may have just lost the slot that it voted in, so no digest is left out.
-fn send_round(cx: &mut Context, heard: Step, is_routine: bool) {
-    let ranks = is_routine.then(|| cx.hosts.link_ranks(cx.run_state));
-    let announcement = Announcement::new(cx.run_state, heard, ranks.unwrap_or_default());
-    cx.act(Action::Announce(Box::new(announcement)));
 }

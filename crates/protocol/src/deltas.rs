@@ -1,0 +1,121 @@
+//! Short forms of the notices whose lists grow with the run.
+//!
+//! A [`LaneChange`] and a [`ShortCommit`] build on what the host was last told. A host that lacks that
+//! opens a new session, and is then told everything in full.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Assignment, Digest, DomainId, Generation, GroupId, GroupSet, Incarnation, Lane, LogId,
+    MachineId, Peer, Round, Slot, StepRecord,
+};
+
+/// The [`Assignment`]s of several hosts of one group, who all need the same long list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharedAssignment {
+    /// Each host with its slot, and with [`Assignment::since`].
+    pub hosts: Vec<(Incarnation, Slot, Option<Generation>)>,
+    /// See [`Assignment::members`].
+    pub members: Vec<Peer>,
+    /// See [`Assignment::group_version`].
+    pub group_version: u64,
+}
+
+impl SharedAssignment {
+    /// The assignment of this host, if it is among those that are meant.
+    pub fn of(self, host: Incarnation) -> Option<Assignment> {
+        let &(_, slot, since) = self.hosts.iter().find(|it| it.0 == host)?;
+        Some(Assignment { slot, since, members: self.members, group_version: self.group_version })
+    }
+}
+
+/// A group's entries in the three lists of a [`Lane`].
+type LaneEntry = (GroupId, Option<Peer>, Option<DomainId>, Option<MachineId>);
+
+/// What has changed between two versions of a [`Lane`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneChange {
+    /// The version that this applies to.
+    pub from: u64,
+    /// The version that results.
+    pub to: u64,
+    entries: Vec<LaneEntry>,
+}
+
+impl LaneChange {
+    /// `None` if the run has been resized in between.
+    pub fn between(old: &Lane, new: &Lane) -> Option<Self> {
+        let at = |it: &Lane, nth: usize| {
+            (GroupId(nth as u32), it.peers[nth], it.domains[nth], it.machines[nth])
+        };
+        (old.peers.len() == new.peers.len()).then(|| {
+            let changed = (0..new.peers.len()).filter(|&nth| at(old, nth) != at(new, nth));
+            let entries = changed.map(|nth| at(new, nth)).collect();
+            Self { from: old.version, to: new.version, entries }
+        })
+    }
+
+    /// The next version of the lane. `None` if the change is for another version.
+    pub fn apply(self, old: &Lane) -> Option<Lane> {
+        let mut lane = Lane { version: self.to, ..old.clone() };
+        for (group, peer, domain, machine) in self.entries {
+            *lane.peers.get_mut(group.index())? = peer;
+            *lane.domains.get_mut(group.index())? = domain;
+            *lane.machines.get_mut(group.index())? = machine;
+        }
+        (old.version == self.from).then_some(lane)
+    }
+}
+
+/// The round in flight has committed, and the same groups go on to their next batches. It has no digests,
+/// because the log has the very digest that each participant voted with.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShortCommit {
+    /// The last entry that the leader has applied.
+    pub log_id: LogId,
+    /// The next round, without its lists of groups and batches.
+    pub next: Round,
+    norm_squared: f64,
+    main_group: Option<GroupId>,
+}
+
+impl ShortCommit {
+    /// `None` unless a host that has `former` gets exactly this record and this round from it.
+    pub fn new(log_id: LogId, former: &Round, record: &StepRecord, round: &Round) -> Option<Self> {
+        let next = Round {
+            participants: GroupSet::default(),
+            groups: GroupSet::default(),
+            absences: Vec::new(),
+            skips: Vec::new(),
+            dealt: Vec::new(),
+            ..round.clone()
+        };
+        let StepRecord { norm_squared, main_group, .. } = *record;
+        let short = Self { log_id, next, norm_squared, main_group };
+        let long = short.clone().expand(former, record.digests.clone())?;
+        (long.0 == *record && long.1 == *round).then_some(short)
+    }
+
+    /// The committed step and the next round. `None` if `former` is not the round that has committed.
+    pub fn expand(self, former: &Round, digests: Vec<Digest>) -> Option<(StepRecord, Round)> {
+        let Round { restore, generation, step, .. } = *former;
+        let Self { next, norm_squared, main_group, .. } = self;
+        if (next.restore, next.generation, next.step) != (restore, generation, step.next()) {
+            return None;
+        }
+        let Round { participants, groups, absences, skips, mut dealt, sum, .. } = former.clone();
+        dealt.iter_mut().for_each(|it| it.position = it.position.wrapping_add(it.groups.into()));
+        let record = StepRecord {
+            restore,
+            step,
+            generation,
+            participants: participants.clone(),
+            groups: groups.clone(),
+            digests,
+            norm_squared,
+            is_loaded: sum.is_load(),
+            main_group,
+        };
+        Some((record, Round { participants, groups, absences, skips, dealt, ..next }))
+    }
+}
