@@ -32,4 +32,4 @@ voters then found no digest of their own, and discarded their state. The simulat
 
 `experiments/section_votes/leads-vote-once.patch` applies to commit 87ffc8ae. A lead adds up its section's votes, and passes them on singly only if
 the section is split, a vote has waited 500 ms, or the leader asks. Its first version did not repeat a section's vote to a new leader, and
-failed `the_promises_hold`. The patch mends the former. Until it is merged, the leader still reads one vote for each rank.
+missed a floor of coverage in `the_promises_hold` (49 runs over budget, where it wants 51). The patch mends the former. Until it is merged, the leader still reads one vote for each rank.
