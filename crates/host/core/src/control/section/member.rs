@@ -38,6 +38,8 @@ pub(super) struct Member {
     voted_in: Option<Step>,
     /// A vote also tells the leader of a pass, which the report before it would take back.
     has_voted_since_report: bool,
+    /// Whether the leader may have gone beyond `told` by a vote. It does not say if it has counted one.
+    has_voted_since_told: bool,
 }
 
 impl Member {
@@ -97,6 +99,7 @@ impl Member {
             Request::Vote(ref vote) => {
                 self.latest.note_vote(vote);
                 (self.voted_in, self.has_voted_since_report) = (Some(vote.step), true);
+                self.has_voted_since_told = true;
                 Some(request)
             }
             _ => Some(request),
@@ -105,7 +108,7 @@ impl Member {
 
     fn tell_all(&mut self) -> Request {
         self.told.clone_from(&self.latest);
-        self.is_leader_behind = false;
+        (self.is_leader_behind, self.has_voted_since_told) = (false, false);
         Request::Report(Box::new(self.latest.clone()))
     }
 
@@ -161,13 +164,13 @@ impl Member {
     /// Adds the member to the stride of its condition, if it has come further than the leader knows.
     pub fn add_progress(&mut self, stride: &mut Option<Stride>) {
         let point = |it: &Report| (it.holding, it.computed, it.activity.phase);
-        let has_moved = point(&self.latest) != point(&self.told);
+        let has_moved = self.has_voted_since_told || point(&self.latest) != point(&self.told);
         let Some(host) = self.covered().filter(|_| has_moved) else { return };
         let (standing, activity) = (self.latest.standing(), self.latest.activity);
         let [digest, told] = [&self.latest, &self.told].map(|it| it.holding.map(|it| it.digest));
         let digest = digest.filter(|_| digest != told);
         self.told.advance(standing, activity, digest);
-        self.is_leader_behind = true;
+        (self.is_leader_behind, self.has_voted_since_told) = (true, false);
 
         let stride = stride.get_or_insert(Stride { standing, activity, hosts: Vec::new() });
         let times = stride.activity.times.longest(activity.times);

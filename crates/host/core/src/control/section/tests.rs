@@ -159,3 +159,14 @@ fn no_member_is_dropped_without_a_word() {
     section.restart(ms(110));
     assert_eq!(hosts(&section.due(200).released), [0, 2]);
 }
+
+/// The leader has taken the vote to mean that the member can reach the next step.
+#[test]
+fn a_member_that_is_back_where_it_was_before_its_vote_is_in_the_next_stride() {
+    let mut section = Section::of(1);
+    section.filter(ms(10), Incarnation(0), Request::Vote(vote(1, 5)));
+    assert!(!section.passes_on(90, 0, computing(0)));
+    let standings = Vec::from_iter(section.due(100).strides.iter().map(|it| it.standing));
+    assert_eq!(standings, [computing(0).standing()]);
+    assert!(section.due(200).strides.is_empty());
+}
