@@ -117,3 +117,43 @@ fn a_failed_pass_is_reviewed_without_delay() {
     assert_commits(&mut world, 2, STEP * 5 / 2);
     assert_eq!(blamed(&mut world)[0].0, world.name(node));
 }
+
+#[test]
+fn the_members_of_a_lead_that_hears_nothing_keep_their_slots() {
+    for seed in 0..3 {
+        let mut world = at_step(Shape { spares_per_domain: 4, ..with_leads(4, 4) }, seed, 4);
+        world.run_for(STEP / 3 * seed as u32).unwrap();
+        let members = |world: &World| ["g1r1", "g1r2", "g1r3"].map(|it| holder(world, it));
+        let (lead, before) = (holder(&world, "g1r0"), members(&world));
+        world.inflict(cut(world.nodes().filter(|&it| it != lead).collect(), vec![lead]), LONG);
+        assert_comes(&mut world, LONG / 2, |it| is_whole(it) && holder(it, "g1r0") != lead);
+        assert_eq!(members(&world), before, "{:?}", blamed(&mut world));
+    }
+}
+
+/// That section's link then needs a digest for the spare, which is not that of every voter's rank.
+#[test]
+fn a_spare_that_has_got_a_slot_costs_the_section_that_it_is_still_in_nothing() {
+    for seed in 0..3 {
+        let mut world = at_step(with_leads(4, 4), seed, 4);
+        let (node, lead) = (holder(&world, "g1r3"), holder(&world, "g1r0"));
+        let spares = world.host_nodes().filter(|&it| world.name(it).ends_with("h4")).collect();
+        world.inflict(cut(spares, world.coordinator_nodes().chain([lead]).collect()), STEP * 2);
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+        assert_commits(&mut world, 2, STEP);
+        assert_ne!(holder(&world, "g1r3"), node);
+        let mut blamed = blamed(&mut world);
+        // The cut that keeps the spare where it is also keeps it from its group.
+        blamed.retain(|it| *it != ("d1h4".into(), Cause::Unreachable));
+        assert_eq!(blamed, [(world.name(node).to_string(), Cause::Closed)]);
+    }
+}
+
+#[test]
+fn a_section_votes_again_if_its_leader_has_stopped_before_the_commit() {
+    let mut world = at_step(with_leads(4, 4), 0, 4);
+    world.run_for(STEP * 9 / 10).unwrap();
+    world.inflict(Fault::Pause(world.leader().unwrap()), FOR_GOOD);
+    assert_commits(&mut world, 1, STEP);
+    assert_eq!(blamed(&mut world), []);
+}

@@ -197,15 +197,25 @@ impl<'a> View<'a> {
         }
     }
 
-    /// Whether the host's relay, on another machine, has fallen silent. The host is then most likely
-    /// healthy, and needs time to notice and to connect directly.
+    /// Whether the host's relay, on another machine, is silent or hears nothing. The host is then most
+    /// likely healthy, and needs time to notice and to connect directly.
     pub(crate) fn is_muted(&self, host: HostId) -> bool {
         let assignments = self.run_state.assignments();
         let relay = self.session(host).relayed.then(|| self.run_state.relay_of(host)).flatten();
         relay.is_some_and(|relay| {
-            self.silent_for(relay) > self.run_state.spec().heartbeat() * 3 / 2
+            let is_silent = self.silent_for(relay) > self.run_state.spec().heartbeat() * 3 / 2;
+            (is_silent || self.session(relay).report.deaf)
                 && assignments.host(relay).machine != assignments.host(host).machine
         })
+    }
+
+    /// Whether the host's session goes through a relay that has been replaced since. If that one hears
+    /// nothing, it cannot tell the host so.
+    pub(crate) fn is_behind_former_relay(&self, host: HostId) -> bool {
+        let Session { relayed, link, .. } = *self.session(host);
+        relayed
+            && link.is_some()
+            && self.run_state.relay_of(host).is_none_or(|relay| self.session(relay).link != link)
     }
 
     /// Whether the host has a session, and its heartbeats arrive.

@@ -421,7 +421,8 @@ impl Scheduler<'_> {
         }
         let view = self.view;
         let (session, record) = (view.session(host), view.run_state.assignments().host(host));
-        let grace = || if view.is_muted(host) { grace * 3 } else { grace };
+        let is_muted = || view.is_muted(host) || view.is_behind_former_relay(host);
+        let grace = || if is_muted() { grace * 3 } else { grace };
         let is_stuck = |it: &Suspicion| it.fault.host == host && it.is_lasting();
         // A paused run needs every host, so it has no quarantine.
         let kept_out_until =
