@@ -140,8 +140,8 @@ class Lane:
         squares = sum(each.double().square().sum() for each in expected if each is not None)
         assert len({(bytes(done.total), done.norm_squared) for done in results}) == 1
         for host, done in zip(self.hosts, results, strict=True):
-            # A GPU adds each row of 64 in float32.
-            precision = 1e-12 if host.last.is_cpu else 1e-7
+            # After the backend's all-reduce, a GPU adds each row of 64 in float32.
+            precision = 1e-12 if host.last.is_cpu or self.is_ordered else 1e-7
             assert done.norm_squared == pytest.approx(float(squares), rel=precision)
             copy = bytes(done.total)
             # First the host's own staged sum, then the same as a standby would receive it.
