@@ -76,7 +76,7 @@ impl World {
     /// A script that has applied this step has been told that it may evaluate.
     pub(crate) fn check_script_waited(&mut self, node: Node, step: Step) {
         let (Some(by), Some(run_state)) = (self.leader(), self.run_state()) else { return };
-        let host = run_state.assignments().named(&self.name(node));
+        let host = run_state.assignments().named(self.name(node));
         if host.is_some_and(|it| run_state.assignments().host(it).slot().is_some()) {
             self.check_sum_was_awaited(by, step, "a script evaluates");
         }

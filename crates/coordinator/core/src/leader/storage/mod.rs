@@ -39,7 +39,7 @@ impl Storage {
     /// Logs the sums that were written after their commits, or gives up on loading a sum.
     /// `has_arrivals` says whether hosts are still starting, as after a blackout.
     pub fn propose(&mut self, view: View, has_arrivals: bool) -> Option<Entry> {
-        let late = self.sums.writes.to_log_now(view);
+        let late = self.sums.writes.due_for_log(view);
         if !late.is_empty() {
             return Some(Entry::SumsWritten(late));
         }

@@ -220,7 +220,7 @@ impl SumWrites {
 
     /// Those that get an entry of their own. While steps are short and nobody waits, the next commit
     /// lists the sum that trails, at no cost.
-    pub fn to_log_now(&mut self, view: View) -> Vec<WrittenSum> {
+    pub fn due_for_log(&mut self, view: View) -> Vec<WrittenSum> {
         let (run_state, is_wanted) = (view.run_state, view.is_paused() || !self.scripts.is_empty());
         let is_put_off = run_state.sought_sum().is_none()
             && self

@@ -29,6 +29,7 @@ impl Ballot {
     }
 
     /// How many ranks have voted.
+    #[cfg(test)]
     pub fn count(&self) -> usize {
         self.count
     }
