@@ -19,4 +19,4 @@ hosts without a block, and a replay's uneven shares. No round was taken for dama
 
 **The backend's own all-reduce** (newhosts-b2) shows no blocks, and a low bit is within its rounding. So each slice is reduced twice on the same communicator, and each host compares the words of its two results.
 A backend need not repeat its order of addition, so what is sent again goes through the ordered exchange, and such a backend costs time but stops nothing. This doubles the traffic of that mode. A bit that flips alike in both all-reduces is still missed.
-That was replaced by [one all-reduce and a bound](../two-reductions.md). Its tests were the case `flip-low` of the test above, `test_any_bit_that_flips_in_the_backends_sum_is_sent_again` and `test_a_backend_that_never_repeats_its_sum_holds_up_no_step`. A second reader followed a flip through either all-reduce, at a sender and at one receiver, and through the report, and found none that commits. That was by reading only, and it has not run on a real GPU.
+That was replaced by [one all-reduce and a bound](../two-reductions.md). Its tests were the case `flip-low` of the test above, and two that have gone with it. A second reader followed a flip through either all-reduce, at a sender and at one receiver, and through the report, and found none that commits. That was by reading only, and it has not run on a real GPU.
