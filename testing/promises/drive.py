@@ -192,7 +192,7 @@ def plan_of_rollbacks(seed):
     plan["run"].pop("stored_sums", None)
     plan["run"]["checkpoint_every_steps"] = [0, 40, 20][seed % 3]
     rounds = ["every_disk_is_lost", "every_sum_is_lost", "machines_boot_late", "all_hosts_pause"]
-    random.Random(seed).shuffle(rounds := [*rounds, "preempted"])
+    random.Random(seed).shuffle(rounds := [*rounds, "preempted", "blackouts_at_commits"])
     plan |= {"rounds": rounds, "ending": ["a-save-is-lost", "stop"][seed % 4 == 3], "fault": "kill"}
     return plan | {"family": "rollbacks", "noisy": True, "store": True}
 
@@ -806,6 +806,21 @@ class Driver:
             c.start(*c.coordinators, *rng.sample(c.hosts, quorum))
             time.sleep(rng.choice([25, 40]))
             self.settle()
+
+    def blackouts_at_commits(self):
+        """Two in a row that lose no disk, each as soon as a script has applied a step, whose sum may trail."""
+        c = self.c
+
+        def count_applied():
+            return sum(it.read_bytes().count(b'"applied"') for it in c.dir.glob("scripts/*.jsonl"))
+
+        for _ in range(2):
+            if self.settle():
+                before = count_applied()
+                c.until(lambda before=before: count_applied() > before, 60, 0.001)
+                c.kill(*c.hosts)
+                c.note_blackout([])
+        self.settle()
 
     def preempted(self):
         """SIGTERM to every node, in any order. The next job gets other machines."""

@@ -19,6 +19,7 @@ def check(judge):
         ]
         check_the_need(judge, entry, lost, blackouts)
         check_the_bounds(judge, entry, lost, blackouts, t)
+        check_what_was_durable(judge, entry, lost, t)
         judge.check(
             "D78",
             entry.get("redone_steps") == updates[step - 1] - updates[target],
@@ -58,6 +59,30 @@ def check_the_need(judge, entry, lost, blackouts):
     else:
         why = None
     judge.check("D76 B8 B12", not why, judge.plan, f"the log has {entry}, although {why}")
+
+
+def check_what_was_durable(judge, entry, lost, t):
+    """With every disk intact, only a sum that was still trailing its commit can be missing."""
+    trained = [it for it in lost if judge.log[it - 1]["groups"]]
+    # The first of those sums was written after this.
+    applied = (e["t"] for e in judge.kinds["applied"] if e["step"] == entry["rolled_back_to"])
+    since = min(applied, default=-math.inf)
+    is_wiped = any(e["wiped"] and since < e["t"] < t for e in judge.kinds["blackout"])
+    mode = judge.plan["run"].get("stored_sums", "auto")
+    if mode == "off" or not trained or is_wiped or judge.lost_disks(since, t):
+        return
+    judge.check(
+        "D87",
+        len(trained) <= {"auto": 1, "sync": 0}[mode],
+        judge.plan,
+        f"{entry} redoes the steps {trained}, although no disk was lost",
+    )
+    told = {e["step"]: "was evaluated" for e in judge.kinds["evaluation"]}
+    for e in judge.statuses:
+        if (e["value"]["step"] or 0) < entry["step"]:
+            told.setdefault(e["value"]["durable_step"], "was called durable")
+    passed = [f"step {step} {told[step]}" for step in trained if step in told]
+    judge.check("D88", not passed, judge.plan, f"the log has {entry}, although {passed}")
 
 
 def check_the_bounds(judge, entry, lost, blackouts, t):
@@ -149,6 +174,13 @@ def add_to_the_blackout(field):
     return doctor
 
 
+def keep_every_disk(record):
+    record[:] = [e for e in record if e.get("do") != "disk"]
+    for e in record:
+        if e["kind"] == "blackout":
+            e["wiped"] = []
+
+
 def confirm_before_it(verb):
     def doctor(record):
         (line, *_), blackout = first_rollback(record)
@@ -188,4 +220,6 @@ DOCTORS = [
     ("D77", "the run had finished", finish_before_it),
     ("D78", "it miscounts the redone steps", change_the_line(redone_steps=10**6)),
     ("D78", "it loses samples", pass_over_its_batches),
+    ("D87", "it redoes several steps with every disk intact", keep_every_disk),
+    ("D88", "it redoes a durable step with every disk intact", keep_every_disk),
 ]
