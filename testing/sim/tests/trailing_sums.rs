@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Command, Step, StoredSumsMode};
+use spareline_protocol::{Command, PlanChange, Step, StoredSumsMode};
 use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
 
 const LIMIT: Duration = Duration::from_secs(400);
@@ -194,4 +194,209 @@ fn one_slow_disk_of_a_stripes_three_slows_no_step() {
     world.inflict(Fault::Slow(holder(&world, "g1r0"), 16), LIMIT);
     assert!(steps_in_a_minute(&mut world) > 250);
     assert_eq!(world.run_state().unwrap().steps_without_stored_sum(), 0);
+}
+
+/// A world at each of several moments after the commit of step 5.
+fn in_the_window(shapes: &[(u32, u32)], mut stage: impl FnMut(&mut World, &str)) {
+    for &(groups, ranks) in shapes {
+        for sum_sync_time in [SECOND / 2, SECOND * 2] {
+            for delay_ms in [0, 300, 700, 1400] {
+                let mut shape = Shape { sum_sync_time, ..shape(groups, ranks) };
+                shape.spec.min_groups = groups.div_ceil(2);
+                shape.spec.checkpoint_every_steps = 1000;
+                let mut world = trained(shape, 1);
+                world.command(Command::Save);
+                train(&mut world, 4);
+                assert_eq!(world.run_for(Duration::from_millis(delay_ms)), Ok(()));
+                let case = format!("{groups} x {ranks}, {sum_sync_time:?}, after {delay_ms} ms");
+                stage(&mut world, &case);
+            }
+        }
+    }
+}
+
+fn redone_by_a_blackout(world: &mut World) -> u64 {
+    let before = world.counts().redone_steps;
+    crash_all(world, true);
+    train(world, 3);
+    world.counts().redone_steps - before
+}
+
+fn has_ended(world: &World) -> bool {
+    world.run_state().is_some_and(|it| it.ending().is_some())
+}
+
+#[test]
+fn a_new_leader_lets_no_sum_trail_by_two_steps() {
+    in_the_window(&[(4, 2), (1, 1)], |world, case| {
+        crash(world, world.leader(), true);
+        train(world, 1);
+        assert!(redone_by_a_blackout(world) <= 1, "{case}");
+    });
+}
+
+#[test]
+fn a_blackout_during_an_election_redoes_at_most_one_step() {
+    in_the_window(&[(4, 2), (1, 1)], |world, case| {
+        crash(world, world.coordinator_nodes(), true);
+        assert!(redone_by_a_blackout(world) <= 1, "{case}");
+    });
+}
+
+/// Some of these pairs are the two writers of a stripe.
+const PAIRS: [[&str; 2]; 4] =
+    [["g0r0", "g1r0"], ["g1r0", "g2r0"], ["g2r0", "g3r0"], ["g3r0", "g0r0"]];
+
+#[test]
+fn a_sum_that_dies_with_both_of_its_writers_is_made_up_for_by_a_save() {
+    let mut gaps = 0;
+    for pair in PAIRS {
+        in_the_window(&[(4, 1), (4, 2)], |world, case| {
+            let step = world.committed();
+            for node in pair.map(|slot| holder(world, slot)) {
+                world.inflict(
+                    Fault::Crash { node, disk: Disk::Kept, loses_power: true },
+                    SECOND * 5,
+                );
+            }
+            train(world, 2);
+            gaps += u32::from(durable(world) < step);
+            train(world, 10);
+            assert_eq!(world.counts().restores, 0, "{case}");
+            assert!(durable(world).next() >= world.committed(), "{case}");
+            assert!(redone_by_a_blackout(world) <= 1, "{case}");
+        });
+    }
+    assert!(gaps > 0);
+}
+
+#[test]
+fn a_drain_of_both_writers_leaves_no_gap_in_the_sums() {
+    for pair in PAIRS {
+        in_the_window(&[(4, 1), (4, 2)], |world, case| {
+            for node in pair.map(|slot| holder(world, slot)) {
+                world.inflict(Fault::Drain(node), Duration::ZERO);
+            }
+            assert_eq!(world.run_until(LIMIT, |it| it.counts().drains == 2), Ok(true), "{case}");
+            assert!(redone_by_a_blackout(world) <= 1, "{case}");
+        });
+    }
+}
+
+#[test]
+fn a_stop_or_a_preemption_before_the_sync_redoes_nothing() {
+    for command in [Some(Command::Stop), Some(Command::StopNow), None] {
+        in_the_window(&[(4, 2), (1, 2), (1, 1)], |world, case| {
+            match command.clone() {
+                Some(command) => _ = world.command(command),
+                None => {
+                    world.host_nodes().for_each(|it| world.inflict(Fault::Terminate(it), LIMIT))
+                }
+            }
+            assert_eq!(world.run_until(LIMIT, has_ended), Ok(true), "{case}");
+            crash_all(world, true);
+            world.heal();
+            world.command(Command::Resume);
+            train(world, 3);
+            assert_eq!(world.counts().rollbacks, 0, "{case}: {command:?}");
+        });
+    }
+}
+
+#[test]
+fn a_rewind_before_the_sync_survives_a_blackout() {
+    for steps in [1, 2, 3] {
+        in_the_window(&[(4, 2)], |world, case| {
+            let to = world.run_state().unwrap().catalog().iter().next().unwrap().step;
+            world.command(Command::Plan(PlanChange::Rewind { to }));
+            assert_eq!(world.run_until(LIMIT, |it| it.counts().rewinds == 1), Ok(true), "{case}");
+            train(world, steps - 1);
+            assert!(redone_by_a_blackout(world) <= u64::from(steps > 1), "{case}");
+        });
+    }
+}
+
+#[test]
+fn a_second_blackout_in_the_restore_redoes_nothing_more() {
+    for (loses_power, gap_ms) in
+        [true, false].into_iter().flat_map(|it| [1500, 3000, 4500, 6000, 8000].map(|gap| (it, gap)))
+    {
+        in_the_window(&[(2, 2)], |world, case| {
+            let was_durable = durable(world);
+            crash_all(world, loses_power);
+            assert_eq!(world.run_for(Duration::from_millis(gap_ms)), Ok(()));
+            assert!(redone_by_a_blackout(world) <= 1, "{case}, {gap_ms} ms apart");
+            let mut rollbacks = world.run_state().unwrap().steps().rollbacks();
+            assert!(rollbacks.all(|it| it.to >= was_durable), "{case}, {gap_ms} ms apart");
+        });
+    }
+}
+
+/// With no coordinator, step 6 is summed and synced but cannot commit. The hosts that have that sum
+/// are away while the others commit the step, and bring it to the restore that seeks the step's sum.
+#[test]
+fn the_sum_of_an_aborted_round_does_not_pass_for_the_one_that_is_sought() {
+    let with_uncommitted_sum = || {
+        let mut shape = Shape { compute_time: SECOND * 4, ..shape(4, 1) };
+        shape.spec.min_groups = 2;
+        let mut world = trained(shape, 5);
+        assert_eq!(world.run_for(SECOND * 3), Ok(()));
+        for node in world.coordinator_nodes() {
+            world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, SECOND * 4);
+        }
+        assert_eq!(world.run_for(SECOND * 3), Ok(()));
+        assert_eq!(world.committed(), Step(5));
+        world
+    };
+    let mut undisturbed = with_uncommitted_sum();
+    train(&mut undisturbed, 1);
+    assert!(!undisturbed.is_sum_trailing());
+
+    for pair in PAIRS {
+        let away = pair.map(|slot| holder(&undisturbed, slot));
+        let mut world = with_uncommitted_sum();
+        for node in away {
+            world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, LIMIT);
+        }
+        train(&mut world, 1);
+        crash_all(&mut world, true);
+        world.heal();
+        train(&mut world, 3);
+        assert_eq!((world.counts().loaded_steps, world.counts().redone_steps), (5, 1), "{pair:?}");
+    }
+}
+
+#[test]
+fn the_loss_of_all_copies_of_a_slice_but_one_rolls_nothing_back() {
+    for survivor in 0..4 {
+        in_the_window(&[(4, 1), (4, 2)], |world, case| {
+            let others = (0..4).filter(|&it| it != survivor);
+            for node in Vec::from_iter(others.map(|it| holder(world, &format!("g{it}r0")))) {
+                world.inflict(
+                    Fault::Crash { node, disk: Disk::Kept, loses_power: true },
+                    SECOND * 30,
+                );
+            }
+            train(world, 3);
+            assert_eq!((world.counts().restores, world.counts().rollbacks), (0, 0), "{case}");
+        });
+    }
+}
+
+/// The one case in which sound disks do not bound a blackout to one step.
+#[test]
+fn a_blackout_after_the_death_of_both_writers_redoes_only_what_the_status_has_warned_of() {
+    let mut gaps = 0;
+    in_the_window(&[(4, 1), (4, 2)], |world, case| {
+        for node in PAIRS[1].map(|slot| holder(world, slot)) {
+            world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, SECOND * 20);
+        }
+        train(world, 2);
+        let at_risk = world.committed().0 - durable(world).0;
+        let is_warned = world.warnings().iter().any(|it| it.contains("without a stored sum"));
+        assert_eq!(is_warned, at_risk > 1, "{case}");
+        assert!(redone_by_a_blackout(world) <= at_risk, "{case}");
+        gaps += u32::from(is_warned);
+    });
+    assert!(gaps > 0);
 }
