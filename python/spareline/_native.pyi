@@ -197,6 +197,7 @@ class Task:
         dealt: tuple[int, int] | None
         unused_steps: int
         is_check: bool
+        is_compared: bool
         members: GroupMembers
 
     class Repeat(Task):

@@ -197,9 +197,10 @@ def test_a_ramp_halts_a_real_run_which_goes_on_with_a_schedule(cluster: Cluster)
     assert sorted(index for it in seen for index in it) == list(range(2 * 10 * 14))
 
 
+@pytest.mark.parametrize("is_sum_lost", [False, True])
 @pytest.mark.parametrize("is_in_time", [False, True])
 def test_an_edit_is_judged_by_the_end_of_the_log_and_not_by_the_checkpoint(
-    cluster: Cluster, is_in_time: bool
+    cluster: Cluster, is_in_time: bool, is_sum_lost: bool
 ):
     """Both runs go back to a checkpoint that is older than the edit."""
 
@@ -207,7 +208,7 @@ def test_an_edit_is_judged_by_the_end_of_the_log_and_not_by_the_checkpoint(
         text = SCRIPT.replace("SIZE", str(size)).replace("steps=30", "steps=150")
         (script := cluster.out / "ramp.py").write_text(text.replace("0.02", "0.05"))
         options = "--groups 2 --min-groups 2 --spares 0 --coordinators 1 --checkpoint-every 0"
-        cluster.launch(f"{options} --stored-sums sync", script, cluster.out)
+        cluster.launch(options, script, cluster.out)
 
     launch(2)
     cluster.train(groups=2, steps=3)
@@ -219,6 +220,11 @@ def test_an_edit_is_judged_by_the_end_of_the_log_and_not_by_the_checkpoint(
         ramp = {0: 2, saved + 10: 4}
     cluster.until("it was past the change", lambda: max(cluster.commits()) > max(ramp) + 5)
     cluster.black_out()
+    last = max(cluster.commits())
+    # The log may have one commit more than has been reported.
+    for step in (last, last + 1) if is_sum_lost else ():
+        for path in cluster.dir.glob(f"nodes/*/sums/*/step-{step}.*"):
+            path.unlink()
     launch(ramp)
     cluster.finish(0 if is_in_time else 3)
     assert ("but has had 2 before" in cluster.output()) != is_in_time

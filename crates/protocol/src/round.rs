@@ -50,6 +50,9 @@ pub struct Round {
     /// In a replay, the round of the last committed step, if the log lists no sum of it. Hosts check,
     /// sync and report what they have of that sum.
     pub sought_sum: Option<(Step, Generation)>,
+    /// Whether this replays a step, with the script that the last one committed with. Passes whose
+    /// gradients are not the logged ones then halt the run.
+    pub is_compared: bool,
     /// Set while what follows the step before is owed. It may be settled during the round.
     pub owed: Option<Owed>,
     /// The number that the next generation will have, for which trainers may connect in advance.

@@ -31,7 +31,7 @@ class SizeHistory:
         #: The keys that this host has been asked for itself. The others' records may be old.
         self._own: set[_Key] = set()
         self._of_pass: list[Request] = []
-        #: Whether the present pass is a check, whose gradient would show other samples.
+        #: Whether the present pass is compared with another, which would show other samples.
         self.is_compared = False
 
     @contextmanager

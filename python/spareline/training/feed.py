@@ -98,7 +98,7 @@ class Feed:
         batch_id, group = self._batch_of(task), task.members.group
         if task.group == group:
             self._own = task.step, batch_id
-        self._trainer.state.resume_points.sizes.is_compared = task.is_check
+        self._trainer.state.resume_points.sizes.is_compared = task.is_compared
         late, self._late = self._late, None
         if late is not None and late[0] == batch_id:
             _, batch, self.failure = late

@@ -271,6 +271,7 @@ mod tests {
                     unused_steps: 0,
                     part,
                     purpose: Purpose::Train,
+                    is_compared: false,
                     members,
                 })
                 .unwrap()

@@ -42,7 +42,15 @@ pub enum Task {
     ///
     /// `step` less `unused_steps` is the number of the update, which differs after a rewind and in a
     /// run that continues another.
-    Compute { step: Step, unused_steps: i64, part: Part, purpose: Purpose, members: GroupMembers },
+    Compute {
+        step: Step,
+        unused_steps: i64,
+        part: Part,
+        purpose: Purpose,
+        /// See [`spareline_protocol::Round::is_compared`].
+        is_compared: bool,
+        members: GroupMembers,
+    },
     /// Give the script this step again, as its main group, because [its owner](spareline_protocol::Owed)
     /// was lost. The state is that step's, and the gradients so far are dropped. Gives `Repeated` or
     /// `Failed`.

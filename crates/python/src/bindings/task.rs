@@ -37,7 +37,7 @@ pub enum Task {
     },
     /// After a resize, `dealt` is the batch's position in the data and the present number of
     /// groups.
-    #[pyo3(constructor = (step, group, batch, members, dealt = None, unused_steps = 0, is_check = false))]
+    #[pyo3(constructor = (step, group, batch, members, dealt = None, unused_steps = 0, is_check = false, is_compared = false))]
     Compute {
         step: u64,
         group: u32,
@@ -46,6 +46,8 @@ pub enum Task {
         dealt: Option<(u64, u32)>,
         unused_steps: i64,
         is_check: bool,
+        /// Whether the gradient is compared with another group's, or with the log.
+        is_compared: bool,
     },
     /// The script is to do what follows `step` as its main group, whose earlier one was lost.
     Repeat {
@@ -296,15 +298,18 @@ impl Task {
             }
             host::Task::Digest => Self::Digest {},
             host::Task::Rendezvous(members) => Self::Rendezvous { members: members.into() },
-            host::Task::Compute { step, unused_steps, part, purpose, members } => Self::Compute {
-                step: step.0,
-                group: part.group.0,
-                batch: part.batch,
-                is_check: purpose == host::Purpose::Check,
-                dealt: part.dealt.map(|it| (it.position, it.groups)),
-                unused_steps,
-                members: members.into(),
-            },
+            host::Task::Compute { step, unused_steps, part, purpose, is_compared, members } => {
+                Self::Compute {
+                    step: step.0,
+                    group: part.group.0,
+                    batch: part.batch,
+                    is_check: purpose == host::Purpose::Check,
+                    is_compared: is_compared || purpose == host::Purpose::Check,
+                    dealt: part.dealt.map(|it| (it.position, it.groups)),
+                    unused_steps,
+                    members: members.into(),
+                }
+            }
             host::Task::Repeat { step, unused_steps, members } => {
                 Self::Repeat { step: step.0, unused_steps, members: members.into() }
             }

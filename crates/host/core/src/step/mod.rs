@@ -273,6 +273,7 @@ impl CurrentStep {
                 unused_steps: view.round.unused_steps,
                 part,
                 purpose,
+                is_compared: view.round.is_compared,
                 members: view.group()?.clone(),
             };
             return Some((Job::Compute(gradients.passes.id, part.group, purpose), task));
