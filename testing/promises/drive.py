@@ -759,7 +759,8 @@ class Driver:
         if not self.settle():
             return
         time.sleep(rng.uniform(1, 3))
-        victims = [rng.choice(c.workers())]
+        # A small sum has one stripe, so not every worker has written any.
+        victims = [rng.choice([it for it in c.workers() if any(c.disk(it).glob("**/sums"))])]
         if self.plan["run"]["hosts_per_group"] > 1:
             lanes = c.latest["ranks"]
             victims = [name for name in lanes if lanes[name] == lanes[victims[0]]]
