@@ -18,6 +18,11 @@ computed again, and the schedule was refused.
 
 The test now runs under the default, with the last sum kept and lost, and with an edit that is in time or too late. Without the fix it fails for a lost sum and a timely edit.
 
+## One death left a gap in the sums
+
+A disk that is behind takes one more file in the first round of a generation, whose commit then waited until it had caught up. With sums that trail, only the second commit
+waits. So a sound disk with a sync of 0.9 s, whose partner had died, skipped the second round's sum in two of five staged cases. It now takes that file too.
+
 ## The changed tests
 
 | Change | Verdict |

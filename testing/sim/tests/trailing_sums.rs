@@ -400,3 +400,35 @@ fn a_blackout_after_the_death_of_both_writers_redoes_only_what_the_status_has_wa
     });
     assert!(gaps > 0);
 }
+
+#[test]
+fn the_loss_of_a_lane_with_its_disks_redoes_at_most_one_step() {
+    for delay_ms in [0, 300, 700] {
+        let mut world = trained(Shape { sum_sync_time: SECOND / 4, ..shape(4, 2) }, 5);
+        assert_eq!(world.run_for(Duration::from_millis(delay_ms)), Ok(()));
+        for node in ["g0r0", "g1r0", "g2r0", "g3r0"].map(|slot| holder(&world, slot)) {
+            world.inflict(Fault::Crash { node, disk: Disk::Empty, loses_power: true }, SECOND);
+        }
+        train(&mut world, 3);
+        let counts = world.counts();
+        assert!(counts.restores > 0 && counts.redone_steps <= 1, "{delay_ms}: {counts:?}");
+    }
+}
+
+#[test]
+fn a_slow_writer_keeps_the_sums_whole_when_its_partner_dies() {
+    for steps in 1..6 {
+        let mut shape =
+            Shape { compute_time: SECOND / 100, sum_sync_time: SECOND / 20, ..shape(2, 1) };
+        shape.spec.min_groups = 1;
+        let mut world = trained(shape, 3);
+        world.inflict(Fault::Slow(holder(&world, "g1r0"), 16), LIMIT);
+        train(&mut world, steps);
+        let node = holder(&world, "g0r0");
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, LIMIT);
+        for _ in 0..6 {
+            train(&mut world, 1);
+            assert!(durable(&world).next() >= world.committed(), "after {steps} steps");
+        }
+    }
+}
