@@ -63,7 +63,7 @@ before the next commit lists it. Only the last step's sum is sought after a rest
 | A blackout that loses no disk redoes at most one step, or none with `"sync"` | D87 | Added |
 | It redoes no durable or evaluated step | D88 | Added, but for `run.stop()` |
 
-We ran seven seeds of `restores`, five of `rollbacks` and six of `losses`, eight of them after the fix. No promise was broken. One seed of `losses` first ended the checker, which drew
+We ran nine seeds of `restores`, five of `rollbacks` and seven of `losses`: eleven after the first fix, and three of those after both. No promise was broken. One seed of `losses` first ended the checker, which drew
 a worker that had stored no stripe. It now draws among those that have.
 
 D87 and D88 catch doctored records. But no real run gave them a rollback to judge: ten kills of all hosts just after a commit redid nothing, since a killed process leaves its
