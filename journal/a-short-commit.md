@@ -18,7 +18,7 @@ None of these has been timed by itself. Tests count the messages of the first th
 | A new process gets no old commits. | Those 9.5 GB. |
 | An ordinary commit leaves out what follows from the round before. A voter fills in its own digest. | It is one message for all links, of at most 48 bytes in the test, with no list of groups or ranks. |
 | Votes are added up by section as they come. A step with no doubtful batch is reviewed from those totals. | A copy of every rank's outcome, and a dozen passes over it. Two passes over one float for each rank remain. |
-| The log's [second, empty commit](a-damaged-log.md) follows 10 ms after a write, or later on a slow disk. | One of the two syncs that each step waited for. That page measured 0.19 ms. |
+| The log's [second, empty commit](a-damaged-log.md) follows 10 ms after a write, or later on a slow disk. | One of the two syncs that each step waited for. That page measured 0.19 ms. **Taken back:** after a crash in those 10 ms, damage to the last write would have lost a confirmed entry in silence, and the test of damage had to skip that window. `experiments/one_log_sync.patch` applies to 8d5c34bf. |
 
 The last has a price. A crash within those 10 ms, and then damage to that very write, leave a log that opens one write older without a
 word. The gate allows for one old disk, and hosts veto a leader that lacks a commit.

@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{Arc, Weak},
     thread,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use redb::{
@@ -32,9 +32,6 @@ const PART_BYTES: usize = 1000 << 10;
 /// Each write removes this many of the entries that the snapshot includes, and one for each that it adds.
 const REMOVALS_PER_WRITE: usize = 16;
 
-/// A write is sealed after this long, or after as long as it took. The hosts have heard of it by then.
-const SEAL_DELAY_MIN: Duration = Duration::from_millis(10);
-
 /// By index. It may begin with entries that the snapshot includes.
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 /// The data of the snapshot and of the next one, by the term and index of its last entry, and in order.
@@ -58,7 +55,6 @@ pub struct Disk {
     database: Arc<Database>,
     folder: PathBuf,
     hooks: Hooks,
-    seal_at: Option<Instant>,
 }
 
 /// Writes a snapshot from another thread, before the log is compacted. It does not keep the file open.
@@ -161,12 +157,7 @@ impl Disk {
         // A new file's name must survive a power cut too.
         fs::File::open(folder)?.sync_all()?;
         Ok((
-            Self {
-                database: database.into(),
-                folder: folder.into(),
-                hooks: hooks.clone(),
-                seal_at: None,
-            },
+            Self { database: database.into(), folder: folder.into(), hooks: hooks.clone() },
             contents,
         ))
     }
@@ -180,10 +171,8 @@ impl Disk {
         fs::remove_file(path)
     }
 
-    /// Returns once the write is durable, which takes one sync. After an error, the disk must be opened
-    /// again.
-    pub fn persist(&mut self, write: &Write) -> Result<(), redb::Error> {
-        let began = Instant::now();
+    /// Returns once the write is durable. After an error, the disk must be opened again.
+    pub fn persist(&self, write: &Write) -> Result<(), redb::Error> {
         self.hooks.check_disk()?;
         if write.set_aside {
             let aside = self.folder.join(format!("{FILE}.before-term-{}", write.state.term));
@@ -209,21 +198,7 @@ impl Disk {
             entries.insert(entry.log_id.index, &*encode(entry))?;
         }
         drop(entries);
-        transaction.commit()?;
-        self.seal_at = Some(Instant::now() + began.elapsed().max(SEAL_DELAY_MIN));
-        Ok(())
-    }
-
-    /// When to call [`Self::seal`].
-    pub fn seal_at(&self) -> Option<Instant> {
-        self.seal_at
-    }
-
-    /// Protects the latest write against damage. Every step would wait for this if `persist` did it.
-    /// A crash before it, and then damage to that write, leave an old disk, which the gate allows for.
-    pub fn seal(&mut self) -> Result<(), redb::Error> {
-        self.seal_at = None;
-        seal(&self.database)
+        commit(&self.database, transaction)
     }
 
     pub fn snapshot_writer(&self) -> SnapshotWriter {
@@ -324,16 +299,16 @@ fn write_single(
 ) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
     transaction.open_table(table)?.insert((), &*encode(value))?;
-    transaction.commit()?;
-    seal(database)
+    commit(database, transaction)
 }
 
-/// Commits an empty transaction.
+/// Commits, and then commits an empty transaction.
 ///
 /// redb treats damage to its latest commit as a torn write, and silently opens the commit before
 /// it. After the empty commit, both hold the same log. Damage then either loses nothing, or affects
 /// both and is reported. `journal/a-damaged-log.md` compares this with redb's two-phase commit.
-fn seal(database: &Database) -> Result<(), redb::Error> {
+fn commit(database: &Database, transaction: redb::WriteTransaction) -> Result<(), redb::Error> {
+    transaction.commit()?;
     Ok(database.begin_write()?.commit()?)
 }
 
@@ -408,12 +383,11 @@ mod tests {
             },
             Write { state: state(2, 7), snapshot: Some(snapshot), ..Write::default() },
         ];
-        let (mut disk, SavedLog { mut image, .. }) = Disk::open(folder, &Hooks::default()).unwrap();
+        let (disk, SavedLog { mut image, .. }) = Disk::open(folder, &Hooks::default()).unwrap();
         for write in writes {
             disk.persist(&write).unwrap();
             image.apply(&write);
         }
-        disk.seal().unwrap();
         (disk, image)
     }
 
@@ -434,7 +408,7 @@ mod tests {
         let data = Vec::from_iter((0..PART_BYTES * 5 / 2).map(|nth| (nth % 251) as u8));
         for ahead in [0, PART_BYTES, data.len()] {
             let temp = tempfile::tempdir().unwrap();
-            let (mut disk, mut image) = fill(temp.path());
+            let (disk, mut image) = fill(temp.path());
             let state = HardState { commit: 100, ..image.state };
             let entry = |index| LogEntry { log_id: log_id(index), data: vec![1] };
             let append =
@@ -459,19 +433,6 @@ mod tests {
             assert_eq!(rows.open_table(PARTS).unwrap().len().unwrap(), 3);
             assert_eq!(rows.open_table(ENTRIES).unwrap().len().unwrap(), 10);
         }
-    }
-
-    #[test]
-    fn a_write_outlives_a_crash_before_its_seal() {
-        let [temp, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let (mut disk, mut image) = fill(temp.path());
-        assert_eq!(disk.seal_at(), None);
-        let write = Write { state: HardState { term: 3, ..image.state }, ..Write::default() };
-        disk.persist(&write).unwrap();
-        image.apply(&write);
-        assert!(disk.seal_at().is_some());
-        fs::copy(temp.path().join(FILE), copy.path().join(FILE)).unwrap();
-        assert_eq!(reopen(copy.path()), image);
     }
 
     #[test]

@@ -105,9 +105,8 @@ fn rebuild(
         fs::remove_dir_all(&scratch)?;
     }
     fs::create_dir(&scratch)?;
-    let (mut disk, _) = Disk::open(&scratch, hooks)?;
+    let (disk, _) = Disk::open(&scratch, hooks)?;
     disk.persist(&Write { state, snapshot: Some(snapshot), entries, ..Write::default() })?;
-    disk.seal()?;
     disk.label(&label)?;
     drop(disk);
     fs::rename(&log, disk::unused_name(folder, "upgraded"))?;

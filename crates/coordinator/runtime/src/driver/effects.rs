@@ -7,7 +7,7 @@ use spareline_coordinator_core::{
 use spareline_net::Frame;
 use spareline_node::{Moment, unix_seconds};
 use spareline_protocol::{Command, Down, IssuedCommand};
-use tokio::{task::yield_now, time::Instant};
+use tokio::task::yield_now;
 
 use super::Driver;
 use crate::{disk::RunLabel, inbox::CoordinatorMessage, peers::Envelope};
@@ -45,7 +45,7 @@ impl Driver {
         self.label_disk()?;
         let mut has_committed = false;
         for effect in effects {
-            let Ok(instance) = &mut self.instance else { break };
+            let Ok(instance) = &self.instance else { break };
             match (effect, instance.coordinator.run_state()) {
                 (Effect::Persist(write), _) => {
                     // Queued messages are sent first, so that the peers sync their disks while we
@@ -100,20 +100,6 @@ impl Driver {
                 self.hooks.reach(Moment::Commit);
             }
             self.links.send(&[id], &frame);
-        }
-        // In a small run the writers share this thread, and must not wait for the rest of the inbox.
-        yield_now().await;
-    }
-
-    pub(super) fn seal_at(&self) -> Option<Instant> {
-        self.instance.as_ref().ok()?.disk.seal_at().map(Instant::from_std)
-    }
-
-    pub(super) fn seal_if_due(&mut self) {
-        if self.seal_at().is_some_and(|at| Instant::now() >= at)
-            && let Ok(Err(error)) = self.instance.as_mut().map(|it| it.disk.seal())
-        {
-            self.stop_instance(&error);
         }
     }
 

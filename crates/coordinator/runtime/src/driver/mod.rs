@@ -174,11 +174,8 @@ impl Driver {
             instance.began = Instant::now();
         }
         while !self.may_stop() {
-            let others = [
-                self.admin_handler.wake_at(),
-                self.seal_at(),
-                self.departure.as_ref().map(|it| it.ask_at),
-            ];
+            let others =
+                [self.admin_handler.wake_at(), self.departure.as_ref().map(|it| it.ask_at)];
             let until = others.into_iter().flatten().fold(self.wake_at(), Instant::min);
             if let Ok(input) = timeout_at(until, inputs.recv()).await {
                 self.take(input.unwrap_or(Input::Signal(StopSignal::Interrupt))).await?;
@@ -197,7 +194,6 @@ impl Driver {
                 }
             }
             self.update_run_record().await;
-            self.seal_if_due();
             self.remember_ending();
             self.remember_first_term();
             self.log_wait();
