@@ -34,7 +34,8 @@ def test_a_kill_of_everything_before_the_sync_redoes_that_step(cluster: Cluster,
     assert max(cluster.commits()) == 1 and not cluster.events("stored_sum")
 
     flag.unlink()
-    start(cluster, OPTIONS)
+    # With that `sum_write_s`, the rollback waits out `sum_holder_s` for the sum.
+    start(cluster, f"{OPTIONS} --set timeouts.sum_holder_s=10")
     cluster.train(groups=2)
     cluster.stop()
     assert [it["redone_steps"] for it in check(cluster, groups=2)] == [1] * noise
