@@ -17,6 +17,7 @@ def test_a_full_disk_does_not_keep_a_host_from_starting(tmp_path, monkeypatch, s
         size_bytes=lambda: size,
         snapshot=lambda *_: SimpleNamespace(bytes=Bytes(b"x" * size)),
         install=lambda shard: installed.append(bytes(shard)),
+        masters=SimpleNamespace(changed=lambda: None),
     )
     InitialState(state, tmp_path).install()
     assert installed == [b"x" * size]
