@@ -288,7 +288,7 @@ fn a_stop_or_a_preemption_before_the_sync_redoes_nothing() {
     for command in [Some(Command::Stop), Some(Command::StopNow), None] {
         in_the_window(&[(4, 2), (1, 2), (1, 1)], |world, case| {
             match command.clone() {
-                Some(command) => _ = world.command(command),
+                Some(command) => world.command(command),
                 None => {
                     world.host_nodes().for_each(|it| world.inflict(Fault::Terminate(it), LIMIT))
                 }
