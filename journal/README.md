@@ -30,6 +30,24 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [An outage of the data](an-outage-of-the-data.md) | Where an error strikes, and not its class, tells a source from a sample. |
 | [What follows a step is owed](what-follows-a-step-is-owed.md) | No step commits until a group has evaluated and saved the one before, and why not exactly once. |
 | [A leader made of parts](a-leader-made-of-parts.md) | From 44 fields to 12, and a summary for each group, with equal traces as the proof. |
+| **A cheaper step** | |
+| [A step's overhead, derived from its sizes](a-step-derived-from-its-sizes.md) | What the planner's constants and the old benchmarks hid. |
+| [Sums behind the commit](sums-behind-the-commit.md) | A commit waits for the sum of the step before. The three modes side by side. |
+| [One pass for each bucket](one-pass-for-each-bucket.md) | Native passes, a GPU's counts, and why CPUs get no transport of their own. |
+| [What the checks of a script cost](what-the-checks-cost.md) | A gradient is read only once the script holds it. |
+| [An update in the cache](an-update-in-the-cache.md) | The prepared update, and why the digest before it stays. |
+| [A review of the faster step](a-review-of-the-faster-step.md) | Four bugs, and the scripts and flips that found none. |
+| [A review of trailing sums](a-review-of-trailing-sums.md) | Faults between a commit and its sync, and the promise check. |
+| **Sections** | |
+| [Heartbeats end at the lead](heartbeats-end-at-the-lead.md) | Why the detector reads samples, and why a lead is a host without a deputy. |
+| [A short commit](a-short-commit.md) | Lists that are sent once, and a commit in a few bytes. |
+| [Checkpoints, launches and the status at 276,480 hosts](shards-not-hosts.md) | Few shards, no lists of all hosts, and snapshots on another thread. |
+| [A review of sections](a-review-of-sections.md) | Four faults in leads and short commits, and what held. |
+| **Megatron and other layouts** | |
+| [Megatron-Core, plain shards and master weights](megatron.md) | Masters as the model, flat ranges, and Megatron's names. |
+| [An export that writes each byte once](exporting-in-place.md) | In parallel, in several files and in another type. |
+| [Quantized state, and state of one rank](quantized-and-per-rank-state.md) | Float8 weights, 8-bit moments, and averages of shards. |
+| [A variable that was set in the background](a-variable-set-in-the-background.md) | A rare crash at a host's first NCCL connection. |
 | **The log** | |
 | [The Raft library](raft-library.md) | One without I/O, so that it can be simulated. |
 | [A run begins only when an operator says so](beginning-a-run.md) | `spareline init`, and the store's veto. |
