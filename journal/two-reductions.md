@@ -40,3 +40,19 @@ the start, and halts if a step that it had to compute differs from the log.
 
 The last step has no digest in the log yet. The ordered exchange computes it again unchecked. With the backend's, the
 result would differ even with deterministic kernels, and nothing would show that. So the run halts there too.
+
+## 2027-01-08: one all-reduce, and `"auto"`
+
+Later each slice was reduced twice, to catch a flipped bit. That doubled the traffic, so nobody should have chosen it. It is reduced once again. The result must have one checksum on all hosts,
+and its total must be that of the parts. So a flip commits if it reaches all hosts alike and is within the rounding of its slice, as one inside any other kernel does.
+A step whose sum is lost is now rolled back, so that mode no longer needs `"sync"`.
+
+With [the passes of both made fast](one-pass-for-each-bucket.md), they cost a CPU the same. On a full link the backend's took 1.04 of plain PyTorch's step and the ordered exchange 1.09, in one run each on a busy machine.
+On a GPU it moves 8.3 gradients against 12.4, with two peers in place of 47. So `"auto"` takes it where the fixed order is worth nothing.
+
+| `"auto"` takes the backend's if | Why not, or why |
+|---|---|
+| The kernels *may* be noisy: any GPU outside deterministic mode, or a script with a check turned off | Many of those are exact in fact. They would lose their exact replays, and their bit-for-bit match with one process, in silence. |
+| **Two warm-up passes have differed** | No replay of such a run was ever exact. A GPU that turns noisy only later keeps the ordered exchange, which is merely slower. |
+
+The first commit decides, for good, so that a replay need not ask which steps used which. The first step itself is ordered, and counts as the backend's.

@@ -265,7 +265,7 @@ class Done:
         digest: int
         def __init__(
             self,
-            summary: tuple[float, float, int, bool],
+            summary: tuple[float, float, int, bool, bool],
             digest: int,
             loss: float | None,
             stop_asked_in: int | None,

@@ -589,7 +589,7 @@ def test_a_gpu_claims_exact_kernels_only_in_deterministic_mode(case: str, monkey
 
     def note_claim(host, done):
         if isinstance(done, Done.Computed):
-            may_be_noisy.append(done.summary[-1])
+            may_be_noisy.append(done.summary[-2:])
         answer(host, done)
 
     class OnGpu(Stepped):
@@ -605,7 +605,8 @@ def test_a_gpu_claims_exact_kernels_only_in_deterministic_mode(case: str, monkey
             OnGpu().train(2)
     finally:
         torch.use_deterministic_algorithms(False)
-    assert may_be_noisy[-2:] == [case != "enforced"] * 2
+    # Only noise that it has seen makes it ask for the backend's all-reduce.
+    assert may_be_noisy[-2:] == [(case == "custom-kernel", case != "enforced")] * 2
 
 
 @pytest.mark.parametrize(("size", "share_of_passes"), [(1e-3, 1), (0.5, 1), (0.5, 0.3)])

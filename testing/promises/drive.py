@@ -133,6 +133,8 @@ def plan_of(seed, seconds, family=None):
     )
     if plan["noisy"]:
         run["stored_sums"] = "sync"
+        # The judge learns the noise afterwards, and replays the sums bit for bit.
+        run["reduction"] = "ordered"
     elif rng.random() < 0.2:
         run["stored_sums"] = "off"
     if family == "pytorch-ends":
@@ -174,6 +176,7 @@ def plan_of_losses(seed, seconds):
         plan |= {"rounds": ["departures"] * 3 + ["forced_departure"], "ending": "accept-loss"}
     else:
         plan |= {"rounds": ["sums_are_lost"] * 2, "ending": "hidden-value", "noisy": True}
+        plan["run"]["reduction"] = "ordered"
         plan |= {"seconds": 0, "bad": [], "fault": "kill"}
     return plan | {"family": "losses"}
 
@@ -191,6 +194,7 @@ def plan_of_rollbacks(seed):
     plan = plan_of(seed, 0, ["pytorch", "sharded"][seed % 2])
     plan["run"].pop("stored_sums", None)
     plan["run"]["checkpoint_every_steps"] = [0, 40, 20][seed % 3]
+    plan["run"]["reduction"] = "ordered"
     rounds = ["every_disk_is_lost", "every_sum_is_lost", "machines_boot_late", "all_hosts_pause"]
     random.Random(seed).shuffle(rounds := [*rounds, "preempted", "blackouts_at_commits"])
     plan |= {"rounds": rounds, "ending": ["a-save-is-lost", "stop"][seed % 4 == 3], "fault": "kill"}

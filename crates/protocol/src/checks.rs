@@ -102,6 +102,10 @@ pub struct Summary {
     /// False if the trainer knows that its kernels give the same result whenever a pass is repeated.
     #[serde(default)]
     pub may_be_noisy: bool,
+    /// Whether the trainer asks for the backend's all-reduce. It has seen its kernels give two results,
+    /// so no order of addition would let a replay compute the same sum.
+    #[serde(default)]
+    pub wants_backend: bool,
 }
 
 impl Summary {
@@ -118,6 +122,7 @@ impl std::iter::Sum for Summary {
             sum: all.sum + piece.sum,
             hash: all.hash.wrapping_add(piece.hash),
             may_be_noisy: all.may_be_noisy || piece.may_be_noisy,
+            wants_backend: all.wants_backend || piece.wants_backend,
         })
     }
 }

@@ -45,6 +45,8 @@ pub struct Round {
     pub dealt: Vec<DealtBatch>,
     /// Whether the sum is computed or loaded, and whether it is stored.
     pub sum: SumHandling,
+    /// Whether the backend's all-reduce may add the gradients, in an order of its own.
+    pub uses_backend: bool,
     /// Hosts may delete the stored sums of the steps up to this one.
     pub sums_retired: Step,
     /// In a replay, the round of the last committed step, if the log lists no sum of it. Hosts check,

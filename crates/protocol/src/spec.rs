@@ -137,8 +137,10 @@ pub enum StoredSumsMode {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Reduction {
-    /// In ascending order of group, so that computing a step again can give the same bits.
+    /// The run's first commit chooses: `Backend` if its kernels have shown noise, or else `Ordered`.
     #[default]
+    Auto,
+    /// In ascending order of group, so that computing a step again can give the same bits.
     Ordered,
     /// By the all-reduce of NCCL or Gloo, whose order differs between communicators.
     Backend,
@@ -165,7 +167,7 @@ impl Default for RunSpec {
             resync_mbit: 0,
             store_mbit: 0,
             stored_sums: StoredSumsMode::Auto,
-            reduction: Reduction::Ordered,
+            reduction: Reduction::Auto,
             new_hosts_resume: true,
             relays: None,
             bad_coordinator_disks: None,
@@ -236,11 +238,6 @@ impl RunSpec {
                 format!("keep_last_checkpoints is {}", self.keep_last_checkpoints),
                 "keep at least 2, in case the newest turns out to be damaged".into(),
             )
-        } else if self.reduction == Reduction::Backend && self.stored_sums != StoredSumsMode::Sync {
-            (
-                "reduction is \"backend\", whose sums a restore cannot compute again".into(),
-                "set stored_sums to \"sync\", so that each sum is on disk before its commit".into(),
-            )
         } else if self.resized_from.is_some() {
             (
                 "resized_from cannot be configured".into(),
@@ -288,10 +285,7 @@ impl RunSpec {
                 self.min_groups
             },
             new_hosts_resume: wanted.new_hosts_resume,
-            stored_sums: match self.reduction {
-                Reduction::Ordered => wanted.stored_sums,
-                Reduction::Backend => self.stored_sums,
-            },
+            stored_sums: wanted.stored_sums,
             timeouts: wanted.timeouts,
             checks: wanted.checks,
             ..self.clone()

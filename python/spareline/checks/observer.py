@@ -126,6 +126,11 @@ class Observer:
         """Whether this host may get two gradients from one batch, without being at fault."""
         return self._probes.may_be_noisy
 
+    @property
+    def has_seen_noise(self) -> bool:
+        """Whether two warm-up passes have in fact given two gradients."""
+        return self._probes.has_differed
+
     def before_answer(self, done: Done, step: int) -> None:
         """The host would blame the machine for any digest but that of the latest commit."""
         if isinstance(done, Done.Computed | Done.Digest) and self._known.digest is not None:

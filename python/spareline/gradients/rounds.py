@@ -92,7 +92,9 @@ class Round:
         self.has_launched_all = False
         self.is_finished = False
         self.called_off_at: float | None = None
-        kind = OrderedExchange if roster.is_ordered else BackendAllReduce
+        # The backend would add in the wire's type.
+        is_ordered = roster.is_ordered or settings.wire_dtype != torch.float32
+        kind = OrderedExchange if is_ordered else BackendAllReduce
         # A cycle would leave the communicator to the garbage collector, perhaps in a forked loader.
         on_slice = partial(Round._on_slice, weakref.proxy(self))
         self.reduction = kind(settings, lane, roster.workers, on_slice, roster.stripe)

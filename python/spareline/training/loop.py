@@ -272,7 +272,8 @@ class Loop:
             self.position.may_hold_garbage = True
             self._answer(Done.Failed())
             return True
-        summary = *result.summary, checks.may_be_noisy
+        wants_backend = checks.has_seen_noise and self.trainer.setup.wire_dtype.itemsize == 4
+        summary = *result.summary, wants_backend, checks.may_be_noisy
         done = Done.Computed(summary, result.digest, result.loss, feed.ended_in)
         checks.before_answer(done, self.position.step)
         self.position.may_hold_garbage = False

@@ -173,7 +173,7 @@ impl World {
 
     fn summary(slot: Slot) -> Summary {
         let hash = mix(slot.group.0.into(), slot.rank.0.into());
-        Summary { norm_squared: 1.0, sum: 0.5, hash, may_be_noisy: false }
+        Summary { norm_squared: 1.0, sum: 0.5, hash, ..Summary::default() }
     }
 
     fn report(&self, h: u32) -> Report {

@@ -124,6 +124,24 @@ fn the_backends_sum_is_not_computed_again_even_from_exact_passes() {
 }
 
 #[test]
+fn only_noisy_kernels_make_a_run_choose_the_backends_sum_and_it_keeps_its_choice() {
+    for (reduction, determinism, uses_backend) in [
+        (Reduction::Auto, Determinism::Never, true),
+        (Reduction::Auto, Determinism::Always, false),
+        (Reduction::Ordered, Determinism::Never, false),
+        (Reduction::Backend, Determinism::Always, true),
+    ] {
+        let mut shape = Shape { own_exchange: true, determinism, ..with_store() };
+        (shape.spec.reduction, shape.spec.stored_sums) = (reduction, StoredSumsMode::Auto);
+        assert!(shape.spec.validate().is_ok());
+        let mut world = saved_at_10(shape, 13);
+        black_out(&mut world, |_| (Disk::Kept, SECOND));
+        assert!(trains(&mut world, 2, MINUTE));
+        assert_eq!(run(&world).round().uses_backend, uses_backend, "{reduction:?}");
+    }
+}
+
+#[test]
 fn a_replay_goes_as_far_as_sums_and_exact_kernels_take_it() {
     let mut world = at_step(noisy(), 1, 4);
     world.host_nodes().for_each(|node| world.inflict(Fault::DiskFull(node), SECOND * 3));

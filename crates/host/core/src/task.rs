@@ -8,8 +8,8 @@ use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use spareline_protocol::{
-    BuiltModel, Digest, GroupId, Incarnation, NeedsGroup, Part, Peer, Reduction, Round, RunId,
-    RunSpec, Settings, Slot, Step, Summary,
+    BuiltModel, Digest, GroupId, Incarnation, NeedsGroup, Part, Peer, Round, RunId, RunSpec,
+    Settings, Slot, Step, Summary,
 };
 
 /// Work for a trainer. Each variant names the [`Done`] that answers it.
@@ -56,7 +56,7 @@ pub enum Task {
     /// `Failed`.
     Repeat { step: Step, unused_steps: i64, members: GroupMembers },
     /// Unless the host has an exchange of its own: finish the all-reduce of this round, as the
-    /// roster's `reduction` says. Gives `Exchanged`, `Overflowed`, `Unreachable` or `Failed`.
+    /// roster's round says. Gives `Exchanged`, `Overflowed`, `Unreachable` or `Failed`.
     ///
     /// The trainer may have sent buckets already. But it must not let any peer complete the sum
     /// before this task has confirmed that its latest gradients for `parts` are the ones to use.
@@ -175,7 +175,6 @@ pub struct Roster {
     pub lane: Vec<Option<Peer>>,
     /// The group that this host works for. `None` if it has no part in the round, or no longer.
     pub own_group: Option<GroupId>,
-    pub reduction: Reduction,
     /// Set if the host will read only these bytes of the sum, which it stores. A trainer with a
     /// device may then leave the rest there. Only an announced roster has this.
     pub stripe: Option<Vec<Range<usize>>>,

@@ -42,7 +42,7 @@ type Members = (Vec<Peer>, usize);
 
 impl Roster {
     pub fn new(roster: &host::Roster, own: protocol::Peer) -> Self {
-        let host::Roster { round, lane, own_group, reduction, stripe } = roster;
+        let host::Roster { round, lane, own_group, stripe } = roster;
         let members = |peers: Vec<protocol::Peer>| {
             let rank = peers.iter().position(|peer| peer.incarnation == own.incarnation)?;
             Some((peers.into_iter().map(Peer::from).collect(), rank))
@@ -68,7 +68,7 @@ impl Roster {
                 .parts()
                 .filter_map(|(part, by)| Some((part.group.0, peer(by)?.into())))
                 .collect(),
-            is_ordered: *reduction == protocol::Reduction::Ordered,
+            is_ordered: !round.uses_backend,
             connected_in: round.connected_in.0,
             next_generation: round.next_generation.0,
             receivers: receivers.map(|(rank, group)| (rank, group.0)).collect(),

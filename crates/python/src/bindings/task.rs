@@ -114,8 +114,8 @@ pub enum Done {
     },
     Rendezvous {},
     Computed {
-        /// The squared norm, the sum and the hash of the gradient, and whether it may be noisy.
-        summary: (f64, f64, u64, bool),
+        /// The squared norm, the sum and the hash of the gradient, `wants_backend` and `may_be_noisy`.
+        summary: (f64, f64, u64, bool, bool),
         digest: u64,
         loss: Option<f32>,
         stop_asked_in: Option<u64>,
@@ -284,7 +284,7 @@ impl Task {
                 seed: spec.seed,
                 load_batch_s: spec.timeouts.load_batch.as_secs_f64(),
                 user_code_s: spec.timeouts.user_code.as_secs_f64(),
-                is_ordered: spec.reduction == protocol::Reduction::Ordered,
+                is_ordered: spec.reduction != protocol::Reduction::Backend,
                 origin: spec.origin.map(Origin),
                 run: run.0,
                 earlier_settings: earlier_settings
@@ -374,11 +374,17 @@ impl From<Done> for host::Done {
             Done::Digest { digest } => Self::Digest(Digest(digest)),
             Done::Rendezvous {} => Self::Rendezvous { after: Duration::ZERO },
             Done::Computed { summary, digest, loss, stop_asked_in } => {
-                let (norm_squared, sum, hash, may_be_noisy) = summary;
+                let (norm_squared, sum, hash, wants_backend, may_be_noisy) = summary;
                 let stop_asked_in = stop_asked_in.map(protocol::Step);
                 Self::Computed {
                     gradient: bytes::Bytes::new(),
-                    summary: protocol::Summary { norm_squared, sum, hash, may_be_noisy },
+                    summary: protocol::Summary {
+                        norm_squared,
+                        sum,
+                        hash,
+                        wants_backend,
+                        may_be_noisy,
+                    },
                     digest: Digest(digest),
                     loss,
                     stop_asked_in,

@@ -29,6 +29,9 @@ pub(super) struct Rollbacks {
     pub passes: BTreeMap<Step, LoggedPasses>,
     /// Whether a pass of the latest step was declared noisy.
     pub is_noisy: bool,
+    /// Whether a pass of the first step asked for the backend's all-reduce. `None` before that step.
+    #[serde(default)]
+    pub wants_backend: Option<bool>,
     pub impasse: Option<Impasse>,
     /// The groups that have found the latest impasse since the last commit or confirmation.
     pub found_by: GroupSet,

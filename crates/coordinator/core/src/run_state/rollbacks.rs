@@ -102,7 +102,7 @@ impl RunState {
     /// Whether a restore would have to roll steps back, even if every disk were there.
     pub fn would_restore_roll_back(&self) -> bool {
         let has_rolled_back = self.steps.rollbacks().next().is_some();
-        (self.rollbacks.is_noisy || has_rolled_back || self.spec.reduction == Reduction::Backend)
+        (self.rollbacks.is_noisy || has_rolled_back || self.uses_backend())
             && self.durable_step() < self.committed()
     }
 
@@ -158,12 +158,21 @@ impl RunState {
         same.count() >= ROLLBACKS_FROM_ONE_UPDATE_MAX
     }
 
+    /// Whether the run's sums are added in the backend's own order, which no replay can repeat.
+    pub fn uses_backend(&self) -> bool {
+        match self.spec.reduction {
+            Reduction::Auto => self.rollbacks.wants_backend == Some(true),
+            chosen => chosen == Reduction::Backend,
+        }
+    }
+
     /// Call this when a step commits.
     pub(super) fn log_passes(&mut self, fingerprint: Digest, passes: &[(GroupId, Summary)]) {
         let norms = passes.iter().map(|(_, it)| it.norm_squared.sqrt()).collect();
         let (steps, catalog, it) = (&self.steps, &self.catalog, &mut self.rollbacks);
         it.passes.insert(steps.last(), LoggedPasses { fingerprint, norms });
         it.is_noisy = passes.iter().any(|(_, it)| it.may_be_noisy);
+        it.wants_backend.get_or_insert(passes.iter().any(|(_, it)| it.wants_backend));
         let begins_replay = |step: Step| {
             let mut starts = catalog.iter().map(|it| it.step).chain([Step(0)]);
             starts.any(|it| steps.rewinds().resumes_at(it).next() == step)

@@ -7,7 +7,7 @@ use spareline_coordinator_core::{
     machine::Coordinator,
     run_state::{self, Phase, RecordState, RunState},
 };
-use spareline_protocol::{Ending, Now, Refusal, RunSpec, Step};
+use spareline_protocol::{Ending, Now, Reduction, Refusal, RunSpec, Step};
 
 use super::{
     Checkpoints, CoordinatorRole, CoordinatorStatus, Detail, RestoreProgress, Skipped, State,
@@ -306,7 +306,11 @@ impl StatusBuilder<'_> {
             let min_groups = run_state.spec().min_groups;
             warnings.push(format!("the resize to {groups} groups waits for a new step in which {min_groups} of those groups go on training"));
         }
-        if *self.spec != run_state.spec().unresized() {
+        let mut logged = run_state.spec().unresized();
+        if self.spec.reduction == Reduction::Auto {
+            logged.reduction = Reduction::Auto;
+        }
+        if *self.spec != logged {
             let me = &status.coordinator;
             warnings.push(format!("{me} was started with another [run] table than the log has"));
         }

@@ -42,7 +42,6 @@ pub fn roster(view: &ClusterView, has_attempt: bool) -> Roster {
         round: view.round.clone(),
         lane: view.lane().peers.clone(),
         own_group: view.active_slot().filter(|_| has_attempt).map(|slot| slot.group),
-        reduction: view.spec().map(|spec| spec.reduction).unwrap_or_default(),
         stripe: None,
     }
 }

@@ -1,7 +1,7 @@
 //! Compares a replay with the log: each step that it computes again, before anyone applies it, and
 //! each state that it reaches.
 
-use spareline_protocol::{Rank, Reduction, Refusal};
+use spareline_protocol::{Rank, Refusal};
 
 use super::review::{StepResults, apart};
 use crate::run_state::{Entry, Impasse, RunState};
@@ -26,7 +26,7 @@ pub(crate) fn check_recomputed(run_state: &RunState, results: &StepResults) -> O
         }
     };
     // The same gradients may add up to other bits in the backend's own order.
-    if are_passes_exact && spec.reduction == Reduction::Ordered {
+    if are_passes_exact && !run_state.uses_backend() {
         return None;
     }
     let mut norms = logged.iter().flat_map(|it| &it.norms).zip(&passes);

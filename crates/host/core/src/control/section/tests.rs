@@ -140,7 +140,7 @@ fn strides_give_the_leader_each_state() {
 #[test]
 fn an_ordinary_pass_is_kept_until_the_leader_asks_for_it() {
     let mut section = Section::of(2);
-    let summary = Summary { norm_squared: 1.0, sum: 1.0, hash: 1, may_be_noisy: false };
+    let summary = Summary { norm_squared: 1.0, sum: 1.0, hash: 1, ..Summary::default() };
     let own = vec![(GroupId(0), PassOutcome::Finite(summary))];
     let report = Report { passes: Some(Passes { own, ..Passes::default() }), ..computing(9) };
     assert!(!section.passes_on(10, 0, report.clone()));

@@ -177,7 +177,7 @@ mod tests {
             step: Step(2),
             digest: Digest(rank.into()),
             norm_squared,
-            summary: Some(Summary { norm_squared, sum: 1.0, hash: 5, may_be_noisy: false }),
+            summary: Some(Summary { norm_squared, sum: 1.0, hash: 5, ..Summary::default() }),
             loss: Some(1.5),
             took: Duration::from_millis(u64::from(rank % 5)),
             excused: Duration::ZERO,

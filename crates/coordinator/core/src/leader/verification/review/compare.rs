@@ -260,12 +260,17 @@ mod tests {
             sum: value,
             hash: 0,
             may_be_noisy: false,
+            wants_backend: false,
         })
     }
 
     /// Ranks with a norm of 1 and a sum of 0.5, of which `edit` changes the first.
     fn sharded(count: usize, may_be_noisy: bool, edit: fn(&mut Summary)) -> GroupResult {
-        let mut ranks = vec![Summary { norm_squared: 1.0, sum: 0.5, hash: 0, may_be_noisy }; count];
+        let mut ranks =
+            vec![
+                Summary { norm_squared: 1.0, sum: 0.5, may_be_noisy, ..Summary::default() };
+                count
+            ];
         edit(&mut ranks[0]);
         GroupResult::new(GroupId(0), ranks.into_iter().map(PassOutcome::Finite).collect())
     }
