@@ -77,12 +77,12 @@ const ROWS: &[Row] = rows! {
     faults.blackouts_per_day: Assumed, None, "one in six weeks";
     faults.repair_hours: Assumed, None, "a public trace's median is 20 hours";
     faults.coordinator_repair_hours: Assumed, None, "any machine will do";
-    overhead.host_s: Measured, Some([0.065, 0.13]), "1,134 tensors, on a fake GPU";
+    overhead.host_s: Measured, Some([0.0, 0.065]), "the worst of three runs on a fake GPU";
     overhead.report_s: Assumed, Some([0.0005, 0.01]), "a small all-gather among 48 hosts";
     overhead.slower_exchange_fraction: Measured, Some([0.0, 0.3]), "Gloo, on a full link";
-    overhead.device_gradients: Measured, None, "counted on a fake GPU";
+    overhead.device_gradients: Measured, Some([13.3, 24.4]), "counted, for the backend's reduction";
     overhead.commit_s: Measured, Some([0.025, 0.15]), "27,648 stub hosts on shared VMs";
-    overhead.checks_s: Measured, None, "0.2% of a step, on CPUs";
+    overhead.checks_s: Measured, None, "the default sample_share";
     costs.silence_s: Measured, None, "the leader's rule on a quiet cluster";
     costs.grace_s: Measured, None, "the leader's rule on a quiet cluster";
     costs.hang_s: Measured, None, "the leader's rule on a quiet cluster";

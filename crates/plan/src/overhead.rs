@@ -29,12 +29,12 @@ pub struct Overhead {
 impl Default for Overhead {
     fn default() -> Self {
         Self {
-            host_s: 0.1,
+            host_s: 0.026,
             commit_s: 0.07,
-            checks_s: 0.01,
+            checks_s: 0.005,
             report_s: 0.002,
             slower_exchange_fraction: 0.15,
-            device_gradients: 66.0,
+            device_gradients: 16.5,
             exchange_s: None,
             device_s: None,
             stored_sum_s: None,
