@@ -38,6 +38,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [An update in the cache](an-update-in-the-cache.md) | The prepared update, and why the digest before it stays. |
 | [A review of the faster step](a-review-of-the-faster-step.md) | Four bugs, and the scripts and flips that found none. |
 | [A review of trailing sums](a-review-of-trailing-sums.md) | Faults between a commit and its sync, and the promise check. |
+| [What the cheaper step gained](what-the-cheaper-step-gained.md) | Every run of fourteen shapes, before and after, and what is left. |
 | **Sections** | |
 | [Heartbeats end at the lead](heartbeats-end-at-the-lead.md) | Why the detector reads samples, and why a lead is a host without a deputy. |
 | [A short commit](a-short-commit.md) | Lists that are sent once, and a commit in a few bytes. |
