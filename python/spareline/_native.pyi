@@ -176,6 +176,7 @@ class Task:
         is_ordered: bool
         has_distinct_seeds: bool
         first_batch_size: str | None
+        is_balanced: bool
         run: int
 
     class Seed(Task): ...
@@ -198,6 +199,7 @@ class Task:
         unused_steps: int
         is_check: bool
         is_compared: bool
+        pieces: list[tuple[tuple[int, int, tuple[int, int] | None], tuple[int, int, int]]]
         members: GroupMembers
 
     class Repeat(Task):

@@ -18,9 +18,13 @@ pub struct Round {
     pub step: Step,
     /// The groups that do the work. Empty while the run is paused.
     pub participants: GroupSet,
-    /// The groups whose batches make up the sum. These are the participants, or in a replay the
-    /// groups that the log lists for the step.
+    /// The groups that each have a [`Part`] in the sum. In a replay, or if the global batch does not
+    /// shrink, some may be absent.
     pub groups: GroupSet,
+    /// Who computes the parts of those that do not, in the order in which they were given out.
+    pub stand_ins: Vec<StandIn>,
+    /// The batches of the step whose groups have no part. Each part has [a piece](Self::pieces) of them.
+    pub shared_out: Vec<Part>,
     /// For each of `groups`, how many earlier steps it missed. Batch numbers follow from these,
     /// which are smaller on the wire.
     pub absences: Vec<u64>,
@@ -77,6 +81,40 @@ pub struct Part {
     pub batch: u64,
     /// Set if the run has been resized. Data that has an order must then be chosen by this.
     pub dealt: Option<DealtBatch>,
+    /// Tells apart the parts that have the same batch, but other [pieces](Round::pieces). 0 without any.
+    #[serde(default)]
+    pub pieces: u64,
+}
+
+impl Part {
+    /// [`Self::pieces`] in a step that shares out these groups' batches.
+    pub fn name_pieces(shared_out: impl Iterator<Item = GroupId>) -> u64 {
+        const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+        shared_out.fold(0, |name, it| (name ^ (u64::from(it.0) + 1)).wrapping_mul(ODD))
+    }
+}
+
+/// A group that computes another's part of the sum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StandIn {
+    /// The group whose part it is.
+    pub of: GroupId,
+    /// The group that computes it.
+    pub by: GroupId,
+}
+
+/// Some micro-batches of a batch that is shared out. Only trainers know how many a batch has. Of `n`,
+/// these are the ones from `n * from / of` up to `n * to / of`, both rounded down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Piece {
+    /// The batch.
+    pub part: Part,
+    /// Where the piece begins.
+    pub from: u32,
+    /// Where it ends.
+    pub to: u32,
+    /// The length of the whole batch, in the same units.
+    pub of: u32,
 }
 
 /// Which batch of the data a group uses, in a run that has been resized.
@@ -92,24 +130,33 @@ pub struct DealtBatch {
 impl Round {
     /// Every part of the sum in ascending order, each with the group that computes it.
     ///
-    /// A group computes its own part. In a replay, the parts of absent groups are distributed among
-    /// the participants, first to those that have none of their own.
-    ///
     /// A round that loads a stored sum has no parts.
     pub fn parts(&self) -> impl Iterator<Item = (Part, GroupId)> + '_ {
-        let idle = self.participants.iter().filter(|&group| !self.groups.contains(group));
-        let mut stand_ins = idle.chain(self.participants.iter().cycle());
+        let pieces = Part::name_pieces(self.shared_out.iter().map(|it| it.group));
         let computed = self.groups.iter().zip(&self.absences).filter(|_| !self.sum.is_load());
         computed.enumerate().filter_map(move |(nth, (group, absences))| {
             let part = Part {
                 group,
                 batch: self.step.previous().0.saturating_sub(*absences) + self.skips.get(nth)?,
                 dealt: self.dealt.get(nth).copied(),
+                pieces,
             };
-            let worker =
-                if self.participants.contains(group) { group } else { stand_ins.next()? };
-            Some((part, worker))
+            let stand_in = self.stand_ins.iter().find(|it| it.of == group);
+            let worker = stand_in.map_or(group, |it| it.by);
+            self.participants.contains(worker).then_some((part, worker))
         })
+    }
+
+    /// What this group's part has beside its own batch. The batches that are shared out are laid end to
+    /// end, and cut into one equal length for each part.
+    pub fn pieces(&self, group: GroupId) -> Vec<Piece> {
+        let (batches, of) = (self.shared_out.len() as u32, self.groups.len() as u32);
+        let place = || self.groups.iter().take_while(|&it| it < group).count() as u32;
+        let piece = |(nth, &part): (u32, _)| {
+            let edge = |place: u32| (place * batches).saturating_sub(nth * of).min(of);
+            Piece { part, from: edge(place()), to: edge(place() + 1), of }
+        };
+        (0..).zip(&self.shared_out).map(piece).filter(|it| it.from < it.to).collect()
     }
 }
 
@@ -143,18 +190,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_replay_deals_absent_parts_to_idle_groups_first() {
-        let set = |groups: &[u32]| groups.iter().copied().map(GroupId).collect();
-        let round = Round {
-            step: Step(10),
-            participants: set(&[0, 4]),
-            groups: set(&[0, 1, 2, 3]),
-            absences: vec![0, 2, 0, 0],
-            skips: vec![0, 0, 0, 1],
-            ..Round::default()
-        };
-        let dealt: Vec<_> =
-            round.parts().map(|(part, by)| (part.group.0, part.batch, by.0)).collect();
-        assert_eq!(dealt, [(0, 9, 0), (1, 7, 4), (2, 9, 0), (3, 10, 4)]);
+    fn pieces_have_each_micro_batch_once_and_differ_by_one_at_most() {
+        let shapes = (1..9).flat_map(|present| (0..9).map(move |absent| (present, absent)));
+        for ((present, absent), count) in shapes.flat_map(|it| [1, 2, 5, 16].map(|n| (it, n))) {
+            let part = |it| Part { group: GroupId(present + it), batch: 0, dealt: None, pieces: 0 };
+            let groups = (0..present).map(GroupId).collect();
+            let shared_out = (0..absent).map(part).collect();
+            let round = Round { groups, shared_out, ..Round::default() };
+            let mut all = Vec::new();
+            for group in round.groups.iter() {
+                let before = all.len();
+                for Piece { part, from, to, of } in round.pieces(group) {
+                    let first = (part.group.0 - present) * count;
+                    all.extend(first + count * from / of..first + count * to / of);
+                }
+                let even = absent * count / present..=(absent * count).div_ceil(present);
+                assert!(even.contains(&((all.len() - before) as u32)));
+            }
+            assert_eq!(all, Vec::from_iter(0..absent * count));
+        }
     }
 }

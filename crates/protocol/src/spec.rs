@@ -63,6 +63,8 @@ pub struct RunSpec {
     pub stored_sums: StoredSumsMode,
     /// How PyTorch hosts add up the groups' gradients.
     pub reduction: Reduction,
+    /// What becomes of the batches of groups that are absent.
+    pub global_batch: GlobalBatch,
     /// Whether a job that is started after an operator's stop resumes the run. If not, only
     /// `spareline resume` does.
     pub new_hosts_resume: bool,
@@ -146,6 +148,23 @@ pub enum Reduction {
     Backend,
 }
 
+/// The run's `global_batch` setting.
+///
+/// The last two make the weights independent of when the faults came, so turn one on to repeat a run or
+/// to compare two. They are off by default because every group then waits for the absent ones' share.
+/// See `journal/a-constant-global-batch.md`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum GlobalBatch {
+    /// The step goes without them, and each group computes its own when it is back.
+    #[default]
+    Elastic,
+    /// Other groups compute them whole, in a further pass. With exact kernels, faults change no bit.
+    Constant,
+    /// Their micro-batches are shared out evenly. Faults change only the order of addition.
+    Balanced,
+}
+
 impl Default for RunSpec {
     fn default() -> Self {
         Self {
@@ -168,6 +187,7 @@ impl Default for RunSpec {
             store_mbit: 0,
             stored_sums: StoredSumsMode::Auto,
             reduction: Reduction::Auto,
+            global_batch: GlobalBatch::Elastic,
             new_hosts_resume: true,
             relays: None,
             bad_coordinator_disks: None,

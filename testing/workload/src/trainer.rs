@@ -116,6 +116,12 @@ impl Trainer {
     }
 
     fn prepare(&mut self, slot: Slot, spec: RunSpec) -> Result<Layout, Refusal> {
+        if spec.global_batch == spareline_protocol::GlobalBatch::Balanced {
+            return Err(Refusal::new(
+                "global_batch is \"balanced\", but the simulated workload has no micro-batches",
+                "set it to \"constant\"",
+            ));
+        }
         self.take_assignment(slot);
         self.lent.clear();
         let mut slice = self.state.slice.write();
@@ -264,12 +270,13 @@ mod tests {
         let mut trainer = prepared(Workload { parameters: 100, ..Workload::default() });
         let mut compute = || {
             let members = GroupMembers { slot: slot(0), version: 1, peers: Vec::new() };
-            let part = Part { group: GroupId(0), batch: 0, dealt: None };
+            let part = Part { group: GroupId(0), batch: 0, dealt: None, pieces: 0 };
             match trainer
                 .perform(Task::Compute {
                     step: Step(1),
                     unused_steps: 0,
                     part,
+                    pieces: Vec::new(),
                     purpose: Purpose::Train,
                     is_compared: false,
                     members,

@@ -58,6 +58,7 @@ fn every_number_of_ranks_gives_the_known_answers() {
         for groups in &vector.steps {
             let mut next_part = |&group: &u32| Part {
                 dealt: None,
+                pieces: 0,
                 group: GroupId(group),
                 batch: *batches.entry(group).and_modify(|batch| *batch += 1).or_insert(0),
             };
@@ -89,7 +90,7 @@ proptest! {
         let (mut old, mut new) = (seeded(3, parameters, old_ranks), blank(3, parameters, new_ranks));
         let mut next_start = 0;
         for slice in &mut old {
-            step(slice, &[Part { group: GroupId(0), batch: 0, dealt: None }]);
+            step(slice, &[Part { group: GroupId(0), batch: 0, dealt: None, pieces: 0 }]);
             let chunks = (0..of).map(|index| slice.snapshot(Chunk { index, of }).unwrap());
             let chunks: Vec<_> = chunks.collect();
             prop_assert_eq!(chunks.iter().map(|chunk| chunk.digest).sum::<Digest>(), slice.digest());

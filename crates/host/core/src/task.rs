@@ -46,6 +46,8 @@ pub enum Task {
         step: Step,
         unused_steps: i64,
         part: Part,
+        /// What the pass has beside that part's own batch.
+        pieces: Vec<spareline_protocol::Piece>,
         purpose: Purpose,
         /// See [`spareline_protocol::Round::is_compared`].
         is_compared: bool,

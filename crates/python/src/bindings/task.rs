@@ -8,10 +8,17 @@ use spareline_protocol::{self as protocol, Digest};
 
 use super::{failure, memory::Bytes, peer::Peer, roster::Roster, tensors::Sum};
 
+/// A batch as `Compute` names it, and the other fields of a [`protocol::Piece`].
+type Piece = ((u32, u64, Option<(u64, u32)>), (u32, u32, u32));
+
+fn piece(protocol::Piece { part, from, to, of }: protocol::Piece) -> Piece {
+    ((part.group.0, part.batch, part.dealt.map(|it| (it.position, it.groups))), (from, to, of))
+}
+
 #[pyclass(frozen, module = "spareline._native")]
 pub enum Task {
     /// `groups` is the number that the run began with, which decides the layout of the data.
-    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new(), load_batch_s = 300.0, is_ordered = true, has_distinct_seeds = true, user_code_s = 1800.0, first_batch_size = None))]
+    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new(), load_batch_s = 300.0, is_ordered = true, has_distinct_seeds = true, user_code_s = 1800.0, first_batch_size = None, is_balanced = false))]
     Prepare {
         rank: u32,
         ranks: u32,
@@ -26,6 +33,8 @@ pub enum Task {
         has_distinct_seeds: bool,
         user_code_s: f64,
         first_batch_size: Option<String>,
+        /// Whether absent groups' micro-batches are shared out.
+        is_balanced: bool,
     },
     Seed {},
     Install {
@@ -37,7 +46,7 @@ pub enum Task {
     },
     /// After a resize, `dealt` is the batch's position in the data and the present number of
     /// groups.
-    #[pyo3(constructor = (step, group, batch, members, dealt = None, unused_steps = 0, is_check = false, is_compared = false))]
+    #[pyo3(constructor = (step, group, batch, members, dealt = None, unused_steps = 0, is_check = false, is_compared = false, pieces = Vec::new()))]
     Compute {
         step: u64,
         group: u32,
@@ -48,6 +57,7 @@ pub enum Task {
         is_check: bool,
         /// Whether the gradient is compared with another group's, or with the log.
         is_compared: bool,
+        pieces: Vec<Piece>,
     },
     /// The script is to do what follows `step` as its main group, whose earlier one was lost.
     Repeat {
@@ -285,6 +295,7 @@ impl Task {
                 load_batch_s: spec.timeouts.load_batch.as_secs_f64(),
                 user_code_s: spec.timeouts.user_code.as_secs_f64(),
                 is_ordered: spec.reduction != protocol::Reduction::Backend,
+                is_balanced: spec.global_batch == protocol::GlobalBatch::Balanced,
                 origin: spec.origin.map(Origin),
                 run: run.0,
                 earlier_settings: earlier_settings
@@ -298,18 +309,25 @@ impl Task {
             }
             host::Task::Digest => Self::Digest {},
             host::Task::Rendezvous(members) => Self::Rendezvous { members: members.into() },
-            host::Task::Compute { step, unused_steps, part, purpose, is_compared, members } => {
-                Self::Compute {
-                    step: step.0,
-                    group: part.group.0,
-                    batch: part.batch,
-                    is_check: purpose == host::Purpose::Check,
-                    is_compared: is_compared || purpose == host::Purpose::Check,
-                    dealt: part.dealt.map(|it| (it.position, it.groups)),
-                    unused_steps,
-                    members: members.into(),
-                }
-            }
+            host::Task::Compute {
+                step,
+                unused_steps,
+                part,
+                pieces,
+                purpose,
+                is_compared,
+                members,
+            } => Self::Compute {
+                step: step.0,
+                group: part.group.0,
+                batch: part.batch,
+                is_check: purpose == host::Purpose::Check,
+                is_compared: is_compared || purpose == host::Purpose::Check,
+                dealt: part.dealt.map(|it| (it.position, it.groups)),
+                pieces: pieces.into_iter().map(piece).collect(),
+                unused_steps,
+                members: members.into(),
+            },
             host::Task::Repeat { step, unused_steps, members } => {
                 Self::Repeat { step: step.0, unused_steps, members: members.into() }
             }

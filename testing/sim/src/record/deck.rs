@@ -55,7 +55,7 @@ impl Deck {
             let position = free.nth(turns * deal.groups as usize + group.index())?;
             Some(DealtBatch { position, groups: deal.groups })
         });
-        Part { group, batch, dealt }
+        Part { group, batch, dealt, pieces: 0 }
     }
 
     /// A step begins, so every group moves past the spent batches in front of it.

@@ -24,6 +24,7 @@ impl RunState {
         self.log_id = log_id;
         let changes = self.changes_of(entry);
         self.follow_for_rollbacks(&changes);
+        self.update_deal();
         self.note_lost_owner();
         changes
     }
@@ -285,6 +286,7 @@ impl RunState {
         let logged_norm = self.stored_sums.norm_squared(step).filter(|_| is_loaded);
         let norm_squared = logged_norm.unwrap_or(vote_result.norm_squared);
         let (is_new, passes) = (step > self.committed(), vote_result.passes);
+        let (groups, batches) = (self.round_groups(), self.step_batches());
         let (contributors, on_trial) =
             (self.contributors(), std::mem::take(&mut self.reviews.on_trial));
         let (figures, is_alone) = (Baseline::of_step(batch_norms, loss), contributors.len() < 2);
@@ -295,20 +297,19 @@ impl RunState {
         self.steps.forget_digests_before(oldest_checkpoint.min(self.stored_sums.retired()));
 
         let participants = self.participants.clone();
-        let groups = if let Some(logged) = self.steps.groups(step) {
-            out.push(Change::Replayed { step });
-            logged.clone()
-        } else {
-            self.steps.append(step, &contributors);
+        if is_new {
+            self.steps.append(step, &batches);
+            self.steps.note_turnout(&contributors, &groups);
             for group in self.spec.group_ids().filter(|&it| !on_trial.contains(it)) {
                 self.assignments.set_group_untried(group, !participants.contains(group));
             }
             out.push(Change::Committed { step, groups: contributors.clone(), loss });
-            contributors.clone()
-        };
-        self.reviews.late_batches.settle(|it| groups.contains(it) || it.0 >= self.spec.groups);
+        } else {
+            out.push(Change::Replayed { step });
+        }
+        self.reviews.late_batches.settle(|it| batches.contains(it) || it.0 >= self.spec.groups);
         for (group, absences) in (0..).map(GroupId).zip(&mut self.absences) {
-            *absences += u64::from(!groups.contains(group));
+            *absences += u64::from(!batches.contains(group));
         }
         if is_new {
             self.log_passes(vote_result.fingerprint, &passes);
@@ -428,6 +429,8 @@ impl RunState {
                         self.assignments.owe_check(opinion.by);
                         self.reviews.note_opinion(opinion.clone());
                     }
+                } else {
+                    self.deal_whole_batches();
                 }
                 self.reviews.retry += 1;
                 if self.reviews.back_offs == 0 {
@@ -635,7 +638,7 @@ impl RunState {
         self.reviews.deferred.retain(|it| is_open(it.check));
         // Some ranks may have begun a check that ends here and others not, so its group restarts and
         // loses its own gradient. A check therefore goes on for as long as its checker does, even if
-        // nobody needs the result, except in a replay, which deals the batches anew.
+        // nobody needs the result, except in a replay.
         let is_replay = self.position < self.committed();
         // A trial that can show nothing any more must not hold up the group's own pass either.
         let on_trial = &self.reviews.on_trial;
@@ -652,22 +655,7 @@ impl RunState {
         // Groups keep their gradients through a pause. Once the run goes on without a group, that
         // group gets a new version, which makes its hosts abort their work.
         if !participants.is_empty() {
-            let before = &self.participants_before_pause;
-            // In a replay, a change of participants redistributes the batches of absent groups. The
-            // hosts of one group may then be working on different batches, so every group restarts.
-            // Nobody has a batch yet if this very entry has begun the step, or if its sum is loaded.
-            let step = self.position.next();
-            let is_new = out.iter().any(|change| matches!(change, Change::Replayed { .. }));
-            let has_batches = !is_new && self.loadable_sum().is_none();
-            let logged = self.steps.groups(step).filter(|_| has_batches && *before != participants);
-            let is_redistributed = logged.is_some_and(|logged| {
-                [before, &participants]
-                    .iter()
-                    .any(|participants| !logged.without(participants).is_empty())
-            });
-            let interrupted =
-                if is_redistributed { before.clone() } else { before.without(&participants) };
-            for group in interrupted.iter() {
+            for group in self.participants_before_pause.without(&participants).iter() {
                 self.assignments.bump_group_version(group, self.log_id.index);
             }
             (self.participants_before_pause, self.starting_up) = (participants.clone(), false);

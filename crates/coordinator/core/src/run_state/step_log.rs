@@ -32,6 +32,16 @@ pub struct StepLog {
     /// The steps whose batch numbers do not follow from the steps and the skips before them.
     #[serde(default)]
     jumps: BTreeSet<Step>,
+    /// Like `spans`. A span has `None` if each of its batches was computed by its own group.
+    #[serde(default)]
+    turnouts: Vec<(Step, Option<Turnout>)>,
+}
+
+/// Who computed a step that has batches of absent groups.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Turnout {
+    contributors: GroupSet,
+    parts: GroupSet,
 }
 
 /// One of the rewinds, from which the groups count their batches as they did at its target.
@@ -64,6 +74,29 @@ impl StepLog {
         self.spans_until(step).last().filter(|_| step <= self.last).map(|(_, groups)| groups)
     }
 
+    /// The groups that computed a committed step.
+    pub fn contributors(&self, step: Step) -> Option<&GroupSet> {
+        self.groups(step).map(|all| self.turnout(step).map_or(all, |it| &it.contributors))
+    }
+
+    /// The groups that had [a part](spareline_protocol::Round::groups) in its sum.
+    pub fn parts(&self, step: Step) -> Option<&GroupSet> {
+        self.groups(step).map(|all| self.turnout(step).map_or(all, |it| &it.parts))
+    }
+
+    fn turnout(&self, step: Step) -> Option<&Turnout> {
+        self.turnouts[..self.turnouts.partition_point(|it| it.0 <= step)].last()?.1.as_ref()
+    }
+
+    /// Follows each `append`.
+    pub(super) fn note_turnout(&mut self, contributors: &GroupSet, parts: &GroupSet) {
+        let turnout = (self.groups(self.last) != Some(contributors))
+            .then(|| Turnout { contributors: contributors.clone(), parts: parts.clone() });
+        if self.turnout(self.last) != turnout.as_ref() {
+            self.turnouts.push((self.last, turnout));
+        }
+    }
+
     /// The digest of each rank's state after `step`, if it is known and still kept.
     pub fn digests(&self, step: Step) -> Option<&[Digest]> {
         let offset = step.0.checked_sub(self.first_digested.0)?;
@@ -85,7 +118,9 @@ impl StepLog {
 
     /// Appends a step without groups, whose state has these digests.
     pub(super) fn rewind(&mut self, rewind: Rewind, digests: &[Digest]) {
-        self.append(rewind.step, &GroupSet::default());
+        let nobody = GroupSet::default();
+        self.append(rewind.step, &nobody);
+        self.note_turnout(&nobody, &nobody);
         self.rewinds.0.push(rewind);
         // The digests of the last steps before it are not known. An empty list stands for each.
         if !self.digests.is_empty() {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use spareline_protocol::{GroupId, Now, Part, PassId, PassOutcome, Passes, Step};
+use spareline_protocol::{GroupId, GroupSet, Now, Part, PassId, PassOutcome, Passes, Step};
 
 use crate::{task::Purpose, view::ClusterView};
 
@@ -18,6 +18,8 @@ pub struct Gradients {
     pub requested_at: Now,
     /// One gradient for each batch, named by the group that the batch belongs to.
     computed: Vec<(GroupId, Bytes)>,
+    losses: Vec<f32>,
+    /// What the vote says of those. The step's loss is the mean of the votes'.
     pub loss: Option<f32>,
     pub stop_asked_in: Option<Step>,
     /// The time from `requested_at` until the host first had all of its gradients.
@@ -38,6 +40,7 @@ impl Gradients {
             passes: Passes { id: pass, ..Passes::default() },
             requested_at: now,
             computed: Vec::new(),
+            losses: Vec::new(),
             loss: None,
             stop_asked_in: None,
             took: None,
@@ -50,7 +53,17 @@ impl Gradients {
 
     pub fn add(&mut self, group: GroupId, gradient: Bytes, loss: Option<f32>) {
         self.computed.push((group, gradient));
-        self.loss = loss.or(self.loss);
+        self.losses.extend(loss);
+    }
+
+    /// Makes each part count the same in the step's loss, however many this group has computed.
+    pub fn weigh_losses(&mut self, view: &ClusterView) {
+        let workers = || GroupSet::from_iter(view.round.parts().map(|(_, by)| by)).len();
+        let weight = match view.round.stand_ins.is_empty() {
+            true => 1.0,
+            false => workers() as f32 / view.round.groups.len() as f32,
+        };
+        self.loss = self.losses.iter().copied().reduce(|a, b| a + b).map(|sum| sum * weight);
     }
 
     pub fn set_waiting_for_snapshot(&mut self, now: Now, is_waiting: bool) {
@@ -68,15 +81,18 @@ impl Gradients {
 
     /// The next pass that the round needs from this host. The order depends on the round alone,
     /// and not on any outcome, so that all ranks of a group enter the same collectives.
+    ///
+    /// Other groups' parts come last, because more of those may be added while a check goes on.
     pub fn next_pass(&self, view: &ClusterView) -> Option<(Part, Purpose)> {
-        let own = own_batches(view).find(|batch| self.passes.own_outcome(batch.group).is_none());
-        own.map(|part| (part, Purpose::Train)).or_else(|| {
-            let me = view.active_slot()?.group;
-            let mut checks = view.round.checks.iter().filter(|(_, by)| *by == me);
-            let &(part, _) =
-                checks.find(|(part, _)| self.passes.check_outcome(part.group).is_none())?;
-            Some((part, Purpose::Check))
-        })
+        let me = view.active_slot()?.group;
+        let parts = own_batches(view).filter(|it| self.passes.own_outcome(it.group).is_none());
+        let given_out =
+            |part: &Part| view.round.stand_ins.iter().position(|it| it.of == part.group);
+        let part = parts.min_by_key(given_out).map(|it| (it, Purpose::Train));
+        let checks = view.round.checks.iter().filter(|(_, by)| *by == me);
+        let mut checks = checks.map(|&(part, _)| (part, Purpose::Check));
+        let check = checks.find(|(part, _)| self.passes.check_outcome(part.group).is_none());
+        part.filter(|it| it.0.group == me).or(check).or(part)
     }
 
     /// Whether the host has a finite gradient for each of its batches.
@@ -94,7 +110,7 @@ impl Gradients {
     }
 }
 
-/// A participant computes its own group's batch. In a replay it may also get absent groups' batches.
+/// A participant computes its own group's batch. It may also stand in for absent groups.
 fn own_batches(view: &ClusterView) -> impl Iterator<Item = Part> {
     let me = view.active_slot().map(|slot| slot.group);
     view.round.parts().filter(move |&(_, by)| Some(by) == me).map(|(batch, _)| batch)

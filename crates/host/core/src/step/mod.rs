@@ -172,7 +172,7 @@ impl CurrentStep {
     pub fn update_gradients(&mut self, now: Now, view: &ClusterView) {
         let is_needed = view.is_participant() || view.is_paused();
         self.gradients.take_if(|it| Some(it.passes.id) != view.pass_id() || !is_needed);
-        // A group on trial has had all that it needed, and may be given its own batch after all.
+        // A group that has had all that it needed may be given a further part.
         if let Some(it) =
             self.gradients.as_mut().filter(|it| it.took.is_some() && !it.is_complete(view))
         {
@@ -248,6 +248,7 @@ impl CurrentStep {
             return Ok(());
         }
         gradients.took.get_or_insert(now.saturating_sub(gradients.requested_at));
+        gradients.weigh_losses(view);
         if view.round.checks.is_empty() {
             attempt.send(now, gradients.for_round(view), out);
         }
@@ -272,6 +273,7 @@ impl CurrentStep {
                 step,
                 unused_steps: view.round.unused_steps,
                 part,
+                pieces: view.round.pieces(part.group),
                 purpose,
                 is_compared: view.round.is_compared,
                 members: view.group()?.clone(),

@@ -126,7 +126,7 @@ fn a_group_starts_over_only_when_the_run_goes_on_without_it() {
 }
 
 #[test]
-fn in_a_replay_every_group_starts_over_when_the_parts_are_dealt_out_anew() {
+fn in_a_replay_a_group_starts_over_only_when_a_part_is_taken_from_it() {
     let mut run_state = training();
     step(&mut run_state, 0);
     reconfigure(&mut run_state, &[0, 1]);
@@ -135,10 +135,8 @@ fn in_a_replay_every_group_starts_over_when_the_parts_are_dealt_out_anew() {
     reconfigure(&mut run_state, &[0, 1]);
     reconfigure(&mut run_state, &[]);
     assert_eq!(renewed_by(&mut run_state, |run_state| reconfigure(run_state, &[0, 1])), set(&[]));
-    assert_eq!(
-        renewed_by(&mut run_state, |run_state| reconfigure(run_state, &[0, 1, 2])),
-        set(&[0, 1])
-    );
+    assert!(run_state.parts_of(GroupId(1)).eq([1, 2].map(GroupId)));
+    assert_eq!(renewed_by(&mut run_state, |it| reconfigure(it, &[0, 1, 2])), set(&[1]));
     // Step 2 lists only groups 0 and 1, so group 2 has no part to pass on.
     step(&mut run_state, 0);
     assert_eq!(renewed_by(&mut run_state, |run_state| reconfigure(run_state, &[0, 1])), set(&[2]));

@@ -1,0 +1,125 @@
+//! Keeps the [`Deal`] up to date, in a replay and in a run whose global batch does not shrink.
+//!
+//! A step has one gradient, or *part*, for each of its groups. Those are fixed when it begins:
+//!
+//! - In a replay, they are the ones that the log lists.
+//! - With a constant batch, they are all groups.
+//! - With a balanced batch, they are the groups that are present. Each part then also has a piece of
+//!   the absent groups' batches.
+//!
+//! A part whose group is absent, or is lost during the step, goes whole to a *stand-in*.
+//!
+//! **A group's passes are only ever added to.** Its ranks hear of a change at different times, and must
+//! enter the same collectives. So a group restarts if one of its passes changes or is taken away.
+
+use spareline_protocol::{GlobalBatch, GroupId, GroupSet, Part, StandIn};
+
+use super::{RunState, deal::Deal};
+
+impl RunState {
+    /// Whether the step in flight has a batch even of a group that leaves it. To go on without that
+    /// group then saves no pass, and keeps no batch out.
+    pub fn are_batches_fixed(&self) -> bool {
+        self.spec.global_batch != GlobalBatch::Elastic || self.position < self.committed()
+    }
+
+    /// See [`spareline_protocol::Round::stand_ins`].
+    pub fn stand_ins(&self) -> &[StandIn] {
+        if self.participants.is_empty() { &[] } else { &self.deal.stand_ins }
+    }
+
+    /// The groups whose parts of the sum this one computes, in the order in which it does.
+    pub fn parts_of(&self, group: GroupId) -> impl Iterator<Item = GroupId> {
+        let has_own = self.participants.contains(group)
+            && !self.reviews.on_trial.contains(group)
+            && (!self.are_batches_fixed() || self.deal.groups.contains(group));
+        let others = self.stand_ins().iter().filter(move |it| it.by == group);
+        has_own.then_some(group).into_iter().chain(others.map(|it| it.of))
+    }
+
+    /// Whether the parts of the step in flight have pieces of absent groups' batches. A pass may then
+    /// be up to twice as long as another, and one that fails does not show which batch is at fault.
+    pub fn has_pieces(&self) -> bool {
+        self.spec.global_batch == GlobalBatch::Balanced && self.shared_out().next().is_some()
+    }
+
+    /// The groups that have a part in the round in flight.
+    pub(super) fn round_groups(&self) -> GroupSet {
+        match self.are_batches_fixed() && !self.participants.is_empty() {
+            true => self.deal.groups.clone(),
+            false => self.contributors(),
+        }
+    }
+
+    /// The groups whose batches the step in flight uses up.
+    pub(super) fn step_batches(&self) -> GroupSet {
+        match (self.steps.groups(self.position.next()), self.spec.global_batch) {
+            (Some(logged), _) => logged.clone(),
+            (None, GlobalBatch::Elastic) => self.contributors(),
+            (None, _) => self.spec.group_ids().collect(),
+        }
+    }
+
+    /// See [`spareline_protocol::Round::shared_out`].
+    pub(super) fn shared_out(&self) -> impl Iterator<Item = GroupId> + use<> {
+        let is_dealt = self.deal.step == (self.restore, self.position.next());
+        let rest = is_dealt.then(|| self.step_batches().without(&self.deal.groups));
+        Vec::from_iter(rest.unwrap_or_default().iter()).into_iter()
+    }
+
+    /// The group's next batch, as hosts are told it.
+    pub fn next_part(&self, group: GroupId) -> Part {
+        let batch = self.next_batch(group);
+        let dealt = self.plan.resizes.deal(self.position.next(), group, batch);
+        Part { group, batch, dealt, pieces: Part::name_pieces(self.shared_out()) }
+    }
+
+    /// Call this only when all passes start over.
+    pub(super) fn deal_whole_batches(&mut self) {
+        if self.has_pieces() && self.position == self.committed() {
+            self.deal.groups = self.step_batches();
+        }
+    }
+
+    /// Follows every entry. A pause changes nothing, because groups keep their gradients through it.
+    pub(super) fn update_deal(&mut self) {
+        if !self.are_batches_fixed() {
+            self.deal = Deal::default();
+            return;
+        } else if self.participants.is_empty() {
+            return;
+        }
+        let (former, present) = (std::mem::take(&mut self.deal), self.contributors());
+        let (step, retry) = ((self.restore, self.position.next()), self.reviews.retry);
+        let groups = self.groups_of_deal(Some(&former).filter(|it| it.step == step), &present);
+        let has_begun = (former.step, former.retry) == (step, retry);
+        let stands = has_begun && former.groups == groups;
+        let stand_ins = if stands { former.stand_ins.clone() } else { Vec::new() };
+        self.deal = Deal { step, retry, groups, stand_ins };
+        let relieved = self.deal.give_out(&present, &former.stand_ins);
+        // Nobody has a pass if the sum is loaded.
+        if has_begun && self.loadable_sum().is_none() {
+            let former_stand_ins = former.stand_ins.iter().map(|it| it.by);
+            let on_trial = former_stand_ins.filter(|&by| self.reviews.on_trial.contains(by));
+            let interrupted = if stands { &relieved } else { &self.participants };
+            for group in interrupted.iter().chain(on_trial) {
+                self.assignments.bump_group_version(group, self.log_id.index);
+            }
+        }
+    }
+
+    /// A step goes back to whole batches if a group arrives that has no part in it, or if a part has cost
+    /// it a second group. That may be the fault of a batch, which must then be found.
+    fn groups_of_deal(&self, so_far: Option<&Deal>, present: &GroupSet) -> GroupSet {
+        let holds = |it: &Deal| {
+            present.without(&it.groups).is_empty()
+                && it.stand_ins.iter().all(|it| present.contains(it.by))
+        };
+        match (self.steps.parts(self.position.next()), self.spec.global_batch, so_far) {
+            (Some(logged), ..) => logged.clone(),
+            (None, GlobalBatch::Balanced, None) => present.clone(),
+            (None, GlobalBatch::Balanced, Some(deal)) if holds(deal) => deal.groups.clone(),
+            (None, ..) => self.step_batches(),
+        }
+    }
+}
