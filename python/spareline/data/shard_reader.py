@@ -7,6 +7,7 @@ from typing import Any
 
 from spareline._native import BadInputError
 from spareline.data.batch import derive_seed, made_distinct, seed_everything
+from spareline.data.dead_workers import WorkerWatch
 from spareline.data.fingerprint import checksum
 from spareline.data.hugging_face import unshared_positions
 from spareline.data.private import PrivateBatches
@@ -111,7 +112,7 @@ class ShardReader:
 
     def _read_any(self) -> Any:
         self._seed(self._offset)
-        with workers_die_with_parent(), unshared_positions():
+        with workers_die_with_parent(), unshared_positions(), self._workers.loading():
             batch = next(self._iterator, _END)
         self._offset += batch is not _END
         return batch
@@ -131,6 +132,7 @@ class ShardReader:
 
     def _open(self, start: ResumePoint | None) -> None:
         self._seed("open")
+        self._workers = WorkerWatch()
         with workers_die_with_parent(), unshared_positions():
             self._loader, self._offset = self._stream.open(self.shard), 0
             if start is not None and start.state and self._loader.stateful is not None:

@@ -1,0 +1,47 @@
+"""What scripts do every day is no fault: a logger is slow to open, and a loader loses a worker."""
+
+import multiprocessing
+import os
+import signal
+
+import pytest
+import torch
+from torch.utils.data import DataLoader, IterableDataset, get_worker_info
+
+import spareline
+from trainer_faults import use_stub
+
+
+class Numbers(IterableDataset):
+    def __iter__(self):
+        info = get_worker_info()
+        return iter(torch.arange(99.0)[info.id :: info.num_workers, None])
+
+
+@pytest.mark.parametrize("place", ["pass", "update"])
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_a_dead_worker_fails_no_step(monkeypatch, tmp_path, is_stream: bool, place: str):
+    """The stub's host takes nothing but a gradient for an answer."""
+
+    def kill_a_worker(now_in: str) -> None:
+        if now_in == place and run.current_step == 2 and not run.is_warmup_pass:
+            os.kill(pid := (set(multiprocessing.active_children()) - others).pop().pid, 9)
+            os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
+            signal.raise_signal(signal.SIGCHLD)  # Another thread may be slow with the real one.
+
+    def body(batch: torch.Tensor) -> None:
+        (-model(batch).sum()).backward()
+        kill_a_worker("pass")
+        run.step()
+
+    use_stub(monkeypatch, tmp_path)
+    others = set(multiprocessing.active_children())
+    torch.nn.init.zeros_((model := torch.nn.Linear(1, 1, bias=False)).weight)
+    optimizer = torch.optim.SGD(model.parameters(), 1.0)
+    run = spareline.Run(model, optimizer, on_step=lambda _: kill_a_worker("update"))
+    dataset = Numbers() if is_stream else torch.arange(99.0)[:, None]
+    run.train(body, DataLoader(dataset, num_workers=2), steps=12)
+    assert model.weight.item() == sum(range(12))
+    for worker in set(multiprocessing.active_children()) - others:
+        worker.terminate()
+        worker.join()
