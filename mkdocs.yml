@@ -34,33 +34,38 @@ markdown_extensions:
 
 nav:
   - README.md
-  - Tutorial: docs/TUTORIAL.md
+  - Start:
+      - docs/TUTORIAL.md
+      - docs/HOW-IT-WORKS.md
+      - docs/SUPPORT.md
   - Guides:
+      - docs/PORTING.md
       - docs/PYTORCH.md
+      - docs/DATA.md
       - docs/PARALLELISM.md
-      - docs/STREAMING.md
+      - docs/MEGATRON.md
       - docs/TORCHTITAN.md
       - docs/HUGGINGFACE.md
       - docs/LIGHTNING.md
       - docs/TRAINERS.md
+  - Operating:
+      - docs/PLANNING.md
       - docs/DEPLOYMENT.md
       - docs/RUNBOOK.md
       - docs/CHANGES.md
-      - docs/DRILLS.md
-      - docs/PLANNING.md
-  - Concepts:
-      - docs/ARCHITECTURE.md
-      - docs/GUARANTEES.md
       - docs/CHECKPOINTS.md
       - docs/BAD-DATA.md
       - docs/SECURITY.md
   - Reference:
-      - docs/API.md
+      - docs/GUARANTEES.md
       - docs/CONFIGURATION.md
-      - docs/WORKLOAD.md
+      - docs/ERRORS.md
+      - docs/API.md
       - docs/BENCHMARKS.md
       - docs/KNOWN-ISSUES.md
       - CHANGELOG.md
-  - Project:
+  - Internals:
+      - docs/ARCHITECTURE.md
+      - docs/DRILLS.md
       - CONTRIBUTING.md
       - journal/README.md

@@ -401,3 +401,147 @@ started, and the peak was 2,705 MB. [The journal](what-a-save-costs.md) has the 
 This runs the CUDA tests, a Llama against plain PyTorch, and faults under NCCL. **It has not run on a GPU yet.**
 An earlier version, `c5bfb10`, copied each gradient to the host after the backward pass. On one H200 it added 72 ms
 to a step of 126 ms.
+
+## The planner against drills
+
+The planner predicts what faults cost. It cannot know how long a step without faults takes on your
+machines, so measure the mean of that and pass it as `--step-overhead-ms`. This script does so with a run
+without faults, and then compares drills with their projections:
+
+```sh
+python3 experiments/planner/check.py --seeds 201 202 -- scenarios/cascade.toml experiments/planner/unseen.toml
+```
+
+At ebdfd19, all eight side by side on 24 cores of an AMD EPYC VM. Goodput in percent: measured / projected.
+
+| Scenario | Overhead of a step | Seed 201 | Seed 202 |
+|---|---|---|---|
+| `one-group` | 19 ms | 90.4 / 89.7 | 90.9 / 89.6 |
+| `cascade` | 63 ms | 89.4 / 89.5 | 90.1 / 89.6 |
+| `repack` | 13 ms | 80.0 / 79.7 | 80.1 / 79.7 |
+| `store-only` | 22 ms | 76.9 / 75.3 | 77.2 / 75.3 |
+| `quiet-faults` | 17 ms | 91.4 / 92.1 | 92.0 / 92.2 |
+| `checkpoint-storm` | 93 ms | 74.7 / 74.9 | 74.9 / 74.9 |
+| `pauses` | 11 ms | 76.6 / 75.8 | 76.4 / 75.8 |
+| `unseen` | 21 ms | **72.0 / 75.0** | 74.6 / 75.1 |
+
+Fifteen of sixteen are within 2 points. The seeds are fresh, but [the model](../journal/what-the-planner-lacked.md)
+was made beside the first seven scenarios; only `unseen` is new to it, and there it is 3 points too hopeful
+in one run, for a reason that we have not traced. On a machine with several times as much work as cores, where
+the overhead changes from minute to minute, it was up to 16 points too hopeful. `kestrel.toml` was checked only
+with the earlier model: 96.4 measured, 96.5 projected.
+
+## The projected restore from the store alone
+
+For Kestrel the planner gives 4 minutes at worst from the disks, and 10 from the store alone. That is the price of
+losing every host's memory and disk at once. Three of those minutes are the start, the warm-up and the rendezvous.
+The store's speed counts three times. At 50 GB/s, 6 TB take two minutes to come down. They also took
+two to go up, and that checkpoint stayed the newest for the two that the next one needed.
+
+## Drills up to 6f67e1ae
+
+**Path:** real processes and sockets with the [simulated workload](../testing/workload/README.md), whose all-reduce is not the one that
+PyTorch uses. Goodput is measured against [an ideal step](../docs/DRILLS.md#the-figures), and not against PyTorch. One VM with 32 AMD EPYC cores.
+
+    spareline bench scenarios/main.toml --seed 9401
+
+| Scenario | Commit | Seeds | Goodput, in percent | Longest stall, in seconds |
+|---|---|---|---|---|
+| `main.toml`: 432 hosts, a fault every 8 s | The baseline, db2d274 | 301 to 305 | 92.6, 94.1, 94.3, 93.0, 92.8 | 1.64, 0.71, 0.72, 1.53, 0.71 |
+| | e478ea6, in turns with the next | 9401 to 9403 | 96.7, 95.5, 96.3 | 0.19, 0.34, 0.25 |
+| | 7ad5090 | 9401 to 9403 | 95.7, 95.9, 95.6 | 0.27, 0.30, 0.32 |
+| | b5bf875, on 32 Xeon cores | 10704 | 96.6 | 0.26 |
+| | 51cc3b88, in turns with the next | 9401, three times | 96.9, 96.8, 97.0 | 0.26, 0.30, 0.26 |
+| | 8617cdef, with [most fixes](../journal/what-the-fixes-cost.md) | 9401, three times | 96.8, 96.7, 96.5 | 0.26, 0.24, 0.28 |
+| | 51cc3b88, on another VM, in turns with the next | 9401, three times | 95.7, 96.3, 95.9 | 0.34, 0.24, 0.24 |
+| | fb2b4774, with nearly all fixes | 9401, three times | 95.9, 96.2, 95.9 | 0.24, 0.25, 0.24 |
+| `steady.toml`: no faults | The baseline, db2d274 | 311 to 313 | 95.6, 95.7, 95.8 | |
+| | 1e48a1b | 311 to 313 | 97.5, 97.7, 97.1 | |
+| `kestrel.toml`: 3,456 hosts, on another VM with 32 cores | 6f67e1ae | 11801 | 95.6 | 1.11 |
+| `soak.toml`: half an hour of every fault, on a VM with 3 cores | 351fbab | 10701 | 83.5 | 7.3 |
+
+The baseline is the first commit that ran `main.toml` to its end. About half a point of the gain over it comes from
+[a change to the simulated workload](../journal/baseline.md), and not to the product.
+
+## Separate machines, in short
+
+**Path:** the simulated workload, in 48 groups, with TLS and round trips of about 1 ms. Each process has a shared VM with one core.
+**Commit:** 9229966. [The journal](../journal/earlier-benchmarks.md#to-repeat-it) has the commands.
+
+| Machines | Faults | Goodput, in percent | Longest stall, in seconds |
+|---|---|---|---|
+| 59 | 24 in three minutes, three seeds | 91.0, 89.9, 91.1 | 1.21, 0.72, 0.74 |
+| 211 | The same | 88.6, 87.0, 87.2 | 0.86, 1.02, 0.74 |
+| 211 | None | 90.2 | |
+| 211 | All machines lose power for 8 s, two runs | | 26.4, 40.3 |
+
+[Later runs](../journal/the-real-shape.md), on shared VMs of one to eight cores:
+
+| What ran | Result |
+|---|---|
+| 27,648 stub hosts in 48 groups of 512 on 96 VMs: from the last vote to the last host told | 48, 66 and 79 ms in the medians of three runs, and 176 ms at worst |
+| The same: the leader's CPU | 0.26 to 0.67 cores |
+| The same: from the loss of a machine, a domain or the leader to the next commit | 0.4 to 1.7 s |
+| The same hosts [on 20 VMs](../journal/hosts-take-turns.md), over 100 steps: from the last vote to the last host told | 74 ms in the median and 149 ms at p99, with the leader at 0.45 cores |
+| PyTorch on [ten VMs of unequal speed](../journal/slow-machines.md), for ten minutes: groups' batches a second | 13.6 with 54 evictions. At e478ea6: 12.0 with 186 |
+| PyTorch on CPUs, in 10 groups of 8 under FSDP2 on 44 VMs: groups' batches a second | 3.94 without faults and 2.77 through five. Plain HSDP, which cannot swap slow VMs: 3.18 and 3.49 |
+
+## Single parts up to 6f67e1ae
+
+**Path:** real coordinators, and hosts without PyTorch, over loopback on one VM with 32 cores.
+
+    cargo build --release -p spareline-cli -p spareline-bench
+
+| Arguments of `spareline-bench` | Commit | Measures | Result |
+|---|---|---|---|
+| `control-plane --groups 480 --steps 80` | 8195840 | 34,560 hosts in groups of 64: from the last vote to the last host told | 78 ms in the median, 202 ms at worst |
+| | | The leader's CPU and memory | 0.51 cores, 228 MB |
+| | | From the leader's death to the next commit | 1.4 s |
+| `long-log --dir /dev/shm` | bc887bc | A commit in the first and the last 5% of a million steps, without a disk's sync | 0.39 ms, 0.43 ms |
+| `resync --joins 5` | eb355b7 | A resync of 8 GB, against a TCP copy | 59%, at 361 to 1,983 MB/s |
+| `restore --slice-mb 4000` | eb355b7 | A restore, against a plain read at over 4 GB/s | 45%, 39%, 40% |
+| `save --compute-ms 600 --saves 2 --pairs 1` | 1e48a1b | Goodput lost to a save of 1 GiB every ten steps, in six runs | 0.3% in the median, 6.8% at worst |
+
+## The one timing on a GPU
+
+    python benchmarks/gpu/run.py
+
+This runs the CUDA tests, a Llama against plain PyTorch, and faults under NCCL. It has run once, [at an earlier commit](../docs/KNOWN-ISSUES.md#not-tested).
+The only figure from a GPU is of c5bfb10, whose exchange has since been replaced: on one H200 it added 72 ms to a step of 126 ms.
+
+## Differences from plain torchtitan
+
+The tests run torchtitan's debug models of Llama 3 and DeepSeek-V3, cut to two or four layers, as real
+processes on CPUs. [`examples/titan/on_cpu.py`](../examples/titan/on_cpu.py) replaces the calls that
+need a GPU, in the same way with and without Spareline. Each case then runs plain torchtitan on the samples
+of the step log, and compares the metrics in TensorBoard and the final weights.
+
+```sh
+make test-torchtitan        # two groups and a few cases; part of `make test`
+make test-torchtitan-full   # three groups and all of the table
+```
+
+These are the largest relative differences from plain torchtitan, with three groups: of the loss in any
+step, and of any one weight tensor at the end, by its norm. Runs have 12 steps, or about 20 with faults.
+The faults are a kill of the first group's rank 0 and then a blackout. Unless a row says otherwise, all is
+computed in float32, the experts included.
+
+| Case | Loss | Weights | Expert biases |
+|---|---|---|---|
+| Llama: unsharded, FSDP2 alone and with tensor, pipeline or context parallelism, and interleaved pipelines with tensor parallelism | 2e-7 | 3e-6 | |
+| DeepSeek-V3: FSDP2 alone, with expert parallelism, and with that and tensor, pipeline or context parallelism | 2e-7 | 2e-7 | Equal |
+| With faults: Llama unsharded, and FSDP2 with tensor or pipeline parallelism; DeepSeek-V3 with FSDP2 and expert parallelism | 3e-7 | 3e-6 | Equal |
+| Llama with `DistMuon`, which computes in bfloat16, without and with faults | 3e-7 | 3e-4 | |
+| DeepSeek-V3 in bfloat16 | 6e-5 | 2e-2 | 0.23 |
+| DeepSeek-V3 with masked prompts | 4e-5 | 6e-3 | Equal |
+| DeepSeek-V3 with multi-token prediction | 1e-4 | 3e-2 | 0.25 |
+
+One more test takes Llama and DeepSeek-V3 through a kill, a blackout, a rewind, new settings and a run from the store. Both exports, and the
+losses and rates of their steps, are those of one plain torchtitan job that follows the two logs.
+
+The Llama cases include uneven token counts, gradient accumulation, validation, and initial weights in both
+formats. An expert's bias moves by a fixed amount in each step, up or down. So a few tokens that are routed
+differently, as after rounding to bfloat16, can change it by much of its size in so short a run.
+
+**None of this has run on a GPU.** So NCCL, the real attention kernels, compiled regions, and float8 and
+other quantization are untested. So are torchtitan's other models, LoRA, and Weights & Biases.

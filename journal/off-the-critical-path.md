@@ -19,7 +19,7 @@ With `exchange="nccl"` the gradient also came straight back up, and the sum went
 
 **What we know of the result.** Nothing of its speed: no GPU could be had while this was written, so
 there is neither a profile of the old code nor a run of the new. Two scripts were ready for both;
-`benchmarks/gpu/run.py` has since replaced them. [The guide](../docs/PYTORCH.md#what-has-been-tested)
+`benchmarks/gpu/run.py` has since replaced them. [The guide](../docs/KNOWN-ISSUES.md#not-tested)
 says how far the new code was tested without one.
 
 **So it is off by default.** The two sections below describe `Run(fast_cuda=True)`. At first it was

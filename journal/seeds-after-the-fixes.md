@@ -47,7 +47,7 @@ The trace of each was read, and the last five are in the sections below. None is
 | 80285977, 70161460 | A host could take the second copy. | On links of 2 Mbit/s without `link_mbit`, a copy for an earlier save timed out during a stop, after that save had taken 60 s. The leader then took the store for the second node, [as documented](../docs/CHECKPOINTS.md#commands). The checker does not know that a copy to a healthy host can fail. The second seed, at 1 Mbit/s, also lists an earlier save during its stop; its messages were not read. |
 | 70119854 | Full strength did not come. | After 110 steps on full disks, the run replayed from step 0. It got on steadily, at 1.3 s a step, since each disk synced two files of 0.5 s for each. The simulator's limit for a recovery counts no syncs. |
 
-The last two rows are the simulator's demands and not the product's faults. We have not loosened either, so such seeds still fail. They are seeds-f6 and seeds-f7 in the [known issues](../docs/KNOWN-ISSUES.md#tests). With the fix of seeds-f3, `72500000..72503000` passed, and with that of seeds-f4 too, `72600000..72603000`.
+The last two rows are the simulator's demands and not the product's faults. We have not loosened either, so such seeds still fail. They are seeds-f6 and seeds-f7 in the [known issues](bugs/open-at-fcbdf770.md#tests). With the fix of seeds-f3, `72500000..72503000` passed, and with that of seeds-f4 too, `72600000..72603000`.
 
 ## A second reading
 

@@ -8,7 +8,7 @@ at its first blackout, with the advice to turn determinism on and start over. Ed
 a crash halted the replay in the same way. And a replayed step cost as much as a live one.
 
 So hosts now store each step's reduced gradient, and a replay applies that.
-[CHECKPOINTS.md](../docs/CHECKPOINTS.md#stored-sums) describes the result. Two choices below have since been reversed:
+[CHECKPOINTS.md](../docs/CHECKPOINTS.md#the-gradient-log) describes the result. Two choices below have since been reversed:
 [every commit waits for the sync](bugs/the-last-step-gets-other-weights.md), and [there is a copy in another lane](bugs/a-lost-lane-takes-its-sums-along.md).
 
 ## What the vote waits for

@@ -2,7 +2,7 @@
 
 *2027-01-02*
 
-**The problem.** The [rule on values outside the state](../docs/PYTORCH.md#values-outside-the-state) was rewritten, and many refusals were added, after [eight](eight-ports-and-their-variables.md) and [ten](ten-more-ports.md) public scripts
+**The problem.** The [rule on values outside the state](../docs/ERRORS.md#values-outside-the-state) was rewritten, and many refusals were added, after [eight](eight-ports-and-their-variables.md) and [ten](ten-more-ports.md) public scripts
 had been ported. Nobody knew how many of them now need a line.
 
 Sixteen of the eighteen were ported again from the guide, with tiny models and synthetic data. The first eight were ported before the porter had read the checks' source. The loops kept their counters, meters and logs.

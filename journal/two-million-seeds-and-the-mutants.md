@@ -51,7 +51,7 @@ a shard had been uploaded again. It blamed a drain for a sum that a backup had p
 needed before a rewind. It miscounted copies after the log had lost its end (two seeds). And the models let a removal overtake a sync, and an old record
 replace a later one, which the real disk and store do not.
 
-One of the eight open seeds, 3111013427, has since been fixed by a cap on the patience with a late host. The others are in [KNOWN-ISSUES.md](../docs/KNOWN-ISSUES.md#open-bugs). A second try at a replay whose step has differed stays,
+One of the eight open seeds, 3111013427, has since been fixed by a cap on the patience with a late host. The others are in [KNOWN-ISSUES.md](../docs/KNOWN-ISSUES.md). A second try at a replay whose step has differed stays,
 even with no host missing: the first may have been a machine's error, and the alternative is a halt.
 
 ## The mutants

@@ -1,4 +1,4 @@
-"""before.py, ported as "Moving from DDP" in docs/PYTORCH.md says.
+"""before.py, ported as docs/PORTING.md says.
 
 spareline run --groups 3 --spares 1 --dir runs/ported examples/porting/after.py
 """

@@ -90,7 +90,7 @@ def test_the_command_starts_without_importing_torch():
 
 
 def test_every_check_that_can_be_skipped_is_documented():
-    page = (Path(__file__).parents[2] / "docs/PYTORCH.md").read_text()
+    page = (Path(__file__).parents[2] / "docs/ERRORS.md").read_text()
     assert [check for check in Check if f"| `{check}` |" not in page] == []
 
 

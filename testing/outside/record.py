@@ -1,4 +1,4 @@
-"""Reads the record of a drill, and holds it to the letter of docs/DRILLS.md."""
+"""Reads the record of a drill, and holds it to the letter of testing/drill/README.md."""
 
 import json
 import math

@@ -1,4 +1,4 @@
-"""The simulated workload, written again from docs/WORKLOAD.md."""
+"""The simulated workload, written again from testing/workload/README.md."""
 
 import json
 import struct

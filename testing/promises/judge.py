@@ -1145,7 +1145,7 @@ class Judge:
             )
 
     def wrong_jobs(self):
-        """What docs/PYTORCH.md says under "What is refused" and "Errors". `training` looks for a wrong commit."""
+        """What docs/ERRORS.md says. `training` looks for a wrong commit."""
         for e, said in zip(self.kinds["wrong-job"], self.kinds["said"], strict=True):
             why = f"{e['what']}: the statuses are {e['codes']}: {said['text'][-300:]}"
             if e["promise"] == "D61":

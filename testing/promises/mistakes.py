@@ -17,7 +17,7 @@ PLACES = {
     "after the step": '        may_hang("hang-after-the-step")',
     "on_step": '    may_hang("hang-in-on-step")',
 }
-# From docs/PYTORCH.md, "What is refused": a setup, and a line in its place.
+# From docs/ERRORS.md, "What is refused": a setup, and a line in its place.
 MISTAKES = {
     "optimizer.step()": ("", "gradient", "optimizer.step()"),
     "another optimizer": (

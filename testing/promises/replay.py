@@ -71,7 +71,7 @@ def mix(x):
 
 
 def simulated(plan, log):
-    """The hash of the parameters after each step, by the formulas of docs/WORKLOAD.md."""
+    """The hash of the parameters after each step, by the formulas of testing/workload/README.md."""
     f, index, taken = (
         np.float32,
         np.arange(plan["parameters"], dtype=np.uint32),

@@ -1,4 +1,4 @@
-//! What the benchmarks read in the nodes' histories. `docs/DRILLS.md` describes the format.
+//! What the benchmarks read in the nodes' histories. `testing/drill/README.md` describes the format.
 
 use std::{
     collections::BTreeMap,

@@ -1,7 +1,7 @@
 //! How long a host may stay in one phase: a base that depends on the phase, plus a margin.
 //!
 //! The base is mostly what the host's peers took. The margin is short for a participant, because
-//! every group waits for it, and long for a standby, because none does. `docs/CONFIGURATION.md` has
+//! every group waits for it, and long for a standby, because none does. `../README.md` has
 //! both tables for operators.
 
 use std::time::Duration;
