@@ -56,6 +56,7 @@ fn needs_passes(view: View) -> bool {
         || view.is_asked_to_stop()
         || view.now > view.timing().step_began_at + usual
         || run_state.position() < run_state.committed()
+        || !run_state.stand_ins().is_empty()
         || !run_state.reviews().checks.is_empty()
         || view.working_speakers().any(will_not_vote)
 }

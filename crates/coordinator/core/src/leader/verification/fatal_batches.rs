@@ -14,6 +14,8 @@
 //! group was fenced. A pass hangs if it is still running `load_batch_s` after that, or if it overruns
 //! `late_max_s` on hosts that have been late with the batch before, and so have compiled for it.
 //!
+//! If the global batch does not shrink, a stand-in tries the batch at once, and its failure counts too.
+//!
 //! A new leader starts with no reports.
 
 use std::{
@@ -55,6 +57,8 @@ pub(crate) struct FatalBatches {
     crashed: BTreeSet<HostId>,
     /// The processes that each group has last got in a trade.
     traded: BTreeMap<GroupId, Vec<Incarnation>>,
+    /// The whole batches that each group was last given, unless it only ever has its own.
+    given: BTreeMap<GroupId, Vec<(GroupId, u64)>>,
 }
 
 /// How a batch has failed.
@@ -144,6 +148,13 @@ impl FatalBatches {
     }
 
     fn note_teams(&mut self, run_state: &RunState, groups: &GroupSet) {
+        if run_state.are_batches_fixed() && run_state.position() == run_state.committed() {
+            let are_whole = !run_state.has_pieces();
+            for group in run_state.participants().iter() {
+                let parts = run_state.parts_of(group).filter(|_| are_whole);
+                self.given.insert(group, parts.map(|it| (it, run_state.next_batch(it))).collect());
+            }
+        }
         for group in groups.iter().filter(|&it| run_state.participants().contains(it)) {
             let assignments = run_state.assignments();
             let hosts = Vec::from_iter(assignments.members(group).iter().flatten().copied());
@@ -197,18 +208,20 @@ impl FatalBatches {
             // Which rank is late may be a guess. But the mates of a dead rank may abort because of it.
             let is_late = matches!(cause, Cause::Late | Cause::Stuck | Cause::Hung);
             let hosts = view.members(group).filter(|&it| is_late || it == host);
-            let batch = (group, run_state.next_batch(group));
+            let is_open = |&of: &_| view.passes(host).is_none_or(|it| it.own_outcome(of).is_none());
+            let of = run_state.parts_of(group).find(is_open).unwrap_or(group);
+            let batch = (of, run_state.next_batch(of));
             self.fenced.extend(hosts.filter(is_in_own_pass).map(|it| (it, batch)));
             if self.crashed.contains(&host) {
                 self.count_fenced(run_state, host, Failure::Crash);
             }
-            let earlier = run_state.late_batches().passes(group);
+            let earlier = run_state.late_batches().passes(of);
             if fault.is_late_pass()
-                && earlier.iter().any(|it| view.group(it.fault.host) == Some(group))
+                && earlier.iter().any(|it| of != group || view.group(it.fault.host) == Some(group))
             {
                 self.count_fenced(run_state, host, Failure::Hang);
                 // These hosts have had their second try, so others get the next.
-                let fatal = self.fatal.get_mut(&group).filter(|it| it.failure == Failure::Hang);
+                let fatal = self.fatal.get_mut(&of).filter(|it| it.failure == Failure::Hang);
                 fatal.into_iter().for_each(|it| it.recurs = true);
             }
         }
@@ -234,13 +247,17 @@ impl FatalBatches {
     fn count(&mut self, run_state: &RunState, host: HostId, of: (GroupId, u64), failure: Failure) {
         let (group, batch) = of;
         // A failure in a check or a trial says nothing against a batch that its own group computes.
-        let is_own = |it: &&Arc<Team>| it.group == group && is_next(run_state, group, batch);
+        let was_given = |by| self.given.get(&by).map_or(by == group, |it| it.contains(&of));
+        let is_own = |it: &&Arc<Team>| was_given(it.group) && is_next(run_state, group, batch);
         let Some(team) = self.teams.get(&host).filter(is_own) else { return };
         // The other ranks may raise something else when one has gone.
         let is_assert = failure == Failure::Assert;
         let stands = |it: &Fatal| it.batch == batch && (it.failure == failure || !is_assert);
         let earlier = self.fatal.remove(&group);
-        let is_the_batchs = is_assert || team.has_trained || team.first_batch < batch;
+        // A stand-in has just got through a batch of its own.
+        let is_stand_in = team.group != group;
+        let is_the_batchs =
+            is_assert || is_stand_in || team.has_trained || team.first_batch < batch;
         let new = Fatal {
             batch,
             failure: failure.clone(),
@@ -275,7 +292,7 @@ impl FatalBatches {
         fatal.recurs |= !Arc::ptr_eq(first, team)
             && match failure {
                 Failure::Assert => true,
-                Failure::Exception(_) => is_no_outage,
+                Failure::Exception(_) => is_no_outage || is_stand_in || first.group != group,
                 Failure::Crash | Failure::Hang => is_no_outage || is_no_chance,
             };
     }

@@ -117,14 +117,15 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
         finished.filter_map(|it| view.speakers(it).filter_map(time).max()).collect();
     let hosts = || working.iter().flat_map(|group| view.speakers(group));
     let compute = median(times.iter().copied()).or_else(|| median(hosts().filter_map(time)));
+    let compute = compute.map(|it| it * (1 + u32::from(run_state.has_pieces())));
     let is_blocked = |host| view.activity(host).waits_for == Some(Blocker::Collective);
     let is_comparable = compute.is_some() || !step.is_zero() && hosts().any(is_blocked);
     let progress = StepProgress { finished: times.len(), total: working.len(), pass: compute };
 
     for group in run_state.participants().iter() {
         // A long pass may be called off because a spare has taken a slot of the group at the quorum,
-        // or because a replay deals its batches anew.
-        let is_late = view.has_late_batch(group) || run_state.position() < run_state.committed();
+        // or because the step's batches are dealt anew.
+        let is_late = view.has_late_batch(group) || run_state.are_batches_fixed();
         out.extend(view.speakers(group).filter_map(|host| {
             let may_be_long = is_late && view.is_at_own_pace(host);
             let limit = view.timeouts().late_max * u32::from(may_be_long);

@@ -149,7 +149,9 @@ pub fn blame_hiccups(view: View, votes: &Votes, membership: &mut Membership) -> 
         let slowest = run_state.assignments().holder(slot);
         let update = slowest.and_then(|it| view.activity(it).times.get(HostPhase::Update));
         let took = took.saturating_sub(update.unwrap_or_default());
-        for &LatePass { fault, later_faults } in run_state.late_batches().passes(group) {
+        let took = took / run_state.parts_of(group).count().max(1) as u32;
+        let late = run_state.parts_of(group).flat_map(|of| run_state.late_batches().passes(of));
+        for &LatePass { fault, later_faults } in late {
             let Evidence::Overdue { limit, peers_took, .. } = fault.evidence else { continue };
             if later_faults > 0 || took > (limit + peers_took.unwrap_or(limit).min(limit)) / 2 {
                 continue;
@@ -160,7 +162,7 @@ pub fn blame_hiccups(view: View, votes: &Votes, membership: &mut Membership) -> 
             });
             if fault.cause == Cause::Late && view.failures(fault.host) > 0 && can_go {
                 repeated.push(Fault { cause: Cause::Hung, ..fault });
-            } else {
+            } else if !membership.hiccups.contains(&fault.host) {
                 membership.hiccups.push(fault.host);
             }
         }

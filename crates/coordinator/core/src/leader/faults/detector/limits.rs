@@ -217,7 +217,7 @@ fn short_margin(
     spread: Duration,
 ) -> Option<Duration> {
     let (run_state, timing) = (view.run_state, view.timing());
-    let was_in_last_step = run_state.steps().groups(run_state.position())?.contains(group);
+    let was_in_last_step = run_state.steps().contributors(run_state.position())?.contains(group);
     if finished * 4 < total * 3 || !was_in_last_step {
         return None;
     }
@@ -241,12 +241,11 @@ fn doubled(time: Duration, times: u32) -> Duration {
     time * (1 << times.min(DOUBLINGS_MAX))
 }
 
-/// Whether the host works on its group's next batch, which it does not in a replay or a check.
+/// Whether the host works on its group's next batch, and the step could go on without that.
 fn loads_own_batch(view: View, host: HostId) -> bool {
     let run_state = view.run_state;
     let is_checker = |check: &Check| Some(check.by) == view.group(host);
-    run_state.position() == run_state.committed()
-        && !run_state.reviews().checks.iter().any(is_checker)
+    !run_state.are_batches_fixed() && !run_state.reviews().checks.iter().any(is_checker)
 }
 
 /// How long a checker may take to load another group's batch, if the step can do without it.

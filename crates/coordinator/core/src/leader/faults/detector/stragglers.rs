@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use spareline_protocol::{GroupId, GroupSet, Slot, Timeouts};
+use spareline_protocol::{GlobalBatch, GroupId, GroupSet, Slot, Timeouts};
 
 use super::{Severity, Suspicion};
 use crate::{
@@ -27,6 +27,8 @@ pub struct Stragglers {
     step_times: BTreeMap<GroupId, Duration>,
     /// How long each group of that step took for its gradient.
     passes: BTreeMap<GroupId, Duration>,
+    /// How many whole batches the groups of each step must get through, if that is fixed.
+    whole_batches: Option<u32>,
 }
 
 #[derive(Debug)]
@@ -45,8 +47,10 @@ impl Stragglers {
         if run_state.position() < run_state.committed() {
             return;
         }
-        let groups: Vec<_> =
-            run_state.contributors().iter().filter_map(|it| votes.slowest(it)).collect();
+        let passes = |group| run_state.parts_of(group).count().max(1) as u32;
+        let per_pass =
+            |group| votes.slowest(group).map(|(slot, took)| (slot, took / passes(group)));
+        let groups: Vec<_> = run_state.contributors().iter().filter_map(per_pass).collect();
         let times = groups.iter().map(|&(_, took)| took);
         let peers_took = median(times.clone()).unwrap_or_default();
         let longest = times.max().unwrap_or_default();
@@ -61,9 +65,14 @@ impl Stragglers {
             |&(slot, took): &(Slot, Duration)| Some(self.passes.get(&slot.group)?.abs_diff(took));
         let unevenness = median(groups.iter().filter_map(change)).unwrap_or_default() * 2;
         let least = Timeouts::STRAGGLER_MIN.max(unevenness);
-        let limit = peers_took + pays_from.max(peers_took / 4).max(least);
-        let senders: Vec<_> = run_state.spec().ranks().filter_map(|it| votes.laggard(it)).collect();
+        let usual = peers_took * (1 + u32::from(run_state.has_pieces()));
+        let limit = usual + pays_from.max(peers_took / 4).max(least);
+        // All wait for a stand-in, however fast its link is.
+        let senders = run_state.spec().ranks().filter_map(|it| votes.laggard(it));
+        let senders: Vec<_> = senders.filter(|it| passes(it.0.group) == 1).collect();
         let earlier = std::mem::take(self).streaks;
+        let spec = run_state.spec();
+        self.whole_batches = (spec.global_batch == GlobalBatch::Constant).then_some(spec.groups);
         for (slot, computed) in groups {
             self.passes.insert(slot.group, computed);
             // A slow link delays the step as a slow processor does, but only receivers can see it.
@@ -106,7 +115,11 @@ impl Stragglers {
         groups.sort_unstable_by(|a, b| b.cmp(a));
         let eligible =
             groups.iter().take(most).take_while(|(_, it)| suspects.contains(*it)).count();
-        let time_per_batch = |&out: &usize| groups[out].0 / (groups.len() - out) as u32;
+        let time_per_batch = |&out: &usize| {
+            let left = (groups.len() - out) as u32;
+            let batches = self.whole_batches.unwrap_or(left);
+            groups[out].0 * batches.div_ceil(left) / batches
+        };
         let best = (0..groups.len()).take(eligible + 1).min_by_key(time_per_batch);
         groups.iter().take(best.unwrap_or(0)).map(|&(_, group)| group).collect()
     }

@@ -158,7 +158,7 @@ pub fn has_precedent(view: View, hosts: &[HostId]) -> bool {
     });
     catches.clone().any(|(after, group, _)| {
         let has_group =
-            |step| run_state.steps().groups(Step(step)).is_some_and(|it| it.contains(group));
+            |step| run_state.steps().contributors(Step(step)).is_some_and(|it| it.contains(group));
         // One faulty rank gets the others of its group caught with it.
         let mut caught = catches.clone().filter(|it| (it.0, it.1) == (after, group));
         caught.all(|it| !hosts.contains(&it.2))

@@ -113,6 +113,8 @@ pub(crate) fn check_early(view: View) -> Option<Entry> {
     let is_quiet = |(_, host)| view.now > view.session(host).finished_at + wait;
     if view.is_paused()
         || !view.run_state.reviews().checks.is_empty()
+        // A check would come before a stand-in's pass on some ranks, and after it on others.
+        || !view.run_state.stand_ins().is_empty()
         || !view.working_speakers().all(is_quiet)
         || longest_pass(view) >= LATENESS_MAX
     {
@@ -177,7 +179,7 @@ impl<'a> Verdicts<'a> {
             spent + (run_state.reviews().deferred.len() + skips.len()) as u64 <= budget;
         let is_possible = membership.participants.len() >= view.quorum()
             && keeps_a_checker(view, &membership.participants)
-            && !is_replay(view)
+            && !run_state.are_batches_fixed()
             && skips.iter().all(|it| can_skip(view, it.check.of));
         (!skips.is_empty() && is_affordable && is_possible && !self.must_retry()).then(|| {
             let review = Review::Defer(skips);
@@ -213,7 +215,7 @@ impl<'a> Verdicts<'a> {
         let is_possible = keeps_ordinary
             && kept.contains(&membership.participants.len())
             && keeps_a_checker(view, &membership.participants)
-            && !is_replay(view);
+            && !view.run_state.are_batches_fixed();
         (is_possible && !has_time_for_a_pass(view) && !self.must_retry()).then(|| {
             let generation = view.run_state.generation();
             Entry::Review { generation, review: self.summary(), membership }
@@ -519,6 +521,9 @@ fn skip(view: View, skips: Vec<(GroupId, SkipReason)>) -> Entry {
             "a replay must use the logged batches; restore the data and the code that the run \
              had, and run `spareline resume`",
         )
+    } else if view.run_state.has_pieces() {
+        // A retry has whole batches, and so shows which one it is.
+        return entry(view, Review::Retry, &[]);
     } else if let Some((group, _)) = skips.iter().find(|(group, _)| !can_skip(view, *group)) {
         Refusal::new(
             format!("the stream of {group} keeps raising at step {step}, and cannot be read on"),
@@ -557,6 +562,7 @@ pub(crate) fn sample(view: View, step: &StepResults, cost: f64, has_time: bool) 
     let new = GroupSet::from_iter(participants.iter().filter(|&it| is_new(view, it)));
     membership.participants = participants.without(&new);
     let may_wait = (view.quorum()..participants.len()).contains(&membership.participants.len())
+        && !view.run_state.are_batches_fixed()
         && !is_on_time(view);
     Some(if may_wait && !has_time_for_a_pass(view) {
         let (generation, review) =
