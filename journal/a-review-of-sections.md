@@ -30,7 +30,7 @@ The lead could report how long it has not heard the leader, but after a stall of
 was back where it had been before the lead's next report, the lead saw no change and said nothing. A vote now always puts its member in the next stride.
 A unit test shows this. No simulated run came to harm by it.
 
-**A section never voted for a new leader.** This was in the experiment in which a lead adds up its section's votes (`experiments/section_votes`). The lead remembered
+**A section never voted for a new leader.** This was in the experiment in which a lead adds up its section's votes. The lead remembered
 that it had voted, and nothing told it of a new session, so a leader that stopped between the votes and the commit left the step stalled. The patch now has that call.
 A staged test failed without it, and has not been run with it. The rest of that patch was only read.
 

@@ -27,9 +27,3 @@ word. The gate allows for one old disk, and hosts veto a leader that lacks a com
 
 **Sending a standby's link only the standbys' digests.** A new replacement is still behind the lead of a working group. That group's
 voters then found no digest of their own, and discarded their state. The simulator showed it within 300 seeds. Such a link now gets all digests.
-
-## Not merged: a lead votes once
-
-`experiments/section_votes/leads-vote-once.patch` applies to commit 87ffc8ae. A lead adds up its section's votes, and passes them on singly only if
-the section is split, a vote has waited 500 ms, or the leader asks. Its first version did not repeat a section's vote to a new leader, and
-missed a floor of coverage in `the_promises_hold` (49 runs over budget, where it wants 51). The patch mends the former. Until it is merged, the leader still reads one vote for each rank.

@@ -40,8 +40,8 @@ pub struct Link {
     pub batch: Vec<(Incarnation, Request)>,
     pub section: spareline_host_core::Section,
     pub flush_is_due: bool,
-    /// The members that have yet to vote.
-    pub awaited: u32,
+    /// With the lead's slot and its group's version.
+    pub ballot_box: Option<((Slot, u64), spareline_host_core::BallotBox)>,
 }
 
 /// What a host acts on, without the long lists.

@@ -233,10 +233,8 @@ impl World {
     }
 
     pub fn hear_all(&mut self, link: usize, log_id: LogId, round: &Rc<Round>) {
-        self.links[link].awaited = 0;
         for h in self.links[link].members.clone() {
             self.hear(h, link, News::Advance(log_id, round.clone()));
-            self.links[link].awaited += u32::from(self.works(h));
         }
     }
 
@@ -390,12 +388,38 @@ impl World {
         };
         self.send(h, Request::Vote(vote), false);
         self.voted_at = self.now;
-        if let Some(link) = self.hosts[h as usize].route {
-            self.links[link].awaited = self.links[link].awaited.saturating_sub(1);
-            if self.links[link].awaited == 0 {
-                self.flush(link);
-            }
+        if let Some(link) = self.hosts[h as usize].route.filter(|_| self.hosts[h as usize].is_open)
+        {
+            self.collect(link, h, vote, &round);
         }
+    }
+
+    /// Moves the vote that has just joined the link's batch into its lead's real ballot box.
+    fn collect(&mut self, link: usize, h: u32, vote: Vote, round: &Round) -> Option<()> {
+        let state = self.nodes.iter().filter_map(|it| it.coordinator.as_ref()?.run_state());
+        let state = state.max_by_key(|it| it.log_id())?;
+        let (host, size) = (&self.hosts[h as usize], state.spec().ranks_per_relay());
+        let first = Slot { rank: Rank(host.slot?.rank.0 / size * size), ..host.slot? };
+        let (key, assignments) = ((first, host.group_version), state.assignments());
+        let mut ballot_box = match self.links[link].ballot_box.take() {
+            Some((known, it)) if known == key => it,
+            _ => {
+                let ranks = assignments.members(first.group)[first.rank.index()..].iter();
+                let hosts = ranks.take(size as usize).flatten();
+                let hosts = hosts.map(|&it| assignments.host(it).peer.incarnation);
+                spareline_host_core::BallotBox::new(first, key.1, hosts)
+            }
+        };
+        let (me, members) = (self.incarnation(h), self.links[link].members.iter());
+        if ballot_box.take(self.now, (me, vote), members.map(|&it| self.incarnation(it))) {
+            self.links[link].batch.pop();
+        }
+        let votes = ballot_box.poll(self.now, me, round);
+        self.links[link].ballot_box = Some((key, ballot_box));
+        (!votes.is_empty()).then(|| {
+            self.links[link].batch.extend(votes);
+            self.flush(link)
+        })
     }
 
     fn send_inventory(&mut self, h: u32) {

@@ -188,6 +188,7 @@ impl World {
                 (self.leader, self.term) = (Some(c), term);
                 for link in self.open_links.clone() {
                     self.links[link].batch.clear();
+                    self.links[link].ballot_box = None;
                     self.links[link].section.restart(now);
                     self.links[link].members.clone().into_iter().for_each(|h| self.hello(h));
                 }

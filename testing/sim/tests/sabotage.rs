@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use spareline_coordinator_core::sabotage::Safeguard;
-use spareline_host_core::sabotage::without_generation_check;
+use spareline_host_core::sabotage::{with_old_votes_counted, without_generation_check};
 use spareline_sim::{Detail, Rule, simulate};
 
 const SEEDS_MAX: u32 = 5000;
@@ -59,4 +59,14 @@ fn without_the_wait_for_holders_a_rollback_gives_up_steps_that_could_be_had() {
 #[test]
 fn without_its_bounds_a_rollback_passes_what_was_confirmed() {
     assert_caught(Safeguard::RollbackBounds, Rule::Rollback);
+}
+
+#[test]
+fn a_lead_that_counts_an_old_vote_commits_a_step_without_a_rank() {
+    let sabotaged =
+        |seed| with_old_votes_counted(|| simulate(u64::from(seed), Detail::Nothing)).0.err();
+    let failures = (0..SEEDS_MAX).into_par_iter().by_uniform_blocks(32).filter_map(sabotaged);
+    let failure = failures.find_first(|it| it.breach.rule == Rule::Fence).expect("no seed noticed");
+    println!("with old votes counted, {failure}");
+    assert!(simulate(failure.seed, Detail::Nothing).0.is_ok(), "the seed fails anyway");
 }

@@ -168,6 +168,8 @@ pub enum Effect {
     SumDisk(SumDiskTask),
     /// No fault can lose this [`Event::Finish`] any more.
     FinishNoted(Step),
+    /// For observers only. A lead's own vote shows in no message.
+    Voted(Box<spareline_protocol::Vote>),
     /// Ends this [`Event::AwaitSum`].
     SumSettled(u64),
 }

@@ -62,7 +62,7 @@ mod view;
 
 pub use self::{
     blocks::Blocks,
-    control::Section,
+    control::{BallotBox, Section},
     io::*,
     machine::{Config, Host},
     step::{AllReduce, HostExchange, Participants},

@@ -63,7 +63,6 @@ struct StubHost {
     /// The answer to the running task, and when it is due.
     answer: Option<(Instant, Done)>,
     stats: SharedStats,
-    me: Incarnation,
     delay: Duration,
     uses_channels: bool,
 }
@@ -104,7 +103,6 @@ pub fn start(host_config: HostConfig, pool_config: &PoolConfig) -> Result<Runnin
         has_power: has_power.clone(),
         answer: None,
         stats: pool_config.stats.clone(),
-        me,
         delay,
         uses_channels: pool_config.neighbours.is_some(),
     };
@@ -153,10 +151,8 @@ impl StubHost {
             Effect::Dial { coordinators, relay, is_direct } => {
                 self.connections.keep(coordinators, relay, is_direct)
             }
-            Effect::Up(route, up) => {
-                self.stats.lock().note_sent(self.me, &up);
-                self.connections.send_up(route, &up);
-            }
+            Effect::Voted(vote) => self.stats.lock().note_vote(vote.step),
+            Effect::Up(route, up) => self.connections.send_up(route, &up),
             Effect::ToMembers(members, down) => self.connections.send_down(&members, &down),
             Effect::CloseMember(member) => self.connections.close_member(member),
             // Hosts that wait ping four others, which would take eight sockets for each.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use spareline_coordinator::admin::Span;
 use spareline_host_core::{Record, Route};
 use spareline_node::unix_seconds;
-use spareline_protocol::{Digest, Down, Incarnation, Notice, Request, Step, Up};
+use spareline_protocol::{Digest, Down, Incarnation, Notice, Step};
 
 use super::trainer::replay;
 
@@ -48,13 +48,8 @@ impl StepTimes {
 }
 
 impl Stats {
-    pub(super) fn note_sent(&mut self, me: Incarnation, up: &Up) {
-        let Up::Requests(requests) = up else { return };
-        for (from, request) in requests {
-            if let (true, Request::Vote(vote)) = (*from == me, request) {
-                self.steps.entry(vote.step).or_default().voted_t = unix_seconds();
-            }
-        }
+    pub(super) fn note_vote(&mut self, step: Step) {
+        self.steps.entry(step).or_default().voted_t = unix_seconds();
     }
 
     pub(super) fn note_heard(&mut self, me: Incarnation, route: Route, down: &Down) {

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use spareline_host_core::{Config, Effect, Event, Host, MemberId, Route};
-use spareline_protocol::{Identity, Incarnation, LogId, Model, Now, Peer, Request, Up};
+use spareline_protocol::{Identity, Incarnation, LogId, Model, Now, Peer, Up};
 
 use crate::{
     record::verdict::Rule,
@@ -142,6 +142,7 @@ impl World {
     fn carry_out(&mut self, node: Node, effect: Effect) {
         match effect {
             Effect::Dial { coordinators, relay, .. } => self.keep_routes(node, coordinators, relay),
+            Effect::Voted(vote) => self.check_vote(node, &vote),
             Effect::Up(route, up) => self.send_up(node, route, up),
             Effect::ToMembers(members, down) => {
                 for MemberId(id) in members {
@@ -227,14 +228,6 @@ impl World {
     }
 
     fn send_up(&mut self, node: Node, route: Route, up: Up) {
-        if let Up::Requests(requests) = &up {
-            let me = self.peer_of(node).incarnation;
-            for (from, request) in requests {
-                if let (true, Request::Vote(vote)) = (*from == me, request) {
-                    self.check_vote(node, vote);
-                }
-            }
-        }
         if let Some(&Some(id)) = self.hosts[node.0].dialled.get(&Purpose::Route(route))
             && self.connections[id.0].is_established
         {

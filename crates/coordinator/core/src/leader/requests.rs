@@ -44,6 +44,7 @@ impl Leader {
                 cx.hosts.note_heartbeat(now, run_state, host, progress)
             }
             (Request::Vote(vote), Some(host)) => self.step.on_vote(cx, host, vote),
+            (Request::SectionVote(vote), Some(_)) => self.step.on_section_vote(cx, link, *vote),
             (Request::Inventory(inventory), Some(host)) => {
                 cx.storage.checkpoints.on_inventory(now, host, *inventory)
             }

@@ -151,6 +151,7 @@ impl Driver {
             }
             Effect::FinishNoted(step) => self.task_queue.note_finish(step),
             Effect::SumSettled(ticket) => self.task_queue.note_settled_sum(ticket),
+            Effect::Voted(_) => {}
             Effect::Abandon => self.peers.abandon(),
             Effect::Exchanging(exchanging) => self.context.network.set_exchanging(exchanging),
             Effect::Roster(roster) => self.task_queue.set_roster(*roster),

@@ -11,6 +11,7 @@ mod exceptions;
 mod group;
 mod hang_count;
 mod hearsay;
+mod section_votes;
 mod sections;
 mod sent_lanes;
 mod sessions;

@@ -3,13 +3,14 @@
 use std::{collections::BTreeSet, ops::Index, time::Duration};
 
 use spareline_protocol::{
-    Digest, GroupId, Hello, HostId, Now, PassOutcome, Passes, PhaseProgress, Report, Slot, Step,
-    Vote,
+    Digest, GroupId, Hello, HostId, Now, PassOutcome, Passes, PhaseProgress, Report, SectionVote,
+    Slot, Step, Vote,
 };
 
 use super::{
     built::BuiltModels,
     group::GroupSummary,
+    section_votes::LatestVotes,
     sections::Sections,
     sent_lanes::SentLanes,
     sessions::{LinkId, Session, Told},
@@ -30,6 +31,7 @@ pub(crate) struct HostTable {
     /// By [`GroupId`].
     groups: Vec<GroupSummary>,
     votes: Votes,
+    pub(super) latest_votes: LatestVotes,
     once_signalled: BTreeSet<HostId>,
     pub sent_lanes: SentLanes,
     pub timing: TimingStats,
@@ -57,6 +59,7 @@ impl HostTable {
             groups: run_state.spec().group_ids().map(summary).collect(),
             sessions,
             votes: Votes::new(run_state),
+            latest_votes: LatestVotes::default(),
             once_signalled: BTreeSet::new(),
             sent_lanes: SentLanes::default(),
             timing: TimingStats::new(now, run_state.spec(), run_state.timings()),
@@ -273,6 +276,14 @@ impl HostTable {
         self.votes.record(slot, vote);
     }
 
+    /// Counts a lead's vote for the round in flight.
+    pub fn note_section_vote(&mut self, now: Now, run_state: &RunState, vote: SectionVote) {
+        let SectionVote { first, ranks, .. } = vote;
+        if self.votes.record_section(vote) {
+            self.latest_votes.note(now, run_state, first, ranks);
+        }
+    }
+
     fn summarize(&mut self, run_state: &RunState, host: HostId) {
         self.once_signalled.extend(self[host].report.leaving.then_some(host));
         if let Some(slot) = run_state.assignments().host(host).slot() {
@@ -312,7 +323,7 @@ impl HostTable {
     }
 
     pub fn begin_round(&mut self, run_state: &RunState) {
-        self.votes.reset(run_state);
+        self.votes = Votes::new(run_state);
     }
 
     pub fn quarantine(&mut self, now: Now, host: HostId, steps: u32) {

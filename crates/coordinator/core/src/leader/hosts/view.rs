@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use spareline_protocol::{
-    Activity, Check, GroupId, GroupSet, Holding, HostId, HostPhase, NeedsGroup, Now, Passes,
-    Report, Timeouts, TroubleKind,
+    Activity, Blocker, Check, GroupId, GroupSet, Holding, HostId, HostPhase, NeedsGroup, Now,
+    Passes, Report, Step, Timeouts, TroubleKind,
 };
 
 use super::{
@@ -103,7 +103,13 @@ impl<'a> View<'a> {
 
     /// What the host is doing. It counts as idle until it has heard of its group's latest change.
     pub(crate) fn activity(&self, host: HostId) -> Activity {
-        let activity = self.session(host).report.activity;
+        let mut activity = self.session(host).report.activity;
+        if self.unreported_vote(host).is_some() {
+            let Activity { collectives, group_version, times, .. } = activity;
+            let waits_for = Some(Blocker::Leader);
+            activity =
+                Activity { waits_for, collectives, group_version, times, ..Activity::default() };
+        }
         let version = self.run_state.group_version_of(host).unwrap_or_default();
         if activity.group_version == version { activity } else { Activity::default() }
     }
@@ -150,7 +156,7 @@ impl<'a> View<'a> {
         let mut checks =
             self.run_state.reviews().checks.iter().filter(|it| Some(it.by) == self.group(host));
         restore == self.run_state.restore()
-            && computed == Some(self.run_state.position().next())
+            && self.unreported_vote(host).max(computed) == Some(self.run_state.position().next())
             && (!self.is_on_trial(host) || checks.all(is_done))
     }
 
@@ -226,7 +232,16 @@ impl<'a> View<'a> {
     /// The state that the host last reported, unless a restore has made it invalid.
     pub fn holding(&self, host: HostId) -> Option<Holding> {
         let report = &self.session(host).report;
-        report.holding.filter(|_| report.restore == self.run_state.restore())
+        let held = report.holding.filter(|_| report.restore == self.run_state.restore())?;
+        Some(Holding {
+            reach: held.reach.max(self.unreported_vote(host).unwrap_or_default()),
+            ..held
+        })
+    }
+
+    /// The step of a vote that is newer than the host's session.
+    fn unreported_vote(&self, host: HostId) -> Option<Step> {
+        self.hosts.latest_votes.of(self.run_state, host, self.heard_at(host))
     }
 
     /// The host's state, if it is of the rank that the host holds or is taking over.

@@ -1,14 +1,14 @@
 //! Collects the votes of the round in flight, and compares their digests.
 
 mod group_pass;
-pub mod tally;
 
 use std::time::Duration;
 
-use spareline_protocol::{Digest, GroupId, HostId, Rank, Slot, Step, Vote};
+use spareline_protocol::{
+    Ballot, Digest, GroupId, HostId, PassTotal, Rank, SectionVote, Slot, Step, Tally, Vote,
+};
 
 pub(crate) use self::group_pass::GroupPass;
-use self::tally::{Ballot, PassTotal, SectionVote, Tally};
 use super::timing::median;
 use crate::run_state::RunState;
 
@@ -74,10 +74,6 @@ impl Votes {
         Self { by_group, ranks, section_ranks, missing, has_waits: false }
     }
 
-    pub fn reset(&mut self, run_state: &RunState) {
-        *self = Self::new(run_state);
-    }
-
     /// Counts the vote of a slot among the participants.
     pub fn record(&mut self, slot: Slot, vote: Vote) {
         let (nth, first, ranks) = self.place(slot);
@@ -89,14 +85,14 @@ impl Votes {
         }
     }
 
-    /// Counts a vote of the round in flight, if it is that of a whole section of a participant.
-    pub fn record_section(&mut self, vote: SectionVote) {
+    /// Counts a vote of the round in flight. Returns false unless it is that of a participant's whole section.
+    pub fn record_section(&mut self, vote: SectionVote) -> bool {
         let (nth, first, ranks) = self.place(vote.first);
-        let Some(group) = self.by_group.get_mut(first.group.index()) else { return };
+        let Some(group) = self.by_group.get_mut(first.group.index()) else { return false };
         let is_whole = (vote.first, vote.ranks as usize, vote.group_version)
             == (first, ranks, group.version)
             && vote.pass.as_ref().is_none_or(|it| it.norms_squared.len() == ranks);
-        let Some(section) = group.sections.get_mut(nth).filter(|_| is_whole) else { return };
+        let Some(section) = group.sections.get_mut(nth).filter(|_| is_whole) else { return false };
         self.has_waits |= !vote.waits.is_empty();
         self.missing -= usize::from(section.vote.replace(vote).is_none());
         let votes = || group.sections.iter().map(|it| it.vote.as_ref());
@@ -105,6 +101,7 @@ impl Votes {
             let add = |all: PassTotal, it: &SectionVote| Some(all.and(it.pass.as_ref()?));
             group.pass = votes().flatten().try_fold(PassTotal::default(), add).map(GroupPass::from);
         }
+        true
     }
 
     /// The number of a slot's section within its group, that section's first slot, and its size.

@@ -1,6 +1,6 @@
 //! One step, from its votes to the next round. The methods are in the order in which they run.
 //!
-//! 1. `on_vote` counts each vote. The last one wakes the leader.
+//! 1. `on_section_vote` counts each lead's vote, and `on_vote` any single one. The last wakes the leader.
 //! 2. `propose` has the passes reviewed, and waits if a disk or a transfer is not done.
 //! 3. `tally_votes` compares the digests, and `commit` makes the entry, which also names the
 //!    participants of the next step.
@@ -9,13 +9,13 @@
 //!
 //! Every host is idle from the last vote until the announcement, so all work between them counts.
 
-use spareline_protocol::{Digest, HostId, Now, Round, Step, Vote};
+use spareline_protocol::{Digest, Down, HostId, Now, Round, SectionVote, Step, Vote};
 
 use super::{
     action::Action,
     context::Context,
     faults::Faults,
-    hosts::{Announcement, votes::DigestCheck},
+    hosts::{Announcement, LinkId, votes::DigestCheck},
     membership::Roster,
     recovery::Recovery,
     storage::Storage,
@@ -37,6 +37,8 @@ pub(super) struct StepInFlight {
     has_last_vote: bool,
     /// Whether it has been announced since the last wake.
     is_new: bool,
+    /// When the leads were last asked for the single votes of this round.
+    asked_at: Option<Now>,
     /// The round that this leader has last announced.
     announced: Round,
 }
@@ -68,6 +70,30 @@ impl StepInFlight {
             return;
         }
         cx.hosts.note_vote(cx.now, run_state, host, slot, vote);
+        // The lead of a host that has taken another route would wait for this vote.
+        if let Some(lead) =
+            run_state.spec().uses_relays().then(|| run_state.relay_of(host)).flatten()
+            && let Some(link) = cx.hosts[lead].link.filter(|&it| Some(it) != cx.hosts[host].link)
+        {
+            cx.act(Action::Send(link, Down::WantVotes(vote.generation, vote.step)));
+        }
+        self.note_progress(cx);
+    }
+
+    pub fn on_section_vote(&mut self, cx: &mut Context, link: LinkId, vote: SectionVote) {
+        let run_state = cx.run_state;
+        if (vote.generation, vote.step) != (run_state.generation(), run_state.position().next()) {
+            return;
+        }
+        // What a rank has said before its vote was ignored here, if it has begun a session elsewhere.
+        if !cx.view().is_section_on(vote.first, link) {
+            return cx.act(Action::Send(link, Down::WantVotes(vote.generation, vote.step)));
+        }
+        cx.hosts.note_section_vote(cx.now, run_state, vote);
+        self.note_progress(cx);
+    }
+
+    fn note_progress(&mut self, cx: &mut Context) {
         self.voted_at = Some(cx.clock.time());
         if cx.hosts.votes().is_complete() {
             self.has_last_vote = true;
@@ -76,9 +102,9 @@ impl StepInFlight {
     }
 
     /// The entry that ends the round in flight, if that is over.
-    pub fn propose(&self, cx: &mut Context, parts: Parts) -> Option<Entry> {
+    pub fn propose(&mut self, cx: &mut Context, parts: Parts) -> Option<Entry> {
         let view = cx.view();
-        let results = StepResults::gather(view)?;
+        let Some(results) = StepResults::gather(view) else { return self.ask_for_ranks(cx) };
         match parts.verification.review(view, &results) {
             Need::Entry(entry) => Some(*entry),
             Need::Time => None,
@@ -87,8 +113,22 @@ impl StepInFlight {
                 parts.verification.sample_beside_sync(cx, &results)
             }
             Need::Nothing if parts.membership.delays_commit(view) => None,
-            Need::Nothing => self.tally_votes(cx, &results, parts),
+            Need::Nothing => {
+                self.tally_votes(cx, &results, parts).or_else(|| self.ask_for_ranks(cx))
+            }
         }
+    }
+
+    /// If every section has voted and that does not settle the round, it takes each rank's own vote.
+    fn ask_for_ranks(&mut self, cx: &mut Context) -> Option<Entry> {
+        let run_state = cx.run_state;
+        let is_due = self.asked_at.is_none_or(|at| cx.now > at + run_state.spec().heartbeat());
+        if is_due && run_state.spec().uses_relays() && cx.hosts.votes().is_complete() {
+            self.asked_at = Some(cx.now);
+            let wanted = Down::WantVotes(run_state.generation(), run_state.position().next());
+            cx.act(Action::Broadcast(wanted));
+        }
+        None
     }
 
     /// Ends a round in which every host has voted: with a commit, or with what must come first.
@@ -187,7 +227,7 @@ impl StepInFlight {
                 if is_new_step { run_state.position().previous() } else { run_state.position() };
             self.send_round(cx, heard, is_routine(changes));
             cx.hosts.begin_round(run_state);
-            self.voted_at = None;
+            (self.voted_at, self.asked_at) = (None, None);
         } else if let [
             Change::TransferBegun(_) | Change::TransferCancelled(_) | Change::Debt { .. },
         ] = changes

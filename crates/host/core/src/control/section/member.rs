@@ -25,7 +25,7 @@ pub(super) struct Condition {
 pub(super) struct Member {
     pub session: u64,
     /// Its number, once the leader has welcomed this session.
-    host: Option<HostId>,
+    pub host: Option<HostId>,
     heard_at: Now,
     /// Whether it has sent a whole report since that welcome. Until then, the next two mean nothing.
     has_reported: bool,

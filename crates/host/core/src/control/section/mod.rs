@@ -66,6 +66,11 @@ impl Section {
         self.members.get_mut(&to).into_iter().for_each(|it| it.on_notice(notice));
     }
 
+    /// Whether the leader has welcomed the member's present session.
+    pub fn is_welcomed(&self, member: Incarnation) -> bool {
+        self.members.get(&member).is_some_and(|it| it.host.is_some())
+    }
+
     /// A member's connection has closed. Returns its last words, if the leader lacks them.
     pub fn on_gone(&mut self, host: Incarnation) -> Option<Request> {
         self.members.remove(&host)?.last_words()

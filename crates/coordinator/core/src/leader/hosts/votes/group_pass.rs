@@ -3,9 +3,7 @@
 
 use std::sync::Arc;
 
-use spareline_protocol::Summary;
-
-use super::tally::PassTotal;
+use spareline_protocol::{PassTotal, Summary};
 
 #[derive(Clone, Debug)]
 pub(crate) struct GroupPass {

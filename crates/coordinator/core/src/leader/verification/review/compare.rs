@@ -2,12 +2,9 @@
 //!
 //! This file knows nothing of the cluster. It is a function from results to a [`Finding`].
 
-use spareline_protocol::{GroupId, PassOutcome, Rank, Summary};
+use spareline_protocol::{GroupId, PassOutcome, PassTotal, Rank, Summary};
 
-use crate::{
-    leader::hosts::votes::{GroupPass, tally::PassTotal},
-    run_state::SkipReason,
-};
+use crate::{leader::hosts::votes::GroupPass, run_state::SkipReason};
 
 /// No batch is computed by more groups than this.
 pub const RESULTS_MAX: usize = 3;

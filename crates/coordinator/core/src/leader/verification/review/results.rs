@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use spareline_protocol::{Check, Digest, GroupId, GroupSet, Part, PassOutcome, Passes, Summary};
+use spareline_protocol::{
+    Check, Digest, GroupId, GroupSet, Part, PassOutcome, Passes, Summary, mix,
+};
 
 use super::compare::{GroupResult, Limits};
-use crate::leader::{View, hosts::votes::tally::mix};
+use crate::leader::View;
 
 /// One batch of the step, and what the groups that computed it got.
 pub struct Batch {

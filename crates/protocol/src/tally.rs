@@ -1,4 +1,4 @@
-//! What the votes of one section add up to.
+//! Votes, and what those of one section add up to.
 //!
 //! A section's lead adds up its ranks' votes, so that the leader's work for a step grows with sections
 //! and not with ranks. The leader does the same with the votes that reach it one by one.
@@ -7,7 +7,42 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use spareline_protocol::{Digest, Generation, GroupId, Rank, Slot, Step, Summary, Vote};
+use crate::{Digest, Generation, GroupId, Rank, Slot, Step, Summary};
+
+/// A host's promise that it has the whole reduced gradient of a round, and will apply it if the
+/// step commits.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vote {
+    /// The generation of the round. The leader ignores a vote from any other.
+    pub generation: Generation,
+    /// The step that the host votes to commit.
+    pub step: Step,
+    /// The digest of the state that the host computed its gradient from.
+    pub digest: Digest,
+    /// This rank's part of the squared norm of the reduced gradient.
+    pub norm_squared: f64,
+    /// Of the gradient of its own group's batch. This saves a report in every ordinary step.
+    pub summary: Option<Summary>,
+    /// For display, and for a policy that skips steps by their loss.
+    pub loss: Option<f32>,
+    /// The time from hearing of the step until having the gradient.
+    pub took: Duration,
+    /// The part of `took` that says nothing about the machine's speed: the time in the phases
+    /// `Snapshot`, `UserCode` and `LoadBatch`.
+    pub excused: Duration,
+    /// The part of `took` for which the trainer was blocked in collectives.
+    pub blocked: Duration,
+    /// If the host reduced blocks: the group whose gradient came last, and how long after all the
+    /// others.
+    pub waited: Option<(GroupId, Duration)>,
+    /// The trainer found, during this step or an earlier one, that training must end, as when its
+    /// data does. If that still stands, the leader finishes the run instead of committing this step.
+    pub stop_asked_in: Option<Step>,
+    /// Whether the host has sent its part of the round's transfer.
+    pub has_transferred: bool,
+    /// Whether most of the sum has stayed on the host's device, so that no peer can fetch it.
+    pub is_sum_partial: bool,
+}
 
 /// The votes of one section's ranks in one round, as they come in.
 #[derive(Clone, Debug, Default)]
@@ -29,7 +64,6 @@ impl Ballot {
     }
 
     /// How many ranks have voted.
-    #[cfg(test)]
     pub fn count(&self) -> usize {
         self.count
     }

@@ -1,0 +1,57 @@
+//! What a section's vote says of its hosts, until they are heard again.
+//!
+//! Such a vote visits no session, so the `View` adds it to what a session has.
+
+use std::collections::BTreeMap;
+
+use spareline_protocol::{Generation, HostId, Now, RestoreId, Slot, Step};
+
+use super::{LinkId, View};
+use crate::run_state::{Role, RunState};
+
+/// By each section's first slot, its latest vote.
+#[derive(Debug, Default)]
+pub(super) struct LatestVotes(BTreeMap<Slot, Latest>);
+
+#[derive(Debug)]
+struct Latest {
+    at: Now,
+    ranks: u32,
+    restore: RestoreId,
+    generation: Generation,
+    step: Step,
+}
+
+impl LatestVotes {
+    pub fn note(&mut self, at: Now, run_state: &RunState, first: Slot, ranks: u32) {
+        let (restore, generation) = (run_state.restore(), run_state.generation());
+        self.0.insert(
+            first,
+            Latest { at, ranks, restore, generation, step: run_state.position().next() },
+        );
+    }
+
+    /// The step that the host has voted for through its lead, unless it has been heard since.
+    pub fn of(&self, run_state: &RunState, host: HostId, heard_at: Now) -> Option<Step> {
+        let Role::Assigned { slot, since } = run_state.assignments().host(host).role else {
+            return None;
+        };
+        let (first, vote) = self.0.range(..=slot).next_back()?;
+        let is_voter = first.group == slot.group
+            && slot.rank.0 - first.rank.0 < vote.ranks
+            && since <= vote.generation;
+        (is_voter && vote.restore == run_state.restore() && heard_at <= vote.at)
+            .then_some(vote.step)
+    }
+}
+
+impl View<'_> {
+    /// Whether no rank of the section that begins at this slot is heard on another link.
+    pub(crate) fn is_section_on(&self, first: Slot, link: LinkId) -> bool {
+        let size = self.run_state.spec().ranks_per_relay();
+        let ranks = self.hosts.sections.speaking_ranks(first.group);
+        let holder = |rank| self.run_state.assignments().holder(Slot { rank, ..first });
+        let mut hosts = ranks.filter(|it| it.0 / size == first.rank.0 / size).filter_map(holder);
+        hosts.all(|host| self.session(host).link == Some(link))
+    }
+}
