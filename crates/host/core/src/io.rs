@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Chunk, Digest, Down, Ending, Incarnation, Inventory, LogId, Peer, PeerMessage, Rank, RunId,
-    RunSpec, SaveBudget, Settings, ShardId, Slot, Snapshot, Source, Step, StorageTask,
-    SumDiskEvent, SumDiskTask, SumFile, Up,
+    Chunk, Digest, Down, Ending, EvaluationAnswer, EvaluationId, EvaluationRequest, Incarnation,
+    Inventory, LogId, Peer, PeerMessage, Rank, RunId, RunSpec, SaveBudget, Settings, ShardId, Slot,
+    Snapshot, Source, Step, StorageTask, SumDiskEvent, SumDiskTask, SumFile, Up,
 };
 
 use super::task::{Done, Roster, Task, TaskProgress};
@@ -79,6 +79,8 @@ pub enum Event {
     /// The script waits for the sum of the last committed step to be stored. It repeats this, with a
     /// number of its own for the wait, until [`Effect::SumSettled`].
     AwaitSum(u64),
+    /// The script asks the leader for its next part of a shared evaluation.
+    Evaluation(EvaluationRequest),
     /// The trainer has a script, which may do work after a step. This comes before its first pass.
     HasScript {
         /// See [`spareline_protocol::FollowUp::takes_from_late_owner`].
@@ -172,6 +174,8 @@ pub enum Effect {
     Voted(Box<spareline_protocol::Vote>),
     /// Ends this [`Event::AwaitSum`].
     SumSettled(u64),
+    /// Answers an [`Event::Evaluation`].
+    Evaluation(EvaluationId, EvaluationAnswer),
 }
 
 impl Effect {

@@ -8,7 +8,10 @@ use std::{
 
 use spareline_host_core::{Done, Event, GroupMembers};
 use spareline_node::Hooks;
-use spareline_protocol::{Ending, Generation, Model, Peer, Rank, Refusal, Settings, Step};
+use spareline_protocol::{
+    Ending, EvaluationAnswer, EvaluationRequest, Generation, Model, Peer, Rank, Refusal, Settings,
+    Step,
+};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::{
@@ -153,6 +156,17 @@ impl Host {
     pub fn await_sum(&self, ticket: u64, timeout: Duration) -> bool {
         self.tell(Local::Event(Event::AwaitSum(ticket)));
         self.task_queue.has_settled_sum(ticket, timeout)
+    }
+
+    /// Asks the leader what to do next in a shared evaluation. `None` if no answer has come within `timeout`.
+    pub fn ask_about_evaluation(
+        &self,
+        request: EvaluationRequest,
+        timeout: Duration,
+    ) -> Option<EvaluationAnswer> {
+        let id = request.id;
+        self.tell(Local::Event(Event::Evaluation(request)));
+        self.task_queue.take_evaluation(id, timeout)
     }
 
     /// The group that the host is in, or will be in once it has taken over from another host. It is

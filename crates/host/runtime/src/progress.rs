@@ -51,6 +51,12 @@ impl Progress {
         self.0.lock().set_script_phase(Instant::now(), phase);
     }
 
+    /// Counts the coming time as the script's own code, until a phase is set or `longest` has passed.
+    /// It does nothing while a phase is set.
+    pub fn excuse_script(&self, longest: Duration) {
+        self.0.lock().excuse_script(Instant::now(), longest);
+    }
+
     /// Says that the script's own code is making progress, and may next show that after `quiet_for`.
     pub fn note_script_progress(&self, quiet_for: Duration) {
         self.0.lock().note_script_progress(Instant::now() + quiet_for);
@@ -80,6 +86,8 @@ struct Counters {
     held_up: Duration,
     /// The script's phase, and from when it counts as silent. It can outlast a task.
     script: Option<(ScriptPhase, Instant)>,
+    /// Set if that phase ends by itself.
+    excused_until: Option<Instant>,
     user_code: Stopwatch,
     load_batch: Stopwatch,
     at_work_until: Option<Instant>,
@@ -97,9 +105,17 @@ impl Counters {
     }
 
     fn set_script_phase(&mut self, now: Instant, phase: Option<ScriptPhase>) {
+        self.excused_until = None;
         self.script = phase.map(|phase| (phase, now));
         self.user_code.set_running(now, phase == Some(ScriptPhase::UserCode));
         self.load_batch.set_running(now, phase == Some(ScriptPhase::LoadBatch));
+    }
+
+    fn excuse_script(&mut self, now: Instant, longest: Duration) {
+        if self.script.is_none() || self.excused_until.is_some() {
+            self.set_script_phase(now, Some(ScriptPhase::UserCode));
+            self.excused_until = Some(now + longest);
+        }
     }
 
     fn note_script_progress(&mut self, until: Instant) {
@@ -115,7 +131,10 @@ impl Counters {
         }
     }
 
-    fn sample(&self, now: Instant) -> TaskProgress {
+    fn sample(&mut self, now: Instant) -> TaskProgress {
+        if let Some(end) = self.excused_until.filter(|&end| end <= now) {
+            self.set_script_phase(end, None);
+        }
         TaskProgress {
             collectives: self.collectives,
             blocked: self.blocked.read(now),
@@ -180,6 +199,18 @@ mod tests {
         let silence = |at| counters.sample(start + ms(at)).script.unwrap().1;
         assert_eq!([400, 530].map(silence), [ms(0), ms(30)]);
         assert_eq!(counters.sample(start + ms(530)).script_time(), ms(530));
+    }
+
+    #[test]
+    fn an_excuse_ends_by_itself_and_leaves_a_declared_phase_alone() {
+        let (mut counters, start) = (Counters::default(), Instant::now());
+        counters.excuse_script(start, ms(100));
+        assert_eq!(counters.sample(start + ms(50)).script, Some((ScriptPhase::UserCode, ms(50))));
+        let sample = counters.sample(start + ms(150));
+        assert_eq!((sample.script, sample.script_time()), (None, ms(100)));
+        counters.set_script_phase(start + ms(200), Some(ScriptPhase::UserCode));
+        counters.excuse_script(start + ms(210), ms(0));
+        assert_eq!(counters.sample(start + ms(250)).script, Some((ScriptPhase::UserCode, ms(50))));
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use spareline_host_core::{GroupMembers, Roster, Task};
-use spareline_protocol::{Ending, Peer, Step};
+use spareline_protocol::{Ending, EvaluationAnswer, EvaluationId, Peer, Step};
 
 /// What a trainer is to do next.
 #[derive(Debug)]
@@ -55,6 +55,8 @@ struct Shared {
     noted_finish: Option<Step>,
     /// The latest wait for a sum that is over.
     settled_sum: Option<u64>,
+    /// The leader's latest answer in a shared evaluation, until the trainer takes it.
+    evaluation: Option<(EvaluationId, EvaluationAnswer)>,
 }
 
 impl Shared {
@@ -102,6 +104,21 @@ impl TaskQueue {
     pub fn has_settled_sum(&self, ticket: u64, timeout: Duration) -> bool {
         let is_over = |it: &Shared| it.settled_sum >= Some(ticket) || it.ending.is_some();
         is_over(&self.wait(timeout, is_over))
+    }
+
+    pub fn note_evaluation(&self, id: EvaluationId, answer: EvaluationAnswer) {
+        self.change(|shared| shared.evaluation = Some((id, answer)));
+    }
+
+    /// `Wait` comes only after the whole `timeout`, since the total may follow it.
+    pub fn take_evaluation(&self, id: EvaluationId, timeout: Duration) -> Option<EvaluationAnswer> {
+        let has_news = |shared: &Shared| {
+            shared
+                .evaluation
+                .as_ref()
+                .is_some_and(|it| it.0 == id && it.1 != EvaluationAnswer::Wait)
+        };
+        self.wait(timeout, has_news).evaluation.take().filter(|it| it.0 == id).map(|it| it.1)
     }
 
     pub fn result(&self) -> Option<RunResult> {

@@ -4,11 +4,11 @@ use std::{fmt::Display, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use pyo3::{exceptions::PyValueError, prelude::*};
+use pyo3::{IntoPyObjectExt, exceptions::PyValueError, prelude::*};
 use spareline_host::{self as host, Cancel, Next, Progress, Rosters, ScriptPhase, Snapshotter};
 use spareline_protocol::{
-    Chunk, Digest, Ending, Generation, HostJob, Model, Peer, PlacementHint, Refusal, Script, Step,
-    Trait,
+    Chunk, Digest, Ending, EvaluationAnswer, EvaluationId, EvaluationRequest, Figures, Generation,
+    HostJob, Model, Peer, PlacementHint, Refusal, Script, Step, Trait,
 };
 use spareline_store::snapshot::{Label, Sink};
 
@@ -334,6 +334,29 @@ impl Host {
     fn await_sum(&self, py: Python<'_>, ticket: u64) -> PyResult<bool> {
         let host = self.running()?;
         Ok(py.detach(|| host.await_sum(ticket, SIGNAL_POLL * 4)))
+    }
+
+    /// Returns the part to compute next, the total, "wait", "over", or `None` if the leader has not
+    /// answered. It waits only briefly, and without the GIL.
+    fn ask_about_evaluation(
+        &self,
+        py: Python<'_>,
+        id: (u64, u64, u16),
+        finished: Option<(u16, Figures)>,
+    ) -> PyResult<Py<PyAny>> {
+        let id = EvaluationId { step: Step(id.0), weights: Digest(id.1), parts: id.2 };
+        let (host, request) = (self.running()?, EvaluationRequest { id, finished });
+        match py.detach(|| host.ask_about_evaluation(request, SIGNAL_POLL * 4)) {
+            Some(EvaluationAnswer::Take(part)) => part.into_py_any(py),
+            Some(EvaluationAnswer::Total(figures)) => figures.into_py_any(py),
+            Some(EvaluationAnswer::Wait) => "wait".into_py_any(py),
+            Some(EvaluationAnswer::Over) => "over".into_py_any(py),
+            None => Ok(py.None()),
+        }
+    }
+
+    fn excuse_script(&self, longest_s: f64) {
+        self.progress.excuse_script(Duration::try_from_secs_f64(longest_s).unwrap_or_default());
     }
 
     fn announce_restart(&self) -> PyResult<()> {

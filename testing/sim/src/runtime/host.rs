@@ -213,7 +213,7 @@ impl World {
                 self.check_script_waited(node, spareline_protocol::Step(step))
             }
             Effect::FinishNoted(step) => self.note_returned_stop(step),
-            Effect::Coordinators(_) | Effect::Exchanging(_) => {}
+            Effect::Coordinators(_) | Effect::Evaluation(..) | Effect::Exchanging(_) => {}
         }
     }
 

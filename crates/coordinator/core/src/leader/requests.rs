@@ -66,6 +66,9 @@ impl Leader {
                 self.job.on_finish_request(host, step);
                 cx.clock.wake_now();
             }
+            (Request::Evaluation(request), Some(host)) => {
+                self.evaluations.on_request(cx, host, request)
+            }
             (Request::AwaitSum(step), Some(host)) => {
                 cx.storage.sums.writes.on_script_waiting(host, step)
             }

@@ -150,6 +150,7 @@ impl Driver {
                 }
             }
             Effect::FinishNoted(step) => self.task_queue.note_finish(step),
+            Effect::Evaluation(id, answer) => self.task_queue.note_evaluation(id, answer),
             Effect::SumSettled(ticket) => self.task_queue.note_settled_sum(ticket),
             Effect::Voted(_) => {}
             Effect::Abandon => self.peers.abandon(),
