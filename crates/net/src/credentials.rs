@@ -1,20 +1,18 @@
 //! A run's credentials: a folder with `ca.pem`, and for each role a certificate with its key.
 //!
-//! A machine needs only `ca.pem` and its own role's file. The authority's key is never written to
-//! disk, so nobody can issue further certificates.
+//! A machine needs only `ca.pem` and its own role's file. A process follows changes of those two,
+//! which apply to its later connections.
 
 use std::{
-    fmt, fs,
-    io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
-    path::Path,
-    sync::Arc,
+    error::Error,
+    fmt,
+    path::{Path, PathBuf},
+    sync::{Arc, Weak},
+    thread,
+    time::Duration,
 };
 
-use rcgen::{
-    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair, KeyUsagePurpose,
-};
+use parking_lot::RwLock;
 use rustls::{
     ServerConfig,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
@@ -23,104 +21,120 @@ use spareline_protocol::Refusal;
 
 use crate::{Role, Seal, tls};
 
-const AUTHORITY_FILE: &str = "ca.pem";
+pub(crate) const AUTHORITY_FILE: &str = "ca.pem";
+const READ_EVERY: Duration = Duration::from_secs(10);
 
 /// One role's credentials, ready for use.
-#[derive(Clone, Debug)]
-pub struct Credentials {
-    pub(crate) tls: tls::Configs,
-    pub(crate) seal: Seal,
+#[derive(Clone)]
+pub struct Credentials(Arc<Source>);
+
+struct Source {
+    dir: PathBuf,
+    role: Role,
+    loaded: RwLock<Loaded>,
+}
+
+struct Loaded {
+    /// Those of `ca.pem` and of the role's file.
+    texts: [String; 2],
+    tls: tls::Configs,
+    seal: Seal,
 }
 
 impl Credentials {
-    /// Makes a new set in `dir`, overwriting nothing. Browsers will accept the coordinators'
-    /// status page under `page_names` (host names or IP addresses) and on loopback.
-    pub fn create(dir: &Path, page_names: &[String]) -> Result<(), Refusal> {
-        let reserved = |name: &&String| name.to_lowercase().ends_with(".spareline");
-        if let Some(name) = page_names.iter().find(reserved) {
-            let cause = format!("{name} is reserved for a role");
-            return Err(Refusal::new(cause, "give the coordinators' real host names"));
-        }
-        let files = generate_files(page_names).map_err(|error| {
-            Refusal::new(format!("cannot make certificates: {error}"), "give plain host names")
-        })?;
-        if let Some((name, _)) = files.iter().find(|(name, _)| dir.join(name).exists()) {
-            let cause = format!("{} exists already", dir.join(name).display());
-            return Err(Refusal::new(cause, "choose an empty folder, or go on using this set"));
-        }
-        spareline_node::own_folder(dir)?;
-        write_private(dir, &files).map_err(|error| {
-            let cause = format!("cannot write credentials to {}: {error}", dir.display());
-            Refusal::new(cause, "choose a folder that you may write to")
-        })
-    }
-
     /// Reads a role's credentials from `dir`, and checks that they match the `ca.pem` there.
     pub fn load(dir: &Path, role: Role) -> Result<Self, Refusal> {
-        let unusable = |path: &Path, why: &dyn fmt::Display| {
-            Refusal::new(
-                format!("cannot use {} as credentials: {why}", path.display()),
-                format!(
-                    "copy {AUTHORITY_FILE} and {} from the folder that `spareline credentials` made",
-                    role.file_name()
-                ),
-            )
-        };
-        let (ca_path, path) = (dir.join(AUTHORITY_FILE), dir.join(role.file_name()));
-        spareline_node::check_path(&ca_path).and_then(|()| spareline_node::check_path(&path))?;
-        let read = |path| spareline_node::read_checked(path).map_err(|e| unusable(path, &e));
-        let (ca, own) = (read(&ca_path)?, read(&path)?);
-        let ca = CertificateDer::from_pem_slice(&ca).map_err(|e| unusable(&ca_path, &e))?;
-        let certificate = CertificateDer::from_pem_slice(&own).map_err(|e| unusable(&path, &e))?;
-        let key = PrivateKeyDer::from_pem_slice(&own).map_err(|e| unusable(&path, &e))?;
-        if tls::role_of(&certificate) != Some(role) {
-            return Err(unusable(&path, &format!("it is not for the role of {role}")));
-        }
-        let seal = Seal::derive(key.secret_der());
-        let tls = tls::configure(ca, certificate, key).map_err(|error| unusable(&path, &error))?;
-        Ok(Self { tls, seal })
+        let loaded = RwLock::new(Loaded::new(dir, role, read_texts(dir, role)?)?);
+        // A script may change its working folder.
+        let dir = std::path::absolute(dir).map_err(|error| unusable(dir, &error))?;
+        let source = Arc::new(Source { dir, role, loaded });
+        // The folder may be on a shared file system, whose stalls must not delay a connection.
+        let followed = Arc::downgrade(&source);
+        let thread = thread::Builder::new().name("spareline-keys".into());
+        thread.spawn(move || follow(&followed)).map_err(|error| unusable(&source.dir, &error))?;
+        Ok(Self(source))
     }
 
-    /// The TLS configuration of a coordinator's status page. It requires a client certificate of an
-    /// operator or a coordinator.
+    /// Takes up changed files now, and not within the next ten seconds. After an error the
+    /// earlier ones stay in use.
+    pub fn reload(&self) -> Result<(), Refusal> {
+        let Source { dir, role, loaded } = &*self.0;
+        let texts = read_texts(dir, *role)?;
+        if texts != loaded.read().texts {
+            *loaded.write() = Loaded::new(dir, *role, texts)?;
+            tracing::info!("took up changed credentials");
+        }
+        Ok(())
+    }
+
+    /// The TLS configuration of a coordinator's status page. It requires a client certificate of any
+    /// role but a host's.
     pub fn http_server_config(&self) -> Arc<ServerConfig> {
-        self.tls.http.clone()
+        self.tls().http
+    }
+
+    pub(crate) fn tls(&self) -> tls::Configs {
+        self.0.loaded.read().tls.clone()
+    }
+
+    pub(crate) fn seal(&self) -> Seal {
+        self.0.loaded.read().seal.clone()
     }
 }
 
-/// The name and the text of each file.
-fn generate_files(page_names: &[String]) -> Result<Vec<(String, String)>, rcgen::Error> {
-    let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, "Spareline run");
-    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let authority = CertifiedIssuer::self_signed(params, KeyPair::generate()?)?;
+impl fmt::Debug for Credentials {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.0.dir.join(self.0.role.file_name()).display())
+    }
+}
 
-    let mut files = vec![(AUTHORITY_FILE.to_owned(), authority.pem())];
-    for role in Role::ALL {
-        let mut names = vec![role.certified_name()];
-        if role == Role::Coordinator {
-            names.extend(["localhost", "127.0.0.1", "::1"].map(String::from));
-            names.extend_from_slice(page_names);
+impl Loaded {
+    fn new(dir: &Path, role: Role, texts: [String; 2]) -> Result<Self, Refusal> {
+        let [authorities, own] = &texts;
+        CertificateDer::from_pem_slice(authorities.as_bytes())
+            .map_err(|error| unusable(&dir.join(AUTHORITY_FILE), &error))?;
+        let parse = || {
+            if tls::role_of(&CertificateDer::from_pem_slice(own.as_bytes())?) != Some(role) {
+                return Err(format!("it is not for the role of {role}").into());
+            }
+            let keys =
+                PrivateKeyDer::pem_slice_iter(own.as_bytes()).collect::<Result<Vec<_>, _>>()?;
+            let seal = Seal::derive(keys.iter().map(PrivateKeyDer::secret_der));
+            Ok::<_, Box<dyn Error>>((tls::configure(authorities, own)?, seal))
+        };
+        let (tls, seal) = parse().map_err(|error| unusable(&dir.join(role.file_name()), &error))?;
+        Ok(Self { texts, tls, seal })
+    }
+}
+
+fn follow(source: &Weak<Source>) {
+    let mut last_error = None;
+    loop {
+        thread::sleep(READ_EVERY);
+        let Some(source) = source.upgrade() else { return };
+        let error = Credentials(source).reload().err();
+        if let Some(it) = error.as_ref().filter(|_| error != last_error) {
+            tracing::warn!(cause = it.cause, "the earlier credentials stay in use");
         }
-        let mut params = CertificateParams::new(names)?;
-        params.distinguished_name.push(DnType::CommonName, format!("Spareline {role}"));
-        params.use_authority_key_identifier_extension = true;
-        params.extended_key_usages =
-            vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
-        let key = KeyPair::generate()?;
-        let certificate = params.signed_by(&key, &authority)?;
-        files.push((role.file_name(), certificate.pem() + &key.serialize_pem()));
+        last_error = error;
     }
-    Ok(files)
 }
 
-fn write_private(dir: &Path, files: &[(String, String)]) -> io::Result<()> {
-    for (name, text) in files {
-        let mut file =
-            fs::File::options().write(true).create_new(true).mode(0o600).open(dir.join(name))?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-    }
-    Ok(())
+fn read_texts(dir: &Path, role: Role) -> Result<[String; 2], Refusal> {
+    Ok([read_file(&dir.join(AUTHORITY_FILE))?, read_file(&dir.join(role.file_name()))?])
+}
+
+pub(crate) fn read_file(path: &Path) -> Result<String, Refusal> {
+    spareline_node::check_path(path)?;
+    let bytes = spareline_node::read_checked(path).map_err(|error| unusable(path, &error))?;
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
+}
+
+fn unusable(path: &Path, why: &dyn fmt::Display) -> Refusal {
+    Refusal::new(
+        format!("cannot use {} as credentials: {why}", path.display()),
+        format!(
+            "copy {AUTHORITY_FILE} and the role's file from the folder that `spareline credentials` made"
+        ),
+    )
 }

@@ -6,6 +6,7 @@
 
 #![warn(missing_docs)]
 
+mod authority;
 mod credentials;
 mod frame;
 mod greeting;
@@ -24,6 +25,7 @@ mod tcp;
 mod tls;
 mod writer;
 
+pub use authority::Rotation;
 pub use credentials::Credentials;
 pub use frame::Frame;
 pub use greeting::{Denial, Greeting, Introduction, Purpose};

@@ -219,7 +219,7 @@ impl Acceptor {
         socket.peek(&mut first).await?;
         match (self.network.security().credentials(), first == [tls::HANDSHAKE_RECORD]) {
             (Some(credentials), true) => {
-                let acceptor = TlsAcceptor::from(credentials.tls.server.clone());
+                let acceptor = TlsAcceptor::from(credentials.tls().server);
                 let mut stream = Box::new(Box::pin(acceptor.accept(socket)).await?);
                 let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
                 let (role, home) = (certificate.and_then(tls::role_of), self.home.clone());

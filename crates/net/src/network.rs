@@ -74,7 +74,7 @@ impl Security {
     /// The seal of this node's role. Without credentials there is no secret, and it holds only
     /// against those who do not know the place.
     pub fn seal(&self) -> Seal {
-        self.credentials().map_or_else(|| Seal::derive(&[]), |it| it.seal.clone())
+        self.credentials().map_or_else(|| Seal::derive([&[][..]]), Credentials::seal)
     }
 
     /// The node's credentials, if it uses TLS.
@@ -265,7 +265,7 @@ impl Network {
         role: Role,
     ) -> io::Result<TlsStream<TcpStream>> {
         let (connector, socket) =
-            (TlsConnector::from(credentials.tls.client.clone()), socket.into_std()?);
+            (TlsConnector::from(credentials.tls().client), socket.into_std()?);
         let handshake = async move {
             connector.connect(tls::server_name(role), TcpStream::from_std(socket)?).await
         };

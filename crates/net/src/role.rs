@@ -9,13 +9,15 @@ pub enum Role {
     Coordinator,
     /// A process that trains.
     Host,
-    /// A person or a monitoring system that uses the admin API.
+    /// A person or a program that uses the admin API.
     Operator,
+    /// Whoever may only read the status page and the metrics.
+    Monitor,
 }
 
 impl Role {
     /// Every role.
-    pub const ALL: [Self; 3] = [Self::Coordinator, Self::Host, Self::Operator];
+    pub const ALL: [Self; 4] = [Self::Coordinator, Self::Host, Self::Operator, Self::Monitor];
 
     /// The DNS name in this role's certificate. It names the role, not a machine.
     pub(crate) fn certified_name(self) -> String {
@@ -34,6 +36,7 @@ impl fmt::Display for Role {
             Self::Coordinator => "coordinator",
             Self::Host => "host",
             Self::Operator => "operator",
+            Self::Monitor => "monitor",
         })
     }
 }

@@ -6,18 +6,20 @@ use ring::{
 };
 
 /// A secret that all nodes of one role have, because it is derived from their private key.
+/// During a rotation it closes with the key in use, and opens with either.
 #[derive(Clone, Debug)]
-pub struct Seal(Prk);
+pub struct Seal(Vec<Prk>);
 
 impl Seal {
-    pub(crate) fn derive(secret: &[u8]) -> Self {
-        Self(Salt::new(HKDF_SHA256, b"spareline seal").extract(secret))
+    pub(crate) fn derive<'a>(secrets: impl IntoIterator<Item = &'a [u8]>) -> Self {
+        let salt = Salt::new(HKDF_SHA256, b"spareline seal");
+        Self(secrets.into_iter().map(|it| salt.extract(it)).collect())
     }
 
     /// Seals `content` for one place. It does not open at any other.
     pub fn close(&self, place: &str, content: &[u8]) -> Vec<u8> {
         let (nonce, mut sealed): ([u8; NONCE_LEN], _) = (rand::random(), content.to_vec());
-        self.key(place)
+        key(&self.0[0], place)
             .seal_in_place_append_tag(
                 Nonce::assume_unique_for_key(nonce),
                 Aad::empty(),
@@ -31,15 +33,18 @@ impl Seal {
     /// Returns `None` unless a holder of this seal has made exactly these bytes for this place.
     pub fn open(&self, place: &str, sealed: &[u8]) -> Option<Vec<u8>> {
         let (sealed, nonce) = sealed.split_last_chunk()?;
-        let (nonce, mut content) = (Nonce::assume_unique_for_key(*nonce), sealed.to_vec());
-        let length = self.key(place).open_in_place(nonce, Aad::empty(), &mut content).ok()?.len();
-        content.truncate(length);
-        Some(content)
+        self.0.iter().find_map(|secret| {
+            let (nonce, mut content) = (Nonce::assume_unique_for_key(*nonce), sealed.to_vec());
+            let length =
+                key(secret, place).open_in_place(nonce, Aad::empty(), &mut content).ok()?.len();
+            content.truncate(length);
+            Some(content)
+        })
     }
+}
 
-    fn key(&self, place: &str) -> LessSafeKey {
-        let place = [place.as_bytes()];
-        let key = self.0.expand(&place, &CHACHA20_POLY1305).expect("a key is one hash long");
-        LessSafeKey::new(key.into())
-    }
+fn key(secret: &Prk, place: &str) -> LessSafeKey {
+    let place = [place.as_bytes()];
+    let key = secret.expand(&place, &CHACHA20_POLY1305).expect("a key is one hash long");
+    LessSafeKey::new(key.into())
 }

@@ -11,7 +11,7 @@ use rustls::{
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
         verify_server_name,
     },
-    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::{
         ParsedCertificate, WebPkiClientVerifier,
         danger::{ClientCertVerified, ClientCertVerifier},
@@ -57,15 +57,16 @@ pub(crate) fn role_of(certificate: &CertificateDer<'_>) -> Option<Role> {
     Role::ALL.into_iter().find(|&role| verify_server_name(&parsed, &server_name(role)).is_ok())
 }
 
-pub(crate) fn configure(
-    authority: CertificateDer<'static>,
-    certificate: CertificateDer<'static>,
-    key: PrivateKeyDer<'static>,
-) -> Result<Configs, Box<dyn Error>> {
+/// Takes the texts of `ca.pem` and of a role's file, whose first certificate and key are used.
+pub(crate) fn configure(authorities: &str, own: &str) -> Result<Configs, Box<dyn Error>> {
+    let certificate = CertificateDer::from_pem_slice(own.as_bytes())?;
+    let key = PrivateKeyDer::from_pem_slice(own.as_bytes())?;
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let mut roots = RootCertStore::empty();
-    roots.add(authority)?;
+    for authority in CertificateDer::pem_slice_iter(authorities.as_bytes()) {
+        roots.add(authority?)?;
+    }
     let roots = Arc::new(roots);
     let verifier =
         WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
@@ -73,19 +74,19 @@ pub(crate) fn configure(
         .verify_client_cert(&certificate, &[], StoppedClock::READING)
         .map_err(|_| "it belongs to another set than the ca.pem beside it")?;
 
-    let server = |admits_hosts| {
+    let server = |refused| {
         let mut config =
             ServerConfig::builder_with_details(provider.clone(), Arc::new(StoppedClock))
                 .with_protocol_versions(&[&TLS13])?
                 .with_client_cert_verifier(Arc::new(Callers {
                     verifier: verifier.clone(),
-                    admits_hosts,
+                    refused,
                 }))
                 .with_single_cert(vec![certificate.clone()], key.clone_key())?;
         config.send_tls13_tickets = 0;
         Ok::<_, rustls::Error>(Arc::new(config))
     };
-    let (http, server) = (server(false)?, server(true)?);
+    let (http, server) = (server(Role::Host)?, server(Role::Monitor)?);
     let servers = WebPkiServerVerifier::builder_with_provider(roots, provider.clone()).build()?;
     let mut client = ClientConfig::builder_with_details(provider, Arc::new(StoppedClock))
         .with_protocol_versions(&[&TLS13])?
@@ -105,8 +106,8 @@ const NO_INTERMEDIATES: &[CertificateDer<'static>] = &[];
 #[derive(Debug)]
 struct Callers {
     verifier: Arc<dyn ClientCertVerifier>,
-    /// HTTP has no greeting in which the role could be checked.
-    admits_hosts: bool,
+    /// The role that has nothing to do on this port.
+    refused: Role,
 }
 
 impl ClientCertVerifier for Callers {
@@ -118,9 +119,8 @@ impl ClientCertVerifier for Callers {
     ) -> Result<ClientCertVerified, rustls::Error> {
         let verified = self.verifier.verify_client_cert(certificate, NO_INTERMEDIATES, now)?;
         match role_of(certificate) {
-            Some(Role::Coordinator | Role::Operator) => Ok(verified),
-            Some(Role::Host) if self.admits_hosts => Ok(verified),
-            Some(Role::Host) | None => Err(CertificateError::ApplicationVerificationFailure.into()),
+            Some(role) if role != self.refused => Ok(verified),
+            _ => Err(CertificateError::ApplicationVerificationFailure.into()),
         }
     }
 

@@ -2,7 +2,9 @@
 
 use std::{net::SocketAddr, path::Path, time::Duration};
 
-use spareline_net::{Connection, Credentials, DialError, Frame, Network, Purpose, Role, Security};
+use spareline_net::{
+    Connection, Credentials, DialError, Frame, Network, Purpose, Role, Rotation, Security,
+};
 use spareline_node::{
     Hooks, Switches,
     hooks::{Cut, encode},
@@ -66,7 +68,7 @@ async fn large_payloads_cross_with_and_without_tls() {
 #[tokio::test]
 async fn a_role_allows_only_its_own_purposes() {
     let dir = new_credentials();
-    let [coordinator, host, operator] = Role::ALL.map(|role| certified(dir.path(), role));
+    let [coordinator, host, operator, monitor] = Role::ALL.map(|role| certified(dir.path(), role));
     let (address, _accepted) = serve(&coordinator, Role::Coordinator);
     host.dial(&address, Purpose::Control).await.unwrap();
     operator.dial(&address, Purpose::Admin).await.unwrap();
@@ -78,6 +80,42 @@ async fn a_role_allows_only_its_own_purposes() {
         (&operator, Purpose::Control),
     ] {
         assert!(incompatibility(network, &address, purpose).await.contains("does not allow"));
+    }
+    let (of_host, _accepted) = serve(&host, Role::Host);
+    incompatibility(&monitor, &address, Purpose::Admin).await;
+    incompatibility(&monitor, &of_host, Purpose::Shards).await;
+}
+
+#[tokio::test]
+async fn nodes_in_neighbouring_stages_of_a_rotation_accept_each_other_and_no_others_do() {
+    let dir = new_credentials();
+    // A set need not have this file.
+    std::fs::remove_file(dir.path().join("monitor.pem")).unwrap();
+    let running = certified(dir.path(), Role::Host);
+    let mut stages = Vec::new();
+    for expected in [None, Some(Rotation::Trusted), Some(Rotation::InUse), Some(Rotation::Done)] {
+        assert_eq!(expected.map(|_| Credentials::rotate(dir.path(), &[]).unwrap()), expected);
+        let copy = tempfile::tempdir().unwrap();
+        for file in ["ca.pem", "host.pem"] {
+            std::fs::copy(dir.path().join(file), copy.path().join(file)).unwrap();
+        }
+        stages.push(certified(copy.path(), Role::Host));
+    }
+    Credentials::load(dir.path(), Role::Monitor).unwrap();
+    let credentials = running.security().credentials().unwrap();
+    credentials.reload().unwrap();
+    std::fs::write(dir.path().join("host.pem"), "half a file").unwrap();
+    assert!(credentials.reload().is_err());
+    stages[3] = running;
+
+    for (nth, node) in stages.iter().enumerate() {
+        let (address, _accepted) = serve(node, Role::Host);
+        for (other, caller) in stages.iter().enumerate() {
+            let are_neighbours = nth.abs_diff(other) < 2;
+            assert_eq!(caller.dial(&address, Purpose::Shards).await.is_ok(), are_neighbours);
+            let sealed = caller.security().seal().close("here", b"text");
+            assert!(!are_neighbours || node.security().seal().open("here", &sealed).is_some());
+        }
     }
 }
 

@@ -4,7 +4,8 @@ image: spareline:0.1.0
 imagePullSecrets: []
 priorityClassName: ""
 
-# An immutable Secret with the files of `spareline credentials`. Each pod gets only its role's key.
+# A Secret with the files of `spareline credentials`. Each pod gets only its role's key. Running pods
+# follow its changes, so change it only by the stages of `spareline credentials --rotate`.
 credentials: spareline-credentials-1
 
 # The [run] table of docs/CONFIGURATION.md. `name` is the release's name unless you give one.

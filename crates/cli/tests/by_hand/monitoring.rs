@@ -15,7 +15,7 @@ use spareline_net::{Network, Security};
 
 use crate::{
     cluster::{COORDINATORS, Cluster},
-    command::eventually,
+    command::{eventually, output},
 };
 
 const ALERTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
@@ -89,9 +89,12 @@ fn with_credentials_only_operators_see_the_page() {
     cluster.until_whole();
     assert_eq!(cluster.get("c0", "/status"), None);
 
-    for (flags, is_let_in) in
-        [("--cert operator.pem", true), ("--cert host.pem", false), ("", false)]
-    {
+    for (flags, is_let_in) in [
+        ("--cert operator.pem", true),
+        ("--cert monitor.pem", true),
+        ("--cert host.pem", false),
+        ("", false),
+    ] {
         let mut curl = Command::new("curl");
         curl.current_dir(cluster.path("keys")).args([
             "--noproxy",
@@ -104,6 +107,41 @@ fn with_credentials_only_operators_see_the_page() {
         let Some(output) = run_if_installed(&mut curl) else { return };
         assert_eq!(output.status.success(), is_let_in, "{flags}: {output:?}");
     }
+}
+
+#[test]
+fn credentials_are_rotated_while_the_run_trains() {
+    let mut cluster = Cluster::new();
+    cluster.run("credentials keys");
+    fs::create_dir(cluster.path("old")).unwrap();
+    for file in ["ca.pem", "operator.pem"] {
+        fs::copy(cluster.path("keys").join(file), cluster.path("old").join(file)).unwrap();
+    }
+    let nodes = ["c0", "c1", "c2", "h0", "h1", "h2"];
+    cluster.flags = "--credentials keys";
+    cluster.start(&nodes);
+    cluster.run("init");
+    cluster.until_whole();
+    for stage in 1..=3 {
+        let reloads = |name| cluster.log_of(name).matches("took up changed credentials").count();
+        let before = nodes.map(reloads);
+        assert!(
+            output(cluster.dir.path(), "credentials keys --rotate", 0)
+                .contains(&format!("{stage} of 3"))
+        );
+        for (name, before) in nodes.into_iter().zip(before) {
+            eventually("the node has the new files", || (reloads(name) > before).then_some(()));
+        }
+        cluster.until_whole();
+    }
+    // A process that has only the new set gets its state from those that began with the old one.
+    cluster.kill(&["h1"]);
+    cluster.start(&["h1"]);
+    assert_eq!(cluster.until_whole().restores, 0);
+    cluster.flags = "--credentials old";
+    eventually("the old set is refused", || {
+        (!cluster.try_run("status").status.success()).then_some(())
+    });
 }
 
 #[test]

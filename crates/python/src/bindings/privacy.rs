@@ -10,7 +10,8 @@ use super::failure;
 /// See [`spareline_net::Seal`].
 #[pyclass(frozen, module = "spareline._native")]
 pub struct Seal {
-    seal: spareline_net::Seal,
+    /// Its seal follows a rotation of the credentials.
+    security: Security,
     /// Whether it is from credentials. Anybody can make one that is not.
     #[pyo3(get)]
     is_secret: bool,
@@ -21,15 +22,15 @@ impl Seal {
     #[new]
     fn new(credentials: Option<PathBuf>) -> PyResult<Self> {
         let security = Security::from_flags(credentials.as_deref(), Role::Host, false);
-        Ok(Self { seal: security.map_err(failure)?.seal(), is_secret: credentials.is_some() })
+        Ok(Self { security: security.map_err(failure)?, is_secret: credentials.is_some() })
     }
 
     fn close(&self, py: Python<'_>, place: &str, content: &[u8]) -> Vec<u8> {
-        py.detach(|| self.seal.close(place, content))
+        py.detach(|| self.security.seal().close(place, content))
     }
 
     fn open(&self, py: Python<'_>, place: &str, sealed: &[u8]) -> Option<Vec<u8>> {
-        py.detach(|| self.seal.open(place, sealed))
+        py.detach(|| self.security.seal().open(place, sealed))
     }
 }
 

@@ -14,8 +14,8 @@ spec:
         # Certificates name a role, and no pod.
         serverName: localhost
         ca: {secret: {name: {{ quote .Values.credentials }}, key: ca.pem}}
-        cert: {secret: {name: {{ quote .Values.credentials }}, key: operator.pem}}
-        keySecret: {name: {{ quote .Values.credentials }}, key: operator.pem}
+        cert: {secret: {name: {{ quote .Values.credentials }}, key: monitor.pem}}
+        keySecret: {name: {{ quote .Values.credentials }}, key: monitor.pem}
 {{- end }}
 {{- if .Values.monitoring.rules }}
 ---

@@ -92,7 +92,7 @@ fn parse_stored_sums(mode: &str) -> Result<StoredSumsMode, serde_json::Error> {
 impl Args {
     pub(super) fn check(&self) -> Result<(), Refusal> {
         self.program.check()?;
-        for role in Role::ALL {
+        for role in [Role::Coordinator, Role::Host, Role::Operator] {
             Security::from_flags(self.credentials.as_deref(), role, false)?;
         }
         if ![1, 3, 5].contains(&self.coordinators) {

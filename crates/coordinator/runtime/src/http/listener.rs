@@ -21,6 +21,7 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use spareline_net::Credentials;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
@@ -33,7 +34,7 @@ const CONNECTIONS_MAX: usize = 256;
 const IDLE_MAX: Duration = Duration::from_secs(20);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
-pub async fn serve(socket: TcpListener, tls: Option<TlsAcceptor>, router: Router) {
+pub async fn serve(socket: TcpListener, tls: Option<Credentials>, router: Router) {
     // Each connection in order of arrival, and whether it has shown a certificate or made a request.
     let mut connections = Vec::<(JoinHandle<_>, Arc<AtomicBool>)>::new();
     loop {
@@ -60,13 +61,14 @@ pub async fn serve(socket: TcpListener, tls: Option<TlsAcceptor>, router: Router
 
 async fn admit(
     stream: TcpStream,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Credentials>,
     router: Router,
     is_known: Arc<AtomicBool>,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
     match tls {
-        Some(tls) => {
+        Some(credentials) => {
+            let tls = TlsAcceptor::from(credentials.http_server_config());
             let stream = timeout(IDLE_MAX, tls.accept(stream)).await??;
             is_known.store(true, Relaxed);
             converse(stream, router, &is_known).await

@@ -89,7 +89,7 @@ impl Page {
     /// Serves until the result is dropped.
     pub fn spawn(self, inbox: Inbox, peers: Arc<Peers>) -> io::Result<oneshot::Sender<()>> {
         let Self { socket, network, address } = self;
-        let tls = network.security().credentials().map(|set| set.http_server_config().into());
+        let tls = network.security().credentials().cloned();
         let client = Mutex::new((Vec::new(), Client::new(Vec::new(), network.clone())));
         let mut router = routes(Backend { inbox, peers, network, client });
         if tls.is_none() && address.ip().is_loopback() {

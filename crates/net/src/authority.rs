@@ -1,0 +1,189 @@
+//! Makes a run's credentials, and replaces them while the run goes on.
+//!
+//! The authority's key is never written to disk, so a rotation makes a whole new set. It has three
+//! stages, and nodes in two neighbouring ones accept each other. The files show the stage:
+//!
+//! | Stage | `ca.pem` | A role's file, whose first pair is in use |
+//! |---|---|---|
+//! | [`Rotation::Trusted`] | old, new | old, new |
+//! | [`Rotation::InUse`] | old, new | new, old |
+//! | [`Rotation::Done`] | new | new |
+
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
+    KeyPair, KeyUsagePurpose,
+};
+use spareline_protocol::Refusal;
+
+use crate::{
+    Credentials, Role,
+    credentials::{AUTHORITY_FILE, read_file},
+    tls,
+};
+
+/// The stage that a rotation has reached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rotation {
+    /// Nodes accept the new set, and use the old one.
+    Trusted,
+    /// Nodes use the new set, and still accept the old one.
+    InUse,
+    /// Nodes no longer accept the old set.
+    Done,
+}
+
+/// The name and the text of each file, with the authority's last.
+type Files = Vec<(String, String)>;
+
+impl Credentials {
+    /// Makes a new set in `dir`, overwriting nothing. Browsers will accept the coordinators'
+    /// status page under `page_names` (host names or IP addresses) and on loopback.
+    pub fn create(dir: &Path, page_names: &[String]) -> Result<(), Refusal> {
+        let files = new_set(page_names)?;
+        if let Some((name, _)) = files.iter().find(|(name, _)| dir.join(name).exists()) {
+            let cause = format!("{} exists already", dir.join(name).display());
+            return Err(Refusal::new(cause, "choose an empty folder, or go on using this set"));
+        }
+        write_all(dir, &files, write_private)
+    }
+
+    /// Takes the whole set in `dir` to the next stage of a rotation. A call that was cut short
+    /// leaves files that work, and the next one makes that stage again.
+    pub fn rotate(dir: &Path, page_names: &[String]) -> Result<Rotation, Refusal> {
+        let authorities = blocks(&read_file(&dir.join(AUTHORITY_FILE))?);
+        let mut roles = Vec::new();
+        for role in Role::ALL {
+            let path = dir.join(role.file_name());
+            // No node needs the monitor's file.
+            let is_absent = role == Role::Monitor && !path.exists();
+            roles.push(if is_absent { Vec::new() } else { blocks(&read_file(&path)?) });
+        }
+        let pair_of = |authority: &str, pairs: &[String]| {
+            pairs
+                .iter()
+                .find(|it| tls::configure(authority, it).is_ok())
+                .cloned()
+                .unwrap_or_default()
+        };
+        let set_of = |authority: &String| {
+            let pairs = roles.iter().map(|pairs| pair_of(authority, pairs));
+            Vec::from_iter(pairs.chain([authority.clone()]))
+        };
+        let sets = Vec::from_iter(authorities.iter().map(set_of));
+        let is_whole = |set: &[String]| {
+            Role::ALL.iter().zip(set).all(|(&role, it)| role == Role::Monitor || !it.is_empty())
+        };
+        let join = |first: &[String], second: &[String]| {
+            Vec::from_iter(
+                first.iter().zip(second).map(|(first, second)| format!("{first}{second}")),
+            )
+        };
+        let (stage, texts) = match &sets[..] {
+            [old] if is_whole(old) => {
+                let new = Vec::from_iter(new_set(page_names)?.into_iter().map(|it| it.1));
+                (Rotation::Trusted, join(old, &new))
+            }
+            [_, new]
+                if roles
+                    .iter()
+                    .zip(new)
+                    .all(|(pairs, new)| pairs.first().is_none_or(|it| it == new)) =>
+            {
+                (Rotation::Done, new.clone())
+            }
+            [old, new] if is_whole(new) => {
+                let mut texts = join(new, old);
+                texts[Role::ALL.len()] = authorities.concat();
+                (Rotation::InUse, texts)
+            }
+            _ => {
+                let cause = format!("the files in {} are not of one set", dir.display());
+                return Err(Refusal::new(
+                    cause,
+                    "pass the folder that `spareline credentials` made",
+                ));
+            }
+        };
+        let names = Role::ALL.map(Role::file_name).into_iter().chain([AUTHORITY_FILE.into()]);
+        write_all(dir, &names.zip(texts).collect(), replace).map(|()| stage)
+    }
+}
+
+/// Each certificate of a file, with the key that follows it.
+fn blocks(text: &str) -> Vec<String> {
+    const START: &str = "-----BEGIN CERTIFICATE-----";
+    text.split(START).skip(1).map(|rest| format!("{START}{}\n", rest.trim_end())).collect()
+}
+
+fn new_set(page_names: &[String]) -> Result<Files, Refusal> {
+    let reserved = |name: &&String| name.to_lowercase().ends_with(".spareline");
+    if let Some(name) = page_names.iter().find(reserved) {
+        let cause = format!("{name} is reserved for a role");
+        return Err(Refusal::new(cause, "give the coordinators' real host names"));
+    }
+    generate(page_names).map_err(|error| {
+        Refusal::new(format!("cannot make certificates: {error}"), "give plain host names")
+    })
+}
+
+fn generate(page_names: &[String]) -> Result<Files, rcgen::Error> {
+    let mut params = CertificateParams::default();
+    // Clients tell the two authorities of a rotation apart by their names.
+    let name = format!("Spareline run {:08x}", rand::random::<u32>());
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    let authority = CertifiedIssuer::self_signed(params, KeyPair::generate()?)?;
+
+    let mut files = Vec::new();
+    for role in Role::ALL {
+        let mut names = vec![role.certified_name()];
+        if role == Role::Coordinator {
+            names.extend(["localhost", "127.0.0.1", "::1"].map(String::from));
+            names.extend_from_slice(page_names);
+        }
+        let mut params = CertificateParams::new(names)?;
+        params.distinguished_name.push(DnType::CommonName, format!("Spareline {role}"));
+        params.use_authority_key_identifier_extension = true;
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
+        let key = KeyPair::generate()?;
+        let certificate = params.signed_by(&key, &authority)?;
+        files.push((role.file_name(), certificate.pem() + &key.serialize_pem()));
+    }
+    files.push((AUTHORITY_FILE.to_owned(), authority.pem()));
+    Ok(files)
+}
+
+fn write_all(
+    dir: &Path,
+    files: &Files,
+    write: fn(&Path, &str) -> io::Result<()>,
+) -> Result<(), Refusal> {
+    spareline_node::own_folder(dir)?;
+    files.iter().try_for_each(|(name, text)| write(&dir.join(name), text)).map_err(|error| {
+        let cause = format!("cannot write credentials to {}: {error}", dir.display());
+        Refusal::new(cause, "choose a folder that you may write to")
+    })
+}
+
+fn write_private(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()
+}
+
+/// Running nodes must not read half a file.
+fn replace(path: &Path, text: &str) -> io::Result<()> {
+    let new = path.with_extension(format!("{:08x}.new", rand::random::<u32>()));
+    write_private(&new, text)
+        .and_then(|()| fs::rename(&new, path))
+        .inspect_err(|_| drop(fs::remove_file(&new)))
+}
