@@ -1,4 +1,7 @@
 //! A node's history: what it did, one JSON object a line, for the audit. No node ever reads it.
+//!
+//! A write blocks, so the file belongs on the node's own disk. An audit needs a history from its
+//! beginning, so one that is full ends with the event `truncated`, and takes no more.
 
 use std::{
     fs::File,
@@ -7,7 +10,7 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::{SystemTime, UNIX_EPOCH},
 };
@@ -16,6 +19,10 @@ use serde::{Serialize, Serializer};
 use spareline_protocol::{Digest, GroupId, GroupSet, Rank, Refusal, RestoreId, Step};
 
 use crate::{check_path, claim_file, make_folder};
+
+/// The variable with the most MiB that a history may have. 0 turns it off.
+pub const HISTORY_LIMIT: &str = "SPARELINE_HISTORY_MIB";
+const MIB_MAX_BY_DEFAULT: u32 = 1024;
 
 /// A line of a history. `docs/DRILLS.md` says when each is written.
 #[derive(Clone, Debug, Serialize)]
@@ -72,6 +79,8 @@ pub enum Event<'a> {
     StoredSum { step: Step, rank: Rank, stripe: u32, stripes: u32, path: &'a Path },
     /// A stale or fenced contribution or vote was refused.
     Rejected { from: &'a str, step: Step, why: &'a str },
+    /// The history has reached its limit, so it lacks what happened next.
+    Truncated,
 }
 
 /// A shard's parameters, and the names of the hosts that store it.
@@ -95,6 +104,8 @@ struct Appender {
     /// Whether the file may end in half a line, because the previous process was killed or the last
     /// write failed.
     torn: AtomicBool,
+    /// How many more bytes it may take.
+    room: AtomicU64,
 }
 
 #[derive(Serialize)]
@@ -108,10 +119,19 @@ struct Line<E> {
 impl History {
     /// Opens the file for appending, creating it and its folder if need be.
     pub fn open(path: Option<&Path>) -> Result<Self, Refusal> {
-        let Some(path) = path else { return Ok(Self::default()) };
+        let limit = std::env::var(HISTORY_LIMIT).ok().filter(|it| !it.is_empty());
+        let mib = limit.map_or(Ok(MIB_MAX_BY_DEFAULT), |it| it.parse()).map_err(|error| {
+            let cause = format!("cannot read {HISTORY_LIMIT}: {error}");
+            Refusal::new(cause, "give a whole number of MiB, or 0 for no history")
+        })?;
+        Self::with_limit(path, u64::from(mib) << 20)
+    }
+
+    fn with_limit(path: Option<&Path>, bytes_max: u64) -> Result<Self, Refusal> {
+        let Some(path) = path.filter(|_| bytes_max > 0) else { return Ok(Self::default()) };
         check_path(path)?;
         path.parent().filter(|it| !it.as_os_str().is_empty()).map(make_folder).transpose()?;
-        let appender = Appender::open(path).map_err(|error| {
+        let appender = Appender::open(path, bytes_max).map_err(|error| {
             Refusal::new(
                 format!("cannot append to the history {}: {error}", path.display()),
                 "pass a file that this user may write to as --history",
@@ -122,7 +142,7 @@ impl History {
 
     /// Whether anything is written, so that a caller can skip building a large event.
     pub fn is_kept(&self) -> bool {
-        self.0.is_some()
+        self.0.as_ref().is_some_and(|it| it.room.load(Ordering::Relaxed) > 0)
     }
 
     /// Writes an event that follows from the log entry at `index`.
@@ -145,34 +165,46 @@ impl History {
     }
 
     fn append(&self, index: u64, event: impl Serialize) {
-        let Some(appender) = &self.0 else { return };
-        let was_torn = appender.torn.swap(false, Ordering::Relaxed);
-        let mut line = if was_torn { vec![b'\n'] } else { Vec::new() };
-        let written = serde_json::to_writer(&mut line, &Line { t: unix_seconds(), index, event })
-            .map_err(io::Error::from)
-            .and_then(|()| {
-                line.push(b'\n');
-                (&appender.file).write_all(&line)
-            });
-        // Only the audit reads a history, so a failed write does not stop the run.
-        if let Err(error) = written {
-            appender.torn.store(true, Ordering::Relaxed);
-            if !was_torn {
-                tracing::warn!(%error, "the history is losing events");
-            }
+        let Some(appender) = self.0.as_ref().filter(|_| self.is_kept()) else { return };
+        let bytes = appender.write(index, event);
+        let take = |room: u64| (room > 0).then(|| room.saturating_sub(bytes));
+        let had = appender.room.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take);
+        if had.is_ok_and(|room| room <= bytes) {
+            tracing::warn!("the history is full, and ends here; {HISTORY_LIMIT} sets its limit");
+            appender.write(index, Event::Truncated);
         }
     }
 }
 
 impl Appender {
-    fn open(path: &Path) -> io::Result<Self> {
+    /// Returns how many bytes it has written.
+    fn write(&self, index: u64, event: impl Serialize) -> u64 {
+        let was_torn = self.torn.swap(false, Ordering::Relaxed);
+        let mut line = if was_torn { vec![b'\n'] } else { Vec::new() };
+        let written = serde_json::to_writer(&mut line, &Line { t: unix_seconds(), index, event })
+            .map_err(io::Error::from)
+            .and_then(|()| {
+                line.push(b'\n');
+                (&self.file).write_all(&line)
+            });
+        // Only the audit reads a history, so a failed write does not stop the run.
+        let Err(error) = written else { return line.len() as u64 };
+        self.torn.store(true, Ordering::Relaxed);
+        if !was_torn {
+            tracing::warn!(%error, "the history is losing events");
+        }
+        0
+    }
+
+    fn open(path: &Path, bytes_max: u64) -> io::Result<Self> {
         claim_file(path)?;
         let file = File::options().read(true).append(true).open(path)?;
         let mut last = *b"\n";
         if let Some(offset) = file.metadata()?.len().checked_sub(1) {
             file.read_exact_at(&mut last, offset)?;
         }
-        Ok(Self { file, torn: AtomicBool::new(last != *b"\n") })
+        let room = bytes_max.saturating_sub(file.metadata()?.len()).into();
+        Ok(Self { file, torn: AtomicBool::new(last != *b"\n"), room })
     }
 }
 
@@ -225,6 +257,23 @@ mod tests {
             }
         });
         assert!(!profile.exists());
+    }
+
+    #[test]
+    fn a_history_ends_at_its_limit_and_says_so_once() {
+        let temp = tempfile::tempdir().unwrap();
+        let path = temp.path().join("h0.jsonl");
+        for bytes_max in [0, 1000, 1000] {
+            let history = History::with_limit(Some(&path), bytes_max).unwrap();
+            (0..100).for_each(|step| history.record(step, Event::Durable { step: Step(step) }));
+            assert_eq!(path.exists(), bytes_max > 0);
+        }
+        let text = fs::read_to_string(&path).unwrap();
+        assert!((1000..1200).contains(&text.len()));
+        assert_eq!(
+            text.lines().position(|it| it.contains("truncated")),
+            Some(text.lines().count() - 1)
+        );
     }
 
     #[test]

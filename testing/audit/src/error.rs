@@ -12,6 +12,8 @@ pub enum Error {
     Read { path: PathBuf, source: io::Error },
     #[error("{} is malformed", path.display())]
     Malformed { path: PathBuf, source: serde_json::Error },
+    #[error("{} reached its limit, and lacks the rest of the run", path.display())]
+    Truncated { path: PathBuf },
     #[error("cannot write {}", path.display())]
     Write { path: PathBuf, source: io::Error },
 }
@@ -26,6 +28,9 @@ impl Error {
             Error::Description { .. } => "correct run.json or the flags that describe the run",
             Error::Read { .. } => "check the path and its permissions",
             Error::Malformed { .. } => "repair the file, or move it away to audit without it",
+            Error::Truncated { .. } => {
+                "raise SPARELINE_HISTORY_MIB for a run that is to be audited"
+            }
             Error::Write { .. } => "audit a copy of the record in a folder that you can write to",
         }
     }

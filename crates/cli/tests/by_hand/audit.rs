@@ -19,6 +19,8 @@ fn the_exit_code_tells_a_sound_run_from_a_broken_one_and_from_bad_input() {
     assert!(dir.join("report.json").exists() && dir.join("report.html").exists());
     assert!(output(dir, &format!("{audit} --seed 8"), 1).contains("BROKEN"));
     assert!(output(dir, "audit .", 2).contains("hint: "));
+    fs::write(history.join("h1.jsonl"), r#"{"t":1,"index":2,"event":"truncated"}"#).unwrap();
+    assert!(output(dir, &format!("{audit} --seed 7"), 2).contains("reached its limit"));
 }
 
 #[test]

@@ -145,6 +145,7 @@ pub enum Kind {
         stripes: u32,
     },
     Rejected {},
+    Truncated {},
     #[serde(other)]
     Other,
 }

@@ -134,6 +134,9 @@ fn read_histories(dir: &Path, damage: &mut Damage) -> Result<Vec<History>, Error
     let read = paths.par_iter().map(|path| {
         let mut damage = Damage::default();
         let events = read_lines(path, &mut damage)?.unwrap_or_default();
+        if events.iter().any(|it: &Event| matches!(it.kind, Kind::Truncated {})) {
+            return Err(Error::Truncated { path: path.clone() });
+        }
         let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
         Ok((History { name, events }, damage))
     });
