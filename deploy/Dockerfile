@@ -19,10 +19,10 @@ RUN --mount=type=cache,target=/usr/local/cargo/registry \
 
 FROM debian:bookworm-slim
 # The roots are for an S3 store. The probes use curl, as the kubelet has no client certificate.
-# PyTorch looks up the name of its user.
+# PyTorch looks up the name of its user. torch.compile and Triton need a compiler and Python's headers.
 # hadolint ignore=DL3008
 RUN apt-get update \
-    && apt-get install -y --no-install-recommends ca-certificates curl python3 \
+    && apt-get install -y --no-install-recommends ca-certificates curl g++ python3 python3-dev \
     && rm -rf /var/lib/apt/lists/* \
     && useradd --no-log-init --uid 65532 --user-group --create-home --home-dir /var/lib/spareline spareline
 COPY --from=build /opt/spareline /opt/spareline

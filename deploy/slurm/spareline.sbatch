@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs Spareline as one Slurm job: `spareline launch` on each node, and coordinators on the first.
+# Runs Spareline as one Slurm job: `spareline launch` on each node, and coordinators on up to five.
 #
 #   sbatch --nodes 20 spareline.sbatch RUN_DIR --trusted-network --hosts 8 train.py --steps 1000
 #
@@ -131,6 +131,10 @@ elif ((${#nodes[@]} < count)); then
         "submit it with --nodes $count or more" >&2
     exit 2
 fi
+# Neighbours in Slurm's list tend to share a rack, so the coordinators are evenly spaced in it.
+for ((nth = 0; nth < count; nth++)); do
+    nodes[nth]=${nodes[nth * ${#nodes[@]} / count]}
+done
 nodes=("${nodes[@]:0:count}")
 addresses=()
 for node in "${nodes[@]}"; do

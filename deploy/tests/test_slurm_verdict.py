@@ -729,3 +729,17 @@ def test_no_host_gets_a_compile_cache_that_a_stranger_has_made(job, tmp_path, is
     assert list(public.rglob("used"))
     assert (usual / "used").exists() != is_planted
     assert is_planted or usual.stat().st_mode & 0o777 == 0o700
+
+
+def test_the_coordinators_are_spread_over_the_nodes_of_the_job(spareline, tmp_path):
+    stand_ins = {"srun": 'echo "$*"', "scontrol": "seq -f n%g 0 19", "sinfo": "echo 127.0.0.1"}
+    for name, text in stand_ins.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{text}\n")
+        (tmp_path / name).chmod(0o755)
+    (tmp_path / "run.toml").write_text("[run]\ngroups = 2\n")
+    path = f"{tmp_path}:{spareline.parent}:{os.environ['PATH']}"
+    env = os.environ | {"PATH": path, "USER": "user", "SLURM_JOB_NODELIST": "n[0-19]"}
+    env["SPARELINE_PORT"] = free_port()
+    line = ["bash", SCRIPT, tmp_path]
+    done = subprocess.run(line, env=env, cwd=tmp_path, capture_output=True, text=True, timeout=180)
+    assert "--nodelist n0,n4,n8,n12,n16 " in done.stdout

@@ -46,6 +46,7 @@ pub struct Trace {
 impl Trace {
     /// Reads the trace of `servers` servers. Those that never failed need not appear in it.
     pub fn parse(json: &[u8], servers: usize) -> Result<Self, Refusal> {
+        let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json);
         let mut events: Vec<Event> = serde_json::from_slice(json)
             .map_err(|error| Refusal::new(error.to_string(), FORMAT))?;
         events.sort_by(|a, b| {
