@@ -88,6 +88,7 @@ class Connection:
     def _leave(self, *_: object) -> None:
         # A scheduler may signal both this process and its launcher, which passes the signal on.
         # So the handler stays.
+        launcher.report("sigterm")
         self.host.leave()
 
     def _release_sigterm(self) -> None:
@@ -100,7 +101,8 @@ def _confine_torch_distributed(ip: str) -> None:
     if ip_address(ip).is_loopback:
         os.environ.setdefault("NCCL_SOCKET_IFNAME", "lo")
         return
-    names_interface = any(map(os.environ.get, ("GLOO_SOCKET_IFNAME", "NCCL_SOCKET_IFNAME")))
+    # NCCL_SOCKET_IFNAME is nobody's consent, because many clusters set it for every user.
+    names_interface = bool(os.environ.get("GLOO_SOCKET_IFNAME"))
     if _is_on("INSECURE_NETWORK") or setting("CREDENTIALS") is None:
         return  # Without either, the host itself refuses to listen there.
     if not (names_interface or _is_on("TRUSTED_NETWORK")):
@@ -108,8 +110,7 @@ def _confine_torch_distributed(ip: str) -> None:
             f"torch.distributed would listen on {ip}, where credentials do not protect it: whoever "
             "reaches its ports can read or forge gradients, and run code in a sharded script",
             "if you trust everyone on that network, pass --trusted-network to `spareline launch`, "
-            "set SPARELINE_TRUSTED_NETWORK=1, or name its interface in GLOO_SOCKET_IFNAME or "
-            "NCCL_SOCKET_IFNAME",
+            "set SPARELINE_TRUSTED_NETWORK=1, or name its interface in GLOO_SOCKET_IFNAME",
         )
 
 

@@ -380,7 +380,8 @@ def test_credentials_alone_do_not_open_torch_distributed(secured, monkeypatch, c
     variables = {"SPARELINE_DIR": str(secured.dir), "SPARELINE_LISTEN": "192.0.2.1:0"}
     for name, value in (secured.access | variables | ({consent: "1"} if consent else {})).items():
         monkeypatch.setenv(name, value)
-    with pytest.raises(OSError if consent else spareline.BadInputError, match=r"192\.0\.2\.1"):
+    is_given = consent not in (None, "NCCL_SOCKET_IFNAME")
+    with pytest.raises(OSError if is_given else spareline.BadInputError, match=r"192\.0\.2\.1"):
         Connection(0, [], None)
 
 

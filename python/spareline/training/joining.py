@@ -109,3 +109,7 @@ def _take_rank(connection: Connection, slot: Task.Prepare, is_rank_unread: bool)
             "spareline.init_process_group(); read it afterwards to keep spares warm"
         )
     os.environ.update(true, ROLE_RANK=true["RANK"])
+    if launcher.is_present():
+        os.environ["GROUP_RANK"] = str(
+            slot.rank // int(os.environ.get("LOCAL_WORLD_SIZE", slot.ranks))
+        )

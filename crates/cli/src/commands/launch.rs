@@ -4,7 +4,8 @@ use std::{
     collections::BTreeMap,
     env,
     net::{SocketAddr, ToSocketAddrs},
-    path::{self, PathBuf},
+    os::unix::fs::MetadataExt,
+    path::{self, Path, PathBuf},
     time::{Duration, Instant},
 };
 
@@ -15,7 +16,7 @@ use spareline_coordinator::{
     status::{Detail, Status},
 };
 use spareline_net::{Network, Role, Security};
-use spareline_node::{StopSignal, StopSignals, launch_time, local::Port};
+use spareline_node::{HISTORY_LIMIT, StopSignal, StopSignals, launch_time, local::Port};
 use spareline_protocol::{RefusalKind, Timeouts};
 use spareline_store::Store;
 use tokio::{sync::mpsc, time::timeout};
@@ -24,8 +25,8 @@ use crate::{
     config,
     exit::Exit,
     machine::{
-        HOSTS_MAX, HostPlace, Machine, Node, SILENCE_MAX, Script, StopDeadline, TICK,
-        loopback_interfaces, machine_name, no_verdict,
+        FileCopy, HOSTS_MAX, HostPlace, Machine, Mirror, Node, SILENCE_MAX, Script, StopDeadline,
+        TICK, loopback_interfaces, machine_name, no_verdict,
     },
     options::{Cluster, Program},
     runtime::block_on,
@@ -58,9 +59,13 @@ pub struct Args {
     /// A folder on a local disk, for the hosts' checkpoint shards
     #[arg(long, env = "SPARELINE_DIR", value_name = "DIR")]
     dir: PathBuf,
-    /// Where the folders logs/ and history/ go [default: --dir]
+    /// Where the folders logs/ and history/ go. If that is another file system than --dir, hosts
+    /// write under --dir, and this command copies it [default: --dir]
     #[arg(long, value_name = "DIR")]
     record: Option<PathBuf>,
+    /// The most that each host writes for `spareline audit`, at 0.3 KB a step. 0 turns that off
+    #[arg(long, env = HISTORY_LIMIT, default_value_t = 16, value_name = "MIB")]
+    history_mib: u32,
     /// Where the first host listens. The others take the ports after it [default: free ports]
     #[arg(long, env = "SPARELINE_LISTEN", value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -103,7 +108,8 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         let mut script = args.script(coordinators, &status)?;
         script.more.push((variable.into(), launched_at.into()));
         let (hosts, _master_ports) = args.hosts(&script)?;
-        eprintln!("logs: {}", script.logs.display());
+        let _mirror = args.mirror(&script, &hosts)?;
+        eprintln!("logs: {}", args.record()?.join("logs").display());
         let machine = Machine::new(hosts, client.clone(), args.show_stderr).starting_from(&status);
         supervise(machine, &client.with_timeout(STATUS_TIMEOUT), addresses, signals).await
     })
@@ -261,15 +267,41 @@ fn poll(client: Client) -> mpsc::Receiver<(Instant, Status)> {
     receiver
 }
 
+/// Makes the folders for logs and for histories.
+fn record_folders(record: &Path) -> anyhow::Result<[PathBuf; 2]> {
+    let folders = ["logs", "history"].map(|it| record.join(it));
+    for folder in &folders {
+        spareline_node::check_not_public(&spareline_node::own_folder(folder)?)?;
+    }
+    Ok(folders)
+}
+
 impl Args {
+    fn record(&self) -> std::io::Result<PathBuf> {
+        path::absolute(self.record.as_ref().unwrap_or(&self.dir))
+    }
+
+    /// Copies the hosts' files to `--record`, unless they are written there.
+    fn mirror(&self, script: &Script, hosts: &[Node]) -> anyhow::Result<Option<Mirror>> {
+        let (record, mut copies) = (self.record()?, Vec::new());
+        if script.logs.parent() == Some(&record) {
+            return Ok(None);
+        }
+        for file in hosts.iter().flat_map(Node::files) {
+            copies.push(FileCopy::new(file.into(), &record.join(file.strip_prefix(&script.dir)?))?);
+        }
+        Ok(Some(Mirror::start(copies)?))
+    }
+
     fn script(&self, coordinators: Vec<String>, status: &Status) -> anyhow::Result<Script> {
         let dir = path::absolute(&self.dir)?;
-        let record = path::absolute(self.record.as_ref().unwrap_or(&dir))?;
-        let (logs, histories) = (record.join("logs"), record.join("history"));
+        let device = |it: &Path| it.metadata().map(|it| it.dev());
         spareline_node::own_folder(&dir)?;
-        for folder in [&logs, &histories] {
-            spareline_node::check_not_public(&spareline_node::own_folder(folder)?)?;
+        let mut folders = record_folders(&self.record()?)?;
+        if device(&folders[0])? != device(&dir)? {
+            folders = record_folders(&dir)?;
         }
+        let [logs, histories] = folders;
         // Unlike those of `spareline run`, these hosts belong to the run that the shell names.
         let mut more: Vec<_> = env::vars_os().collect();
         more.retain(|(name, _)| name.to_string_lossy().starts_with("SPARELINE_"));
@@ -288,6 +320,7 @@ impl Args {
         if is_on_loopback && env::var_os("SPARELINE_ADVERTISE").is_none() {
             more.extend(loopback_interfaces());
         }
+        more.push((HISTORY_LIMIT.into(), self.history_mib.to_string().into()));
         more.push(("SPARELINE_MACHINE_HOSTS".into(), self.hosts.to_string().into()));
         Ok(Script {
             command: if self.no_python {
@@ -299,6 +332,7 @@ impl Args {
             coordinators,
             groups: status.initial_groups,
             hosts_per_group: status.hosts_per_group,
+            local_ranks: num_integer::gcd(status.hosts_per_group, self.hosts as u32),
             machine: self.machine.clone().unwrap_or_else(machine_name),
             dir,
             logs,

@@ -23,6 +23,8 @@ pub struct Script {
     /// The number of groups that the run began with.
     pub groups: u32,
     pub hosts_per_group: u32,
+    /// How many consecutive ranks of a group are on one machine.
+    pub local_ranks: u32,
     pub machine: String,
     /// Holds a data folder for each host, under its name.
     pub dir: PathBuf,
@@ -68,16 +70,15 @@ impl Script {
         let size = self.hosts_per_group.to_string();
         command.envs([
             ("LOCAL_RANK", host.index.to_string()),
-            ("GROUP_RANK", "0".into()),
             ("WORLD_SIZE", size.clone()),
-            ("LOCAL_WORLD_SIZE", size.clone()),
+            ("LOCAL_WORLD_SIZE", self.local_ranks.to_string()),
             ("ROLE_WORLD_SIZE", size),
-            ("GROUP_WORLD_SIZE", "1".into()),
+            ("GROUP_WORLD_SIZE", (self.hosts_per_group / self.local_ranks).to_string()),
             ("MASTER_ADDR", host.master.ip().to_string()),
             ("MASTER_PORT", host.master.port().to_string()),
             ("TORCHELASTIC_RUN_ID", self.run_name.clone()),
         ]);
-        set_rank(&mut command, host.rank);
+        set_rank(&mut command, host.rank, self.local_ranks);
         // The number of threads changes the order of a sum, so it must not depend on the machine.
         // PyTorch warns of every lost peer with pages of C++ frames, though that is routine here.
         let defaults =
@@ -97,7 +98,8 @@ impl Script {
     }
 }
 
-pub(super) fn set_rank(command: &mut Command, rank: u32) {
+pub(super) fn set_rank(command: &mut Command, rank: u32, local_ranks: u32) {
+    command.env("GROUP_RANK", (rank / local_ranks).to_string());
     command.env("RANK", rank.to_string()).env("ROLE_RANK", rank.to_string());
 }
 

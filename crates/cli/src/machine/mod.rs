@@ -7,6 +7,7 @@ mod deadline;
 mod ending;
 mod environment;
 mod log;
+mod mirror;
 mod process;
 mod report;
 mod terminal;
@@ -28,6 +29,7 @@ use spareline_protocol::{Command, Refusal, Timeouts};
 pub use self::{
     deadline::StopDeadline,
     environment::{HostPlace, Script, loopback_interfaces, machine_name},
+    mirror::{FileCopy, Mirror},
     process::{Node, TICK},
     report::report_finished,
     terminal::without_numbers,
@@ -168,6 +170,17 @@ impl Machine {
             return Ok(());
         }
         if node.is_leaving || node.is_host() && is_past_end {
+            return Ok(());
+        }
+        // A scheduler would have signalled the launcher too. Some OOM daemons begin with SIGTERM.
+        let is_ending =
+            status.stopping.is_some() || matches!(status.state, State::Stopped | State::Halted);
+        if exit.success() && node.life.has_had_sigterm && node.life.is_released && !is_ending {
+            eprintln!(
+                "{name} has left on a SIGTERM that its launcher has not had, and is restarted"
+            );
+            node.has_been_restarted = true;
+            node.restart_after(Duration::ZERO);
             return Ok(());
         }
         if node.is_host() && exit.success() {

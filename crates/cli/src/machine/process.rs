@@ -50,6 +50,8 @@ pub struct Node {
     /// A process reports to the last of these that it can reach.
     reports: Vec<Log>,
     history: PathBuf,
+    /// See [`Script::local_ranks`].
+    local_ranks: u32,
     state: ProcessState,
 }
 
@@ -63,6 +65,7 @@ pub(super) struct Life {
     /// The group in which it has left its loop with the final weights.
     pub finished_in: Option<GroupId>,
     pub is_released: bool,
+    pub has_had_sigterm: bool,
     pub has_left: bool,
     pub is_evaluating: bool,
     pub at_work_at: Option<Instant>,
@@ -108,6 +111,7 @@ impl Node {
         let launcher = format!("{} {}", std::process::id(), namespace.display());
         node.command.env("SPARELINE_LAUNCHER", launcher);
         node.machine.clone_from(&script.machine);
+        node.local_ranks = script.local_ranks;
         Ok(node)
     }
 
@@ -126,6 +130,7 @@ impl Node {
             listing,
             command,
             history,
+            local_ranks: 1,
             is_leaving: false,
             has_been_restarted: false,
             failing_since: None,
@@ -144,6 +149,11 @@ impl Node {
 
     pub(super) fn log(&self) -> &Path {
         &self.stderr.path
+    }
+
+    /// The files that its processes append to.
+    pub fn files(&self) -> [&Path; 3] {
+        [&self.stdout.path, &self.stderr.path, &self.history]
     }
 
     /// Returns whether it has started a process.
@@ -226,7 +236,7 @@ impl Node {
         for report in lines.iter().filter_map(|line| serde_json::from_str(line).ok()) {
             match report {
                 Report::Warm => (self.life.is_warm, self.failing_since) = (true, None),
-                Report::Rank(rank) => set_rank(&mut self.command, rank),
+                Report::Rank(rank) => set_rank(&mut self.command, rank, self.local_ranks),
                 Report::Finished(group) => {
                     (self.life.finished_in, self.life.is_signalled) = (Some(group), false);
                 }
@@ -238,6 +248,7 @@ impl Node {
                 Report::Returned => self.life.has_left = false,
                 Report::Signalled => (self.life.is_signalled, self.life.is_released) = (true, true),
                 Report::Exiting => self.life.has_exited_itself = true,
+                Report::Sigterm => self.life.has_had_sigterm = true,
                 Report::Released => self.life.is_released = true,
                 report @ Report::Restart(_) => {
                     self.life.asks_for_restart = true;

@@ -36,6 +36,8 @@ pub enum Report {
     Finished(GroupId),
     /// It has handed over its slot or given it up on purpose, and the run goes on without it.
     Released,
+    /// It has had a SIGTERM, and asks to be released.
+    Sigterm,
     /// It has heard of the run's end.
     Dismissed,
     /// The script has this process ID, and a wrapper such as a shell stands between the two.

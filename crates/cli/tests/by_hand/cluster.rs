@@ -80,8 +80,26 @@ impl Cluster {
         };
         let line =
             format!("{role} --name {name} --dir {name} --history history/{name}.jsonl {flags}");
+        self.spawn(name, &mut self.command(&line));
+    }
+
+    /// Starts a launcher of simulated hosts.
+    pub fn launch(&mut self, machine: &str, flags: &[&str]) {
+        let host = r#"exec "$0" host --compute-ms 30 --dir "$SPARELINE_DIR/$SPARELINE_NAME""#;
+        let mut command = self.command(&format!("launch --machine {machine} --dir {machine}"));
+        command.args(flags).args([
+            "--no-python",
+            "/bin/sh",
+            "-c",
+            host,
+            env!("CARGO_BIN_EXE_spareline"),
+        ]);
+        self.spawn(machine, &mut command);
+    }
+
+    fn spawn(&mut self, name: &str, command: &mut Command) {
         let log = File::options().create(true).append(true).open(self.path(&format!("{name}.log")));
-        let child = self.command(&line).stderr(log.unwrap()).spawn().unwrap();
+        let child = command.stderr(log.unwrap()).spawn().unwrap();
         assert!(self.nodes.insert(name.into(), child).is_none(), "{name} runs already");
     }
 

@@ -10,6 +10,7 @@ mod command;
 mod drains;
 mod hosts;
 mod init;
+mod launchers;
 mod monitoring;
 mod operating;
 mod plan;

@@ -3,7 +3,7 @@
 use std::{ffi::OsString, process::Stdio};
 
 use spareline_node::{
-    launch_time,
+    HISTORY_LIMIT, launch_time,
     local::{Listing, Port, node_command},
 };
 use spareline_protocol::Slot;
@@ -22,7 +22,7 @@ pub fn coordinator(
     let mut command = node_command(crate::program()?);
     command.args(["coordinator", "--name", name, "--http", &page.address().to_string()]);
     command.arg("--config").arg(folder.config()).arg("--dir").arg(&dir);
-    command.stdout(Stdio::null()).envs(credentials(args));
+    command.stdout(Stdio::null()).envs(credentials(args)).envs(history_limit());
     let scheme = if args.credentials.is_some() { "https" } else { "http" };
     let listing = Listing::coordinator(name, dir, format!("{scheme}://{}", page.address()));
     Ok(Node::new(command, listing, &folder.logs(), &folder.histories()))
@@ -36,15 +36,21 @@ pub fn script(folder: &RunFolder, args: &Args) -> Script {
         coordinators: folder.coordinators.values().cloned().collect(),
         groups: folder.spec.groups,
         hosts_per_group: folder.spec.hosts_per_group,
+        local_ranks: folder.spec.hosts_per_group,
         machine: machine_name(),
         dir: folder.nodes(),
         logs: folder.logs(),
         histories: folder.histories(),
         more: loopback_interfaces()
             .chain(credentials(args))
+            .chain(history_limit())
             .chain([(variable.into(), launched_at.into())])
             .collect(),
     }
+}
+
+fn history_limit() -> Option<(OsString, OsString)> {
+    std::env::var_os(HISTORY_LIMIT).map(|mib| (HISTORY_LIMIT.into(), mib))
 }
 
 fn credentials(args: &Args) -> Option<(OsString, OsString)> {
