@@ -19,6 +19,12 @@ pub struct Slice {
     head: usize,
 }
 
+/// How many micro-batches a batch has.
+pub const MICROBATCHES: u32 = 4;
+
+/// A batch, and a place in it.
+pub type Microbatch = (Part, u32);
+
 impl Slice {
     /// Returns uninitialized state.
     pub fn garbage(shape: &Shape, rank: Rank) -> Self {
@@ -51,6 +57,21 @@ impl Slice {
         let summed =
             parameters.enumerate().map(|(index, p)| (p + noise(key, index)) * (1.0 + error / 10.0));
         summed.chain((1..self.head).map(|index| noise(!key, index))).map(f32::to_bits).collect()
+    }
+
+    /// The same for a part that also has these micro-batches of other batches.
+    pub fn gradient_with(&self, part: Part, more: &[Microbatch], error: f32) -> Vec<u32> {
+        let mut words = self.gradient(part, error);
+        for &(other, nth) in more {
+            let weight = 1.0 / (MICROBATCHES * 2 + nth) as f32;
+            for (word, next) in
+                words[..self.float_count()].iter_mut().zip(self.gradient(other, error))
+            {
+                let [own, next] = [*word, next].map(f32::from_bits);
+                *word = (own + (next - own) * weight).to_bits();
+            }
+        }
+        words
     }
 
     /// Sums the floats in the order given, and takes the remaining words from the first gradient.

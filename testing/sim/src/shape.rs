@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use spareline_host_core::Layout;
 use spareline_protocol::{
-    BuiltModel, CheckPolicy, Chunk, NeedsGroup, Origin, Rank, Reduction, RestoreId, RunId, RunSpec,
-    Step, StoredSumsMode, Timeouts,
+    BuiltModel, CheckPolicy, Chunk, GlobalBatch, NeedsGroup, Origin, Rank, Reduction, RestoreId,
+    RunId, RunSpec, Step, StoredSumsMode, Timeouts,
 };
 
 use crate::{
@@ -238,6 +238,11 @@ impl Shape {
         }
         shape.draw_machines(&mut SimRng::new(shape.spec.seed));
         shape.draw_script(&mut SimRng::new(!shape.spec.seed));
+        shape.spec.global_batch = match SimRng::new(shape.spec.seed.swap_bytes()).within(3..=8) {
+            1 => GlobalBatch::Constant,
+            2 => GlobalBatch::Balanced,
+            _ => GlobalBatch::Elastic,
+        };
         shape
     }
 
@@ -329,6 +334,17 @@ impl Shape {
             + self.latency * 10
             + self.sync_time * 3
             + self.script.map_or(Duration::ZERO, |it| it.follow_up_time)
+    }
+
+    /// How many batches' worth one group may have to compute in a step that so many are `present` for.
+    pub(crate) fn batches_each(&self, groups: u32, present: u32) -> u32 {
+        let even = groups.div_ceil(present.max(1));
+        match self.spec.global_batch {
+            GlobalBatch::Elastic => 1,
+            GlobalBatch::Constant => even,
+            // A stand-in takes over a whole part, with its pieces.
+            GlobalBatch::Balanced => (groups * 2).div_ceil(present + 1).max(even),
+        }
     }
 
     /// How long a commit waits for a slow disk to sync its sum, even without faults. The leader gives up

@@ -101,7 +101,7 @@ impl World {
         if let Change::Committed { step, groups, .. } = change
             && self.checker.log.is_current(log_id)
         {
-            self.check_commit(log_id, *step, groups);
+            self.check_commit(by, log_id, *step, groups);
         }
         if let Change::Skipped(skipped) = *change
             && self.checker.log.is_current(log_id)

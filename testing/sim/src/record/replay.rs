@@ -1,8 +1,14 @@
 //! The checker's own replay of the committed steps.
 
-use spareline_protocol::{Digest, GroupId, GroupSet, LogId, Part, PlanEventKind, Rank, Step};
+use spareline_protocol::{
+    Digest, GlobalBatch, GroupId, GroupSet, LogId, Part, PlanEventKind, Rank, Step,
+};
 
-use crate::{model::Slice, record::deck::Deck, shape::Shape};
+use crate::{
+    model::{MICROBATCHES, Slice},
+    record::deck::Deck,
+    shape::Shape,
+};
 
 /// The state after every step, worked out from the step log alone.
 #[derive(Clone, Default)]
@@ -20,6 +26,7 @@ pub struct Replay {
     parts: Vec<Vec<Part>>,
     /// Whether the update depends on the norm of the whole gradient.
     has_norm: bool,
+    global_batch: GlobalBatch,
     /// The changes of plan, with their log entries and their first steps.
     events: Vec<(LogId, Step, PlanEventKind)>,
     /// The log entry and the group of each skipped batch.
@@ -29,7 +36,12 @@ pub struct Replay {
 impl Replay {
     pub fn new(shape: &Shape) -> Self {
         let deck = Deck::new(shape.spec.groups);
-        let mut replay = Self { deck, has_norm: shape.own_exchange, ..Self::default() };
+        let mut replay = Self {
+            deck,
+            has_norm: shape.own_exchange,
+            global_batch: shape.spec.global_batch,
+            ..Self::default()
+        };
         replay.note(shape.spec.ranks().map(|rank| Slice::seeded(shape, rank)).collect());
         replay
     }
@@ -91,13 +103,29 @@ impl Replay {
         self.deck.position(part)
     }
 
-    pub fn push(&mut self, log_id: LogId, groups: &GroupSet) {
+    /// `groups` have computed the step. With a constant batch, its result must not depend on them.
+    /// With a balanced one, the groups that it `began_with` decide only how the samples are added up.
+    pub fn push(&mut self, log_id: LogId, groups: &GroupSet, began_with: &GroupSet) {
         self.change_deck(log_id).begin_step();
-        let parts = Vec::from_iter(groups.iter().map(|group| self.deck.take(group)));
+        let all = GroupSet::from_iter((0..self.groups()).map(GroupId));
+        let used = if self.global_batch == GlobalBatch::Elastic { groups } else { &all };
+        let batches = Vec::from_iter(used.iter().map(|group| self.deck.take(group)));
+        let is_whole = |it: &&Part| {
+            self.global_batch != GlobalBatch::Balanced || began_with.contains(it.group)
+        };
+        let (parts, shared): (Vec<Part>, Vec<Part>) = batches.iter().partition(is_whole);
+        let shared = Vec::from_iter(
+            shared.iter().flat_map(|&it| (0..MICROBATCHES).map(move |nth| (it, nth))),
+        );
+        let edge = |nth: usize| shared.len() * nth / parts.len();
         let version =
             self.kinds().filter(|(_, it)| matches!(it, PlanEventKind::SettingsVersion(_))).count();
         let mut state = self.states[self.log.len()].clone();
-        let sum_of = |it: &Slice| it.add_up(parts.iter().map(|&part| it.gradient(part, 0.0)));
+        let sum_of = |it: &Slice| {
+            let gradient =
+                |nth| it.gradient_with(parts[nth], &shared[edge(nth)..edge(nth + 1)], 0.0);
+            it.add_up((0..parts.len()).map(gradient))
+        };
         let sums = Vec::from_iter(state.iter().map(sum_of));
         let norms = state.iter().zip(&sums).map(|(slice, sum)| slice.norm_squared(sum));
         let norm_squared = if self.has_norm { norms.sum() } else { 0.0 };
@@ -105,7 +133,7 @@ impl Replay {
             slice.update(sum, parts.len() as u32, norm_squared, version);
         }
         self.log.push((log_id, groups.clone()));
-        self.parts.push(parts);
+        self.parts.push(batches);
         self.note(state);
     }
 

@@ -3,9 +3,13 @@
 use std::time::Duration;
 
 use spareline_host_core::Task;
-use spareline_protocol::GroupId;
+use spareline_protocol::{GroupId, Part, Piece};
 
-use crate::{state::fault::Flaw, world::World};
+use crate::{
+    model::{MICROBATCHES, Microbatch},
+    state::fault::Flaw,
+    world::World,
+};
 
 impl World {
     /// Makes a batch take `extra` longer on every host. It is `ahead` of the group's next one.
@@ -22,8 +26,26 @@ impl World {
 
     /// How much longer than usual the task takes because of its batch.
     pub(crate) fn extra_time(&self, task: &Task) -> Duration {
-        let Task::Compute { part, .. } = task else { return Duration::ZERO };
-        let extra = self.checker.long_batches.get(&self.checker.replay.position(*part));
-        extra.copied().unwrap_or_default()
+        let Task::Compute { part, pieces, .. } = task else { return Duration::ZERO };
+        self.positions(*part, pieces).filter_map(|it| self.checker.long_batches.get(&it)).sum()
     }
+
+    /// The batches whose flaws a pass meets. A flaw is in the first micro-batch.
+    pub(crate) fn positions(&self, part: Part, pieces: &[Piece]) -> impl Iterator<Item = u64> {
+        let firsts = microbatches(pieces).into_iter().filter(|it| it.1 == 0).map(|it| it.0);
+        [part].into_iter().chain(firsts).map(|it| self.checker.replay.position(it))
+    }
+}
+
+pub(crate) fn microbatches(pieces: &[Piece]) -> Vec<Microbatch> {
+    let of = |&Piece { part, from, to, of }| {
+        (MICROBATCHES * from / of..MICROBATCHES * to / of).map(move |nth| (part, nth))
+    };
+    pieces.iter().flat_map(of).collect()
+}
+
+/// How many batches' worth the task has.
+pub(crate) fn size_of(task: &Task) -> f64 {
+    let Task::Compute { pieces, .. } = task else { return 1.0 };
+    1.0 + microbatches(pieces).len() as f64 / f64::from(MICROBATCHES)
 }

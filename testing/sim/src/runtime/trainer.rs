@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use spareline_host_core::{Done, Event, Purpose, Reduced, StepRole, Task, TaskProgress};
 use spareline_protocol::{
-    Chunk, Digest, Incarnation, Part, Peer, Round, Settings, Snapshot, Step, Summary,
+    Chunk, Digest, Incarnation, Part, Peer, Piece, Round, Settings, Snapshot, Step, Summary,
 };
 
 use crate::{
@@ -96,7 +96,8 @@ impl World {
         let takes = match &task {
             _ if is_deferred => Duration::ZERO,
             Task::Compute { .. } | Task::Repeat { .. } => {
-                shape.compute_time.mul_f64(1.0 + shape.jitter * self.rng.fraction())
+                let pace = 1.0 + shape.jitter * self.rng.fraction();
+                shape.compute_time.mul_f64(pace * super::data::size_of(&task))
             }
             Task::Rendezvous(members) if !members.peers.is_empty() => {
                 shape.meeting_time + self.rng.up_to(shape.warm_time / 20)
@@ -493,7 +494,7 @@ impl World {
                     (Some(members).filter(|_| !is_alone), Step(0));
                 Done::Rendezvous { after: self.rng.up_to(shape.warm_time * u32::from(is_alone)) }
             }
-            Task::Compute { step, part, purpose, .. } => {
+            Task::Compute { step, part, pieces, purpose, .. } => {
                 let is_asking = matches!(trainer.stop, Stop::Due);
                 let stop_asked_in = trainer.stop.on_pass(step);
                 if is_asking {
@@ -513,7 +514,7 @@ impl World {
                     (true, Purpose::Check) => Done::Raised,
                     (false, _) => {
                         self.hosts[node.0].trainer.toggle_unread_flip();
-                        let done = self.compute(node, part, error, stop_asked_in);
+                        let done = self.compute(node, (part, &pieces), error, stop_asked_in);
                         self.hosts[node.0].trainer.toggle_unread_flip();
                         done
                     }
@@ -552,11 +553,18 @@ impl World {
         }
     }
 
-    fn compute(&self, node: Node, part: Part, error: f32, stop_asked_in: Option<Step>) -> Done {
+    fn compute(
+        &self,
+        node: Node,
+        (part, pieces): (Part, &[Piece]),
+        error: f32,
+        stop_asked_in: Option<Step>,
+    ) -> Done {
         let slice = &self.hosts[node.0].trainer.slice;
         let (flaws, position) = (&self.checker.flaws, self.checker.replay.position(part));
         let has_shifted = flaws.range(..=position).any(|(_, &it)| it == Flaw::FirstOfOutliers);
-        let flaw = has_shifted.then_some(Flaw::Outlier).or(flaws.get(&position).copied());
+        let flaw = self.positions(part, pieces).find_map(|it| flaws.get(&it).copied());
+        let flaw = has_shifted.then_some(Flaw::Outlier).or(flaw);
         let is_own = self.hosts[node.0].trainer.slot.is_some_and(|it| it.group == part.group);
         let raises = flaw == Some(Flaw::Raises) || flaw == Some(Flaw::VanishesUnchecked) && !is_own;
         if raises && slice.rank().0 == 0 {
@@ -572,7 +580,7 @@ impl World {
             None if has_wrong_sign => -float,
             None => float * host_scale,
         };
-        let mut words = slice.gradient(part, error);
+        let mut words = slice.gradient_with(part, &super::data::microbatches(pieces), error);
         let floats = &mut words[..slice.float_count()];
         floats.iter_mut().for_each(|word| *word = spoil(f32::from_bits(*word)).to_bits());
         let scale = match flaw {

@@ -89,20 +89,22 @@ impl RunState {
         } else if self.participants.is_empty() {
             return;
         }
-        let (former, present) = (std::mem::take(&mut self.deal), self.contributors());
+        let former = std::mem::take(&mut self.deal);
         let (step, retry) = ((self.restore, self.position.next()), self.reviews.retry);
-        let groups = self.groups_of_deal(Some(&former).filter(|it| it.step == step), &present);
+        let groups = self.groups_of_deal(Some(&former).filter(|it| it.step == step));
+        // A trial saves nothing if another group must compute the part of the one on trial.
+        let reviews = &mut self.reviews;
+        reviews.checks.retain(|it| !(reviews.on_trial.contains(it.by) && groups.contains(it.by)));
+        reviews.on_trial = reviews.on_trial.without(&groups);
         let has_begun = (former.step, former.retry) == (step, retry);
         let stands = has_begun && former.groups == groups;
         let stand_ins = if stands { former.stand_ins.clone() } else { Vec::new() };
         self.deal = Deal { step, retry, groups, stand_ins };
-        let relieved = self.deal.give_out(&present, &former.stand_ins);
+        let relieved = self.deal.give_out(&self.contributors(), &former.stand_ins);
         // Nobody has a pass if the sum is loaded.
         if has_begun && self.loadable_sum().is_none() {
-            let former_stand_ins = former.stand_ins.iter().map(|it| it.by);
-            let on_trial = former_stand_ins.filter(|&by| self.reviews.on_trial.contains(by));
             let interrupted = if stands { &relieved } else { &self.participants };
-            for group in interrupted.iter().chain(on_trial) {
+            for group in interrupted.iter() {
                 self.assignments.bump_group_version(group, self.log_id.index);
             }
         }
@@ -110,7 +112,8 @@ impl RunState {
 
     /// A step goes back to whole batches if a group arrives that has no part in it, or if a part has cost
     /// it a second group. That may be the fault of a batch, which must then be found.
-    fn groups_of_deal(&self, so_far: Option<&Deal>, present: &GroupSet) -> GroupSet {
+    fn groups_of_deal(&self, so_far: Option<&Deal>) -> GroupSet {
+        let present = self.contributors();
         let holds = |it: &Deal| {
             present.without(&it.groups).is_empty()
                 && it.stand_ins.iter().all(|it| present.contains(it.by))

@@ -78,11 +78,9 @@ impl<'a> View<'a> {
 
     /// Whether the round in flight has already lasted as long as several steps.
     pub(crate) fn is_long_overdue(&self) -> bool {
-        let (run_state, participants) = (self.run_state, self.run_state.participants().len());
-        // In a replay, the participants also compute the batches of absent groups.
-        let batches =
-            run_state.steps().groups(run_state.position().next()).map_or(1, GroupSet::len);
-        let steps = 1 + batches.div_ceil(participants.max(1)) as u32;
+        let run_state = self.run_state;
+        let passes = run_state.stand_ins().iter().map(|it| run_state.parts_of(it.by).count());
+        let steps = 1 + passes.max().unwrap_or(1) as u32;
         let allowed = self.timing().step.get() * steps + self.heartbeat_timeout * 4;
         !self.is_paused() && self.now > self.timing().round_began_at + allowed
     }
@@ -155,7 +153,11 @@ impl<'a> View<'a> {
             |it: &Check| self.passes(host).is_some_and(|p| p.check_outcome(it.of).is_some());
         let mut checks =
             self.run_state.reviews().checks.iter().filter(|it| Some(it.by) == self.group(host));
+        // The report may be from before the host was given a further part.
+        let has_pass = |of| self.passes(host).is_some_and(|it| it.own_outcome(of).is_some());
+        let stand_ins = self.run_state.stand_ins().iter();
         restore == self.run_state.restore()
+            && stand_ins.filter(|it| Some(it.by) == self.group(host)).all(|it| has_pass(it.of))
             && self.unreported_vote(host).max(computed) == Some(self.run_state.position().next())
             && (!self.is_on_trial(host) || checks.all(is_done))
     }

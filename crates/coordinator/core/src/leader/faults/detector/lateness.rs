@@ -144,14 +144,22 @@ pub fn blame_hiccups(view: View, votes: &Votes, membership: &mut Membership) -> 
     if run_state.late_batches().is_empty() || run_state.position() < run_state.committed() {
         return repeated;
     }
-    for group in run_state.contributors().iter() {
-        let Some((slot, took)) = votes.slowest(group) else { continue };
+    let longest_pass = |group| {
+        let (slot, took) = votes.slowest(group)?;
         let slowest = run_state.assignments().holder(slot);
         let update = slowest.and_then(|it| view.activity(it).times.get(HostPhase::Update));
         let took = took.saturating_sub(update.unwrap_or_default());
-        let took = took / run_state.parts_of(group).count().max(1) as u32;
-        let late = run_state.parts_of(group).flat_map(|of| run_state.late_batches().passes(of));
-        for &LatePass { fault, later_faults } in late {
+        // Of a stand-in's passes, only the last has a time of its own.
+        let further = run_state.parts_of(group).skip(1).count() as u32;
+        let last = view.latest_pass(group).filter(|_| further > 0).unwrap_or_default();
+        Some(last.max(took.saturating_sub(last * further)))
+    };
+    let contributors = run_state.contributors();
+    for of in run_state.late_batches().groups().iter() {
+        // If the global batch does not shrink, any group may have had this batch, or a piece of it.
+        let workers = contributors.iter().filter(|&it| it == of || run_state.are_batches_fixed());
+        let Some(took) = workers.filter_map(longest_pass).max() else { continue };
+        for &LatePass { fault, later_faults } in run_state.late_batches().passes(of) {
             let Evidence::Overdue { limit, peers_took, .. } = fault.evidence else { continue };
             if later_faults > 0 || took > (limit + peers_took.unwrap_or(limit).min(limit)) / 2 {
                 continue;
