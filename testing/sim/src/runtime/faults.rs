@@ -60,7 +60,7 @@ impl World {
                 trainer.was_flipped = true;
             }
             Fault::BadUpdate(node, step) => {
-                self.hosts[node.0].trainer.bad_update = Some(step);
+                self.hosts[node.0].trainer.bad_updates.insert(step);
                 self.checker.bad_updates.insert(step);
             }
             // After a loss of log entries, the checker may not know which batches have committed.

@@ -544,7 +544,7 @@ impl World {
                     _ => slice.unpack(&sum.blocks),
                 };
                 slice.update(&words, sum.count, norm_squared, version);
-                if trainer.bad_update.take_if(|it| *it == step).is_some() {
+                if trainer.bad_updates.remove(&step) {
                     slice.flip(node.0 as u64);
                     (trainer.was_flipped, self.checker.steps_since_loss) = (true, 0);
                 }

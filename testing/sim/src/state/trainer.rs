@@ -1,6 +1,6 @@
 //! A simulated trainer's memory, and the task that it is running.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use spareline_host_core::{GroupMembers, Task};
 use spareline_protocol::{Generation, Slot, Step};
@@ -22,8 +22,8 @@ pub struct Trainer {
     /// A flip that stands for one in an optimizer's state. No pass reads that, and nor does the digest
     /// after a pass, so the host votes and finds it only in its update.
     pub unread_flip: Option<u64>,
-    /// The step whose update will go wrong.
-    pub bad_update: Option<Step>,
+    /// The steps whose updates will go wrong.
+    pub bad_updates: BTreeSet<Step>,
     /// The step of its last pass, if a fault made one of its gradients in that step wrong.
     pub miscomputed_in: Option<Step>,
     /// The group that it last met with.
