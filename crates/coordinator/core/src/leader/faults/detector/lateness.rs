@@ -165,7 +165,7 @@ pub fn blame_hiccups(view: View, votes: &Votes, membership: &mut Membership) -> 
                 continue;
             }
             let can_go = view.group(fault.host).is_some_and(|it| {
-                !membership.participants.contains(it)
+                !(membership.participants.contains(it) && run_state.participants().contains(it))
                     || membership.participants.len() > view.groups_to_keep() + repeated.len()
             });
             if fault.cause == Cause::Late && view.failures(fault.host) > 0 && can_go {
