@@ -31,3 +31,4 @@ mod trailing_sums;
 mod transcripts;
 mod transfers;
 mod trials;
+mod unreliable_machines;

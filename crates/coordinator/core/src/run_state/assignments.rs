@@ -147,14 +147,20 @@ impl HostRecord {
     }
 
     fn expire_failures(&mut self, step: Step) {
-        if step.0 > self.last_failed_step.0 + FAILURES_EXPIRE_AFTER_STEPS {
+        if self.recent_failure(step).is_none() {
             self.failure_count = 0;
         }
     }
 
-    /// Orders spares. A machine that was caught computing wrongly is the last choice.
-    pub fn weighted_failures(&self) -> u32 {
-        self.failure_count + self.trust.caught * FAILURES_TOLERATED_MAX
+    /// The step after which the host last failed, unless that is forgiven or forgotten by `step`.
+    pub fn recent_failure(&self, step: Step) -> Option<Step> {
+        Some(self.last_failed_step)
+            .filter(|&it| self.failure_count > 0 && Self::is_recent(it, step))
+    }
+
+    /// Whether a failure after the step `failed` still counts at `step`.
+    pub fn is_recent(failed: Step, step: Step) -> bool {
+        step.0 <= failed.0 + FAILURES_EXPIRE_AFTER_STEPS
     }
 
     /// The slot that the host holds. A replacement holds none yet.

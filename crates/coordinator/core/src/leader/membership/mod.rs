@@ -6,6 +6,7 @@
 
 mod departures;
 mod leavers;
+mod reliability;
 mod rendezvous;
 mod scheduling;
 mod transfers;
@@ -13,7 +14,9 @@ mod transfers;
 use spareline_protocol::{Digest, GroupId, GroupSet};
 
 pub(super) use self::{departures::check_drain, rendezvous::start_rendezvous};
-use self::{leavers::Leavers, scheduling::Scheduler, transfers::Transfers};
+use self::{
+    leavers::Leavers, reliability::Reliability, scheduling::Scheduler, transfers::Transfers,
+};
 use super::{
     View,
     context::Context,
@@ -30,6 +33,7 @@ use crate::run_state::{DeferredSkip, Entry, Membership, TransferProgress};
 pub(super) struct Roster {
     transfers: Transfers,
     leavers: Leavers,
+    reliability: Reliability,
     /// The groups with a host that wants to leave and has no replacement.
     unreplaced: GroupSet,
 }
@@ -45,7 +49,9 @@ impl Roster {
         let Context { now, run_state, .. } = *cx;
         let view = cx.view();
         let mut membership = Membership::of(run_state);
-        self.scheduler(view, suspicions, recovery).schedule(&mut membership);
+        let unreliable = &self.reliability.unreliable_holders(view);
+        Scheduler { unreliable, ..self.scheduler(view, suspicions, recovery) }
+            .schedule(&mut membership);
         let leavers = std::mem::take(&mut membership.dismissed);
         membership.dismissed = self.leavers.release_disks(cx, leavers);
         if !membership.dismissed.is_empty() {
@@ -132,6 +138,7 @@ impl Roster {
 
     pub fn poll(&mut self, cx: &mut Context) {
         self.leavers.prune(cx.view());
+        self.reliability.observe(cx.view());
         rendezvous::start_resyncs(cx, &self.transfers);
         start_rendezvous(cx);
     }
@@ -158,6 +165,8 @@ impl Roster {
             view,
             suspicions,
             leavers: &self.leavers,
+            reliability: &self.reliability,
+            unreliable: &[],
             starting_up: recovery.is_starting_up(view),
             expects_returns: recovery.expects_returns(view.now),
         }

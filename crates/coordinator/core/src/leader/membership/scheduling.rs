@@ -6,7 +6,10 @@ use spareline_protocol::{
     GroupSet, HostId, HostPhase, NeedsGroup, PlacementHint, Rank, Slot, Timeouts,
 };
 
-use super::leavers::{Leavers, has_quorum_of_stayers, stuck_handover};
+use super::{
+    leavers::{Leavers, has_quorum_of_stayers, stuck_handover},
+    reliability::Reliability,
+};
 use crate::{
     leader::{
         Presence, View,
@@ -16,7 +19,7 @@ use crate::{
         },
         hosts::copies::Copies,
     },
-    placement::{FAILURES_TOLERATED_MAX, Health, Move, Occupancy, Occupant, Spare},
+    placement::{Health, Move, Occupancy, Occupant, Spare},
     run_state::{Cause, Handover, HostRecord, Membership, Phase, Role},
 };
 
@@ -26,8 +29,18 @@ pub(crate) struct Scheduler<'a> {
     pub view: View<'a>,
     pub suspicions: &'a [Suspicion],
     pub leavers: &'a Leavers,
+    pub reliability: &'a Reliability,
+    /// The holders that keep failing.
+    pub unreliable: &'a [HostId],
     pub starting_up: bool,
     pub expects_returns: bool,
+}
+
+/// Which spares may replace a host that still works.
+enum Successor {
+    Any,
+    Faster,
+    MoreReliable,
 }
 
 impl Scheduler<'_> {
@@ -39,7 +52,8 @@ impl Scheduler<'_> {
         let is_whole = run_state.participants().len() == run_state.spec().groups as usize;
         let leavers = Vec::from_iter(view.leavers());
         let has_replacements = !run_state.assignments().replacements().is_empty();
-        if is_whole && leavers.is_empty() && self.suspicions.is_empty() && !has_replacements {
+        let is_sound = self.suspicions.is_empty() && self.unreliable.is_empty();
+        if is_whole && leavers.is_empty() && is_sound && !has_replacements {
             return;
         }
 
@@ -52,6 +66,9 @@ impl Scheduler<'_> {
                     if self.has_open_slot() { self.occupancy().fill() } else { Vec::new() };
                 if moves.is_empty() {
                     moves = self.swaps_for_speed(&copies);
+                }
+                if moves.is_empty() {
+                    moves = self.swap_for_reliability(&copies).unwrap_or_default();
                 }
                 membership.moves = self.protect_last_copies(&mut copies, moves);
                 // A refilled slot loses its replacement, which was chosen for the former holder's
@@ -112,6 +129,25 @@ impl Scheduler<'_> {
         let mut occupancy = self.without_slow_spares(self.occupancy());
         slow.into_iter().for_each(|slot| self.give_up_on(&mut occupancy, slot));
         occupancy.fill()
+    }
+
+    /// The moves that replace an unreliable host of an absent group.
+    fn swap_for_reliability(&self, copies: &Copies) -> Option<Vec<Move>> {
+        self.unreliable.iter().find_map(|&host| {
+            let slot = self.view.run_state.assignments().host(host).slot()?;
+            if self.is_working(slot) || !self.is_dispensable(copies, host, slot.rank) {
+                return None;
+            }
+            let better = self.with_spares_better_than(host, self.without_leaving_spares());
+            Some(self.successors(&better, slot)).filter(|moves| !moves.is_empty())
+        })
+    }
+
+    /// A swap costs a resync, so the spare must have failed at most half as often.
+    fn with_spares_better_than<'a>(&self, host: HostId, mut all: Occupancy<'a>) -> Occupancy<'a> {
+        let most = self.reliability.failures(self.view, host) / 2;
+        all.spares.retain(|spare| spare.failure_count <= most);
+        self.without_slow_spares(all)
     }
 
     /// Has a slow host replaced, and with it the slow hosts of its machine block.
@@ -210,8 +246,8 @@ impl Scheduler<'_> {
         membership.replacements.len() + membership.moves.len() > 0
     }
 
-    /// Finds a replacement for a host that is leaving or suspected. If there is none to find,
-    /// dismisses the leaving hosts that are no longer needed.
+    /// Finds a replacement for a host that is leaving, suspected or unreliable. If there is none to
+    /// find, dismisses the leaving hosts that are no longer needed.
     fn replace_or_dismiss(
         &self,
         leavers: &[HostId],
@@ -221,19 +257,28 @@ impl Scheduler<'_> {
         let (view, assignments) = (self.view, self.view.run_state.assignments());
         // These hosts are slow to start, or would have been evicted if the quorum could spare them.
         let suspects = self.suspicions.iter().filter(|it| it.severity != Severity::Failed);
-        let suspects = suspects.map(|it| (it.fault.host, it.fault.cause == Cause::Slow));
+        let suspects = suspects.map(|it| match it.fault.cause {
+            Cause::Slow => (it.fault.host, Successor::Faster),
+            _ => (it.fault.host, Successor::Any),
+        });
         let occupancy = LazyCell::new(|| self.without_leaving_spares());
         let faster = LazyCell::new(|| self.without_slow_spares(occupancy.clone()));
-        let best_for = |slot, is_slow| match is_slow {
-            true => faster.replacements(slot),
-            false => occupancy.replacements(slot),
+        let best_for = |host, slot, wanted| match wanted {
+            Successor::Any => occupancy.replacements(slot),
+            Successor::Faster => faster.replacements(slot),
+            Successor::MoreReliable => {
+                self.with_spares_better_than(host, occupancy.clone()).replacements(slot)
+            }
         };
-        for (host, is_slow) in leavers.iter().map(|&host| (host, false)).chain(suspects) {
+        let leaving = leavers.iter().map(|&host| (host, Successor::Any));
+        let unreliable = self.unreliable.iter().filter(|&&host| view.participates(host));
+        let unreliable = unreliable.map(|&host| (host, Successor::MoreReliable));
+        for (host, wanted) in leaving.chain(suspects).chain(unreliable) {
             let slot = assignments.host(host).slot();
             if let Some(slot) = slot
                 && view.needs_group(host) == NeedsGroup::ToCompute
                 && !assignments.replacements().contains_key(&slot)
-                && let moves = best_for(slot, is_slow)
+                && let moves = best_for(host, slot, wanted)
                 && !moves.is_empty()
                 && moves.iter().all(|to| !self.is_working(slot) || view.can_prepare_alone(to))
                 && moves.iter().all(|to| copies.release(to.host, Some(to.slot.rank)))
@@ -392,14 +437,14 @@ impl Scheduler<'_> {
                 && !view.session(host).report.deaf
                 && !is_busy(view, host)
         });
+        let rank_of = self.reliability.ranking(view);
         let spares = idle.map(|(host, record)| Spare {
             host,
             domain: record.domain,
             machine: record.machine,
             placement_hint: record.placement_hint,
             holds: view.holding(host).filter(|h| h.step == run_state.position()).map(|h| h.rank),
-            failure_count: record.weighted_failures()
-                + FAILURES_TOLERATED_MAX * u32::from(view.is_known_slow(host)),
+            failure_count: rank_of(host),
         });
         // Once segments have been repacked, following a late host's placement hint could put two
         // domains in one segment.
@@ -413,6 +458,17 @@ impl Scheduler<'_> {
         let hosts_per_block = run_state.hosts_per_block();
         Occupancy { spec, hosts_per_block, assigned_slots, spares, training, starting_up }
             .without_unreliable_spares()
+    }
+
+    /// Whether a silent host would be back no sooner than a spare. An unsharded model's spare is warm and
+    /// has no group to meet, and a host that sleeps through a second commit needs the whole state too.
+    fn is_no_sooner_than_a_spare(&self, host: HostId) -> bool {
+        let (view, timing) = (self.view, self.view.timing());
+        view.run_state.spec().hosts_per_group == 1
+            && view.session(host).report.built.is_none()
+            && view.presence(host) != Presence::Awaited
+            && !(view.is_paused() || self.expects_returns)
+            && view.silent_for(host) > timing.step.get().max(timing.blocking_timeout)
     }
 
     fn health(&self, host: HostId, slot: Slot, grace: Duration) -> Health {
@@ -442,6 +498,12 @@ impl Scheduler<'_> {
             }
             Presence::Closed => Health::Failed,
             Presence::Silent if view.silent_for(host) > grace() => Health::Failed,
+            _ if record.blamed == Some(Cause::Silent)
+                && !is_muted()
+                && self.is_no_sooner_than_a_spare(host) =>
+            {
+                Health::Failed
+            }
             Presence::Silent | Presence::Awaited => Health::Suspect,
             // The loss of a rank would abort the collectives of an evaluation that may yet finish.
             Presence::Alive
@@ -499,6 +561,8 @@ mod tests {
             view: cluster.leader.view(NOW, &cluster.run_state),
             suspicions: &[],
             leavers: &cluster.leader.membership.leavers,
+            reliability: &cluster.leader.membership.reliability,
+            unreliable: &[],
             starting_up: false,
             expects_returns: false,
         };
@@ -579,6 +643,8 @@ mod tests {
                 view: cluster.leader.view(NOW, &cluster.run_state),
                 suspicions: &[],
                 leavers: &cluster.leader.membership.leavers,
+                reliability: &cluster.leader.membership.reliability,
+                unreliable: &[],
                 starting_up: false,
                 expects_returns: false,
             };
@@ -602,6 +668,8 @@ mod tests {
                 view: cluster.leader.view(NOW, &cluster.run_state),
                 suspicions: &[],
                 leavers: &cluster.leader.membership.leavers,
+                reliability: &cluster.leader.membership.reliability,
+                unreliable: &[],
                 starting_up: false,
                 expects_returns: false,
             };
