@@ -11,6 +11,7 @@ from itertools import pairwise
 from pathlib import Path
 from statistics import median
 
+from costs import cost_of, mean_cost
 from job import Job, Settings
 from network import isolate, network
 from steps import measure
@@ -35,10 +36,12 @@ def fastest_plain(scratch: Path, sizes_mib: list[int]) -> tuple[Shape, float]:
 def under_kills(scratch: Path, settings: Settings, plain_s: float, args: argparse.Namespace) -> str:
     """The seed gives each system the same victims, at the same points of the same steps."""
     dice, groups = random.Random(args.seed), settings.shape.groups
+    kills = {}
     with Job(scratch, settings) as job:
         for nth, victim in enumerate(dice.sample(range(groups), args.kills)):
             job.wait_for_step(WARMUP_STEPS + nth * args.every + dice.randint(1, args.every // 2))
             time.sleep(dice.uniform(0.05, 0.9) * settings.shape.compute_s)
+            kills[f"g{victim}r0"] = time.time()
             job.kill(f"g{victim}r0")
             (job.folder / f"g{groups + nth}r0.join").touch()
         job.finish()
@@ -47,10 +50,11 @@ def under_kills(scratch: Path, settings: Settings, plain_s: float, args: argpars
         longest = ", ".join(f"{gap:.2f}" for gap in sorted(gaps, reverse=True)[: args.kills])
         missing = sum(groups - len(present) for present in job.groups_by_step().values())
         step_s = job.seconds_per_step()
+        costs = [cost_of(job, *kill, time.time()) for kill in kills.items()]
         return (
             f"{plain_s / step_s:.1%} ({step_s:.3f} s); median step {median(gaps):.3f} s, "
             f"longest {longest} s; {missing} batches left out"
-        )
+        ) + f"\n  {mean_cost(costs)}" * (settings.system == "spareline")
 
 
 def replay(scratch: Path, shape: Shape, plain_s: float) -> str:

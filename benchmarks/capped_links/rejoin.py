@@ -1,18 +1,20 @@
 """Compares the ways in which a returning group gets the state: by a transfer, or in chunks.
 
-For each kill it prints the time to full strength, and how long the group's return held up the
-others. That is the time by which the steps from the eviction on were longer than the median step.
+It prints what a kill costs, part by part, and how fast the state comes beside a plain TCP copy.
+That time begins when the spare gets the slot, and ends when it has verified the state.
 """
 
 import argparse
 import random
+import socket
+import subprocess
+import sys
 import time
-from itertools import pairwise
 from pathlib import Path
-from statistics import median
 
+from costs import cost_of, mean_cost
 from job import Job, Settings
-from network import isolate, network
+from network import HUB, inside, isolate, network
 from workload import WARMUP_STEPS, Shape
 
 SHAPES = {
@@ -20,6 +22,7 @@ SHAPES = {
     "even": Shape(groups=4, gradient_mib=32, compute_s=1, gbit=2),
     "tight": Shape(groups=4, gradient_mib=32, compute_s=0.3, gbit=1),
     "frozen": Shape(groups=4, gradient_mib=4, frozen_mib=256, compute_s=0.5, gbit=0.5),
+    "large": Shape(groups=4, gradient_mib=16, frozen_mib=2048, compute_s=1, gbit=10),
 }
 WAYS = {
     "transfer": {"transfers": True},
@@ -27,41 +30,52 @@ WAYS = {
     # Any cap on a resync's rate has this effect, even one that no link reaches.
     "chunks, then meet": {"run_keys": ("resync_mbit=1000000",)},
 }
-STEPS_PER_KILL = 25
 
 
-def measure(scratch: Path, shape: Shape, way: dict, seed: int) -> str:
-    dice, kills = random.Random(seed), []
-    steps = WARMUP_STEPS + 3 + 3 * STEPS_PER_KILL
-    with Job(scratch, Settings("spareline", shape, steps, save_every=0, spares=3, **way)) as job:
-        for nth, victim in enumerate(dice.sample(range(shape.groups), 3)):
-            job.wait_for_step(WARMUP_STEPS + 3 + nth * STEPS_PER_KILL)
+def tcp_copy_s(size_mib: int) -> float:
+    """How long one connection takes to fill this much fresh memory on another host."""
+    with socket.create_server((HUB, 0)) as listener:
+        send = f"import socket; data = b'x' * {size_mib << 20}; "
+        send += f"socket.create_connection({listener.getsockname()}).sendall(data)"
+        with subprocess.Popen([*inside("g0r0"), sys.executable, "-c", send]):
+            connection, began_at = listener.accept()[0], time.monotonic()
+            with connection, connection.makefile("rb") as stream:
+                if len(stream.read(size_mib << 20)) != size_mib << 20:
+                    raise AssertionError("the plain copy is incomplete")
+                return time.monotonic() - began_at
+
+
+def measure(scratch: Path, shape: Shape, way: dict, args: argparse.Namespace) -> str:
+    dice, kills = random.Random(args.seed), {}
+    steps = WARMUP_STEPS + 3 + args.kills * args.every
+    copy_s = tcp_copy_s(3 * shape.gradient_mib + shape.frozen_mib)
+    settings = Settings("spareline", shape, steps, save_every=0, spares=args.kills, **way)
+    with Job(scratch, settings) as job:
+        for nth, victim in enumerate(dice.sample(range(shape.groups), args.kills)):
+            job.wait_for_step(WARMUP_STEPS + 3 + nth * args.every)
             time.sleep(dice.uniform(0.05, 0.9) * shape.compute_s)
+            kills[f"g{victim}r0"] = time.time()
             job.kill(f"g{victim}r0")
-            kills.append((time.time(), victim))
         job.finish()
-        commits = list({e["step"]: e for e in reversed(job.history("committed"))}.values())[::-1]
+        costs = [cost_of(job, *kill, time.time()) for kill in kills.items()]
         ways = ["transfer" if e["is_transfer"] else "chunks" for e in job.history("resynced")]
-    gaps = {b["step"]: b["t"] - a["t"] for a, b in pairwise(commits)}
-    usual, figures = median(gaps.values()), []
-    for killed_at, victim in kills:
-        left = next(e for e in commits if e["t"] > killed_at and victim not in e["groups"])
-        back = next(e for e in commits if e["t"] > left["t"] and victim in e["groups"])
-        stall = sum(gaps[step + 1] - usual for step in range(left["step"], back["step"]))
-        figures.append(f"{back['t'] - killed_at:.1f} s, stall {stall:.2f} s")
-    return f"step {usual:.2f} s; {'; '.join(figures)}; by {', '.join(ways)}"
+    shares = ", ".join(f"{copy_s / cost.resync_s:.0%}" for cost in costs if cost)
+    return f"{mean_cost(costs)}; by {', '.join(ways)}, at {shares} of a TCP copy"
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--shapes", nargs="+", choices=SHAPES, default=SHAPES)
+    parser.add_argument("--ways", nargs="+", choices=WAYS, default=WAYS)
+    parser.add_argument("--kills", type=int, choices=range(1, 5), default=3)
+    parser.add_argument("--every", type=int, default=25, help="steps for each kill")
     parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()
     scratch = isolate()
     for shape in map(SHAPES.get, args.shapes):
-        with network(shape.groups + 3, shape.ranks, shape.gbit):
-            for name, way in WAYS.items():
-                print(f"{shape}, {name}: {measure(scratch, shape, way, args.seed)}")
+        with network(shape.groups + args.kills, shape.ranks, shape.gbit):
+            for name in args.ways:
+                print(f"{shape}, {name}: {measure(scratch, shape, WAYS[name], args)}")
 
 
 if __name__ == "__main__":
