@@ -32,9 +32,10 @@ pub struct Round {
     pub skips: Vec<u64>,
     /// Rises whenever all passes of this step must be done again, as after a skip.
     pub retry: u32,
-    /// The batches that are checked, each with the group that computes it again. If there are any,
-    /// the round is only for these. Nobody exchanges gradients or votes in it.
+    /// The batches that are checked, each with the group that computes it again.
     pub checks: Vec<(Part, GroupId)>,
+    /// If so, nobody exchanges gradients or votes in it. Trials are checks beside an ordinary round.
+    pub is_only_for_checks: bool,
     /// Set until the first step after a start or a restore. Hosts then get their state from the
     /// seed (step 0) or from a checkpoint, and not from peers.
     pub loading: bool,

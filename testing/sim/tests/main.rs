@@ -18,6 +18,7 @@ mod plan;
 mod refusals;
 mod restarts;
 mod restores;
+mod return_costs;
 mod returns;
 mod rollbacks;
 mod sabotage;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Change;
+use spareline_protocol::NeedsGroup;
 use spareline_sim::{Disk, Fault, Node, Shape, World};
 
 const fn ms(millis: u64) -> Duration {
@@ -14,10 +15,10 @@ fn crash(node: Node) -> Fault {
     Fault::Crash { node, disk: Disk::Kept, loses_power: false }
 }
 
-/// Four groups with steps of 0.4 s, and a spare in the domain of each.
+/// Four groups with steps of 0.4 s, and a spare in the domain of each. Several ranks shard the model.
 fn shape(ranks: u32) -> Shape {
     let mut shape = Shape { compute_time: ms(400), ..Shape::plain(4, ranks) };
-    shape.spec.min_groups = 2;
+    (shape.spec.min_groups, shape.needs_group) = (2, (ranks > 1).then_some(NeedsGroup::ToCompute));
     shape
 }
 

@@ -59,7 +59,7 @@ fn after_loss(view: View, debt: &Debt) -> Option<Settlement> {
         run_state.contributors().iter().min_by_key(|&it| run_state.assignments().precedence(it))?;
     // All ranks must take their tasks in one order, so none may be about to begin a pass.
     let is_at_rest =
-        is_waiting(view, to) || view.has_gradients(to) && run_state.reviews().checks.is_empty();
+        is_waiting(view, to) || view.has_gradients(to) && !run_state.is_only_for_checks();
     let follow_up = view.members(to).find_map(|it| view.session(it).report.follow_up);
     let follow_up = follow_up.filter(|_| is_at_rest)?;
     Some(if is_left_to_owner(view, debt, follow_up) {

@@ -241,7 +241,7 @@ impl RunState {
         vote_result.generation == self.generation
             && vote_result.step == self.position.next()
             && self.phase().is_working()
-            && self.reviews.checks.is_empty()
+            && !self.is_only_for_checks()
             && !self.contradicts(&vote_result.digests)
     }
 
@@ -292,6 +292,7 @@ impl RunState {
         let (figures, is_alone) = (Baseline::of_step(batch_norms, loss), contributors.len() < 2);
         self.reviews.baseline.update(figures, self.spec.checks.outlier_factor, is_alone);
         self.reviews.opinions.clear();
+        self.reviews.checks.clear();
         (self.reviews.retry, self.reviews.back_offs, self.reviews.awaits_data) = (0, 0, false);
         let oldest_checkpoint = self.catalog.oldest_step().unwrap_or_default();
         self.steps.forget_digests_before(oldest_checkpoint.min(self.stored_sums.retired()));
@@ -379,7 +380,7 @@ impl RunState {
     fn apply_review(&mut self, review: Review, membership: Membership, out: &mut Vec<Change>) {
         let step = self.position.next();
         // A sample follows every host's vote, and a round of checks exchanges nothing.
-        let is_sampling = !self.reviews.checks.is_empty() && self.connected_in < self.generation;
+        let is_sampling = self.is_only_for_checks() && self.connected_in < self.generation;
         let are_lanes_idle = is_sampling || matches!(review, Review::Sample { .. });
         let (participants, connected_in) = (self.participants.clone(), self.connected_in);
         self.reviews.has_repeated_passes |=

@@ -77,7 +77,7 @@ impl CurrentStep {
 
     /// Whether the host cannot exchange gradients until the leader has reviewed the round.
     pub fn awaits_review(&self, view: &ClusterView) -> bool {
-        !view.round.checks.is_empty() || self.passes().is_some_and(Passes::has_failed)
+        view.round.is_only_for_checks || self.passes().is_some_and(Passes::has_failed)
     }
 
     pub fn vote(&self) -> Option<Vote> {
@@ -138,7 +138,7 @@ impl CurrentStep {
     ) {
         if layout.is_some() && self.host_exchange.is_none() {
             // A round of checks exchanges nothing.
-            let has_attempt = self.attempt.is_some() && view.round.checks.is_empty();
+            let has_attempt = self.attempt.is_some() && !view.round.is_only_for_checks;
             self.rosters.update(view, has_attempt, stripe, out);
         }
     }
@@ -249,7 +249,7 @@ impl CurrentStep {
         }
         gradients.took.get_or_insert(now.saturating_sub(gradients.requested_at));
         gradients.weigh_losses(view);
-        if view.round.checks.is_empty() {
+        if !view.round.is_only_for_checks && gradients.next_pass(view).is_none() {
             attempt.send(now, gradients.for_round(view), out);
         }
         if attempt.has_overflowed() { Err(TroubleKind::Overflow) } else { Ok(()) }

@@ -43,7 +43,7 @@ impl Reliability {
             let relay = run_state.relay_of(host).filter(|_| session.relayed);
             // One that has only just lost its slot for this very failure has not heard of that.
             if run_state.assignments().host(host).role == Role::Spare
- && session.report.activity.group_version == 0
+                && session.report.activity.group_version == 0
                 && view.presence(host) != Presence::Awaited
                 && !(session.report.leaving || session.report.restarting || view.is_muted(host))
                 && relay.is_none_or(|it| view.is_alive(it))

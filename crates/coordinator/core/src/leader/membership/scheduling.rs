@@ -460,12 +460,11 @@ impl Scheduler<'_> {
             .without_unreliable_spares()
     }
 
-    /// Whether a silent host would be back no sooner than a spare. An unsharded model's spare is warm and
-    /// has no group to meet, and a host that sleeps through a second commit needs the whole state too.
+    /// Whether a silent host would be back no sooner than a spare. A spare is warm unless the model is
+    /// built for a rank, and a host that sleeps through a second commit needs the whole state too.
     fn is_no_sooner_than_a_spare(&self, host: HostId) -> bool {
         let (view, timing) = (self.view, self.view.timing());
-        view.run_state.spec().hosts_per_group == 1
-            && view.session(host).report.built.is_none()
+        view.session(host).report.built.is_none()
             && view.presence(host) != Presence::Awaited
             && !(view.is_paused() || self.expects_returns)
             && view.silent_for(host) > timing.step.get().max(timing.blocking_timeout)

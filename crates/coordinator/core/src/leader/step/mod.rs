@@ -105,18 +105,21 @@ impl StepInFlight {
     pub fn propose(&mut self, cx: &mut Context, parts: Parts) -> Option<Entry> {
         let view = cx.view();
         let Some(results) = StepResults::gather(view) else { return self.ask_for_ranks(cx) };
-        match parts.verification.review(view, &results) {
-            Need::Entry(entry) => Some(*entry),
-            Need::Time => None,
-            Need::Nothing if !view.votes().is_complete() => None,
-            Need::Nothing if cx.storage.sums.delays_commit(view) => {
-                parts.verification.sample_beside_sync(cx, &results)
-            }
-            Need::Nothing if parts.membership.delays_commit(view) => None,
-            Need::Nothing => {
-                self.tally_votes(cx, &results, parts).or_else(|| self.ask_for_ranks(cx))
-            }
-        }
+        let end_of_trials = match parts.verification.review(view, &results) {
+            Need::Entry(entry) => return Some(*entry),
+            Need::Time => return None,
+            _ if !view.votes().is_complete() => return None,
+            Need::CommitOr(entry) => Some(*entry),
+            Need::Nothing => None,
+        };
+        let entry = if cx.storage.sums.delays_commit(view) {
+            parts.verification.sample_beside_sync(cx, &results)?
+        } else if parts.membership.delays_commit(view) {
+            return None;
+        } else {
+            self.tally_votes(cx, &results, parts).or_else(|| self.ask_for_ranks(cx))?
+        };
+        end_of_trials.filter(|_| !matches!(entry, Entry::Commit { .. })).or(Some(entry))
     }
 
     /// If every section has voted and that does not settle the round, it takes each rank's own vote.
@@ -191,6 +194,7 @@ impl StepInFlight {
 
         let (view, votes) = (cx.hosts.view(now, run_state), cx.hosts.votes());
         let mut next = membership.next_step(view, &digests, faults, recovery);
+        next.tried = review::passed(view, results);
         next.trials = verification.trials(view, results, &next);
         let vote_result = VoteResult {
             generation: run_state.generation(),

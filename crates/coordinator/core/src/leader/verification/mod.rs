@@ -48,9 +48,10 @@ impl Verification {
     /// What the round needs once all of its passes are over.
     pub fn review(&mut self, view: View, results: &StepResults) -> Need {
         match review::review(view, results) {
-            Need::Entry(entry) => {
-                Need::Entry(Box::new(self.fatal_batches.after_trials(view, *entry)))
-            }
+            Need::Entry(entry) => match Box::new(self.fatal_batches.after_trials(view, *entry)) {
+                entry if only_ends_trials(view, &entry) => Need::CommitOr(entry),
+                entry => Need::Entry(entry),
+            },
             need => need,
         }
     }
@@ -178,4 +179,19 @@ impl Verification {
     pub fn on_applied(&mut self, run_state: &RunState, changes: &[Change]) {
         self.fatal_batches.on_applied(run_state, changes);
     }
+}
+
+/// Whether this entry says nothing but which trials have passed. It would cost a second exchange, and
+/// the commit can say that too.
+fn only_ends_trials(view: View, entry: &Entry) -> bool {
+    let Entry::Review { review: Review::Close { confirmed, inconclusive }, membership, .. } = entry
+    else {
+        return false;
+    };
+    let run_state = view.run_state;
+    !run_state.is_only_for_checks()
+        && confirmed.len() + inconclusive.len() == 0
+        && run_state.contributors().len() >= run_state.spec().min_groups as usize
+        && membership.participants == *run_state.participants()
+        && membership.faults.len() + membership.moves.len() == 0
 }

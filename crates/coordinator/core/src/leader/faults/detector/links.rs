@@ -230,7 +230,7 @@ fn has_given_up(view: View, host: HostId) -> bool {
 /// Whether the round must be redone with the same groups.
 pub fn is_reduction_stalled(view: View) -> bool {
     !view.is_paused()
-        && view.run_state.reviews().checks.is_empty()
+        && !view.run_state.is_only_for_checks()
         && (is_pass_held_up(view) || is_everyone_stalled(view))
 }
 

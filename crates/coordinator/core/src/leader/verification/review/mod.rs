@@ -41,7 +41,7 @@ pub(crate) use self::{
     },
     results::StepResults,
     sampling::{has_new_beside_old, longest_pass},
-    trial::{trials, trials_after_pause},
+    trial::{passed, trials, trials_after_pause},
 };
 use self::{
     compare::{RESULTS_MAX, tolerance_advice},
@@ -77,6 +77,8 @@ pub(crate) enum Need {
     /// A back-off has to pass.
     Time,
     Entry(Box<Entry>),
+    /// The commit can end the trials. Any other entry needs this one first.
+    CommitOr(Box<Entry>),
 }
 
 /// Chooses what a step needs once all of its passes are over, the most conclusive action first.
