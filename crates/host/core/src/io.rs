@@ -4,7 +4,7 @@ use bytes::Bytes;
 use spareline_protocol::{
     Chunk, Digest, Down, Ending, EvaluationAnswer, EvaluationId, EvaluationRequest, Incarnation,
     Inventory, LogId, Peer, PeerMessage, Rank, RunId, RunSpec, SaveBudget, Settings, ShardId, Slot,
-    Snapshot, Source, Step, StorageTask, SumDiskEvent, SumDiskTask, SumFile, Up,
+    Source, Step, StorageTask, SumDiskEvent, SumDiskTask, SumFile, Up,
 };
 
 use super::task::{Done, Roster, Task, TaskProgress};
@@ -53,9 +53,9 @@ pub enum Event {
     Progress(TaskProgress),
     /// The trainer has answered its task.
     Done(Done),
-    /// Answers [`Effect::Snapshot`], with `None` if the trainer could not copy the chunk.
-    Snapshot(SnapshotId, Option<Snapshot>),
-    /// Answers [`Effect::Save`], with `false` if the trainer could not copy the chunk.
+    /// The next part of the copy that an [`Effect::Snapshot`] has asked for.
+    Snapshot(SnapshotId, Chunk, Bytes),
+    /// Ends a snapshot or a save, with `false` if the trainer could not copy the chunk.
     Saved(SnapshotId, bool),
     /// Answers [`Effect::Fetch`] with the shard's verified bytes, or `None` if no holder had them.
     Fetched(ShardId, Option<Bytes>),

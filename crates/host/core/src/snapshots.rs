@@ -5,8 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use bytes::Bytes;
 use spareline_protocol::{
-    Chunk, Digest, Incarnation, Peer, PeerMessage, SaveBudget, ShardId, Snapshot, StateId, Step,
+    Chunk, Digest, Incarnation, Peer, PeerMessage, SaveBudget, ShardId, StateId, Step,
 };
 
 use super::{
@@ -132,33 +133,28 @@ impl Snapshots {
         SnapshotId(self.last_id)
     }
 
-    pub fn on_saved(&mut self, id: SnapshotId, is_copied: bool) {
-        if let (Some(Purpose::Checkpoint(shard)), false) = (self.in_progress.remove(&id), is_copied)
-        {
-            self.failed_save = Some(shard.step);
+    pub fn on_copied(&mut self, id: SnapshotId, is_copied: bool, out: &mut Vec<Effect>) {
+        match self.in_progress.remove(&id).filter(|_| !is_copied) {
+            Some(Purpose::Checkpoint(shard)) => self.failed_save = Some(shard.step),
+            Some(Purpose::Resync { peer, chunk, .. }) => refuse(peer, chunk, out),
+            None => {}
         }
     }
 
-    pub fn on_snapshot(
-        &mut self,
+    pub fn on_part(
+        &self,
         id: SnapshotId,
-        snapshot: Option<Snapshot>,
+        (part, bytes): (Chunk, Bytes),
         state_bytes: u64,
         link_mbit: u64,
         out: &mut Vec<Effect>,
     ) {
-        let Some(Purpose::Resync { peer, at, chunk, digest }) = self.in_progress.remove(&id) else {
-            return;
-        };
-        match snapshot {
-            Some(Snapshot { bytes, .. }) => {
-                let size = state_bytes.div_ceil(chunk.of.into());
-                for (piece, payload) in pieces::split(bytes, size, link_mbit) {
-                    let message = PeerMessage::State { at, chunk, piece, digest };
-                    out.push(Effect::ToPeer { peer, message, payload });
-                }
+        if let Some(&Purpose::Resync { peer, at, chunk, digest }) = self.in_progress.get(&id) {
+            let size = state_bytes.div_ceil(chunk.of.into());
+            for (piece, payload) in pieces::split(part, bytes, size, link_mbit) {
+                let message = PeerMessage::State { at, chunk, piece, digest };
+                out.push(Effect::ToPeer { peer, message, payload });
             }
-            None => refuse(peer, chunk, out),
         }
     }
 }

@@ -176,7 +176,9 @@ impl StubHost {
                 self.pending.extend(self.answer.take().map(|_| Event::Done(Done::Failed)));
             }
             Effect::Snapshot(id, _) => {
-                self.pending.push_back(Event::Snapshot(id, Some(self.trainer.snapshot())));
+                let (whole, bytes) =
+                    (spareline_protocol::Chunk { index: 0, of: 1 }, self.trainer.snapshot().bytes);
+                self.pending.extend([Event::Snapshot(id, whole, bytes), Event::Saved(id, true)]);
             }
             Effect::Save(id, shard, _) => {
                 self.disk.save(shard, self.trainer.snapshot().digest);

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use spareline_host_core::{Config, Effect, Event, Host, MemberId, Route};
-use spareline_protocol::{Identity, Incarnation, LogId, Model, Now, Peer, Up};
+use spareline_protocol::{Chunk, Identity, Incarnation, LogId, Model, Now, Peer, Up};
 
 use crate::{
     record::verdict::Rule,
@@ -78,7 +78,11 @@ impl World {
             BackgroundWork::FollowUp => self.go_on_with_follow_up(node),
             BackgroundWork::Snapshot(id, chunk) => {
                 let snapshot = self.take_snapshot(node, chunk);
-                self.tell_host(node, Event::Snapshot(id, snapshot));
+                let (whole, is_copied) = (Chunk { index: 0, of: 1 }, snapshot.is_some());
+                if let Some(snapshot) = snapshot {
+                    self.tell_host(node, Event::Snapshot(id, whole, snapshot.bytes));
+                }
+                self.tell_host(node, Event::Saved(id, is_copied));
             }
             BackgroundWork::Save(id, shard) => self.save(node, id, shard),
             BackgroundWork::ShardStore(work) => self.keep(node, *work),

@@ -12,6 +12,8 @@ use spareline_protocol::{Chunk, Digest, Incarnation, StateId};
 /// A resync asks for chunks of at most this size if the trainer can cut them.
 pub const CHUNK_BYTES_MAX: u64 = 1 << 20;
 const PIECES_MAX: u32 = 1 << 14;
+/// A peer's word alone makes the host allocate no more than this for a chunk.
+const RESERVED_BYTES_MAX: usize = 64 << 20;
 /// No more sources than this can be in the middle of a chunk.
 const SOURCES_MAX: usize = 64;
 
@@ -25,15 +27,21 @@ pub struct ReceivedChunk {
     pub bytes: Bytes,
 }
 
-/// Cuts a chunk into frames. `size` is what the layout says that the chunk has.
-pub fn split(bytes: Bytes, size: u64, link_mbit: u64) -> impl Iterator<Item = (Chunk, Bytes)> {
+/// Cuts one part of a chunk into frames. `size` is what the layout says that the whole chunk has.
+pub fn split(
+    part: Chunk,
+    bytes: Bytes,
+    size: u64,
+    link_mbit: u64,
+) -> impl Iterator<Item = (Chunk, Bytes)> {
     // On a capped link, a piece takes at most 50 ms.
     let capped = link_mbit.saturating_mul(125_000 / 20);
     let piece_bytes = if link_mbit == 0 { CHUNK_BYTES_MAX } else { capped.min(CHUNK_BYTES_MAX) };
-    let of = size.div_ceil(piece_bytes).clamp(1, PIECES_MAX.into()) as u32;
+    let of = (size.div_ceil(piece_bytes).min(PIECES_MAX.into()) as u32 / part.of).max(1);
     let edge = move |index: u32, len: usize| len * index as usize / of as usize;
     (0..of).map(move |index| {
-        (Chunk { index, of }, bytes.slice(edge(index, bytes.len())..edge(index + 1, bytes.len())))
+        let piece = Chunk { index: part.index * of + index, of: part.of * of };
+        (piece, bytes.slice(edge(index, bytes.len())..edge(index + 1, bytes.len())))
     })
 }
 
@@ -54,7 +62,9 @@ impl Reassembly {
         let mut bytes = match begun {
             _ if piece.of == 1 => return Some(chunk),
             Some((_, bytes)) => bytes,
-            None if piece.index == 0 && piece.of <= PIECES_MAX => BytesMut::new(),
+            None if piece.index == 0 && piece.of <= PIECES_MAX => BytesMut::with_capacity(
+                RESERVED_BYTES_MAX.min(chunk.bytes.len() * (piece.of as usize + 1)),
+            ),
             None => return None,
         };
         bytes.extend_from_slice(&chunk.bytes);
@@ -76,9 +86,9 @@ mod tests {
 
     #[test]
     fn a_chunk_is_whole_only_if_every_piece_came_in_order() {
-        let whole = Bytes::from_iter(0..100);
-        assert_eq!(split(whole.clone(), CHUNK_BYTES_MAX, 0).count(), 1);
-        let pieces: Vec<_> = split(whole.clone(), 3 * CHUNK_BYTES_MAX, 0).collect();
+        let (part, whole) = (Chunk { index: 0, of: 1 }, Bytes::from_iter(0..100));
+        assert_eq!(split(part, whole.clone(), CHUNK_BYTES_MAX, 0).count(), 1);
+        let pieces: Vec<_> = split(part, whole.clone(), 3 * CHUNK_BYTES_MAX, 0).collect();
         for (order, is_whole) in
             [(&[0, 1, 2][..], true), (&[0, 2], false), (&[1, 2], false), (&[0, 1, 0, 1, 2], true)]
         {

@@ -42,8 +42,8 @@ const CHUNKS_PER_GRADIENT: u64 = 64;
 /// With a small gradient the host can hold back many steps, which leaves time for this much.
 const BUSY_LINK_CHUNK_BYTES_MIN: u64 = 64 << 10;
 /// The limits on chunks that are requested or wait to be installed. They are enough to fill a fast
-/// link, and small compared with the state.
-const WINDOW_BYTES: u64 = 16 << 20;
+/// link, and small compared with the state. A larger chunk is fetched alone.
+const WINDOW_BYTES: u64 = 32 << 20;
 const WINDOW_CHUNKS_MAX: u64 = 64;
 /// When every source has failed, the host waits this long and then tries them all again.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -79,7 +79,7 @@ impl Chunking {
         let pace = Duration::from_nanos((bytes * 8_000).checked_div(mbit).unwrap_or(0));
         Self {
             chunks: chunks as u32,
-            window_max: (WINDOW_BYTES / bytes).clamp(2, WINDOW_CHUNKS_MAX) as usize,
+            window_max: (WINDOW_BYTES / bytes).clamp(1, WINDOW_CHUNKS_MAX) as usize,
             pace,
             // The bandwidth limit applies only to chunks, so under a limit a sum is always cheaper.
             chunks_per_sum: if pace.is_zero() { gradient_bytes / bytes } else { 0 },
@@ -432,6 +432,14 @@ mod tests {
         assert_eq!((resync.take_installable().len(), resync.next_update()), (1, Some(Step(8))));
         resync.on_applied(Step(8));
         assert_eq!(resync.take_installable().len(), 1);
+    }
+
+    #[test]
+    fn large_chunks_are_fetched_one_at_a_time() {
+        let layout = Layout { state_bytes: 1 << 30, chunks_max: 4, ..Layout::default() };
+        let mut resync = Resync::new(ms(0), Step(7), &layout, &RunSpec::default(), 0);
+        install_first(&mut resync);
+        assert_eq!(request(&mut resync, ms(0), 7, &[peer(1), peer(2)]).len(), 1);
     }
 
     /// With seven such peers, the leader used to take the host for hung.

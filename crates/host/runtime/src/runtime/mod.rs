@@ -5,6 +5,7 @@ mod driver;
 mod inbound;
 mod log_id_file;
 mod other_runs;
+mod parts;
 mod peers;
 mod records;
 mod routes;

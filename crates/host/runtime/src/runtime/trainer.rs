@@ -18,7 +18,10 @@ use spareline_store::{
 };
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::context::{Inspection, Local};
+use super::{
+    context::{Inspection, Local},
+    parts::Parts,
+};
 use crate::{
     error::no_resources, progress::Progress, snapshotter::Snapshotter, task_queue::TaskQueue,
 };
@@ -101,7 +104,14 @@ impl Trainer {
     }
 
     pub fn snapshot(&mut self, id: SnapshotId, chunk: Chunk) {
-        self.submit(Box::new(move |state| Local::Event(Event::Snapshot(id, whole(state, chunk)))));
+        let local = self.local.clone();
+        let send =
+            move |part, bytes| drop(local.send(Local::Event(Event::Snapshot(id, part, bytes))));
+        self.submit(Box::new(move |state| {
+            let mut parts = Parts::new(send);
+            let is_copied = copy(state, chunk, &mut parts).map(|_| parts.finish()).is_ok();
+            Local::Event(Event::Saved(id, is_copied))
+        }));
     }
 
     pub fn save(&mut self, id: SnapshotId, chunk: Chunk, mut shard_writer: ShardWriter) {
