@@ -125,6 +125,30 @@ pub enum PeerMessage {
     },
     /// Answers `KeepStripe`: the copy is synced, or has been given up.
     DoneKeeping(SumFile),
+    /// A standby that is about to be admitted asks for blocks of the sum that a round has yet to make.
+    /// If that round commits, the answer is as to `WantSum`, but for the guesses that were right.
+    WantNextSum {
+        /// The generation of the round.
+        generation: Generation,
+        /// The step whose reduced gradient is meant.
+        at: StateId,
+        /// The indices of the blocks.
+        blocks: Vec<u32>,
+    },
+    /// Answers `WantNextSum` before the commit, and carries a block that may yet change.
+    Guess {
+        /// The step whose reduced gradient is meant.
+        at: StateId,
+        /// The index of the block within the gradient.
+        block: u32,
+    },
+    /// Ends the answer to `WantNextSum`, in place of the blocks that were guessed right.
+    Checksums {
+        /// The step that has committed.
+        at: StateId,
+        /// The index of each block, with the checksum that it has in the committed sum.
+        blocks: Vec<(u32, u32)>,
+    },
 }
 
 /// Identifies one rank's state after one step, and the reduced gradient of that step.
@@ -156,7 +180,7 @@ pub struct Inspected {
 impl PeerMessage {
     /// Whether the frame belongs to a round, and is useless once that round is aborted.
     pub fn is_of_round(&self) -> bool {
-        matches!(self, Self::Part { .. } | Self::Summed { .. })
+        matches!(self, Self::Part { .. } | Self::Summed { .. } | Self::Guess { .. })
     }
 
     /// Whether the frame is bulk data, which uses a separate connection so that it does not delay

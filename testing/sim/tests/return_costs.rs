@@ -8,7 +8,7 @@ use spareline_sim::{Disk, Fault, Shape, World};
 
 /// Four groups whose steps are so long that a return is a trial. One host has just died.
 fn after_a_kill(shape: Shape) -> World {
-    let mut shape = Shape { compute_time: Duration::from_secs(12), ..shape };
+    let mut shape = Shape { compute_time: Duration::from_secs(12), wants_transfer: false, ..shape };
     (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 0.0);
     let mut world = at_step(shape, 0, 3);
     let node = holder(&world, "g1r0");

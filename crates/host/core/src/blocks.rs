@@ -70,6 +70,12 @@ impl Blocks {
         (self.first_reducer + block % self.reducers) % self.hosts
     }
 
+    /// Which of so many peers a standby asks for this block. Where possible that is its reducer, to
+    /// which it is connected already.
+    pub fn source(&self, block: usize, peers: usize) -> usize {
+        (self.reducer(0) + block) % peers
+    }
+
     /// The indices of all reducers among the participants.
     pub fn reducers(self) -> impl Iterator<Item = usize> {
         (0..self.reducers).map(move |block| self.reducer(block))

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Chunk, Digest, Down, Ending, EvaluationAnswer, EvaluationId, EvaluationRequest, Incarnation,
-    Inventory, LogId, Peer, PeerMessage, Rank, RunId, RunSpec, SaveBudget, Settings, ShardId, Slot,
-    Source, Step, StorageTask, SumDiskEvent, SumDiskTask, SumFile, Up,
+    Chunk, Digest, Down, Ending, EvaluationAnswer, EvaluationId, EvaluationRequest, Generation,
+    Incarnation, Inventory, LogId, Peer, PeerMessage, Rank, RunId, RunSpec, SaveBudget, Settings,
+    ShardId, Slot, Source, Step, StorageTask, SumDiskEvent, SumDiskTask, SumFile, Up,
 };
 
 use super::task::{Done, Roster, Task, TaskProgress};
@@ -74,6 +74,8 @@ pub enum Event {
     SumDisk(SumDiskEvent),
     /// The trainer has reduced this block of a file's sum. Its exchange may yet change the block.
     EarlyBlock(SumFile, u32, Bytes),
+    /// The same for a block that [`Effect::WantReducedBlocks`] has named.
+    ReducedBlock((Generation, Step), u32, Bytes),
     /// The script asks, during this step, that training end. It waits for [`Effect::FinishNoted`].
     Finish(Step),
     /// The script waits for the sum of the last committed step to be stored. It repeats this, with a
@@ -125,7 +127,7 @@ pub enum Effect {
         message: PeerMessage,
         payload: Bytes,
     },
-    /// The round was aborted. `Part` and `Summed` frames that are still queued need not be sent.
+    /// The round was aborted. Its frames that are still queued need not be sent.
     Abandon,
     /// While this is true, resync and checkpoint traffic must leave the link to the gradients.
     Exchanging(bool),
@@ -168,6 +170,8 @@ pub enum Effect {
     Abort,
     /// Work on the files of the stored sums. These tasks are carried out in order, on another thread.
     SumDisk(SumDiskTask),
+    /// Pass on these blocks of this round's sum as soon as the trainer has reduced them.
+    WantReducedBlocks((Generation, Step), Vec<(u32, std::ops::Range<usize>)>),
     /// No fault can lose this [`Event::Finish`] any more.
     FinishNoted(Step),
     /// For observers only. A lead's own vote shows in no message.

@@ -1,15 +1,16 @@
-//! Lets the disk store a sum while the trainer is still reducing the rest of it.
+//! Lets the disk store a sum, and a standby fetch it, while the trainer is still reducing the rest.
 //!
 //! The trainer offers each bucket as soon as it is reduced, and this module copies out the blocks
-//! of this host's stripe. They are only guesses: the host writes the final sum again, and the sum
-//! store skips each block that has not changed. So a wrong or missing offer costs time, and nothing
-//! else.
+//! that the host wants. They are only guesses, which the host compares with the final sum. So a
+//! wrong or missing offer costs time, and nothing else.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use spareline_protocol::{Generation, Step, SumFile};
+use spareline_protocol::{Generation, Step};
+
+type Round = (Generation, Step);
 
 /// A block that buckets have not covered yet.
 struct Partial {
@@ -20,33 +21,32 @@ struct Partial {
     missing_bytes: usize,
 }
 
-#[derive(Default)]
-pub(crate) struct EarlyBlocks(Mutex<Option<(SumFile, Vec<Partial>)>>);
+/// `For` says what the blocks are wanted for.
+pub(crate) struct EarlyBlocks<For>(Mutex<Option<(Round, For, Vec<Partial>)>>);
 
-impl EarlyBlocks {
-    /// From now on, these blocks of this file's round are wanted.
-    pub fn want(&self, file: SumFile, blocks: &[(u32, Range<usize>)]) {
+impl<For> Default for EarlyBlocks<For> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<For: Copy> EarlyBlocks<For> {
+    /// From now on, these blocks of this round are wanted.
+    pub fn want(&self, round: Round, purpose: For, blocks: &[(u32, Range<usize>)]) {
         let partial = |(block, range): &(u32, Range<usize>)| Partial {
             block: *block,
             range: range.clone(),
             bytes: Vec::new(),
             missing_bytes: range.len(),
         };
-        *self.0.lock() = Some((file, blocks.iter().map(partial).collect()));
+        *self.0.lock() = Some((round, purpose, blocks.iter().map(partial).collect()));
     }
 
     /// Takes the bytes of a round's sum from `offset` on, and returns the blocks that they
     /// complete.
-    pub fn offer(
-        &self,
-        round: (Generation, Step),
-        offset: usize,
-        bytes: &[u8],
-    ) -> Vec<(SumFile, u32, Bytes)> {
+    pub fn offer(&self, round: Round, offset: usize, bytes: &[u8]) -> Vec<(For, u32, Bytes)> {
         let mut wanted = self.0.lock();
-        let Some((file, blocks)) =
-            wanted.as_mut().filter(|(it, _)| (it.generation, it.step) == round)
-        else {
+        let Some((_, purpose, blocks)) = wanted.as_mut().filter(|it| it.0 == round) else {
             return Vec::new();
         };
         let completes = |it: &mut Partial| {
@@ -59,13 +59,13 @@ impl EarlyBlocks {
             }
             it.missing_bytes == 0
         };
-        blocks.extract_if(.., completes).map(|it| (*file, it.block, it.bytes.into())).collect()
+        blocks.extract_if(.., completes).map(|it| (*purpose, it.block, it.bytes.into())).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::{Chunk, Rank};
+    use spareline_protocol::{Chunk, Rank, SumFile};
 
     use super::*;
 
@@ -74,7 +74,7 @@ mod tests {
         let (generation, step, stripe) = (Generation(1), Step(5), Chunk { index: 1, of: 2 });
         let (early, file) =
             (EarlyBlocks::default(), SumFile { step, generation, rank: Rank(0), stripe });
-        early.want(file, &[(1, 2..4), (3, 6..8)]);
+        early.want((generation, step), file, &[(1, 2..4), (3, 6..8)]);
         assert_eq!(early.offer((generation, Step(4)), 0, b"????????"), []);
         assert_eq!(early.offer((generation, step), 3, b"defgh"), [(file, 3, "gh".into())]);
         assert_eq!(early.offer((generation, step), 0, b"abc"), [(file, 1, "cd".into())]);

@@ -95,6 +95,9 @@ impl Host {
         for (file, block, bytes) in self.task_queue.early_blocks.offer(round, offset, bytes) {
             self.tell(Local::Event(Event::EarlyBlock(file, block, bytes)));
         }
+        for ((), block, bytes) in self.task_queue.blocks_for_standbys.offer(round, offset, bytes) {
+            self.tell(Local::Event(Event::ReducedBlock(round, block, bytes)));
+        }
     }
 
     /// The token through which the trainer learns that its task is cancelled.

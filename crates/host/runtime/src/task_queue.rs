@@ -38,7 +38,8 @@ pub(crate) struct TaskQueue {
     /// Separate from `changed`, because another thread waits for rosters and a task should not wake
     /// it.
     has_roster: Condvar,
-    pub early_blocks: EarlyBlocks,
+    pub early_blocks: EarlyBlocks<spareline_protocol::SumFile>,
+    pub blocks_for_standbys: EarlyBlocks<()>,
 }
 
 #[derive(Default)]

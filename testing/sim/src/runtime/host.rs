@@ -178,6 +178,14 @@ impl World {
             Effect::Save(id, shard, _) => {
                 self.begin_snapshot(node, BackgroundWork::Save(id, shard))
             }
+            // A trainer's early blocks may be wrong, and this one is.
+            Effect::WantReducedBlocks(round, blocks) => {
+                if let Some((block, range)) = blocks.first() {
+                    let guess = Event::ReducedBlock(round, *block, vec![0x55; range.len()].into());
+                    let work = Local::Host(BackgroundWork::Event(Box::new(guess)));
+                    self.after(self.shape.compute_time / 2, node, work);
+                }
+            }
             Effect::SumDisk(task) => self.queue_sum_task(node, task),
             Effect::Fetch(source) => self.begin_fetch(node, source),
             Effect::StorageTask(storage_task) => self.do_storage_task(node, storage_task),

@@ -247,13 +247,21 @@ fn a_redone_step_has_nothing_of_the_fenced_group() {
 
 #[test]
 fn a_group_that_rejoins_fetches_the_sum_that_it_missed_and_then_computes() {
-    let mut it = Fixture::resynced();
-    it.advance(&[commit(&[1, 2], 5)], Round { generation: Generation(2), ..round(&[0, 1, 2], 6) });
-    let [(source, PeerMessage::WantSum { at, .. })] = sent(&mut it.effects)[..] else { panic!() };
-    it.send(source.incarnation.0, PeerMessage::Sum { at, block: 0 }, 5.0);
-    assert_eq!(it.update(), Some(float(5.0)));
-    it.answer(Done::Applied { before: DIGEST, after: Digest(8) });
-    assert!(matches!(it.task, Some(Task::Compute { step: Step(6), .. })));
+    for is_redone in [false, true] {
+        let mut it = Fixture::resynced();
+        let [(source, PeerMessage::WantNextSum { at, .. })] = sent(&mut it.effects)[..] else {
+            panic!()
+        };
+        let commit =
+            StepRecord { generation: Generation(1 + u64::from(is_redone)), ..commit(&[1, 2], 5) };
+        it.advance(&[commit], Round { generation: Generation(3), ..round(&[0, 1, 2], 6) });
+        let again = (source, PeerMessage::WantSum { at, blocks: vec![0] });
+        assert_eq!(sent(&mut it.effects), Vec::from_iter(is_redone.then_some(again)));
+        it.send(source.incarnation.0, PeerMessage::Sum { at, block: 0 }, 5.0);
+        assert_eq!(it.update(), Some(float(5.0)));
+        it.answer(Done::Applied { before: DIGEST, after: Digest(8) });
+        assert!(matches!(it.task, Some(Task::Compute { step: Step(6), .. })));
+    }
 }
 
 #[test]

@@ -39,6 +39,15 @@ impl Request {
         out.push(Effect::ToPeer { peer: self.peer, message, payload });
     }
 
+    /// A standby whose round was aborted asks anew by itself.
+    fn finish(self, view: &ClusterView, round: Generation, sums: &Sums, out: &mut Vec<Effect>) {
+        let Self { peer, at, unsent, sent } = self;
+        let is_redone = sums.get(at.step).is_some_and(|it| it.record.generation != round);
+        if at.restore == view.round.restore && at.step <= view.last_committed() && !is_redone {
+            sums.confirm(peer, at, &unsent, &sent, out);
+        }
+    }
+
     fn offer(&mut self, block: u32, bytes: &Bytes, out: &mut Vec<Effect>) {
         if let Ok(nth) = self.unsent.binary_search_by(|other| block.cmp(other)) {
             self.unsent.remove(nth);
@@ -77,14 +86,12 @@ impl Guesses {
         self.end_round(view, sums, out);
         unsent.sort_unstable_by(|a, b| b.cmp(a));
         unsent.dedup();
+        let mut request = Request { peer, at, unsent, sent: Vec::new() };
         if (generation, at.step) != self.round {
-            sums.confirm(peer, (generation, at), &unsent, &[], out);
+            request.finish(view, generation, sums, out);
         } else if self.requests.len() < 2 * view.lane().peers.len() {
-            self.requests.insert(peer.incarnation, {
-                let mut request = Request { peer, at, unsent, sent: Vec::new() };
-                self.reduced.iter().flatten().for_each(|(&block, it)| request.offer(block, it, out));
-                request
-            });
+            self.reduced.iter().flatten().for_each(|(&block, it)| request.offer(block, it, out));
+            self.requests.insert(peer.incarnation, request);
         } else {
             out.push(Effect::message(peer, PeerMessage::NoSum { at }));
         }
@@ -143,8 +150,8 @@ impl Guesses {
         let former = std::mem::replace(&mut self.round, round);
         if former != round {
             self.reduced = None;
-            for Request { peer, at, unsent, sent } in std::mem::take(&mut self.requests).into_values() {
-                sums.confirm(peer, (former.0, at), &unsent, &sent, out);
+            for request in std::mem::take(&mut self.requests).into_values() {
+                request.finish(view, former.0, sums, out);
             }
         }
     }
@@ -209,11 +216,15 @@ mod tests {
             let deliver = |frame| {
                 let Effect::ToPeer { message, payload, .. } = frame else { panic!("{frame:?}") };
                 match message {
-                    PeerMessage::Guess { at, block } => standby.on_guess(at, block, payload.clone()),
+                    PeerMessage::Guess { at, block } => {
+                        standby.on_guess(at, block, payload.clone())
+                    }
                     PeerMessage::Sum { at, block } => {
                         standby.on_block(ms(0), from, at, block as usize, payload.clone())
                     }
-                    PeerMessage::Checksums { at, blocks } => standby.on_checksums(from, at, &blocks),
+                    PeerMessage::Checksums { at, blocks } => {
+                        standby.on_checksums(from, at, &blocks)
+                    }
                     other => panic!("{other:?}"),
                 }
                 payload.len()

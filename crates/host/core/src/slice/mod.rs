@@ -14,7 +14,9 @@
 
 mod checkpoint;
 mod discard;
+mod download;
 mod fetcher;
+mod guesses;
 pub mod pieces;
 mod resync;
 mod sums;
@@ -26,7 +28,12 @@ use spareline_protocol::{
     Chunk, Digest, Incarnation, Now, Rank, Round, ShardId, Slot, Step, StepRecord, Timeouts,
 };
 
-use self::{checkpoint::Load, resync::Resync, sums::Sums};
+use self::{
+    checkpoint::Load,
+    guesses::{Guesses, blocks_of_next_sum},
+    resync::Resync,
+    sums::Sums,
+};
 pub use self::{checkpoint::ShardLocations, discard::Discard, pieces::ReceivedChunk};
 use super::{
     io::{Effect, Record},
@@ -78,6 +85,9 @@ struct Memory {
 pub struct Slice {
     memory: Option<Memory>,
     pub sums: Sums,
+    pub guesses: Guesses,
+    /// The version of the host's group, and the first step at whose commit that could have been admitted.
+    ready_since: Option<(Option<u64>, Step)>,
     pub shard_locations: ShardLocations,
     /// A checkpoint that is being fetched before the log names it. It can start even before the
     /// trainer has allocated the memory.
@@ -264,6 +274,7 @@ impl Slice {
     /// It may also have been `transferred`.
     pub fn on_commit(
         &mut self,
+        now: Now,
         view: &ClusterView,
         mut commit: StepRecord,
         first_rank: Rank,
@@ -288,7 +299,7 @@ impl Slice {
                     let sum = Sum::whole(blocks.cut(&sum), commit.groups.len() as u32);
                     self.sums.push_staged(commit, at, None, sum)
                 }
-                None => self.sums.push_missed(commit, at, blocks),
+                None => self.sums.push_missed(now, commit, at, blocks),
             }
         }
         Ok(())
@@ -324,6 +335,7 @@ impl Slice {
         has_missed_commits: bool,
         is_applying: bool,
     ) -> Result<(), Discard> {
+        self.sums.on_new_round();
         let Some(Memory { layout, state, .. }) = &mut self.memory else { return Ok(()) };
         let (committed, backlog_max) = (view.last_committed(), Sums::backlog_max(layout));
         let backlog = |step: Step| committed.0.saturating_sub(step.0);
@@ -361,6 +373,7 @@ impl Slice {
         if let Some(Verified { step, .. }) = self.verified() {
             view.record(Record::Discarded { step, why: reason.why() }, out);
         }
+        self.ready_since = None;
         self.memory.take_if(|_| reason == Discard::RankChanged);
         self.state_mut().into_iter().for_each(|state| *state = State::Empty);
         if reason.keeps_sums() { self.sums.stop_fetching() } else { self.sums.clear() }
@@ -418,6 +431,38 @@ impl Slice {
             return Err(Discard::SumUnavailable);
         }
         Ok(())
+    }
+
+    /// Moves the sum of the round in flight to the standbys that its commit may admit. `ready` gives the
+    /// blocks that this host has of it.
+    pub fn send_next_sum(
+        &mut self,
+        view: &ClusterView,
+        has_own_exchange: bool,
+        ready: impl Fn(usize) -> Option<Bytes>,
+        out: &mut Vec<Effect>,
+    ) {
+        let layout = self.layout().copied().unwrap_or_default();
+        let exists = |block| blocks_of_next_sum(view, &layout).is_some_and(|it| block < it.count());
+        self.guesses.advance(view, &self.sums, |it| exists(it).then(|| ready(it))?, out);
+        if has_own_exchange && self.memory.is_some() {
+            self.guesses.watch_trainer(view, &layout, out);
+        }
+    }
+
+    /// For a standby whose group has met. It stops asking if the leader keeps it out, as in a quarantine,
+    /// because an early sum shares the links with the exchange.
+    pub fn fetch_next_sum(&mut self, now: Now, view: &ClusterView, out: &mut Vec<Effect>) {
+        if self.is_current(view)
+            && let Some(blocks) = self.layout().and_then(|it| blocks_of_next_sum(view, it))
+        {
+            self.ready_since.take_if(|(version, _)| *version != view.group_version());
+            let (_, since) =
+                *self.ready_since.get_or_insert((view.group_version(), view.round.step));
+            if view.round.step <= since.next() {
+                self.sums.ask_for_next(now, view, blocks, out);
+            }
+        }
     }
 
     fn fetch_shards(&mut self, now: Now, view: &ClusterView, out: &mut Vec<Effect>) {

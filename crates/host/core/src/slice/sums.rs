@@ -2,23 +2,25 @@
 //! few, which it keeps for peers.
 //!
 //! A participant has each sum from its own exchange. A standby fetches the sum from its peers after
-//! the commit. So the exchange never waits for a standby, a standby never sees a sum that could
-//! still be aborted, and its traffic falls into the time in which the participants compute.
+//! the commit. So the exchange never waits for a standby, and its traffic falls into the time in
+//! which the participants compute. Only the last sum before its admission comes earlier: see `guesses`.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
 use bytes::Bytes;
-use spareline_protocol::{Incarnation, Now, Peer, PeerMessage, Slot, StateId, Step, StepRecord};
+use spareline_protocol::{
+    Generation, Incarnation, Now, Peer, PeerMessage, Slot, StateId, Step, StepRecord,
+};
 
-use super::fetcher::{Fetcher, PeerRequest, best_tier};
+use super::download::Download;
 use crate::{
     blocks::Blocks,
     io::Effect,
     task::{Layout, StepRole, Sum},
-    view::RecoverySources,
+    view::{ClusterView, RecoverySources},
 };
 
 /// Small sums are kept for several steps, so that a peer needs no resync after a short absence.
@@ -29,100 +31,6 @@ const KEPT_BYTES_PER_MBIT: u64 = 250_000;
 /// The limit on sums that wait to be applied.
 const BACKLOG_BYTES: usize = 12 << 20;
 const STEPS_MAX: usize = 64;
-/// After this many silent retries the host gives up on a sum, and resyncs from other peers.
-const RETRIES_MAX: u32 = 8;
-
-/// All the blocks of one sum that one source has been asked for.
-#[derive(Debug)]
-struct BlockRequest {
-    source: Incarnation,
-    blocks: Vec<u32>,
-}
-
-impl PeerRequest for BlockRequest {
-    fn source(&self) -> Incarnation {
-        self.source
-    }
-}
-
-/// A sum that is being fetched from peers.
-#[derive(Debug)]
-struct Download {
-    layout: Blocks,
-    blocks: Vec<Option<Bytes>>,
-    missing: usize,
-    requests: Fetcher<Incarnation, BlockRequest>,
-    /// Sources that have said that they do not have this sum. They are never asked again.
-    refused: BTreeSet<Incarnation>,
-}
-
-impl Download {
-    /// Spreads the blocks that nobody has been asked for over the best sources. Returns false if
-    /// no source is left to ask.
-    fn request(
-        &mut self,
-        now: Now,
-        at: StateId,
-        sources: &RecoverySources,
-        out: &mut Vec<Effect>,
-    ) -> bool {
-        let mut is_wanted: Vec<bool> = self.blocks.iter().map(Option::is_none).collect();
-        for &block in self.requests.pending().flat_map(|(request, _)| &request.blocks) {
-            is_wanted[block as usize] = false;
-        }
-        let wanted: Vec<u32> =
-            (0..).zip(is_wanted).filter_map(|(it, is)| is.then_some(it)).collect();
-        if wanted.is_empty() {
-            return true;
-        }
-        let Some(sources) = self.choose(sources) else { return false };
-        for nth in 0..sources.len().min(wanted.len()) {
-            // Where possible the host asks a block's reducer, to which it is connected already.
-            let peer = sources[(self.layout.reducer(0) + nth) % sources.len()];
-            let blocks: Vec<_> = wanted.iter().copied().skip(nth).step_by(sources.len()).collect();
-            let request = BlockRequest { source: peer.incarnation, blocks: Vec::new() };
-            self.requests.start(now, peer.incarnation, request).blocks.extend(&blocks);
-            out.push(Effect::message(peer, PeerMessage::WantSum { at, blocks }));
-        }
-        true
-    }
-
-    /// Sources that have timed out are asked again only if there are no others, and not forever.
-    fn choose(&mut self, sources: &RecoverySources) -> Option<Vec<Peer>> {
-        let may_have = |source| !self.refused.contains(&source);
-        if let Some(prompt) = best_tier(sources, |it| may_have(it) && !self.requests.avoids(it)) {
-            return Some(prompt);
-        }
-        self.requests.count_failure();
-        best_tier(sources, may_have).filter(|_| self.requests.failures() <= RETRIES_MAX)
-    }
-
-    /// A block counts if its source was asked, even if that request has timed out since.
-    fn on_block(&mut self, source: Incarnation, block: usize, payload: Bytes) {
-        if (self.requests.get(&source).is_some() || self.requests.avoids(source))
-            && self.blocks.get(block).is_some_and(Option::is_none)
-            && self.layout.range(block).len() == payload.len()
-        {
-            self.blocks[block] = Some(payload);
-            self.missing -= 1;
-            self.requests.reset_failures();
-        }
-    }
-
-    /// Gives up on the sources that still owe blocks and that `is_lost` selects. Returns them.
-    fn give_up(&mut self, is_lost: impl Fn(Incarnation, Now) -> bool) -> Vec<Incarnation> {
-        let is_missing = |&block: &u32| self.blocks[block as usize].is_none();
-        self.requests
-            .give_up(|it, since| it.blocks.iter().any(is_missing) && is_lost(it.source, since))
-    }
-
-    /// The sources that have sent none of the blocks that they were asked for.
-    fn silent_sources(&self) -> impl Iterator<Item = Incarnation> {
-        let is_missing = move |&block: &u32| self.blocks[block as usize].is_none();
-        let requests = self.requests.pending().map(|(request, _)| request);
-        requests.filter(move |it| it.blocks.iter().all(is_missing)).map(|request| request.source)
-    }
-}
 
 #[derive(Debug)]
 enum Content {
@@ -175,8 +83,7 @@ impl Committed {
     }
 
     fn complete_if_fetched(&mut self) {
-        if let Some(download) = self.download().filter(|download| download.missing == 0) {
-            let blocks = download.blocks.drain(..).flatten().collect();
+        if let Some(blocks) = self.download().and_then(Download::finish) {
             self.content = Content::Complete(Sum::whole(blocks, self.record.groups.len() as u32));
         }
     }
@@ -186,6 +93,8 @@ impl Committed {
 pub struct Sums {
     /// Oldest first.
     steps: VecDeque<Committed>,
+    /// The sum of a round that has not committed yet.
+    next: Option<(Generation, StateId, Download)>,
     /// Some missing block may have no request out for it.
     needs_requests: bool,
     /// Sources that let a request time out, and when. Otherwise every sum would wait for them.
@@ -231,16 +140,39 @@ impl Sums {
     }
 
     /// Adds a step whose sum the host must fetch.
-    pub fn push_missed(&mut self, record: StepRecord, at: StateId, layout: Blocks) {
-        let (count, mut requests) = (layout.count(), Fetcher::new());
-        requests.avoid(self.slow_sources.keys().copied());
-        let (blocks, refused) = (vec![None; count], BTreeSet::new());
-        let download = Download { layout, blocks, missing: count, requests, refused };
+    pub fn push_missed(&mut self, now: Now, record: StepRecord, at: StateId, layout: Blocks) {
+        let begun = self.next.take().filter(|it| (it.0, it.1) == (record.generation, at));
+        let mut download = begun.map_or_else(|| self.new_download(layout), |it| it.2);
+        download.on_committed(now);
         let content = Content::Fetching(Box::new(download));
         let mut committed = Committed { record, at, voted_as: None, content };
         committed.complete_if_fetched();
         self.needs_requests |= !committed.is_complete();
         self.steps.push_back(committed);
+    }
+
+    /// Asks the participants for the sum of the round in flight, once in each round.
+    pub fn ask_for_next(
+        &mut self,
+        now: Now,
+        view: &ClusterView,
+        layout: Blocks,
+        out: &mut Vec<Effect>,
+    ) {
+        let (None, Some(slot)) = (&self.next, view.slot()) else { return };
+        let (generation, at) = (view.round.generation, view.state_id(slot.rank, view.round.step));
+        let mut download = self.new_download(layout);
+        let message = |blocks| PeerMessage::WantNextSum { generation, at, blocks };
+        download.request(now, message, &view.recovery_sources()[..1], out);
+        self.next = Some((generation, at, download));
+    }
+
+    pub fn on_new_round(&mut self) {
+        self.next = None;
+    }
+
+    fn new_download(&self, layout: Blocks) -> Download {
+        Download::new(layout, self.slow_sources.keys().copied())
     }
 
     /// Drops the oldest sums, but none that a state at `applied` still needs.
@@ -261,6 +193,7 @@ impl Sums {
     /// Drops all sums. The slow sources are remembered, because they may be why the host gave up.
     pub fn clear(&mut self) {
         self.steps.clear();
+        self.next = None;
         self.needs_requests = false;
     }
 
@@ -268,6 +201,7 @@ impl Sums {
     pub fn stop_fetching(&mut self) {
         let complete = self.steps.iter().take_while(|committed| committed.is_complete()).count();
         self.steps.truncate(complete);
+        self.next = None;
         self.needs_requests = false;
     }
 
@@ -284,7 +218,8 @@ impl Sums {
         self.needs_requests = false;
         self.steps.iter_mut().all(|committed| {
             let at = committed.at;
-            committed.download().is_none_or(|download| download.request(now, at, sources, out))
+            let message = |blocks| PeerMessage::WantSum { at, blocks };
+            committed.download().is_none_or(|download| download.request(now, message, sources, out))
         })
     }
 
@@ -299,25 +234,36 @@ impl Sums {
         // The block shows that the source is alive and has not reached the later steps yet. It says
         // nothing about earlier steps, whose answers may have been lost.
         let later = self.steps.iter_mut().filter(|committed| committed.at.step >= at.step);
-        later.filter_map(Committed::download).for_each(|it| it.requests.on_heard(now, source));
-        if let Some(committed) = self.find(at)
-            && let Some(download) = committed.download()
-        {
+        later.filter_map(Committed::download).for_each(|it| it.on_heard(now, source));
+        if let Some(download) = self.download(at) {
             download.on_block(source, block, payload);
-            committed.complete_if_fetched();
+        }
+        self.find(at).into_iter().for_each(Committed::complete_if_fetched);
+    }
+
+    pub fn on_guess(&mut self, at: StateId, block: u32, payload: Bytes) {
+        if let Some(download) = self.download(at) {
+            download.on_guess(block, payload);
         }
     }
 
+    pub fn on_checksums(&mut self, source: Incarnation, at: StateId, blocks: &[(u32, u32)]) {
+        self.needs_requests |= self.download(at).is_some_and(|it| !it.on_checksums(source, blocks));
+        self.find(at).into_iter().for_each(Committed::complete_if_fetched);
+    }
+
     pub fn on_refused(&mut self, source: Incarnation, at: StateId) {
-        if let Some(download) = self.find(at).and_then(Committed::download) {
-            download.requests.remove(&source);
-            download.refused.insert(source);
+        if let Some(download) = self.download(at) {
+            download.on_refused(source);
             self.needs_requests = true;
         }
     }
 
     pub fn on_connection_lost(&mut self, peer: Incarnation) {
         self.give_up(|source, _| source == peer);
+        if let Some((.., next)) = &mut self.next {
+            next.give_up(|source, _| source == peer);
+        }
     }
 
     /// A source that is silent for `timeout` is avoided for `backoff`, for later sums too.
@@ -329,7 +275,7 @@ impl Sums {
 
     pub fn on_heard(&mut self, now: Now, source: Incarnation) {
         let downloads = self.steps.iter_mut().filter_map(Committed::download);
-        downloads.for_each(|download| download.requests.on_heard(now, source));
+        downloads.for_each(|download| download.on_heard(now, source));
     }
 
     fn give_up(&mut self, is_lost: impl Fn(Incarnation, Now) -> bool) -> Vec<Incarnation> {
@@ -340,15 +286,48 @@ impl Sums {
     }
 
     /// Answers a peer's request for blocks of a committed sum.
-    pub fn serve(&mut self, peer: Peer, at: StateId, wanted: &[u32], out: &mut Vec<Effect>) {
-        let sum = self.find(at).and_then(|committed| committed.complete());
-        let Some(Sum { blocks, is_partial: false, .. }) = sum else {
+    pub fn serve(&self, peer: Peer, at: StateId, wanted: &[u32], out: &mut Vec<Effect>) {
+        let Some(blocks) = self.blocks(at) else {
             return out.push(Effect::message(peer, PeerMessage::NoSum { at }));
         };
         for &block in wanted.iter().take(blocks.len()) {
             if let Some(payload) = blocks.get(block as usize).cloned() {
                 out.push(Effect::ToPeer { peer, message: PeerMessage::Sum { at, block }, payload });
             }
+        }
+    }
+
+    /// Completes the answer to a request that came before the commit. Each of the `guesses` has the
+    /// checksum with which it was sent.
+    pub fn confirm(
+        &self,
+        peer: Peer,
+        at: StateId,
+        unsent: &[u32],
+        guesses: &[(u32, u32)],
+        out: &mut Vec<Effect>,
+    ) {
+        let checksum = |block| self.blocks(at)?.get(block as usize).map(|it| crc32fast::hash(it));
+        let (blocks, wrong): (Vec<_>, Vec<_>) =
+            guesses.iter().partition(|&&(block, sent)| checksum(block) == Some(sent));
+        let wanted = unsent.iter().copied().chain(wrong.into_iter().map(|(block, _)| block));
+        self.serve(peer, at, &Vec::from_iter(wanted), out);
+        if !blocks.is_empty() {
+            out.push(Effect::message(peer, PeerMessage::Checksums { at, blocks }));
+        }
+    }
+
+    /// Those of a committed sum that the host has whole.
+    fn blocks(&self, at: StateId) -> Option<&[Bytes]> {
+        let sum = self.steps.iter().rev().find(|committed| committed.at == at)?.complete()?;
+        (!sum.is_partial).then_some(&sum.blocks)
+    }
+
+    /// A peer may have heard of the commit before this host has.
+    fn download(&mut self, at: StateId) -> Option<&mut Download> {
+        match &mut self.next {
+            Some((_, next, download)) if *next == at => Some(download),
+            _ => self.steps.iter_mut().rev().find(|it| it.at == at)?.download(),
         }
     }
 
@@ -360,10 +339,11 @@ impl Sums {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::slice::download::RETRIES_MAX;
     use crate::testing::{TIMEOUT, at, commit, layout, ms, peer, sent};
 
     fn miss(sums: &mut Sums, step: u64) {
-        sums.push_missed(commit(&[1, 2], step), at(step), Blocks::new(&layout(), 2, 0));
+        sums.push_missed(ms(0), commit(&[1, 2], step), at(step), Blocks::new(&layout(), 2, 0));
     }
 
     /// The peers that get a request, or `None` if the host gives up.

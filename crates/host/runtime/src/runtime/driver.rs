@@ -179,12 +179,19 @@ impl Driver {
                 if let SumDiskTask::Create { file, own_blocks, .. } = &task
                     && !own_blocks.is_empty()
                 {
-                    self.task_queue.early_blocks.want(*file, own_blocks);
+                    self.task_queue.early_blocks.want(
+                        (file.generation, file.step),
+                        *file,
+                        own_blocks,
+                    );
                 }
                 let store = self.sum_store.as_mut();
                 if let Some(Err(error)) = store.map(|store| store.submit(self.log_index, task)) {
                     self.task_queue.end(Ending::Failed(no_resources(error)));
                 }
+            }
+            Effect::WantReducedBlocks(round, blocks) => {
+                self.task_queue.blocks_for_standbys.want(round, (), &blocks)
             }
             Effect::Joined(run, spec) => self.join(run, &spec),
             Effect::Remember { log_id, sync } => {
