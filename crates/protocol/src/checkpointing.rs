@@ -6,8 +6,8 @@ use crate::{
     Digest, GroupSet, LogId, Origin, Peer, Rank, RestoreId, Rewinds, RunId, RunSpec, Step,
 };
 
-/// A shard that is larger than this moves to and from the store in parts of this size. S3 requires
-/// at least 5 MiB in each part.
+/// A shard that is larger than this moves to and from the store in parts of this size or more. S3
+/// requires at least 5 MiB in each part.
 pub const STORE_PART_BYTES: u64 = 8 << 20;
 
 /// One of `of` pieces of a rank's state, all of about the same size. The trainer decides where to

@@ -12,6 +12,12 @@ use object_store::{
 /// Pairs of an environment variable's name and a value that overrides it.
 type Settings<'a> = &'a [(&'a str, &'a str)];
 
+/// A request may take any time, since many share a link that may be narrow. It fails on silence.
+/// The client takes no setting for "never".
+pub(super) const TIMEOUTS: Settings = &[("TIMEOUT", "1day"), ("READ_TIMEOUT", "30s")];
+/// The store is silent while it receives a part, so the leader's deadline for the job must do.
+pub(super) const UPLOAD_TIMEOUTS: Settings = &[("TIMEOUT", "1day")];
+
 /// `None` if no service has this scheme.
 pub(super) fn open(
     scheme: &str,

@@ -76,17 +76,26 @@ impl Store {
             // Each request takes a blocking thread, so only one runs at a time. Otherwise a slow
             // mount could occupy all of the host's blocking threads.
             let objects = Arc::new(LimitStore::new(files, 1));
-            return Ok(Self { objects, folder: Some(Arc::new(folder)), hooks: Hooks::default() });
+            return Ok(Self {
+                uploads: objects.clone(),
+                objects,
+                folder: Some(Arc::new(folder)),
+                hooks: Hooks::default(),
+            });
         }
         let (scheme, rest) = location.split_once("://").expect("anything else is a folder");
         let (name, prefix) = rest.split_once('/').unwrap_or((rest, ""));
         if name.is_empty() {
             return Err(refuse(location, &"it names no bucket"));
         }
-        let client = bucket::open(scheme, name, settings)
-            .ok_or_else(|| refuse(location, &format!("{scheme}:// is not supported")))?;
-        let objects = PrefixStore::new(client.map_err(|error| refuse(location, &error))?, prefix);
-        Ok(Self { objects: Arc::new(objects), folder: None, hooks: Hooks::default() })
+        let client = |timeouts| {
+            let client = bucket::open(scheme, name, &[timeouts, settings].concat())
+                .ok_or_else(|| refuse(location, &format!("{scheme}:// is not supported")))?;
+            let client = client.map_err(|error| refuse(location, &error))?;
+            Ok(Arc::new(PrefixStore::new(client, prefix)))
+        };
+        let (objects, uploads) = (client(bucket::TIMEOUTS)?, client(bucket::UPLOAD_TIMEOUTS)?);
+        Ok(Self { objects, uploads, folder: None, hooks: Hooks::default() })
     }
 
     /// Whether this is a bucket, whose connections are worth keeping.

@@ -36,6 +36,11 @@ impl RateLimit {
         Self { link: Some((network, runtime)), ..self }
     }
 
+    /// The most bytes that may move in a second.
+    pub(super) fn bytes_per_s_max(&self) -> u64 {
+        if self.bytes_per_s == 0 { u64::MAX } else { self.bytes_per_s }
+    }
+
     /// Waits until this range may be sent, which is when the limit has allowed all bytes before it.
     ///
     /// Waiting for the range itself would leave the store idle while all transfers wait, and then

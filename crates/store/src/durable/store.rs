@@ -26,6 +26,10 @@ const MANIFEST: &str = "manifest.json";
 const SET_ASIDE: &str = "set-aside.";
 /// The part size for a folder. A folder accepts any size, and small parts keep the rate even.
 const FOLDER_PART_BYTES: u64 = 1 << 20;
+/// S3 takes about 3,500 writes a second under one prefix, which are only 29 GB in the smallest parts.
+/// So a large shard has about this many parts, of up to the next size.
+const PARTS_WANTED: u64 = 32;
+const PART_BYTES_MAX: u64 = 64 << 20;
 /// The most parts that S3 accepts in one upload.
 const PARTS_MAX: u64 = 10_000;
 const PARTS_IN_FLIGHT: usize = 4;
@@ -71,6 +75,8 @@ pub(super) fn unavailable(error: impl ToString) -> StoreError {
 #[derive(Clone)]
 pub struct Store {
     pub(super) objects: Arc<dyn ObjectStore>,
+    /// The same objects, through a client that waits for as long as a shard's bytes take.
+    pub(super) uploads: Arc<dyn ObjectStore>,
     pub(super) folder: Option<Arc<StoreFolder>>,
     pub(super) hooks: Hooks,
 }
@@ -87,8 +93,17 @@ impl Store {
         is_up.then_some(&*self.objects).ok_or_else(|| unavailable("it refuses requests"))
     }
 
-    fn part_bytes(&self) -> u64 {
-        if self.folder.is_some() { FOLDER_PART_BYTES } else { STORE_PART_BYTES }
+    fn uploader(&self) -> Result<&dyn ObjectStore, StoreError> {
+        self.client().map(|_| &*self.uploads)
+    }
+
+    /// A part goes at full speed, so it grows no larger than a second of the rate.
+    fn part_bytes(&self, shard: &Shard, rate_limit: &RateLimit) -> u64 {
+        if self.folder.is_some() {
+            return FOLDER_PART_BYTES;
+        }
+        let wanted = (shard.size_bytes / PARTS_WANTED).min(rate_limit.bytes_per_s_max());
+        wanted.next_multiple_of(FOLDER_PART_BYTES).clamp(STORE_PART_BYTES, PART_BYTES_MAX)
     }
 
     /// Checks that this is the run's store. It must have one of the checkpoints that the log has
@@ -240,14 +255,15 @@ impl Store {
         let before = self.checked_folder(run).await?;
         self.keep_strangers_out(run, Some(shard.id.step)).await?;
         let (path, size_bytes) = (object(run, shard), shard.size_bytes);
-        if self.folder.is_none() && size_bytes <= self.part_bytes() {
+        let part_bytes = self.part_bytes(shard, rate_limit);
+        if self.folder.is_none() && size_bytes <= part_bytes {
             rate_limit.admit(&(0..size_bytes)).await;
             let bytes = read(0..size_bytes).await?;
-            self.client()?.put(&path, bytes.into()).await.map_err(unavailable)?;
+            self.uploader()?.put(&path, bytes.into()).await.map_err(unavailable)?;
             rate_limit.wait_for_bytes(size_bytes).await;
             return Ok(());
         }
-        let upload = self.client()?.put_multipart(&path).await.map_err(unavailable)?;
+        let upload = self.uploader()?.put_multipart(&path).await.map_err(unavailable)?;
         let mut unfinished = AbortOnDrop(Some(upload), self.folder.clone());
         // In a folder, the file is open now and still empty. It gets bytes only if it lies in the
         // folder that was checked.
@@ -257,7 +273,7 @@ impl Store {
         }
         drop(after);
         let upload = unfinished.0.as_mut().expect("it was just set");
-        let reads = stream::iter(parts(size_bytes, self.part_bytes()))
+        let reads = stream::iter(parts(size_bytes, part_bytes))
             .then(|range| read(range.clone()).map_ok(|bytes| (range, bytes)));
         let sends = reads.map_ok(|(range, bytes)| {
             let send = upload.put_part(bytes.into());
@@ -325,7 +341,8 @@ impl Store {
             _ => return Err(StoreError::Missing(format!("{path} is missing or too short"))),
         }
         let mut bytes = buffer_for(shard).map_err(unavailable)?;
-        let reads = parts(shard.size_bytes, self.part_bytes()).map(|range| async move {
+        let part_bytes = self.part_bytes(shard, rate_limit);
+        let reads = parts(shard.size_bytes, part_bytes).map(|range| async move {
             rate_limit.admit(&range).await;
             Ok::<_, StoreError>(self.client()?.get_range(path, range).await?)
         });
@@ -546,7 +563,8 @@ mod tests {
         objects.put(&object(run, &shard), vec![0].into()).await.unwrap();
         let delay = ThrottleConfig { wait_put_per_call: Duration::from_secs(1), ..<_>::default() };
         let slow = Arc::new(ThrottledStore::new(objects.clone(), delay));
-        let store = Store { objects: slow, folder: None, hooks: Hooks::default() };
+        let store =
+            Store { uploads: slow.clone(), objects: slow, folder: None, hooks: Hooks::default() };
 
         // The write is the first thing that it has to wait for.
         let mut publish = pin!(store.publish(&manifest, &[], None));

@@ -3,7 +3,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Write},
+    io::{self, Read, Write},
     net::{SocketAddr, TcpListener, TcpStream},
     ops::Range,
     process::{Child, Command},
@@ -135,6 +135,45 @@ async fn an_s3_bucket_is_a_store_that_needs_no_bulk_deletes() {
     moto.exercise("s3").await;
     let log = moto.log();
     assert!(log.contains("DELETE /bucket/some/prefix") && !log.contains("?delete"), "{log}");
+}
+
+/// Passes on 10 kB a second in each direction of each connection.
+fn narrow_link_to(server: SocketAddr) -> SocketAddr {
+    let trickle = |mut from: TcpStream, mut to: TcpStream| {
+        std::thread::spawn(move || {
+            let mut block = [0; 1000];
+            while let Ok(count @ 1..) = from.read(&mut block)
+                && to.write_all(&block[..count]).is_ok()
+            {
+                std::thread::sleep(Duration::from_millis(100));
+            }
+        })
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let server = TcpStream::connect(server).unwrap();
+            trickle(client.try_clone().unwrap(), server.try_clone().unwrap());
+            trickle(server, client);
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_request_that_keeps_moving_may_take_over_30_s() {
+    let Some(mut moto) = Server::moto() else { return };
+    let (wide, unlimited) = (moto.open("s3://bucket"), RateLimit::unlimited());
+    moto.address = narrow_link_to(moto.address);
+    let narrow = moto.open("s3://bucket");
+    let [(old, old_file), (new, new_file)] = [1, 2].map(|step| shard(step, 320_000));
+    wide.upload(RUN, &old, ranges_of(old_file.bytes.clone()), &unlimited).await.unwrap();
+    let upload = narrow.upload(RUN, &new, ranges_of(new_file.bytes.clone()), &unlimited);
+    let (uploaded, downloaded) = tokio::join!(upload, narrow.download(RUN, &old, &unlimited));
+    uploaded.unwrap();
+    assert_eq!(downloaded.unwrap(), old_file.bytes);
+    assert_eq!(wide.download(RUN, &new, &unlimited).await.unwrap(), new_file.bytes);
 }
 
 /// Google's XML API has the same requests as S3, so moto can answer them.

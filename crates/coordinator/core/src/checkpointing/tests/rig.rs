@@ -45,6 +45,11 @@ pub struct Rig {
     pub loses_proposals: bool,
     /// The extra time for a download or a verification.
     pub slow_reads: Duration,
+    /// What an upload takes for each that shares the store's link with it.
+    pub narrow_store: Duration,
+    /// Whether the first chunk of each rank has all of its parameters.
+    pub has_one_tensor: bool,
+    pub slow_first_chunk: Duration,
     pub holds_manifests: bool,
     pub complete: Vec<u64>,
     pub durable: Vec<u64>,
@@ -54,7 +59,7 @@ pub struct Rig {
     pub hosts_visited: usize,
     /// The most actions that one call has returned.
     pub actions_max: usize,
-    snapshots: Vec<(usize, ShardId)>,
+    snapshots: Vec<(usize, ShardId, Now)>,
     proposed: Vec<CatalogEntry>,
     due: BTreeMap<JobId, Now>,
 }
@@ -108,6 +113,9 @@ impl Rig {
             flipped: Vec::new(),
             loses_proposals: false,
             slow_reads: Duration::ZERO,
+            narrow_store: Duration::ZERO,
+            has_one_tensor: false,
+            slow_first_chunk: Duration::ZERO,
             holds_manifests: false,
             complete: Vec::new(),
             durable: Vec::new(),
@@ -187,11 +195,15 @@ impl Rig {
         for entry in std::mem::take(&mut self.proposed) {
             self.commit(entry);
         }
-        for (host, id) in std::mem::take(&mut self.snapshots) {
+        for (host, id, _) in self.snapshots.extract_if(.., |(.., due)| *due <= self.now) {
             let digest =
                 Digest(u64::from(id.chunk.index == 0) + u64::from(self.flipped.contains(&host)));
             let size_bytes = SHARD_BYTES;
-            let shard = Shard { id, start: 0, stop: 0, size_bytes, digest, checksum: [0; 32] };
+            let in_slice = self.parameters / u64::from(self.spec.hosts_per_group);
+            let of = if self.has_one_tensor { 1 } else { id.chunk.of };
+            let cut = |index: u32| in_slice * u64::from(index.min(of)) / u64::from(of);
+            let (start, stop) = (cut(id.chunk.index), cut(id.chunk.index + 1));
+            let shard = Shard { id, start, stop, size_bytes, digest, checksum: [0; 32] };
             if self.hosts[host].alive && !self.stuck.contains(&host) {
                 self.shard_stores[host].save(shard);
             }
@@ -219,7 +231,12 @@ impl Rig {
             let rate = rate_of(&job).filter(|&rate| rate > 0 && !self.store.is_down);
             let takes = Duration::from_millis(rate.map_or(0, |rate| SHARD_BYTES * 1000 / rate));
             let is_read = matches!(job, Job::Download { .. } | Job::Verify(_));
-            let takes = takes + self.slow_reads * u32::from(is_read);
+            let mut takes = takes + self.slow_reads * u32::from(is_read);
+            let is_upload = |job: &Job| matches!(job, Job::Upload { .. });
+            if is_upload(&job) && !self.narrow_store.is_zero() {
+                let all = self.shard_stores.iter().flat_map(ModelShardStore::open_jobs);
+                takes += self.narrow_store * all.filter(|(_, job)| is_upload(job)).count() as u32;
+            }
             let is_held = self.holds_manifests && matches!(job, Job::Publish { .. });
             if is_held || self.now < *self.due.entry(job_id).or_insert(self.now + takes) {
                 continue;
@@ -252,7 +269,8 @@ impl Rig {
                 }
                 CheckpointAction::Tell(host, _) if self.deaf.contains(&host.index()) => {}
                 CheckpointAction::Tell(host, CheckpointCommand::Save(id)) => {
-                    self.snapshots.push((host.index(), id))
+                    let takes = self.slow_first_chunk * u32::from(id.chunk.index == 0);
+                    self.snapshots.push((host.index(), id, self.now + takes))
                 }
                 CheckpointAction::Tell(host, CheckpointCommand::StorageTask(storage_task)) => {
                     self.shard_stores[host.index()].storage_task(storage_task)

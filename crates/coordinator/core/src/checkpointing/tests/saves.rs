@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use spareline_protocol::{DomainId, HostId, MachineId, Rank, Slot, Step};
 
 use super::rig::Rig;
@@ -115,6 +117,34 @@ fn a_slow_store_finishes_what_it_began_and_then_skips() {
     assert_eq!(rig.complete.len(), 9);
     assert_eq!(rig.durable, [10, 30, 60]);
     assert!(rig.steps_on_disks().len() <= 4);
+}
+
+#[test]
+fn a_narrow_store_gets_its_checkpoints_and_times_out_only_in_the_first() {
+    let mut rig = Rig::new(17, 4);
+    rig.spec.checkpoint_every_steps = 100;
+    // The first 64 shards need 160 s together, and the last four 10 s.
+    rig.narrow_store = Duration::from_millis(2500);
+    rig.run_to(500);
+    assert!(rig.warnings()[0].contains("store_mbit"));
+    rig.run_to(2000);
+    assert_eq!(rig.durable.len(), 1);
+    for step in 2000..3000 {
+        rig.run_to(step);
+        assert_eq!(rig.warnings(), [""; 0]);
+    }
+    assert_eq!(rig.durable.len(), 2);
+}
+
+#[test]
+fn one_large_tensor_causes_no_second_save() {
+    for (has_one_tensor, is_saved_once) in [(true, true), (false, false)] {
+        let mut rig = Rig::new(5, 1);
+        (rig.spec.checkpoint_every_steps, rig.has_one_tensor) = (100, has_one_tensor);
+        rig.slow_first_chunk = Duration::from_secs(8);
+        rig.run_to(190);
+        assert_eq!(rig.complete == [100], is_saved_once, "{:?}", rig.complete);
+    }
 }
 
 #[test]
