@@ -304,6 +304,38 @@ def test_an_average_leaves_at_once_only_where_the_link_has_been_idle(lane_of, mo
     assert seen == [1, 2, 2]
 
 
+def test_no_huge_gradient_waits_for_those_of_earlier_layers():
+    huge, small = (5000, 1024), [(50, 1024), (8, 8), (1024,)] * 12
+    shapes = [huge, *small, huge, *small, huge, (8, 8)]
+    cut = bucketing.Bucketing(torch.empty(shape, device="meta") for shape in shapes)
+    assert sorted(each for it in cut.buckets for each in it.members) == [*range(len(shapes))]
+    for bucket in cut.buckets:
+        matrices = [shapes[each] for each in bucket.members if len(shapes[each]) == 2]
+        assert huge not in matrices[1:]
+    # Little else is left for the end of the pass.
+    assert cut.buckets[0].stop < 1.05 * 5000 * 1024
+
+
+@pytest.mark.parametrize("kind", ["cpu"])
+def test_the_norm_for_clipping_is_pytorchs_also_if_a_bucket_is_sent_again(lane_of, monkeypatch):
+    def edits_late(host: Host) -> None:
+        host.backward()
+        host.wait_for_guesses()
+        taken_early.append(len(host.gradients._rounds._active.reduction.norms._by_parameter))
+        host.last.grad.mul_(3)
+
+    monkeypatch.setattr(Host, "WIDTH", 200)
+    lane, taken_early = lane_of(3), []
+    for body in (Host.backward, Host.backward, edits_late, lambda host: host.backward(2)):
+        results = lane.exchange(lane.announce(), body)
+        for host, done in zip(lane.hosts, results, strict=True):
+            norm = host.gradients.staged_norm(total := Sum([done.total], 3))
+            with host.gradients.averaged(total):
+                assert bits(norm) == bits(nn.utils.clip_grad_norm_(host.model.parameters(), 1))
+        lane.step += 1
+    assert min(taken_early) > 0
+
+
 def test_buckets_leave_in_the_order_of_the_backward_pass(lane_of):
     def in_reverse(host: Host) -> None:
         inputs = torch.randn(3, 50, device=host.last.device)

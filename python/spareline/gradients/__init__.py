@@ -7,6 +7,7 @@ Start with `averaging`, which follows one gradient from the backward pass to the
 - `rounds`, which follows the leader, and aborts whatever waits for a round that has ended.
 - `reduction`, the collectives of one round, which ends with a `report`.
 - `passes`, the arithmetic between those.
+- `norms`, by which a CPU clips the sum.
 - `checksums`, which find a bit that has flipped on the way.
 - `lane`, the communicator, and `probe`, which finds the broken path when that does not work.
 - `ports`, which finds the host whose port is dead or slow when an exchange is late.

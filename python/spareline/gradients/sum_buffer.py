@@ -42,6 +42,8 @@ class SumBuffer:
     def __init__(self, bucketing: Bucketing, device: torch.device) -> None:
         self.device = device
         self.stream, self._copy_stream = SideStream(device), SideStream(device)
+        #: Whether an update has asked for the `Norms` of a sum, as the next one will.
+        self.wants_norms = False
         self._free: list[Tensor] = []
         #: The host memory of the sum in progress.
         self._block: Tensor | None = None
