@@ -27,7 +27,9 @@ class Wait:
         self._stream = torch.cuda.current_stream() if torch.cuda.is_initialized() else None
         self._is_inference = torch.is_inference_mode_enabled()
         self._outcome: bool | Exception = False
-        self._has_ended = threading.Event()
+        # An `Event` would cost more than a small collective does.
+        self._is_waiting = threading.Lock()
+        self._is_waiting.acquire()
         try:
             inbox = _idle.pop()
         except IndexError:
@@ -40,7 +42,7 @@ class Wait:
     def result(self, is_hopeless: Callable[[], bool]) -> bool | None:
         """What `wait` returns or raises. `None` if it has not ended soon after `is_hopeless`."""
         was_hopeless = False
-        while not self._has_ended.wait(_POLL_S):
+        while not self._is_waiting.acquire(timeout=_POLL_S):
             if was_hopeless:
                 return None
             was_hopeless = is_hopeless()
@@ -56,7 +58,7 @@ class Wait:
         assert self._wait is not None
         stream = nullcontext() if self._stream is None else torch.cuda.stream(self._stream)
         try:
-            with stream, torch.inference_mode(self._is_inference), torch.no_grad():
+            with stream, torch.inference_mode() if self._is_inference else nullcontext():
                 self._outcome = self._wait()
         except Exception as error:
             self._outcome = error.with_traceback(None)
@@ -64,6 +66,7 @@ class Wait:
 
 
 def _serve(inbox: "SimpleQueue[Wait]") -> None:
+    torch.set_grad_enabled(False)
     while True:
         try:
             wait = inbox.get(timeout=_IDLE_S)
@@ -74,4 +77,4 @@ def _serve(inbox: "SimpleQueue[Wait]") -> None:
             continue
         wait._run()
         _idle.append(inbox)
-        wait._has_ended.set()
+        wait._is_waiting.release()
