@@ -29,6 +29,7 @@ from spareline.torch_compat import (
     forget_float8_scales,
     fsdp_modules,
     fsdp_phases,
+    have_own_placements,
     reset_fsdp,
 )
 
@@ -206,6 +207,8 @@ class Sharding:
         return fsdp_phases(self._fsdp)
 
     def reduce_gradients(self) -> None:
+        if have_own_placements(list(self._state.parameters.values())):
+            return
         for layout, parameter in self._laid_out:
             layout.reduce_gradient(parameter)
 
