@@ -9,6 +9,7 @@ import torch
 from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 
 import spareline
+from cluster import Cluster
 from trainer_faults import use_stub
 
 
@@ -45,3 +46,33 @@ def test_a_dead_worker_fails_no_step(monkeypatch, tmp_path, is_stream: bool, pla
     for worker in set(multiprocessing.active_children()) - others:
         worker.terminate()
         worker.join()
+
+
+LOGGING = """
+import functools, sys, time, torch, spareline
+torch.manual_seed(0)
+model = torch.nn.Linear(4, 1)
+run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=1e-3))
+
+@functools.cache
+def logger():
+    time.sleep(4)
+    return open(sys.argv[1], "a", buffering=1)
+
+def body(batch):
+    (loss := model(batch).square().mean()).backward()
+    time.sleep(0.1)
+    if (commit := run.step(loss)) and run.is_main and commit.groups > 1 and commit.step > 9:
+        print(commit.step, file=logger())
+
+run.train(body, lambda _: torch.randn(64, 4))
+"""
+
+
+def test_opening_a_logger_evicts_nobody(cluster: Cluster):
+    (script := cluster.out / "logs.py").write_text(LOGGING)
+    (logged := cluster.out / "logged").touch()
+    options = "--groups 2 --min-groups 1 --coordinators 1 --set timeouts.late_min_s=2"
+    cluster.launch(options, script, logged)
+    step = int(cluster.until("a step was logged", lambda: logged.read_text().split())[0])
+    assert cluster.until("the next step", lambda: cluster.commits().get(step + 1)) == [0, 1]

@@ -5,6 +5,7 @@ If the owner is lost before, no further step commits until another group has had
 """
 
 import logging
+import time
 from collections.abc import Callable
 from contextlib import closing, suppress
 
@@ -15,6 +16,10 @@ from spareline._native import Host, Task
 from spareline.errors import GroupBroken
 from spareline.state.initial import InitialState
 from spareline.training.trainer import Trainer
+
+#: A new main process may have to open its loggers, perhaps only at its first logging interval. So in
+#: this many steps, the other groups wait this long for it without a `run.evaluating()`.
+_GRACE_STEPS, _GRACE_S = 100, 10.0
 
 _log = logging.getLogger(__name__)
 
@@ -40,6 +45,9 @@ class FollowUp:
         self._hooked = 0
         #: Set in a repeat of `on_step`.
         self._kept: _Kept | None = None
+        #: How many more steps have a grace, and when that of the present one ends.
+        self._graces_left = _GRACE_STEPS
+        self._grace_ends_at: float | None = None
 
     def connect(self, host: Host) -> None:
         self._host = host
@@ -63,6 +71,9 @@ class FollowUp:
         self._trainer.was_asked_for_main = True
         if self._kept is not None:
             self._kept.restore()
+        if self._begun is not None and self._graces_left and self._host is not None:
+            self._grace_ends_at = self._grace_ends_at or time.monotonic() + _GRACE_S
+            self._host.excuse_script(self._grace_ends_at - time.monotonic())
         return self._trainer.is_main_group
 
     def begin(self, step: int) -> None:
@@ -70,11 +81,17 @@ class FollowUp:
 
     def abandon(self) -> None:
         """The work is still owed."""
-        self._begun = None
+        self._leave_work()
+
+    def _leave_work(self) -> int | None:
+        if self._grace_ends_at is not None and self._host is not None:
+            self._graces_left, self._grace_ends_at = self._graces_left - 1, None
+            self._host.excuse_script(0)
+        step, self._begun = self._begun, None
+        return step
 
     def end(self) -> None:
-        step, self._begun = self._begun, None
-        if step is not None and self._host is not None:
+        if (step := self._leave_work()) is not None and self._host is not None:
             self.finished = step
             self._host.report_follow_up(step, self.is_costly)
 
