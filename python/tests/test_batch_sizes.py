@@ -57,7 +57,9 @@ def test_a_schedule_has_each_sample_once_in_each_epoch(shuffle: bool):
     assert sorted(samples[:114]) == sorted(samples[114:]) == list(range(114))
 
 
-@pytest.mark.parametrize("schedule", [{}, {1: 2}, {0: 2, 4: 0}, {-1: 2, 0: 2}, {0: 2, 1.5: 4}])
+@pytest.mark.parametrize(
+    "schedule", [{}, {1: 2}, {0: 2, 4: -1}, {0: 0}, {-1: 2, 0: 2}, {0: 2, 1.5: 4}]
+)
 def test_a_malformed_schedule_is_refused(schedule):
     with pytest.raises(spareline.BadInputError, match="from 0 on"):
         BatchId(0, 0, 0, 1, 1, 0).indices(schedule, 99)

@@ -34,12 +34,13 @@ class Sizes(NamedTuple):
         if not isinstance(size, Mapping):
             return cls(((0, operator.index(size)),))
         pairs = sorted(size.items())
-        if not pairs or pairs[0][0] != 0 or any(it < 1 or it % 1 or at % 1 for at, it in pairs):
+        is_valid = any(size.values()) and not any(it < 0 or it % 1 or at % 1 for at, it in pairs)
+        if not is_valid or pairs[0][0] != 0:
             raise refusal(
-                f"indices() was given the schedule {size}",
+                f"the schedule of sizes is {size}",
                 "map the first batch of each size to that size, from 0 on, as in {0: 8, 1000: 16}",
             )
-        before = [0, *(it for _, it in pairs)]
+        before = [None, *(it for _, it in pairs)]
         news = (pair for pair, last in zip(pairs, before, strict=False) if pair[1] != last)
         return cls(tuple((int(first), int(it)) for first, it in news))
 
@@ -179,7 +180,8 @@ class BatchId:
 
         Args:
             size: The same in every batch, or a schedule that maps the first `batch` of each size
-                to that size, such as `{0: 8, 1000: 16}`. Any other change of it is refused.
+                to that size, such as `{0: 8, 1000: 16}`. Any other change of it is refused. In a
+                mixture, a dataset may have the size 0 for a time.
         """
         sizes = Sizes.of(size)
         batch, shard, shards = self._place_in_schedule()

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Mapping
 from dataclasses import fields, is_dataclass
 from hashlib import blake2b
+from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
@@ -15,6 +16,8 @@ from spareline.tensors import memory
 
 # Ends the search in a batch whose objects refer to one another.
 _DEPTH_MAX = 6
+# `rows_of` runs in every step, and must not walk through a list of tokens.
+_ITEMS_MAX = 16
 
 #: The facts that show a batch function's batch size. One of them has to agree, because a batch may
 #: be damaged or repaired during a run. The leader has the same rule, in `Model::difference`.
@@ -48,6 +51,18 @@ def tensors_of(
         for key, item in items_of(value):
             with unless_unreadable:
                 yield from tensors_of(item, f"{path}[{key!r}]", depth - 1)
+
+
+def rows_of(value: object, depth: int = 3) -> int:
+    """The length of the batch's first tensor or array, or 0 if it has none."""
+    with unless_unreadable:
+        if isinstance(value, Tensor | np.ndarray):
+            return len(value) if value.ndim else 0
+        if not isinstance(value, Mapping | list | tuple):
+            value = dict(items_of(value))
+        items = islice(value.values() if isinstance(value, Mapping) else value, _ITEMS_MAX)
+        return next(filter(None, (rows_of(it, depth - 1) for it in items if depth)), 0)
+    return 0
 
 
 def describe_size(leaves: Mapping[str, Leaf]) -> str:

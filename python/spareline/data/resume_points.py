@@ -13,7 +13,7 @@ holds 16 bits, so their sum is exactly what that group wrote. A large point take
 import json
 import struct
 import zlib
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import asdict, dataclass
 from typing import Any, NamedTuple
 
@@ -23,7 +23,7 @@ import torch
 from torch import Tensor
 
 from spareline import tree
-from spareline.data.batch import Redealing
+from spareline.data.batch import Redealing, Sizes
 from spareline.data.sizes import SizeHistory
 from spareline.tensors import Memory
 
@@ -99,11 +99,17 @@ class Reading(NamedTuple):
     #: Its data-parallel rank in its group, and their number.
     rank: int
     ranks: int
-    microbatches: int | None
+    #: Those of a stream: one number, or the `Sizes.changes` of a schedule.
+    microbatches: int | Sequence[tuple[int, int]] | None
     #: That of its run, once it has joined.
     has_distinct_seeds: bool = True
     #: Of a batch function: the number of the batch that its warm-up has had, and its checksum.
     first_batch: tuple[int, str] | None = None
+
+    def microbatches_until(self, batch: int) -> Sizes | None:
+        if (noted := self.microbatches) is None:
+            return None
+        return Sizes.of(noted if isinstance(noted, int) else dict(noted)).until(batch)
 
 
 class Continuation(NamedTuple):

@@ -55,7 +55,7 @@ class ShardReader:
 
         It may be shared with the loader's workers, so the loop's body needs a copy.
         """
-        count = self._stream.microbatches
+        count = None if (schedule := self._stream.schedule) is None else schedule.at(self.batch)
         microbatches: list[Any] = []
         try:
             while len(microbatches) < (count or 1):

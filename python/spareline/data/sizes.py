@@ -1,4 +1,4 @@
-"""Refuses a size of `BatchId.indices` that changes without a schedule.
+"""Refuses a size of `BatchId.indices`, or of a stream's batches, that changes without a schedule.
 
 A batch's place in the data follows from the sizes of all batches before it. So one that is asked
 for with another size passes over samples, or repeats them.
@@ -12,11 +12,13 @@ from typing import Any, Literal
 from spareline.data.batch import Request, Sizes, noting_requests
 from spareline.heuristics import Check
 
-Asker = Literal["the batch function", "the loop's body"]
+Asker = Literal["the batch function", "the loop's body", "the stream"]
 #: Datasets are told apart by their lengths. One may be asked for several sizes in each batch.
 _Key = tuple[Asker, int]
 #: A curriculum may pass another length in each batch. Those that were asked for last are kept.
 _DATASETS_MAX = 1024
+_OF_INDICES = "asks indices() for the size ", "indices({0: 8, 1000: 16}, len(dataset))"
+_OF_STREAM = "has microbatches=", "microbatches={0: 2, 1000: 4}"
 
 
 class SizeHistory:
@@ -49,6 +51,9 @@ class SizeHistory:
         """What the body asks for after its pass is not trained on."""
         self._take("the loop's body", self._of_pass, is_warmup=is_warmup)
 
+    def check_stream(self, microbatches: Sizes, batch: int) -> None:
+        self._check("the stream", [Request(microbatches, 0, batch, 1)])
+
     def _take(self, asker: Asker, requests: list[Request], *, is_warmup: bool) -> None:
         if not is_warmup:
             return self._check(asker, requests)
@@ -66,12 +71,13 @@ class SizeHistory:
                 # The log may have gone on after that checkpoint, and the script be edited since.
                 last = max(last, it.batch - 1)
             if known and it.sizes.until(last) not in {each.until(last) for each in known}:
+                asks, example = _OF_STREAM if asker == "the stream" else _OF_INDICES
                 Check.BATCH_SIZE.refuse(
-                    f"{asker} asks indices() for the size {it.sizes} in batch {it.batch}, but has "
+                    f"{asker} {asks}{it.sizes} in batch {it.batch}, but has "
                     f"had {' and '.join(sorted(map(str, known)))} before, so it would pass over "
                     "samples or repeat them",
                     "pass one schedule from the first batch of each size to that size, as in "
-                    "indices({0: 8, 1000: 16}, len(dataset)), and change it only for later batches",
+                    f"{example}, and change it only for later batches",
                     halts_run=True,
                 )
             sizes, reached = used.pop(key, (known, last))

@@ -3,7 +3,7 @@
 import copy
 import sys
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from itertools import islice
 from types import ModuleType
@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 from torch.utils.data import DataLoader, IterableDataset
 
 from spareline import torch_compat
-from spareline.data.batch import derive_seed, made_distinct
+from spareline.data.batch import Sizes, derive_seed, made_distinct
 from spareline.errors import refusal
 
 # These bound the search through a loader's objects, which may hold all of its samples.
@@ -69,7 +69,11 @@ class Stream:
             and keeps every n-th, which is correct but slow.
         epochs: The run finishes when the first shard has been read this often. By default, epochs
             follow one another without end.
-        microbatches: If given, the loop gets a list of this many of the loader's batches.
+        microbatches: If given, the loop gets a list of this many of the loader's batches. For a
+            ramp, pass a schedule that maps the first batch of each number to that number, such as
+            `{0: 2, 1000: 4}`.
+        together: How many consecutive micro-batches stay with one group when a batch is shared out,
+            as those of one run of a pipeline schedule must.
     """
 
     def __init__(
@@ -77,18 +81,31 @@ class Stream:
         source: Callable[[StreamShard], Iterable[Any]] | DataLoader[Any] | IterableDataset[Any],
         *,
         epochs: int | None = None,
-        microbatches: int | None = None,
+        microbatches: int | Mapping[int, int] | None = None,
+        together: int = 1,
     ) -> None:
-        for name, number in (("epochs", epochs), ("microbatches", microbatches)):
+        counts = [] if microbatches is None else [it for _, it in Sizes.of(microbatches).changes]
+        numbers = {"epochs": epochs, "microbatches": min(counts, default=1), "together": together}
+        for name, number in numbers.items():
             if number is not None and number < 1:
                 raise refusal(f"{name} is {number}", "ask for one or more, or leave it out")
+        if any(it % together for it in counts):
+            raise refusal(
+                f"microbatches is {microbatches}, but together is {together}",
+                f"make the number of micro-batches a multiple of {together}",
+            )
         if isinstance(source, IterableDataset):
             source = DataLoader(source, batch_size=None)
         if not (is_streaming_loader(source) or callable(source)):
             raise refusal(f"Spareline cannot split a {type(source).__name__}", USE_A_FACTORY)
         self._source = source
         self.epochs = epochs
-        self.microbatches = microbatches
+        self.microbatches, self.together = microbatches, together
+
+    @property
+    def schedule(self) -> Sizes | None:
+        """The number of micro-batches in each batch."""
+        return None if self.microbatches is None else Sizes.of(self.microbatches)
 
     @property
     def is_split_by_spareline(self) -> bool:

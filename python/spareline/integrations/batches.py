@@ -14,6 +14,7 @@ from torch.utils.data import (
 )
 
 from spareline.data.loader import COUNTS_EPOCHS
+from spareline.data.microbatches import Microbatches
 from spareline.data.stream import Stream
 from spareline.errors import refusal
 from spareline.world import data_parallel_size
@@ -98,9 +99,9 @@ class _Split:
     def __init__(self, collate: Callable[[Any], Any], size: int, count: int) -> None:
         self._collate, self._size, self._count = collate, size, count
 
-    def __call__(self, samples: Any) -> list[Any]:
+    def __call__(self, samples: Any) -> Microbatches:
         if self._count == 1:
-            return [self._collate(samples)]
+            return Microbatches([self._collate(samples)])
         if not isinstance(samples, list):
             raise refusal(
                 f"the dataset's __getitems__ returns a {type(samples).__name__}, which cannot be "
@@ -108,4 +109,4 @@ class _Split:
                 "return a list of samples",
             )
         starts = range(0, len(samples), self._size)
-        return [self._collate(samples[start : start + self._size]) for start in starts]
+        return Microbatches(self._collate(samples[start : start + self._size]) for start in starts)

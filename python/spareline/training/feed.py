@@ -1,7 +1,7 @@
 """Loads the batch of each pass from the script's source, and tells a stream where the run is."""
 
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
@@ -14,19 +14,22 @@ from spareline import job, launcher, world
 from spareline._native import Done, SparelineError, Task
 from spareline.data import lending, outage, resume_points, returning
 from spareline.data.batch import BatchId
-from spareline.data.loader import BatchFunction, open_source, without_batch_sampler
+from spareline.data.loader import BatchFunction, Load, open_source, without_batch_sampler
+from spareline.data.microbatches import OR_CONSTANT, DealtMicrobatches, Piece
+from spareline.data.private import copy_of
 from spareline.data.rebuilding import deep_copy
 from spareline.data.source import EndOfStream, Source
 from spareline.data.stream import Stream
 from spareline.data.stream_source import StreamSource
 from spareline.data.timeout import LoaderTimeout, time_limit
+from spareline.errors import refusal
 from spareline.training import from_store
 from spareline.training.crashes import report_bad_batch
 from spareline.training.link import Link
 from spareline.training.position import Pass, Position
 from spareline.training.trainer import Trainer
 
-Data = DataLoader[Any] | IterableDataset[Any] | Stream | Callable[[BatchId], Any]
+Data = DataLoader[Any] | IterableDataset[Any] | Stream | Load | Mapping[int, Load]
 
 # The log has facts about this batch, so its seeds must stay as they are for the runs that exist.
 _WARMUP_BATCH = BatchId(0, 0, 0, groups=1, ranks=1, run_seed=0, has_distinct_seeds=False)
@@ -51,8 +54,17 @@ class Feed:
         self.failure: Done | None = None
         #: The step for which a stream had no batch. The vote for it ends the run.
         self.ended_in: int | None = None
-        #: A batch that loaded too late for its step, or how loading it has failed.
-        self._late: tuple[BatchId, Any, Done | None] | None = None
+        #: A batch that loaded too late for its step, or how loading it has failed, with its phase.
+        self._late: tuple[tuple[BatchId, int], Any, Done | None] | None = None
+        #: Whether absent groups' micro-batches are shared out, and whether the script has any.
+        self._is_balanced = self._has_microbatches = False
+        #: What the latest pass was given. The micro-batches are held only until it ends.
+        self._pieces: list[Piece] = []
+        self._dealt: DealtMicrobatches | None = None
+        #: What that pass adds to `Commit.samples`. Rank 0 counts for its group.
+        self.samples = 0
+        #: The step of that pass, and the batches that this host has loaded to train on in it.
+        self._trained: tuple[int, list[BatchId]] = 0, []
         #: The latest step for which this host loaded its own group's batch, and that batch.
         self._own: tuple[int, BatchId] | None = None
 
@@ -66,7 +78,7 @@ class Feed:
             summed_bytes = trainer.gradients.bucketing.summed_bytes
             trainer.floats.of_stream = resume_points.floats_for(summed_bytes)
         elif isinstance(source, BatchFunction):
-            source.in_step = self._position.in_step
+            source.in_step, source.current_step = self._position.in_step, self._current_step
         source.private.buffers = trainer.setup.model.buffers
         if trainer.sharding is not None:
             trainer.sharding.assign_data(world.sampler_of_group(data))
@@ -82,39 +94,60 @@ class Feed:
             steps = min(epochs * per_epoch, steps or epochs * per_epoch)
         trainer.last_step = steps
 
+    def take_slot(self, slot: Task.Prepare) -> None:
+        """Refuses a script whose batches do not suit the run."""
+        world.check_told_size(slot.groups, self.warmup_id.ranks)
+        self._is_balanced = slot.is_balanced
+        if slot.is_balanced and not self._has_microbatches:
+            raise refusal(
+                'global_batch is "balanced", but Spareline sees no micro-batches to share out',
+                "return spareline.Microbatches from the batch function or the collate_fn, pass "
+                f"Stream(microbatches=...), {OR_CONSTANT}",
+            )
+        if slot.is_balanced and not self._trainer.floats.metrics.is_divided:
+            raise refusal(
+                'global_batch is "balanced", but run.step() gets no divide_by, so a group with '
+                "more micro-batches would give each of them less weight",
+                f"add up the losses and pass the number of tokens as divide_by, {OR_CONSTANT}",
+            )
+
     def keep_for_warmups(self, batch: Any) -> None:
-        self._warmup_copy = None
+        self._warmup_copy, self._has_microbatches = None, self.source.has_microbatches(batch)
         with suppress(Exception):
             self._warmup_copy = deep_copy(batch)
 
     def warmup_pass(self) -> Pass:
         """The body gets a copy of the batch, because it may write into it."""
-        kept = self._warmup_copy
+        kept, self._dealt = self._warmup_copy, None
         batch = self.source.warmup_batch(self.warmup_id) if kept is None else deep_copy(kept)
         return Pass(batch, self.warmup_id)
 
     def pass_for(self, task: Task.Compute) -> Pass | None:
         """`None` if loading has failed, and no other rank waits for the pass."""
-        batch_id, group = self._batch_of(task), task.members.group
+        batch_id, group = self._batch_of(task.group, task.batch, task.dealt), task.members.group
         if task.group == group:
             self._own = task.step, batch_id
         self._trainer.state.resume_points.sizes.is_compared = task.is_compared
-        late, self._late = self._late, None
-        if late is not None and late[0] == batch_id:
-            _, batch, self.failure = late
-        else:
-            batch = self._load(batch_id, is_check=task.is_check and task.group != group)
-            # What an edit makes raise, here or in the body, would be taken for a bad batch.
-            self.later_loads.refuse_edits()
+        batch = self._batch_for(task, batch_id)
         if not self._has_announced and group == self._trainer.setup.rank == 0:
             self._announce(batch, batch_id)
         if self.source.has_random_access and self._link.host.cancelled():
             # Loading it again would make the group late again. A stream keeps its own copy.
             with suppress(RuntimeError, TypeError):  # Not every batch can be copied.
-                self._late = batch_id, deep_copy(batch), self.failure
-        if self.failure is not None and self._trainer.sharding is None:
+                self._late = (batch_id, self.source.phase()), deep_copy(batch), self.failure
+        others = (Piece(self._batch_of(*of), *share) for of, share in task.pieces)
+        self._pieces, self.samples = [Piece(batch_id), *others], self._count_samples(batch)
+        if self._is_balanced:
+            batch = self._dealt = self._with_pieces(task, batch)
+        if self._needs_no_pass:
             return None
         return Pass(batch, self.source.show(batch_id), batch_id)
+
+    def end_pass(self) -> None:
+        self.source.private.warn_of_writes()
+        dealt, self._dealt = self._dealt, None
+        if dealt is not None:
+            dealt.end_pass()
 
     def own_batch(self, log_step: int) -> BatchId | None:
         """That of this host's group, if this host has loaded it for that step."""
@@ -124,12 +157,15 @@ class Feed:
         batch = self._load(batch_id)
         return Pass(batch, self.source.show(batch_id), batch_id) if self.failure is None else None
 
-    def floats_for_stream(self, batch_id: BatchId) -> Tensor | None:
-        """The resume points that travel with this batch's gradient."""
+    def floats_for_stream(self) -> Tensor | None:
+        """The resume points that travel with the latest pass's gradient."""
         if self.stream is None:
             return None
         room = self._trainer.floats.of_stream
-        return self.stream.floats_to_send(batch_id, self._position.step, room)
+        # An absent group's point leaves with the end of its batch, so that it can return quickly.
+        ended = (it.batch_id for it in self._pieces if it.stop == it.whole)
+        floats = (self.stream.floats_to_send(it, self._position.step, room) for it in ended)
+        return next((it for it in floats if it is not None), None)
 
     def prepare_stream(self) -> None:
         """Seeks while this host gets ready to join, so that no other group waits for that."""
@@ -160,13 +196,61 @@ class Feed:
         if self._is_open:
             self.source.close()
 
-    def _batch_of(self, task: Task.Compute) -> BatchId:
-        batch_id = self._trainer.batch_id(task.group, task.batch)
-        if task.dealt is None:
+    @property
+    def _needs_no_pass(self) -> bool:
+        return self.failure is not None and self._trainer.sharding is None
+
+    def _current_step(self) -> int:
+        return self._position.step
+
+    def _batch_of(self, group: int, batch: int, dealt: tuple[int, int] | None) -> BatchId:
+        batch_id = self._trainer.batch_id(group, batch)
+        if dealt is None:
             return batch_id
-        position, groups = task.dealt
+        position, groups = dealt
         batch, group = divmod(position, batch_id.groups)
         return replace(batch_id, group=group, batch=batch, resized_groups=groups)
+
+    def _batch_for(self, task: Task.Compute, batch_id: BatchId, *, is_piece: bool = False) -> Any:
+        late, self._late = self._late, None
+        if late is not None and late[0] == (batch_id, self.source.phase()):
+            _, batch, self.failure = late
+            return batch
+        step, trained = self._trained
+        trained = [it for it in trained if step == task.step and it != batch_id]
+        self.source.expect([self.source.place(it.following()) for it in trained])
+        self._trained = task.step, trained if task.is_check else [*trained, batch_id]
+        # No host has the whole of a batch that is shared out, and could lend it.
+        is_check = task.is_check and task.group != task.members.group and not is_piece
+        batch = self._load(batch_id, is_check=is_check)
+        # What an edit makes raise, here or in the body, would be taken for a bad batch.
+        self.later_loads.refuse_edits()
+        return batch
+
+    def _with_pieces(self, task: Task.Compute, batch: Any) -> DealtMicrobatches:
+        """The micro-batches of the task's own batch, and then its share of the absent groups'."""
+        source, dealt, failure = self.source, DealtMicrobatches(), self.failure
+        for nth, piece in enumerate(self._pieces):
+            count = source.count_microbatches(piece.batch_id)
+            if count is not None and not piece.places(count, source.together):
+                continue
+            if nth:
+                batch = self._batch_for(task, piece.batch_id, is_piece=True)
+                self.failure = failure = failure or self.failure
+                self.samples += self._count_samples(batch) if piece.stop == piece.whole else 0
+            if self._needs_no_pass:
+                break
+            if not source.has_microbatches(batch):
+                raise refusal(
+                    f"a batch is a {type(batch).__name__}, but the first was Microbatches",
+                    "return spareline.Microbatches for every batch",
+                )
+            dealt.add(batch, source.show(piece.batch_id), piece.places(len(batch), source.together))
+        return dealt
+
+    def _count_samples(self, batch: Any) -> int:
+        is_counted = self._trainer.setup.rank == 0 and not self._needs_no_pass
+        return self.source.count_samples(batch) * self.warmup_id.ranks if is_counted else 0
 
     def _load(self, batch_id: BatchId, *, is_check: bool = False) -> Any:
         """The batch, or else one with which the pass can run for the other ranks' sake."""
@@ -203,8 +287,11 @@ class Feed:
             else:
                 report_bad_batch("loading", batch_id, error)
                 self.failure = Done.Raised(can_skip=stream is None)
-        is_needed = self.failure is None or trainer.sharding is not None
-        return self.warmup_pass().batch if is_needed else None
+        if self._needs_no_pass:
+            return None
+        batch, count = self.warmup_pass().batch, source.count_microbatches(batch_id)
+        # In a ramp, this rank must run as many micro-batches as the others.
+        return batch if count is None else [copy_of(batch[it % len(batch)]) for it in range(count)]
 
     def _await_source(self, error: BaseException) -> None:
         launcher.report_error(error, launcher.FAULTED, is_caught=True)

@@ -21,11 +21,11 @@ from enum import Enum, auto
 from functools import partial
 from typing import Any
 
-from spareline import launcher, signals, world
+from spareline import launcher, signals
 from spareline._native import Done, SparelineError, Task
 from spareline.checks.observer import Observer
 from spareline.connection import ask_to_finish
-from spareline.data.batch import BatchId, seed_everything
+from spareline.data.batch import seed_everything
 from spareline.errors import ExitReason, GroupBroken, RunExit, refusal
 from spareline.training.crashes import Crashes, report_bad_batch
 from spareline.training.evaluation import Evaluations
@@ -234,14 +234,13 @@ class Loop:
         commit, has_committed = None, False
         try:
             trainer.overlap.end_pass()
-            self._feed.source.private.warn_of_writes()
+            self._feed.end_pass()
             self.checks.after_pass(position.step)
             trainer.state.masters.attach()
             trainer.state.resume_points.sizes.end_pass(is_warmup=batch_id is None)
             match self._stage:
                 case Stage.COMPUTE:
-                    assert batch_id is not None
-                    has_committed = self._hand_in(batch_id, metrics) and self._await_commit()
+                    has_committed = self._hand_in(metrics) and self._await_commit()
                 case Stage.DELIVER_COMMIT:
                     trainer.drop_gradient()
                     has_committed = self._await_commit()
@@ -256,11 +255,11 @@ class Loop:
         self.checks.after_step(is_warmup=batch_id is None, has_committed=has_committed)
         return trainer.commit if has_committed else commit
 
-    def _hand_in(self, batch_id: BatchId, metrics: Metrics) -> bool:
+    def _hand_in(self, metrics: Metrics) -> bool:
         """Answers the `Compute` task, unless a check asks for the pass again."""
         feed, checks = self._feed, self.checks
         feed.later_loads.refuse_edits()
-        for_stream = feed.floats_for_stream(batch_id)
+        for_stream = feed.floats_for_stream()
         with checks.halting():
             result = self.trainer.finish(metrics, for_stream, checks.may_ask_again)
             try:
@@ -374,7 +373,7 @@ class Loop:
                 is_first_step = self.position.log_step == 1 and not self.trainer.commit
                 self.checks.before_exchange(task.roster, is_first_step=is_first_step)
             case Task.Prepare():
-                world.check_told_size(task.groups, self._feed.warmup_id.ranks)
+                self._feed.take_slot(task)
             case Task.Rendezvous():
                 if not task.members.peers:
                     self._check_health()

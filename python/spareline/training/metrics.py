@@ -102,7 +102,9 @@ class MetricsFormat:
             name: _Statistic(torch.Size(shape), is_integer, device(kind))
             for name, (shape, is_integer, kind) in sorted(merged["stats"].items())
         }
-        is_used = merged["has_divisor"] or self._statistics
+        #: Whether any rank of the group passes `divide_by`.
+        self.is_divided: bool = merged["has_divisor"]
+        is_used = self.is_divided or self._statistics
         self.floats = 1 + sum(each.floats for each in self._statistics.values()) if is_used else 0
 
     def pack(
