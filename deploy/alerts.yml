@@ -133,3 +133,19 @@ groups:
         annotations:
           summary: "{{ $labels.run }} goes on with {{ $value }} of its coordinators missing"
           runbook: docs/RUNBOOK.md#replacing-a-coordinator
+
+      - alert: SparelineIdle
+        expr: max by (run) (spareline_state{state=~"held|stopped"}) == 1
+        for: 25m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.run }} has been held or stopped for 25 minutes"
+          runbook: docs/RUNBOOK.md#what-a-restart-resumes
+
+      - alert: SparelineWarning
+        expr: max by (run) (spareline_warnings) > 0
+        for: 25m
+        labels: { severity: ticket }
+        annotations:
+          summary: "the status of {{ $labels.run }} has had a warning for 25 minutes"
+          runbook: docs/RUNBOOK.md#runbook

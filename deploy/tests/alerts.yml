@@ -49,6 +49,8 @@ tests:
       - {series: 'spareline_checkpoint_age_steps{run="unsaved",tier="disks"}', values: 8x30}
       - {series: 'spareline_checkpoint_age_steps{run="unsaved",tier="store"}', values: 0+12x30}
       - {series: 'spareline_coordinators{run="two",role="gated"}', values: 1x30}
+      - {series: 'spareline_state{run="forgotten",state="held"}', values: 1x30}
+      - {series: 'spareline_warnings{run="uneasy"}', values: 2x30}
     promql_expr_test:
       - expr: count by (alertname, run) (ALERTS{alertstate="firing"})
         eval_time: 30m
@@ -65,3 +67,5 @@ tests:
           - {labels: '{alertname="SparelineGoodputLow",run="lossy"}', value: 1}
           - {labels: '{alertname="SparelineCheckpointOld",run="unsaved"}', value: 1}
           - {labels: '{alertname="SparelineCoordinatorMissing",run="two"}', value: 1}
+          - {labels: '{alertname="SparelineIdle",run="forgotten"}', value: 1}
+          - {labels: '{alertname="SparelineWarning",run="uneasy"}', value: 1}

@@ -57,6 +57,12 @@ def test_the_rules_are_the_projects_own_and_watch_this_runs_job():
     assert rules == yaml.safe_load(text.replace('job="spareline"', 'job="ml/spareline"'))
 
 
+def test_prometheus_gets_only_the_key_that_cannot_command_the_run():
+    monitor = render({"monitoring": {"podMonitor": True}})["PodMonitor/spareline"]
+    (endpoint,) = monitor["spec"]["podMetricsEndpoints"]
+    assert endpoint["tlsConfig"]["keySecret"]["key"] == "monitor.pem"
+
+
 @pytest.mark.parametrize(
     ("values", "cause"),
     [

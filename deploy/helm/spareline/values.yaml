@@ -4,9 +4,11 @@ image: spareline:0.1.0
 imagePullSecrets: []
 priorityClassName: ""
 
-# A Secret with the files of `spareline credentials`. Each pod gets only its role's key. Running pods
-# follow its changes, so change it only by the stages of `spareline credentials --rotate`.
+# An immutable Secret with the files of `spareline credentials`. Each pod gets only its role's key.
 credentials: spareline-credentials-1
+# Accept a mutable Secret, so that `spareline credentials --rotate` needs no restarts. It is off,
+# because any other change of that Secret locks the pods out. See journal/rotating-credentials.md.
+rotateInPlace: false
 
 # The [run] table of docs/CONFIGURATION.md. `name` is the release's name unless you give one.
 run:

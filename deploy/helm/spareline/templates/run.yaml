@@ -13,7 +13,7 @@
 {{- end }}
 {{- end }}
 {{- with lookup "v1" "Secret" .Release.Namespace .Values.credentials }}
-{{- if not .immutable }}
+{{- if not (or .immutable $.Values.rotateInPlace) }}
 {{- fail (printf "the Secret %s must be immutable, since new keys would pause the run: kubectl patch secret %s -p '{\"immutable\": true}'" .metadata.name .metadata.name) }}
 {{- end }}
 {{- end }}
