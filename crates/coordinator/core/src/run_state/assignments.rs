@@ -121,7 +121,8 @@ impl HostRecord {
                 | Cause::Deaf
                 | Cause::NonFinite
                 | Cause::Miscomputed
-                | Cause::FailedAlone,
+                | Cause::FailedAlone
+                | Cause::UpdateDiffers,
             ) => true,
             Some(
                 Cause::Late

@@ -38,6 +38,8 @@ pub enum Cause {
     FellBehind,
     /// Every rank of its group was waiting in a collective, and this host is only the likeliest cause.
     Stuck,
+    /// Its update has given other bits than its lane's, and again after a resync.
+    UpdateDiffers,
 }
 
 impl Cause {
@@ -75,6 +77,10 @@ impl fmt::Display for Cause {
             Self::FailedAlone => "its pass kept failing, and no other group could check it",
             Self::TrainerFailed => "its trainer gave up",
             Self::Stuck => "its group was stuck in a collective",
+            Self::UpdateDiffers => {
+                "its optimizer keeps giving other bits than its peers' (compare their versions of \
+                 PyTorch, CUDA and the driver, and their GPUs)"
+            }
             Self::FellBehind => "it fell behind",
         })
     }
@@ -206,6 +212,8 @@ pub enum Evidence {
         /// The state's digest.
         digest: Digest,
     },
+    /// The host has found that its update did not give the state that the log has.
+    OffTheLog,
 }
 
 impl Evidence {
@@ -272,6 +280,9 @@ impl Evidence {
             }
             Self::Outvoted { step, .. } => {
                 format!("{cause}: its digest after step {step} lost the vote of its lane")
+            }
+            Self::OffTheLog => {
+                format!("{cause}: its digest after an update was not the logged one")
             }
             Self::GaveUp { redos } => {
                 format!(
