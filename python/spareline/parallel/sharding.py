@@ -86,6 +86,10 @@ class Sharding:
             self.group.router.observer = self._traffic.observe
         return findings
 
+    def token_place(self) -> list[int]:
+        """The same on the ranks that compute on the same tokens."""
+        return [self.data.rank, topology.fsdp_rank(self._model).rank]
+
     def compare_ranks(self, ours: Any) -> tuple[list[Any], list[int]]:
         """Ends the first warm-up pass, while the parameters still have its gradients.
 
@@ -94,8 +98,7 @@ class Sharding:
         self.group.router.observer = None
         if self._is_data_inferred:
             self._traffic.check_own_batches()
-        tokens = [self.data.rank, topology.fsdp_rank(self._model).rank]
-        traffic = self._traffic.describe()
+        tokens, traffic = self.token_place(), self._traffic.describe()
         part = Topology.describe(self._state.parameters, self.data, self._seed, traffic)
         saved = [*self._state.buffers.places, *map(entry_path, self._state.extras.read())]
         gathered = self.group.gather([part, tokens, ours, saved])

@@ -1,0 +1,133 @@
+"""The results of a shared evaluation: as the script has them, as they are added, and in a step.
+
+The leader adds `Figures`, whose keys hold each result's name, type and shape.
+
+A host that catches up or replays gets only a step's sum. So for `on_step`, every batch of the next
+step carries the total as a statistic, and each host reads the mean of those:
+
+    | 1 | the keys, byte by byte | each number, as floats of 12 bits | is +inf | is -inf |
+
+Such floats add exactly for up to 4,096 batches, so the mean of equal totals has their very bits.
+None may be infinite, which would count as a fault. A NaN is marked as both infinities.
+"""
+
+import json
+import math
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from spareline.errors import refusal
+from spareline.layout import layout_of
+
+Figures = dict[str, list[float]]
+
+#: The name of the statistic that carries a total.
+CARRIED = "spareline.evaluation"
+
+_NUMBERS_MAX, _KEY_BYTES_MAX = 1024, 4096
+_TERMS, _TERM_BITS = 5, 12
+_INTEGER_MAX, _CARRIED_MAX = 2**53, 2.0**112
+_RETURN_SUMS = 'return sums and counts by name, as in {"loss": loss_sum, "tokens": count}'
+
+
+def figures_of(result: object) -> Figures:
+    """`result` is what the script's function has returned."""
+    if not isinstance(result, Mapping) or not all(isinstance(name, str) for name in result):
+        raise refusal(
+            f"the function of run.evaluate() returned a {type(result).__name__} without names",
+            _RETURN_SUMS,
+        )
+    figures = {}
+    for name, value in result.items():
+        if isinstance(value, Tensor):
+            value = layout_of(value).as_plain(value.detach()).cpu()
+            value = (value.double() if value.is_floating_point() else value).numpy()
+        is_numeric = isinstance(value, int | float | np.ndarray | np.generic)
+        if not is_numeric or (array := np.asarray(value)).dtype.kind not in "biuf":
+            raise refusal(
+                f"the evaluation's {name!r} is a {type(value).__name__} that cannot be added up",
+                f"{_RETURN_SUMS}, each a real number or a tensor",
+            )
+        key = json.dumps([name, array.dtype.kind == "f", array.shape], separators=(",", ":"))
+        figures[key] = array.astype(np.float64).flatten().tolist()
+    _check_size(figures)
+    return figures
+
+
+def add(results: Iterable[Figures]) -> Figures:
+    total: Figures = {}
+    for key, row in (item for each in results for item in each.items()):
+        total[key] = [a + b for a, b in zip(total.get(key, [0.0] * len(row)), row, strict=True)]
+    return total
+
+
+def for_script(total: Figures) -> dict[str, Any]:
+    """Python's numbers, and tensors on the CPU for results that have dimensions."""
+    _check_size(total)
+    sums: dict[str, Tensor] = {}
+    for key, row in sorted(total.items()):
+        name, is_float, shape = json.loads(key)
+        if not is_float and max(map(abs, row), default=0) >= _INTEGER_MAX:
+            raise refusal(
+                f"the evaluation's {name!r} adds up to 2**53 or more, which would be rounded",
+                "return it as a float, or count in larger units",
+            )
+        value = torch.tensor(row, dtype=torch.float64, device="cpu").view(shape)
+        if name in sums and sums[name].shape != value.shape:
+            raise refusal(
+                f"the evaluation's {name!r} has the shape {list(sums[name].shape)} in one share, "
+                f"and {shape} in another",
+                "sum it over the samples, and leave it out of a share that has none",
+            )
+        sums[name] = sums.get(name, 0) + (value if is_float else value.round().long())
+    return {name: value if value.dim() else value.item() for name, value in sums.items()}
+
+
+def to_carried(total: Figures | None) -> Tensor:
+    floats = np.zeros(1 + _KEY_BYTES_MAX + (_TERMS + 2) * _NUMBERS_MAX, np.float32)
+    if total is not None:
+        keys, rest = _keys(total), np.array([it for key in sorted(total) for it in total[key]])
+        floats[: 1 + len(keys)] = [1, *keys]
+        rows = floats[1 + _KEY_BYTES_MAX :].reshape(-1, _NUMBERS_MAX)[:, : len(rest)]
+        rows[_TERMS:] = ~(rest < _CARRIED_MAX), ~(rest > -_CARRIED_MAX)
+        rest = np.where(abs(rest) < _CARRIED_MAX, rest, 0)
+        for row in rows[:_TERMS]:
+            mantissa, exponent = np.frexp(rest)
+            row[:] = np.ldexp(np.trunc(np.ldexp(mantissa, _TERM_BITS)), exponent - _TERM_BITS)
+            rest -= row
+    return torch.from_numpy(floats)
+
+
+def from_carried(summed: Tensor) -> dict[str, Any] | None:
+    if not (batches := float(summed[0])):
+        return None
+    mean = summed[1:].double() / batches
+    rows = mean[_KEY_BYTES_MAX:].view(-1, _NUMBERS_MAX)
+    above, below = torch.where(rows[_TERMS:] > 0, math.inf, 0)
+    numbers = (rows[:_TERMS].sum(0) + above - below).tolist()
+    total = {}
+    for key in bytes(mean[:_KEY_BYTES_MAX].int().tolist()).decode().rstrip("\0").splitlines():
+        count = math.prod(json.loads(key)[-1])
+        total[key], numbers = numbers[:count], numbers[count:]
+    return for_script(total)
+
+
+def _keys(figures: Figures) -> bytes:
+    return "\n".join(sorted(figures)).encode()
+
+
+def _check_size(figures: Figures) -> None:
+    if (count := sum(map(len, figures.values()))) > _NUMBERS_MAX:
+        raise refusal(
+            f"the evaluation has {count} numbers, but at most {_NUMBERS_MAX} are added up",
+            "return sums, and no value for each sample; or evaluate in `with run.evaluating():`",
+        )
+    if len(_keys(figures)) > _KEY_BYTES_MAX:
+        raise refusal(
+            f"the evaluation's {len(figures)} names take over {_KEY_BYTES_MAX} bytes",
+            "shorten them, or put several numbers into one tensor",
+        )
