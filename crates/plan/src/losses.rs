@@ -18,6 +18,8 @@ pub enum Loss {
     Rejoining,
     /// A group lacks a host, and no spare can be used.
     NoSpare,
+    /// The global batch does not shrink, and the absent groups' share cannot be divided evenly.
+    UnevenShares,
     /// The run has no quorum of groups or of coordinators.
     Paused,
     /// The run is restarting from a checkpoint.
@@ -37,6 +39,7 @@ impl Loss {
             Self::Stalls => "all groups wait for a host or a leader",
             Self::Rejoining => "a group resyncs and rejoins",
             Self::NoSpare => "a group has no spare to use",
+            Self::UnevenShares => "groups wait for those with more to do",
             Self::Paused => "the run is paused without a quorum",
             Self::Restores => "the run restarts from a checkpoint",
             Self::Saves => "the run stands still to save",

@@ -1,7 +1,7 @@
 //! The input of a projection: a cluster, how often it fails, and how long the run lasts.
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{Refusal, RunSpec, StoredSumsMode};
+use spareline_protocol::{GlobalBatch, Refusal, RunSpec, StoredSumsMode};
 
 use crate::{Costs, Overhead};
 
@@ -65,6 +65,8 @@ pub struct Cluster {
     pub microbatches: u32,
     /// The run's setting of that name.
     pub stored_sums: StoredSumsMode,
+    /// The run's setting of that name.
+    pub global_batch: GlobalBatch,
     /// The steps between checkpoints, or 0 for no periodic ones.
     pub checkpoint_every_steps: u64,
     /// The time from power-on or a crash until the trainers' processes are up.
@@ -156,6 +158,7 @@ impl Default for Cluster {
             step_s: 5.0,
             microbatches: 16,
             stored_sums: StoredSumsMode::Auto,
+            global_batch: GlobalBatch::Elastic,
             checkpoint_every_steps: 10,
             start_s: 60.0,
             spare_warmup_s: 90.0,

@@ -1,6 +1,6 @@
 //! How long a step, the detection of a fault and a resync take, given a plan's costs.
 
-use spareline_protocol::Timeouts;
+use spareline_protocol::{GlobalBatch, Timeouts};
 
 use crate::{Costs, Kind, Plan};
 
@@ -65,7 +65,32 @@ impl Plan {
     /// exchange, which costs nothing if enough of the pass is left.
     pub(crate) fn stall_s(&self, kind: Kind, left_s: f64) -> f64 {
         let redone_s = self.costs.reconnect_s + self.exchange_s();
-        (self.detection_s(kind, left_s) + redone_s - left_s).max(0.0)
+        let detection_s = self.detection_s(kind, left_s);
+        // A stand-in begins the lost group's pass once it has finished its own.
+        let stand_in_s = match self.cluster.global_batch {
+            GlobalBatch::Elastic => 0.0,
+            _ => (detection_s + self.exchange_s()).max(left_s) + self.further_pass_s(),
+        };
+        ((detection_s + redone_s).max(stand_in_s) - left_s).max(0.0)
+    }
+
+    /// No exchange overlaps a stand-in's passes.
+    fn further_pass_s(&self) -> f64 {
+        self.cluster.step_s + self.all_reduce_s()
+    }
+
+    /// What a step grows by while so many groups compute the batches of all.
+    pub(crate) fn others_share_s(&self, training: usize) -> f64 {
+        let absent = u64::from(self.cluster.groups) - training as u64;
+        let most = |pieces: u32| (absent * u64::from(pieces)).div_ceil(training as u64) as f64;
+        let microbatches = self.cluster.microbatches;
+        match self.cluster.global_batch {
+            GlobalBatch::Elastic => 0.0,
+            GlobalBatch::Constant => most(1) * self.further_pass_s(),
+            GlobalBatch::Balanced => {
+                most(microbatches) * self.cluster.step_s / f64::from(microbatches)
+            }
+        }
     }
 
     /// The time from when a host is given a slot until its group can compute.
@@ -94,7 +119,8 @@ impl Plan {
     /// How long all groups wait for a group that returns. With long steps it gets a trial in place
     /// of the check, for which nobody waits.
     pub(crate) fn return_s(&self) -> f64 {
-        let has_trial = self.period_s() >= Timeouts::default().late_max.as_secs_f64() / 2.0;
+        let has_trial = self.cluster.global_batch != GlobalBatch::Constant
+            && self.period_s() >= Timeouts::default().late_max.as_secs_f64() / 2.0;
         let check_s = if has_trial { 0.0 } else { self.costs.check_steps * self.cluster.step_s };
         self.transfer_s().unwrap_or(0.0) + check_s
     }

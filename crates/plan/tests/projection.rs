@@ -299,3 +299,17 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_batch_that_does_not_shrink_is_rounded_up_to_whole_batches_or_micro_batches() {
+    use spareline_protocol::GlobalBatch::*;
+    // Three groups get through 4 batches in 2 passes, or through 16 micro-batches in 6.
+    for (mode, goodput) in [(Elastic, 0.75), (Constant, 0.5), (Balanced, 4.0 / 6.0)] {
+        let mut plan = small();
+        (plan.cluster.global_batch, plan.cluster.microbatches) = (mode, 4);
+        plan.cluster.spares_per_domain = 0;
+        let fault = crash(0.0, Target::Domain(DomainId(0)), 2000.0);
+        let projection = Projection::new(plan, &[fault]).unwrap();
+        assert_near(projection.share_of_plain, goodput, 0.002);
+    }
+}

@@ -136,8 +136,15 @@ impl<'a> Run<'a> {
             let is_borrowing =
                 self.borrowers.iter().any(|group| occupancy.training.contains(group));
             let link_s = if is_borrowing { self.plan.cluster.borrowed_link_s } else { 0.0 };
-            let step_s = self.plan.period_s() + slowdown_s + link_s;
-            for (loss, by_s) in [(Loss::Stalls, slowdown_s), (Loss::BorrowedLink, link_s)] {
+            let share_s = self.plan.others_share_s(training);
+            // An even share only makes up for the absent groups, which are counted above.
+            let uneven_s = share_s - self.plan.period_s() * out as f64 / training as f64;
+            let step_s = self.plan.period_s() + slowdown_s + link_s + share_s;
+            for (loss, by_s) in [
+                (Loss::Stalls, slowdown_s),
+                (Loss::BorrowedLink, link_s),
+                (Loss::UnevenShares, uneven_s),
+            ] {
                 meter.lose(loss, from_s, to_s, by_s / step_s * training as f64 / groups as f64);
             }
             if to_s > from_s {
