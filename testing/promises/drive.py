@@ -57,6 +57,7 @@ OTHER_FAMILIES = [
     "losses",
     "restores",
     "rollbacks",
+    "constant",
     "mistakes",
     "trainers",
     *DEPLOYMENTS,
@@ -72,6 +73,10 @@ def plan_of(seed, seconds, family=None):
         return plan_of_restores(seed)
     if family == "rollbacks":
         return plan_of_rollbacks(seed)
+    if family == "constant":
+        plan = plan_of(seed, seconds, ["operators", "pytorch", "machines", "sharded"][seed % 4])
+        plan["run"]["global_batch"] = "constant"
+        return plan
     if family == "mistakes":
         return mistakes.plan_of(seed)
     if family == "trainers":

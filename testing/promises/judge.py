@@ -160,6 +160,15 @@ class Judge:
                 self.plan,
                 f"{entry} is below {quorum} groups",
             )
+        groups = self.plan["run"]["groups"]
+        for entry in self.log if self.plan["run"].get("global_batch") == "constant" else []:
+            groups = entry.get("resized_to", groups)
+            self.check(
+                "D89",
+                replay.target_of(entry) is not None or entry["groups"] == list(range(groups)),
+                self.plan,
+                f"{entry} lacks the batch of one of {groups} groups",
+            )
         for e in self.done("log"):
             self.check(
                 "D11",

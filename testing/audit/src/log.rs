@@ -20,6 +20,8 @@ pub struct Log<'a> {
     pub rewinds: BTreeMap<Step, Step>,
     /// Those of `rewinds` that keep the batches of the steps that they abandon.
     pub rollbacks: BTreeMap<Step, Rollback>,
+    /// The number of groups that the run began with, if its global batch is constant.
+    pub constant_groups: Option<u32>,
     /// The number of groups from each of these steps on.
     pub resizes: BTreeMap<Step, u32>,
     /// The run's `min_groups` before each of these steps, and from it on.
@@ -157,8 +159,18 @@ impl<'a> Log<'a> {
 
     /// The batches of steps 1, 2, ... up to the first gap.
     pub fn unbroken(&self) -> Vec<Batches> {
-        let commits = (1..).map_while(|step| self.commits.get(&step));
-        self.number_batches(commits.map(|commit| commit.groups.as_slice()))
+        let steps = Vec::from_iter((1..).map_while(|step| self.groups_with_batches(step)));
+        self.number_batches(steps.iter().map(Vec::as_slice))
+    }
+
+    /// The groups whose batches a committed step must have.
+    pub fn groups_with_batches(&self, step: Step) -> Option<Vec<Group>> {
+        let present = &self.commits.get(&step)?.groups;
+        let resized = self.resizes.range(..=step).next_back().map(|it| *it.1);
+        Some(match self.constant_groups.filter(|_| !present.is_empty()) {
+            Some(at_first) => (0..resized.unwrap_or(at_first)).collect(),
+            None => present.clone(),
+        })
     }
 
     /// Gives each group of the steps 1, 2, ... the next of its batches that was not skipped.

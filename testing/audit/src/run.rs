@@ -14,6 +14,8 @@ pub struct Run {
     pub groups: u32,
     pub ranks: u32,
     pub min_groups: u32,
+    /// Every step must have a batch of every group, whichever groups computed it.
+    pub is_batch_constant: bool,
     /// `None` for a real model, which cannot be replayed: hosts must then agree with each other.
     pub workload: Option<Workload>,
     /// `None` if there is no ideal step to measure goodput against.

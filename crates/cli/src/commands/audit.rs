@@ -46,6 +46,9 @@ struct Description {
     /// The fewest groups that a step may have.
     #[arg(long)]
     min_groups: Option<u32>,
+    /// The run's global_batch is "constant" or "balanced".
+    #[arg(long)]
+    constant_batch: bool,
     /// The seed of the simulated workload. Without one, hosts need only agree with each other.
     #[arg(long, requires = "parameters")]
     seed: Option<u64>,
@@ -97,6 +100,7 @@ impl Description {
             groups,
             ranks,
             min_groups,
+            is_batch_constant: self.constant_batch || saved.is_batch_constant,
             workload: workload.or(saved.workload),
             pace: pace.or(saved.pace),
             partial: self.partial || saved.partial,

@@ -37,6 +37,27 @@ fn a_zombies_gradients_are_sent_and_refused() {
 }
 
 #[test]
+fn with_a_constant_batch_faults_change_no_bit_of_the_weights() {
+    let struck = Drill::new(
+        "cluster = { global_batch = 'constant' }
+         run = { seconds = 6 }
+         fault = [
+             { at_s = 0.5, do = 'kill', target = 'g0r1', when = 'exchange', for_s = 1 },
+             { at_s = 2, do = 'pause', target = 'g3', for_s = 2 },
+         ]",
+    )
+    .passes();
+    assert!(struck.events("committed").iter().any(|it| it["groups"] != json!([0, 1, 2, 3])));
+    let steps = struck.lines("steps.jsonl").len();
+    let twin = format!("cluster.min_groups = 4\nstep.compute_ms = 0\nrun.steps = {steps}");
+    let weights = |it: &Drill| {
+        let file = std::fs::read(it.path("final.safetensors")).unwrap();
+        file[8 + u64::from_le_bytes(file[..8].try_into().unwrap()) as usize..].to_vec()
+    };
+    assert!(weights(&struck) == weights(&Drill::new(&twin).passes()));
+}
+
+#[test]
 fn hosts_die_hang_and_are_cut_off() {
     Drill::new(
         "run = { seconds = 12 }

@@ -41,8 +41,8 @@ pub fn logged(&Evidence { run, record, log, .. }: &Evidence) -> Check {
         } else if commit.seen.is_none() && !run.partial {
             check.breach(format!("steps.jsonl has step {step}, which no coordinator committed"));
         } else {
-            check.require(sorted(&logged.groups) == commit.groups, || {
-                let (was, is) = (&commit.groups, &logged.groups);
+            let (was, is) = (log.groups_with_batches(step).unwrap_or_default(), &logged.groups);
+            check.require(sorted(is) == was, || {
                 format!("step {step} committed with groups {was:?}, but steps.jsonl has {is:?}")
             });
         }

@@ -37,7 +37,10 @@ pub struct Report {
 
 impl Report {
     pub(crate) fn new(run: &Run, record: &Record) -> Report {
-        let log = Log::new(record);
+        let log = Log {
+            constant_groups: run.is_batch_constant.then_some(run.groups),
+            ..Log::new(record)
+        };
         let timeline = Timeline::new(run, &log);
         let incidents = incidents::incidents(run, record, &log, &timeline);
         let evidence =

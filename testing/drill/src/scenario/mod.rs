@@ -9,7 +9,9 @@ mod target;
 pub use fault::{Action, Disk, Fault};
 use serde::Deserialize;
 use spareline_audit::Expect;
-use spareline_protocol::{CheckPolicy, RunSpec, StoredSumsMode, Timeouts, is_valid_name};
+use spareline_protocol::{
+    CheckPolicy, GlobalBatch, RunSpec, StoredSumsMode, Timeouts, is_valid_name,
+};
 pub use target::Target;
 
 /// A scenario that has been checked: it can start, and each of its faults makes sense.
@@ -57,6 +59,8 @@ pub struct Cluster {
     #[serde(default)]
     pub spare_warmup_s: f64,
     pub min_groups: u32,
+    #[serde(default)]
+    pub global_batch: GlobalBatch,
     #[serde(default, deserialize_with = "whole_mbit")]
     pub link_mbit: u64,
     #[serde(default, deserialize_with = "whole_mbit")]
@@ -138,6 +142,7 @@ impl Scenario {
             hosts_per_domain: cluster.hosts_per_domain,
             hosts_per_block: cluster.hosts_per_machine,
             min_groups: cluster.min_groups,
+            global_batch: cluster.global_batch,
             borrow_spares: cluster.borrow_spares.unwrap_or(default.borrow_spares),
             parameters: Some(self.model.parameters),
             stored_sums: self.checkpoint.stored_sums,
@@ -166,6 +171,7 @@ impl Scenario {
             groups: self.cluster.groups,
             ranks: self.cluster.hosts_per_group,
             min_groups: self.cluster.min_groups,
+            is_batch_constant: self.cluster.global_batch != GlobalBatch::Elastic,
             workload: Some(spareline_audit::Workload { seed, parameters }),
             pace: Some(spareline_audit::Pace { compute_ms, jitter, link_mbit }),
             expect: self.expect,

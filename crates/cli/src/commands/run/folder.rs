@@ -144,6 +144,7 @@ impl RunFolder {
             groups: spec.groups,
             ranks: spec.hosts_per_group,
             min_groups: spec.min_groups,
+            is_batch_constant: spec.global_batch != spareline_protocol::GlobalBatch::Elastic,
             ..Default::default()
         };
         Ok(run.save(&self.path)?)

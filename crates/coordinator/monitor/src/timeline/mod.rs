@@ -13,7 +13,9 @@ pub use incident::{Incident, IncidentPhase, PhaseKind};
 use serde::Serialize;
 pub use series::{Point, Series};
 use spareline_coordinator_core::run_state::{Change, Review, RunState};
-use spareline_protocol::{Ending, GroupId, GroupSet, HostId, PlanEvent, PlanEventKind, Slot, Step};
+use spareline_protocol::{
+    Ending, GlobalBatch, GroupId, GroupSet, HostId, PlanEvent, PlanEventKind, Slot, Step,
+};
 
 /// How many ended incidents are kept. Each open incident waits for a group, so the number of groups
 /// bounds those.
@@ -104,7 +106,8 @@ impl Timeline {
         match change {
             Change::Committed { step, groups, .. } => {
                 // The same entry may have removed groups that took part in this step.
-                self.commit(*step, groups, run_state.spec().groups.max(groups.len() as u32));
+                let spec = run_state.spec();
+                self.commit(*step, groups, spec.groups.max(groups.len() as u32), spec.global_batch);
                 self.is_idle = run_state.is_held() && *step == run_state.committed();
             }
             Change::Fault { fault, slot: Some(slot), fenced } => {
@@ -211,7 +214,7 @@ impl Timeline {
         if is_stall { (gap_s - usual_s).max(0.0) } else { 0.0 }
     }
 
-    fn commit(&mut self, step: Step, groups: &GroupSet, group_count: u32) {
+    fn commit(&mut self, step: Step, groups: &GroupSet, group_count: u32, mode: GlobalBatch) {
         let mut stall_s = 0.0;
         match self.last_commit {
             Some((last_step, _)) if step != last_step.next() => {
@@ -228,7 +231,7 @@ impl Timeline {
                     self.amend_incident(|incident| incident.cost_s += stall_s);
                 }
                 self.adopt_absent(groups, group_count);
-                self.account(gap_s, stall_s, groups, group_count);
+                self.account(gap_s, stall_s, groups, group_count, mode);
             }
             _ => {}
         }
@@ -260,13 +263,28 @@ impl Timeline {
         }
     }
 
-    fn account(&mut self, gap_s: f64, stall_s: f64, groups: &GroupSet, group_count: u32) {
-        let group_s = (gap_s - stall_s) / f64::from(group_count);
+    fn account(
+        &mut self,
+        gap_s: f64,
+        stall_s: f64,
+        groups: &GroupSet,
+        group_count: u32,
+        mode: GlobalBatch,
+    ) {
+        let (all, present) = (f64::from(group_count), groups.len() as f64);
+        // The share of the step that each absent group costs. All wait for a stand-in's further pass.
+        let share = match mode {
+            GlobalBatch::Constant if present < all => {
+                (1.0 - 1.0 / (all / present).ceil()) / (all - present)
+            }
+            _ => 1.0 / all,
+        };
+        let group_s = (gap_s - stall_s) * share;
         for incident in self.open() {
             incident.cost_s += group_s * incident.groups.without(groups).len() as f64;
         }
         self.totals.watched_s += gap_s;
-        self.totals.lost_s += stall_s + group_s * (f64::from(group_count) - groups.len() as f64);
+        self.totals.lost_s += stall_s + group_s * (all - present);
         if self.gaps_s.len() == GAPS_MAX {
             self.gaps_s.pop_front();
         }

@@ -45,6 +45,21 @@ fn an_incident_costs_its_stall_and_its_groups_fraction() {
 }
 
 #[test]
+fn with_a_constant_batch_one_absent_group_costs_half_of_each_step() {
+    let spec = RunSpec {
+        groups: 4,
+        hosts_per_group: 2,
+        global_batch: GlobalBatch::Constant,
+        ..RunSpec::default()
+    };
+    let mut rig = Rig::new(spec, 1.0);
+    rig.steps(10);
+    rig.fail("g2r1", Cause::Closed, 0.0);
+    rig.steps(8);
+    assert_eq!(rig.snapshot().totals.lost_s, 4.0);
+}
+
+#[test]
 fn a_restore_is_one_incident_that_costs_while_it_lasts() {
     let mut rig = rig();
     for slot in ["g0r0", "g1r0", "g2r0", "g3r0"] {
