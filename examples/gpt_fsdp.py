@@ -5,13 +5,14 @@ spareline run --groups 2 --hosts-per-group 2 --spares 1 --dir runs/fsdp examples
 
 import argparse
 import os
+import pydoc
 
 import torch
 import torch.distributed as dist
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.nn.functional import cross_entropy
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, Subset
 
 import spareline
 from model import GPT, Text
@@ -19,6 +20,7 @@ from model import GPT, Text
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--steps", type=int, default=200)
 parser.add_argument("--batch-size", type=int, default=8, help="for each process")
+parser.add_argument("--evaluate-every", type=int, default=50)
 parser.add_argument("--device", default="cpu")
 parser.add_argument("--backend", choices=["gloo", "nccl"], help="inside a group")
 args = parser.parse_args()
@@ -30,6 +32,7 @@ torch.use_deterministic_algorithms(True)
 torch.manual_seed(0)  # Every host builds the same initial model.
 model = GPT()
 loader = DataLoader(Text(model.context), batch_size=args.batch_size, shuffle=True)
+held_out = Text(model.context, pydoc.plain(pydoc.render_doc("json")))
 
 # In place of PyTorch's own. A spare waits here until it is needed, and learns its rank.
 spareline.init_process_group(args.backend)
@@ -44,11 +47,25 @@ scheduler = torch.optim.lr_scheduler.LinearLR(optimizer, start_factor=0.1, total
 run = spareline.Run(model, optimizer, state={"scheduler": scheduler}, clip_norm=1.0)
 
 
-def train_step(batch: list[torch.Tensor]) -> None:
+def loss_of(batch: list[torch.Tensor]) -> torch.Tensor:
     inputs, targets = (tensor.to(args.device) for tensor in batch)
-    loss = cross_entropy(model(inputs).flatten(0, 1), targets.flatten())
+    return cross_entropy(model(inputs).flatten(0, 1), targets.flatten())
+
+
+def validate(index: int, count: int) -> dict[str, float]:
+    # FSDP2 needs the same number of batches on every rank.
+    share = Subset(held_out, range(index, len(held_out) // count * count, count))
+    batches = DataLoader(share, batch_size=args.batch_size)
+    return {"loss": sum(loss_of(it).item() * len(it[0]) for it in batches), "samples": len(share)}
+
+
+def train_step(batch: list[torch.Tensor]) -> None:
+    loss = loss_of(batch)
     loss.backward()
-    run.step(loss)
+    commit = run.step(loss)
+    if commit and (total := commit.evaluation) and run.is_main:
+        print(f"step {commit.step}: validation loss {total['loss'] / total['samples']:.4f}")
 
 
+run.evaluate(validate, every=args.evaluate_every)
 run.train(train_step, loader, steps=args.steps)

@@ -9,10 +9,10 @@ from torch.utils.data import Dataset
 
 
 class Text(Dataset[tuple[Tensor, Tensor]]):
-    """The Python language reference, which comes with Python, cut into passages."""
+    """A text, cut into passages. By default the language reference that comes with Python."""
 
-    def __init__(self, context: int) -> None:
-        text = "\n".join(topics[name] for name in sorted(topics))
+    def __init__(self, context: int, text: str = "") -> None:
+        text = text or "\n".join(topics[name] for name in sorted(topics))
         self.tokens = torch.frombuffer(bytearray(text.encode()), dtype=torch.uint8).long()
         self.context = context
 

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 from spareline._native import Bytes, Done, GroupMembers, Peer, Roster, Sum, Task
 from spareline.tcp_store import StoreServer
+from spareline.training import totals
 
 
 def alone(step: int) -> Roster:
@@ -57,6 +58,7 @@ class _Host:
         self._run, self._tasks = run, self._work(run, steps)
         self._done: Done | None = None
         self._finish_asked_in = math.inf
+        self._evaluated: dict[tuple, dict] = {}
         self.rosters: SimpleQueue[Roster | None] = SimpleQueue()
 
     def next_roster(self) -> Roster | None:
@@ -77,6 +79,10 @@ class _Host:
 
     def await_sum(self, ticket: int) -> bool:
         return True
+
+    def ask_about_evaluation(self, id: tuple[int, int, int], finished: tuple | None) -> int | dict:
+        (results := self._evaluated.setdefault(id, {})).update([finished] if finished else [])
+        return len(results) if len(results) < id[2] else totals.add(results.values())
 
     def ask_to_finish(self, step: int) -> bool:
         self._finish_asked_in = min(self._finish_asked_in, step)

@@ -2,8 +2,10 @@
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
+from typing import Any
 
 from spareline.training.loop import Loop
+from spareline.training.shared_evaluation import EvaluateShare
 
 
 class Adapter:
@@ -68,6 +70,14 @@ class Adapter:
                 the main group has finished what follows that step, as at the end of an epoch.
         """
         self._loop.follow_up.waits_after, self._loop.follow_up.covers_last_step = waits_after, False
+
+    def share_evaluation(self, name: str, function: EvaluateShare) -> dict[str, Any] | None:
+        """`run.evaluate` for a trainer that decides by itself when to evaluate the latest step.
+
+        The groups that call this with the same name share the work, so one is enough. It returns
+        the totals, or `None` in another group than the main one that has been left behind.
+        """
+        return self._loop.shared_evaluation.share(name, function)
 
     def leave_step_owed(self) -> None:
         """The body skips what follows the latest step, so its end must not count as that work."""

@@ -17,8 +17,8 @@ from spareline.errors import GroupBroken
 from spareline.state.initial import InitialState
 from spareline.training.trainer import Trainer
 
-#: A new main process may have to open its loggers, perhaps only at its first logging interval. So in
-#: this many steps, the other groups wait this long for it without a `run.evaluating()`.
+#: A new main process may have to open its loggers, perhaps only at its first logging interval. So
+#: in this many steps, the other groups wait this long for it without a `run.evaluating()`.
 _GRACE_STEPS, _GRACE_S = 100, 10.0
 
 _log = logging.getLogger(__name__)

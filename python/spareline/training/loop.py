@@ -35,6 +35,7 @@ from spareline.training.link import Connect, Link
 from spareline.training.meeting import Meeting
 from spareline.training.metrics import Metrics
 from spareline.training.position import Pass, Position
+from spareline.training.shared_evaluation import EvaluateShare, SharedEvaluation
 from spareline.training.takeover import Takeover
 from spareline.training.trainer import Trainer
 from spareline.training.update import Commit
@@ -87,6 +88,9 @@ class Loop:
         self.crashes = Crashes(trainer, position, self._feed.later_loads.refuse_edits)
         self.follow_up = FollowUp(trainer)
         self.evaluations = Evaluations(trainer, link, self.follow_up, self.crashes)
+        self.shared_evaluation = SharedEvaluation(
+            trainer, position, link, self.follow_up, self.crashes, self.checks.halting
+        )
         self._warmup = WarmUp(trainer, position, self._feed, self.checks.warmup)
         self._meeting = None if trainer.sharding is None else Meeting(trainer.sharding)
         self._takeover = Takeover(trainer, position, link, self.follow_up, self.evaluations)
@@ -101,6 +105,14 @@ class Loop:
         self._raised_in: int | None = None
         #: The step of the latest exchange, if that had a batch of this host's. A trial has none.
         self._trained_in: int | None = None
+
+    def plan_evaluation(self, function: EvaluateShare, every: int, parts: int | None) -> None:
+        if self._stage is not Stage.NEW:
+            raise refusal(
+                "run.evaluate() was called after the loop had begun",
+                "call it once before the loop, and read `evaluation` from what run.step() returns",
+            )
+        self.shared_evaluation.plan(function, every, parts)
 
     def passes(
         self, data: Data, steps: int | None, epochs: int | None, connect: Connect
@@ -185,7 +197,8 @@ class Loop:
         self._stage, position, sharding = Stage.COMPUTE, self.position, self.trainer.sharding
         position.group = position.assigned_group = task.members.group
         self.checks.before_step(task, self.trainer.last_step)
-        if sharding is not None and not sharding.agrees_on(task):
+        is_agreed = sharding is None or sharding.agrees_on(task)
+        if not (is_agreed and self.shared_evaluation.before_pass(task)):
             self._answer(Done.Failed())
             return None
         position.log_step = position.script_step = task.step
@@ -232,6 +245,7 @@ class Loop:
         if self.link.whereabouts is not None:
             self.link.whereabouts.note_step()
         commit, has_committed = None, False
+        metrics = self.shared_evaluation.with_total(metrics)
         try:
             trainer.overlap.end_pass()
             self._feed.end_pass()
@@ -253,7 +267,8 @@ class Loop:
         finally:
             trainer.return_to_loop()
         self.checks.after_step(is_warmup=batch_id is None, has_committed=has_committed)
-        return trainer.commit if has_committed else commit
+        commit = trainer.commit if has_committed else commit
+        return commit and self.shared_evaluation.after_commit(commit)
 
     def _hand_in(self, metrics: Metrics) -> bool:
         """Answers the `Compute` task, unless a check asks for the pass again."""

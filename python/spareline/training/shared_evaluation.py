@@ -1,0 +1,263 @@
+"""An evaluation that the groups share. The leader deals out its parts, and adds up their results.
+
+A group takes part once it has applied the step, inside `run.step`. One that has got the weights in
+another way, as by a restore, does so before its next pass. Nobody computes a gradient without the
+total, so no fault can replace the weights before every part is done.
+"""
+
+import inspect
+import logging
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import AbstractContextManager, contextmanager
+from dataclasses import replace
+from functools import cache, partial
+from typing import Any, NamedTuple
+
+import torch
+
+from spareline import launcher, timeouts
+from spareline._native import Task
+from spareline.connection import await_sum
+from spareline.data.batch import derive_seed, seed_everything
+from spareline.errors import GroupBroken, refusal
+from spareline.training import totals
+from spareline.training.crashes import Crashes
+from spareline.training.follow_up import FollowUp
+from spareline.training.link import Link
+from spareline.training.metrics import Metrics, Number
+from spareline.training.position import Position
+from spareline.training.totals import Figures
+from spareline.training.trainer import Trainer
+from spareline.training.update import Commit
+
+#: Given which share of the data to evaluate, and of how many, it returns sums by name.
+EvaluateShare = Callable[[int, int], Mapping[str, Number]]
+
+_NAME = "run.evaluate"
+_PARTS_MAX = 4096
+#: Tells this comparison between the ranks from their others.
+_EVALUATION_BEGINS = -4
+_UNEVEN_AFTER_S = 10.0
+_UNEVEN = (
+    "a rank has finished its share of the evaluation, and waits for the others of its group\n"
+    "hint: if the model is sharded, give each share the same number of batches"
+)
+
+_log = logging.getLogger(__name__)
+
+
+class _Plan(NamedTuple):
+    function: EvaluateShare
+    every: int
+    parts: int | None
+
+
+class _Id(NamedTuple):
+    log_step: int
+    weights: int
+    parts: int
+
+
+class SharedEvaluation:
+    def __init__(
+        self,
+        trainer: Trainer,
+        position: Position,
+        link: Link,
+        follow_up: FollowUp,
+        crashes: Crashes,
+        halting: Callable[[], AbstractContextManager[None]],
+    ) -> None:
+        self._trainer, self._position, self._link = trainer, position, link
+        self._follow_up, self._crashes, self._halting = follow_up, crashes, halting
+        self._plan: _Plan | None = None
+        #: The plan's latest total, by the step in the log and the digest of the state.
+        self._latest: dict[tuple[int, int | None], Figures] = {}
+        #: What the coming pass carries for `on_step`.
+        self._carried = self._nothing = totals.to_carried(None)
+
+    # For `Run.evaluate`.
+
+    def plan(self, function: EvaluateShare, every: int, parts: int | None) -> None:
+        if self._plan is not None:
+            raise refusal(
+                "run.evaluate() was called twice",
+                "let one function return all results; it can choose them by run.current_step",
+            )
+        _check_takes_a_share(function)
+        if type(every) is not int or every < 1:
+            raise refusal(f"every is {every!r}", "pass a number of steps, 1 or more")
+        if parts is not None and (type(parts) is not int or not 1 <= parts <= _PARTS_MAX):
+            raise refusal(f"parts is {parts!r}", f"pass 1 to {_PARTS_MAX}, or leave it out")
+        self._plan = _Plan(function, every, parts)
+
+    def after_commit(self, commit: Commit) -> Commit | None:
+        """Adds the evaluation if one is due. `None` if this group has dropped out of it."""
+        if self._plan is None or commit.step % self._plan.every:
+            return commit
+        if (total := self._planned_total(self._plan, commit.log_step, commit.step)) is None:
+            return None
+        # A blackout must not undo the weights that the body is about to export or to judge.
+        with self._link.reporting("user_code"):
+            await_sum(self._link.host)
+        return replace(commit, evaluation=totals.for_script(total))
+
+    def before_pass(self, task: Task.Compute) -> bool:
+        """Returns whether this group can go on with the task."""
+        self._carried, updates = self._nothing, task.step - task.unused_steps - 1
+        if self._plan is None or updates == 0 or updates % self._plan.every:
+            return True
+        total = self._planned_total(self._plan, task.step - 1, updates)
+        self._carried = totals.to_carried(total)
+        return total is not None
+
+    def with_total(self, metrics: Metrics) -> Metrics:
+        if self._plan is None or self._trainer.setup.on_step is None:
+            return metrics
+        carried = self._carried if self._trainer.setup.rank == 0 else self._nothing
+        return replace(metrics, stats={**metrics.stats, totals.CARRIED: carried})
+
+    def _planned_total(self, plan: _Plan, log_step: int, updates: int) -> Figures | None:
+        trainer, sharding = self._trainer, self._trainer.sharding
+        key = log_step, trainer.known.digest
+        try:
+            if self._any_rank(log_step, key not in self._latest):
+                total = self._total(_NAME, plan.function, plan.parts, log_step, updates)
+                self._latest = {} if total is None else {key: total}
+        except (GroupBroken, Exception) as error:
+            if sharding is None or not sharding.is_caused_by_a_lost_rank(error):
+                raise
+            self._follow_up.abandon()
+            sharding.discard_pass()
+            trainer.clear()
+            return None
+        return self._latest.get(key)
+
+    # For `Adapter.share_evaluation`.
+
+    def share(self, name: str, function: EvaluateShare) -> dict[str, Any] | None:
+        log_step, updates = self._position.log_step, self._position.step
+        total = self._total(name, function, None, log_step, updates)
+        return None if total is None else totals.for_script(total)
+
+    # One evaluation.
+
+    def _total(
+        self, name: str, function: EvaluateShare, parts: int | None, log_step: int, updates: int
+    ) -> Figures | None:
+        """`None` if the run has gone on without this group, and nobody needs its result."""
+        trainer = self._trainer
+        assert trainer.slot is not None
+        with self._evaluating(name, updates):
+            weights = derive_seed(name, *self._gather(trainer.known.digest))
+            this = _Id(log_step, weights, parts or trainer.slot.groups)
+            compute = cache(partial(self._compute, function, this.parts))
+            total = self._work_for_leader(this, compute)
+            # This group may be the only one that will ever log the step.
+            if total is None and any(self._gather(trainer.is_main_group)):
+                total = totals.add(map(compute, range(this.parts)))
+            if total is not None:
+                totals.for_script(total)  # A refusal must come before a step carries the total.
+        return total
+
+    def _work_for_leader(self, this: _Id, compute: Callable[[int], Figures]) -> Figures | None:
+        host, finished, heard_at = self._link.host, None, time.monotonic()
+        while True:
+            is_asker = self._trainer.setup.rank == 0
+            answer = host.ask_about_evaluation(this, finished) if is_asker else "wait"
+            if answer is not None or not host.has_ended():
+                heard_at = time.monotonic()
+            elif time.monotonic() > heard_at + timeouts.LAST_REQUEST_S:
+                host.next_task()  # It raises if the run has failed.
+                answer = "over"
+            match self._gather(answer)[0]:
+                case int(part):
+                    finished, heard_at = (part, compute(part)), time.monotonic()
+                case dict(total):
+                    return total
+                case "over":
+                    return None
+                case "wait" if host.has_ended():
+                    launcher.report("at_work")
+            # The wait has an end, because the leader gives this group any part that is stuck.
+            host.note_script_progress(0.0)
+
+    def _compute(self, function: EvaluateShare, parts: int, part: int) -> Figures:
+        """The sum over the group's ranks. Of those that have the same tokens, the lowest counts."""
+        trainer, place = self._trainer, self._trainer.batch_id(0, 0)
+        index = part * place.ranks + place.rank
+        # A part must come out the same in any group, whatever that has computed before.
+        words = place.run_seed, self._position.step, index, place.rng_stream, "evaluation"
+        seed_everything(derive_seed(*words))
+        trainer.setup.model.eval()
+        with trainer.state.buffers.preserved():
+            own = totals.figures_of(function(index, parts * place.ranks))
+        tokens = [] if trainer.sharding is None else trainer.sharding.token_place()
+        by_tokens: dict[str, Figures] = {}
+        for theirs, figures in self._gather_results([str(tokens), own]):
+            by_tokens[theirs] = figures | by_tokens.get(theirs, {})
+        return totals.add(by_tokens.values())
+
+    @contextmanager
+    def _evaluating(self, name: str, updates: int) -> Iterator[None]:
+        trainer, attributes = self._trainer, self._trainer.state.attributes
+        modes = attributes.modes()
+        trainer.clear()
+        try:
+            with (
+                self._halting(),
+                self._link.in_user_code(0),
+                self._position.in_step(updates),
+                trainer.overlap.outside_pass(),
+                torch.no_grad(),
+                torch.autocast(trainer.state.device.type, enabled=False),
+            ):
+                yield
+        except Exception:
+            self._crashes.failed_block = name
+            self._follow_up.abandon()  # The other groups may yet get a total to log.
+            raise
+        finally:
+            attributes.set_modes(modes)
+        trainer.clear()
+        if trainer.is_main_group and trainer.setup.rank == 0:
+            self._crashes.note_evaluated(name)
+
+    def _gather(self, value: Any) -> list[Any]:
+        group = self._trainer.setup.group
+        return [value] if group is None else group.gather(value)
+
+    def _gather_results(self, value: Any) -> list[Any]:
+        """A rank with a batch more than this one would wait for it in the model's collectives."""
+        (timer := threading.Timer(_UNEVEN_AFTER_S, _warn_of_uneven_shares)).start()
+        try:
+            return self._gather(value)
+        finally:
+            timer.cancel()
+
+    def _any_rank(self, log_step: int, flag: bool) -> bool:
+        if (group := self._trainer.setup.group) is not None:
+            agrees, flag = group.compare([log_step, _EVALUATION_BEGINS], flag)
+            if not agrees:
+                group.router.abort("the ranks were asked for different steps")
+                group.router.check()
+        return flag
+
+
+@cache
+def _warn_of_uneven_shares() -> None:
+    _log.warning(_UNEVEN)
+    launcher.report({"warning": _UNEVEN})
+
+
+def _check_takes_a_share(function: object) -> None:
+    try:
+        inspect.signature(function).bind(0, 1)  # type: ignore[arg-type]
+    except TypeError as error:
+        raise refusal(
+            f"run.evaluate() cannot call its function with an index and a count: {error}",
+            "write `def validate(index, count)`, which evaluates share `index` of `count`, such as "
+            "the samples [index::count]",
+        ) from None
