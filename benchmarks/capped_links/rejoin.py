@@ -33,14 +33,14 @@ WAYS = {
 
 
 def tcp_copy_s(size_mib: int) -> float:
-    """How long one connection takes to fill this much fresh memory on another host."""
+    """How long one connection takes for this much, without TLS and into memory that is warm."""
     with socket.create_server((HUB, 0)) as listener:
-        send = f"import socket; data = b'x' * {size_mib << 20}; "
-        send += f"socket.create_connection({listener.getsockname()}).sendall(data)"
+        send = f"import socket; to = socket.create_connection({listener.getsockname()}); "
+        send += f"any(map(to.sendall, [b'x' * 2**20] * {size_mib}))"
         with subprocess.Popen([*inside("g0r0"), sys.executable, "-c", send]):
-            connection, began_at = listener.accept()[0], time.monotonic()
-            with connection, connection.makefile("rb") as stream:
-                if len(stream.read(size_mib << 20)) != size_mib << 20:
+            connection, began_at, block = listener.accept()[0], time.monotonic(), bytearray(2**20)
+            with connection:
+                if sum(iter(lambda: connection.recv_into(block), 0)) != size_mib << 20:
                     raise AssertionError("the plain copy is incomplete")
                 return time.monotonic() - began_at
 
