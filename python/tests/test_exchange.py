@@ -256,6 +256,33 @@ def test_a_steady_loop_sends_every_bucket_once_and_before_its_step(lane_of, pass
         assert sorted(host.sends) == [(index, True) for index in range(count)]
 
 
+@pytest.mark.parametrize("kind", ["cpu"])
+@pytest.mark.parametrize("is_ordered", [True, False])
+@pytest.mark.parametrize("workers", [[0, 2], [1, 2], [1]])
+def test_a_host_on_trial_lets_the_exchange_finish_during_the_pass(lane_of, workers, is_ordered):
+    def body(host: Host) -> None:
+        host.backward()
+        # This ends only once every host has reduced its block of each bucket.
+        host.wait_for_guesses()
+
+    lane = lane_of(3)
+    lane.run_step()
+    lane.generation, lane.is_ordered = 1, is_ordered
+    rosters = lane.announce(workers)
+    for rank in {0, 1, 2} - set(workers):
+        lane.hosts[rank].gradients.begin((lane.step, 0), is_check=True)
+    with ThreadPoolExecutor(3) as pool:
+        assert all(
+            pool.map(
+                lambda it: lane.hosts[it[1]].compute(lane.step, it[0], body), enumerate(workers)
+            )
+        )
+    count = len(lane.hosts[0].gradients.bucketing.buckets)
+    for rank in workers:
+        assert sorted(lane.hosts[rank].sends) == [(index, True) for index in range(count)]
+    lane.check(lane.exchange(rosters, body=None))
+
+
 def test_gradients_that_a_trainer_announces_leave_as_autograds_do(lane_of):
     def body(host: Host) -> None:
         for layer in reversed(host.model[:4]):

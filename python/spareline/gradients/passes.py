@@ -189,7 +189,7 @@ class Passes:
 
 
 class NativePasses(Passes):
-    """For float32 on a CPU, if each host has its own group's gradient and no slice must be split.
+    """For float32 on a CPU, if no host has another group's gradient and no slice must be split.
 
     Each call of PyTorch's would also hand Python's lock to the loop's thread, and take it back.
     """
@@ -210,6 +210,9 @@ class NativePasses(Passes):
     def pack(
         self, index: int, offers: Sequence[Offer]
     ) -> Iterator[tuple[Slice, list[Tensor], Tensor]]:
+        if not offers:
+            yield from super().pack(index, offers)
+            return
         (offer,), bucketing, hashed = offers, self._bucketing, 0
         sources = sources_of(bucketing, index, offer)
         for each in bucketing.slices[index]:
@@ -226,9 +229,15 @@ class NativePasses(Passes):
         self._sent[: len(self._packed)] += np.array(self._packed, np.uint64)
 
     def average(self, of: Slice, scratch: Tensor, width: int, senders: Sequence[int]) -> None:
-        blocks = _memory(scratch)[: 4 * self._hosts * width]
-        received, sent, self._totals[of.number, 2] = _native.average_blocks(blocks, self._hosts)
-        self._received += np.array(received, np.uint64)
+        blocks, count = (
+            _memory(scratch)[: 4 * self._hosts * width].reshape(self._hosts, -1),
+            len(senders),
+        )
+        received, sent, self._totals[of.number, 2] = _native.average_blocks(
+            blocks[:count].ravel(), count
+        )
+        blocks[count:] = blocks[0]
+        self._received[senders] += np.array(received, np.uint64)
         self._sent += np.uint64(sent)
 
     def note_received(self, blocks: Tensor) -> None:

@@ -109,10 +109,13 @@ class Round:
         """Whether buckets leave during the pass. The whole lane gives the same answer.
 
         On a GPU, a first round may begin at any point of a pass, and at another on each host. In a
-        replay, a host that computes several batches sends them when it has all.
+        replay, a host that computes several batches sends them when it has all. One that has no
+        batch in the sum has no places for a GPU's launches, but Gloo needs none.
         """
-        has_one_batch_each = sorted(self.roster.workers) == list(range(self.lane.size))
-        return has_one_batch_each and not (self.is_first and self._buffer.device.type == "cuda")
+        workers = self.roster.workers
+        if self._buffer.device.type != "cuda":
+            return len(set(workers)) == len(workers)
+        return sorted(workers) == list(range(self.lane.size)) and not self.is_first
 
     @property
     def keeps_places(self) -> bool:
@@ -264,6 +267,14 @@ class Rounds:
         if round is None or (round.roster.round[2], round.roster.own_groups) != (step, [group]):
             return None
         return self._activate(round) if round.overlaps else None
+
+    def serve_without_batch(self, step: int) -> None:
+        """A host on trial reduces its blocks of the others' buckets, beside its own pass."""
+        self.wait_for(lambda roster: roster.round[2] >= step)
+        round = self._announced
+        if round and (round.roster.round[2], round.roster.own_groups) == (step, []):
+            for index in self._activate(round).unsent() if round.overlaps else []:
+                round.send(index, [], is_guess=False)
 
     def confirm(self, roster: Roster) -> Round | None:
         """The round of this roster, unless it is over."""
