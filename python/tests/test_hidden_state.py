@@ -609,6 +609,24 @@ def test_a_gpu_claims_exact_kernels_only_in_deterministic_mode(case: str, monkey
     assert may_be_noisy[-2:] == [(case == "custom-kernel", case != "enforced")] * 2
 
 
+def test_a_noisy_cpu_does_not_ask_for_gloos_slower_all_reduce(monkeypatch):
+    answer, claims, rounding = _Host.answer, [], itertools.cycle([1, 1 + 2**-10])
+    spareline.host_local("claims", "rounding")
+
+    def note_claim(host, done):
+        if isinstance(done, Done.Computed):
+            claims.append(done.summary[-2:])
+        answer(host, done)
+
+    class Noisy(Stepped):
+        def loss(self, batch):
+            return super().loss(batch) * next(rounding)
+
+    monkeypatch.setattr(_Host, "answer", note_claim)
+    Noisy().train(2)
+    assert claims[-2:] == [(False, True)] * 2
+
+
 @pytest.mark.parametrize(("size", "share_of_passes"), [(1e-3, 1), (0.5, 1), (0.5, 0.3)])
 def test_kernels_that_are_not_deterministic_end_no_run(size, share_of_passes):
     """Large noise, as from a flipped choice of an expert, begins only once the run is training."""

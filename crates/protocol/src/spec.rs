@@ -125,13 +125,16 @@ pub enum Takes {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum StoredSumsMode {
-    /// No sum is stored, and a replay computes every step again.
+    /// No sum is stored, which spares the disks a gradient in each step, and the processors its copy. It
+    /// is not the default, because a blackout then costs all steps since the checkpoint. Choose it for
+    /// disks that are slow or would wear out. See `journal/sums-behind-the-commit.md`.
     Off,
     /// A step's sum is synced before the next step commits, so a blackout may redo one step.
     #[default]
     Auto,
-    /// A step commits once its sum is synced. That costs each step a sync and a copy over the network, so
-    /// use it only if no committed step may be redone. See `journal/sums-behind-the-commit.md`.
+    /// A step commits once its sum is synced, so a blackout redoes none. It is not the default, because
+    /// each step waits for a sync and a copy over the network. Choose it if no committed step may ever
+    /// be redone. See `journal/sums-behind-the-commit.md`.
     Sync,
 }
 
@@ -139,12 +142,19 @@ pub enum StoredSumsMode {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Reduction {
-    /// The run's first commit chooses: `Backend` if its kernels have shown noise, or else `Ordered`.
+    /// The run's first commit chooses: `Backend` if that is NCCL and the kernels have shown noise, or
+    /// else `Ordered`.
     #[default]
     Auto,
-    /// In ascending order of group, so that computing a step again can give the same bits.
+    /// In ascending order of group, so that computing a step again can give the same bits, and any
+    /// flipped bit on the network shows. It is not the default, because with noisy kernels on NCCL it
+    /// connects all groups for a replay that is inexact anyway. Choose it there for its stronger check.
+    /// See `journal/two-reductions.md`.
     Ordered,
-    /// By the all-reduce of NCCL or Gloo, whose order differs between communicators.
+    /// By the all-reduce of NCCL or Gloo, which has two peers and keeps a full link busier. It is not
+    /// the default, because its order differs between communicators, so that a step without its sum is
+    /// rolled back, and Gloo's is slower on other links. Choose it if the link bounds the step, or for
+    /// very many groups. See `journal/two-reductions.md`.
     Backend,
 }
 

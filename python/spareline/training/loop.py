@@ -286,7 +286,7 @@ class Loop:
             self.position.may_hold_garbage = True
             self._answer(Done.Failed())
             return True
-        wants_backend = checks.has_seen_noise and self.trainer.setup.wire_dtype.itemsize == 4
+        wants_backend = checks.has_seen_noise and self.trainer.has_faster_all_reduce
         summary = *result.summary, wants_backend, checks.may_be_noisy
         done = Done.Computed(summary, result.digest, result.loss, feed.ended_in)
         checks.before_answer(done, self.position.step)
