@@ -1,5 +1,6 @@
 """A batch size that changes follows a schedule, or is refused before it commits."""
 
+import copy
 from dataclasses import replace
 from itertools import product
 
@@ -63,6 +64,55 @@ def test_a_schedule_has_each_sample_once_in_each_epoch(shuffle: bool):
 def test_a_malformed_schedule_is_refused(schedule):
     with pytest.raises(spareline.BadInputError, match="from 0 on"):
         BatchId(0, 0, 0, 1, 1, 0).indices(schedule, 99)
+
+
+def train_on(source, steps: int) -> list[list[int]]:
+    model, seen = build("a"), []
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+
+    def body(batch: list[int]) -> None:
+        model.a(torch.tensor(batch).float().mean().expand(2)).sum().backward()
+        seen.extend([batch] if run.step() else [])
+
+    run.train(body, source, steps=steps)
+    return seen
+
+
+def stream_of(microbatches) -> spareline.Stream:
+    return spareline.Stream(lambda it: range(it.index, 999, it.count), microbatches=microbatches)
+
+
+def test_a_streams_ramp_goes_on_through_a_restart_and_from_the_store(stub, monkeypatch):
+    seen = train_on(stream_of({0: 2, 3: 4}), 5) + train_on(stream_of(RAMP), 8)
+    start_from_store(monkeypatch, stub)
+    seen += train_on(stream_of(RAMP | {9: 1}), 10)
+    assert list(map(len, seen)) == [2, 2, 2, 4, 4, 4, 4, 8, 8, 1]
+    assert [it for batch in seen for it in batch] == list(range(39))
+
+
+def test_a_streams_ramp_that_is_edited_for_earlier_batches_is_refused(stub):
+    train_on(stream_of(2), 12)
+    with pytest.raises(spareline.BadInputError, match=r"microbatches=\{0: 2, 8: 4\}.*has had 2"):
+        train_on(stream_of({0: 2, 8: 4}), 14)
+
+
+def test_a_mixture_changes_its_shares_and_loses_no_sample_of_either_dataset(stub):
+    def load(it: BatchId) -> list[int]:
+        books = it.indices({0: 0, 2: 2, 3: 3}, 50, shuffle=False)
+        return it.indices({0: 3, 2: 1, 3: 0}, 99, shuffle=False) + [100 + nth for nth in books]
+
+    assert train_on(load, 4) == [[0, 1, 2], [3, 4, 5], [6, 100, 101], [102, 103, 104]]
+
+
+def test_the_batch_function_changes_at_a_step_whatever_the_batchs_number(stub):
+    by_step = {1: lambda it: [it.batch], 3: lambda it: [-it.batch]}
+    assert train_on(by_step, 1) == [[0]]
+    earlier = copy.copy(stub)
+    assert train_on(by_step, 3) == [[1], [-2]]
+    stub.rewind(earlier)
+    assert train_on(by_step, 3) == [[4], [-5]]
+    with pytest.raises(spareline.BadInputError, match="from 1 on"):
+        train_on({0: by_step[1]}, 4)
 
 
 def test_a_schedule_goes_on_through_a_restart_and_from_the_store(train, stub, monkeypatch):
